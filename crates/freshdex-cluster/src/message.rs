@@ -32,11 +32,37 @@ pub trait Network: Send + Sync + 'static {
 pub struct Message(pub(crate) Body);
 
 impl Message {
-    /// Returns the executor that handles the message. Each has its own connections, so neither delays the other.
-    pub fn get_executor(&self) -> Executor {
+    pub(crate) fn get_lane(&self) -> Lane {
         match self.0 {
-            Body::Control(_) => Executor::Control,
-            Body::Call(_) => Executor::Request,
+            Body::Control(ControlMessage::Report(_) | ControlMessage::Publication(_) | ControlMessage::State(_)) => {
+                Lane::Coordination
+            }
+            Body::Control(ControlMessage::Replication(_)) => Lane::Replication,
+            Body::Control(_) => Lane::Write,
+            Body::Call(_, lane) => lane,
+        }
+    }
+}
+
+/// A class of messages with its own connections, so that a backlog or a lost packet in one does not delay the others.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    /// The small messages to and from the coordinator, which every acknowledgement and every query waits for.
+    Coordination,
+    Write,
+    /// A standby that catches up keeps a whole stream window queued.
+    Replication,
+    Read,
+}
+
+impl Lane {
+    pub(crate) const ALL: [Self; 4] = [Self::Coordination, Self::Write, Self::Replication, Self::Read];
+
+    /// Returns the executor that handles the lane's messages.
+    pub(crate) fn get_executor(self) -> Executor {
+        match self {
+            Self::Coordination | Self::Write | Self::Replication => Executor::Control,
+            Self::Read => Executor::Request,
         }
     }
 }
@@ -44,7 +70,8 @@ impl Message {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Control(ControlMessage),
-    Call(CallMessage),
+    /// All messages of a call share a lane, so that a probe does not overtake the request or the reply.
+    Call(CallMessage, Lane),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -224,6 +251,7 @@ pub(crate) struct NodeCondition {
     pub hears_coordinator: bool,
     pub is_store_unreachable: bool,
     pub is_draining: bool,
+    pub free_cache_bytes: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -313,6 +341,12 @@ pub(crate) enum Request {
     Export(ExportRequest),
     /// To the owner: the current size of the shard's tiers.
     Tiers(ShardKey),
+}
+
+impl Request {
+    pub(crate) fn get_lane(&self) -> Lane {
+        if matches!(self, Self::View { .. }) { Lane::Coordination } else { Lane::Read }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -18,6 +18,7 @@ use crate::read::call::Calls;
 use crate::read::execute::MAX_PENDING_QUERIES;
 use crate::read::export::PinnedExports;
 use crate::read::view::{LeasedView, ViewRequests};
+use crate::replica::MAX_CONCURRENT_DOWNLOAD_MIB;
 use crate::state::{ClusterState, Member, NodeId, ShardKey};
 use crate::table::Table;
 use crate::table::cache::Cache;
@@ -61,6 +62,7 @@ pub(crate) struct Shared {
     pub tables: ArcSwap<BTreeMap<ShardKey, Arc<Table>>>,
     pub pending_write_bytes: AtomicUsize,
     pub query_permits: Semaphore,
+    pub download_permits: Semaphore,
     /// Unbounded, because each source of events has its own bound: admitted writes, stream windows and heartbeats.
     events: mpsc::UnboundedSender<Event>,
 }
@@ -96,6 +98,7 @@ impl Node {
             tables: ArcSwap::default(),
             pending_write_bytes: AtomicUsize::new(0),
             query_permits: Semaphore::new(MAX_PENDING_QUERIES),
+            download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),
             events,
         });
         let tasks = [
@@ -105,11 +108,11 @@ impl Node {
         Arc::new(Self { shared, _tasks: tasks })
     }
 
-    /// Handles a message from another node. Call it on the message's executor.
+    /// Handles a message from another node. Call it on the executor of the message's lane.
     pub fn receive_message(&self, from: NodeId, message: Message) {
         match message.0 {
             Body::Control(message) => self.shared.send_event(Event::Message { from, message }),
-            Body::Call(message) => self.shared.receive_call_message(from, message),
+            Body::Call(message, lane) => self.shared.receive_call_message(from, lane, message),
         }
     }
 

@@ -28,6 +28,7 @@ pub(super) struct Heartbeat {
     /// Runs, since the given time, until the store answers again.
     store_probe: Option<(Time, TaskHandle)>,
     is_store_unreachable: bool,
+    free_cache_bytes: u64,
 }
 
 impl Heartbeat {
@@ -57,6 +58,7 @@ impl Heartbeat {
         let has_statistics = context.get_elapsed(self.last_statistics_time) >= HEARTBEAT_INTERVAL;
         if has_statistics {
             self.last_statistics_time = context.now;
+            self.free_cache_bytes = context.shared.cache.get_free_bytes();
             self.check_store(context, replicas.get_store_wait_start());
         }
         self.report_count += 1;
@@ -71,6 +73,7 @@ impl Heartbeat {
                 hears_coordinator: context.get_elapsed(self.last_publication_time) <= COORDINATOR_SILENCE_LIMIT,
                 is_store_unreachable: self.is_store_unreachable,
                 is_draining: self.is_draining,
+                free_cache_bytes: self.free_cache_bytes,
             },
             has_only_progress: !has_statistics,
             replicas: replicas.collect_reports(has_statistics),

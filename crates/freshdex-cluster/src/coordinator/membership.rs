@@ -11,6 +11,11 @@ use crate::state::{ClusterState, Member, NodeId, ShardKey};
 /// A member that is silent for this long is removed.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// Replaces [`MEMBER_TIMEOUT`] for [`CAUTION_PERIOD`] after a removed process has reported again. Each removal pauses
+/// all writes and adds load, so on an unsteady network or an overloaded cluster one would cause the next.
+const CAUTIOUS_MEMBER_TIMEOUT: Duration = Duration::from_millis(1800);
+const CAUTION_PERIOD: Duration = Duration::from_secs(60);
+
 /// A member that is silent for this long is replaced by a new process with the same name.
 const RESTART_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -22,9 +27,11 @@ pub(super) struct Membership {
     nodes: BTreeMap<NodeId, NodeTracker>,
     /// The members that were recently removed or began to drain, by name.
     losses: BTreeMap<String, Loss>,
+    caution_end_time: Time,
 }
 
 struct Loss {
+    node_id: NodeId,
     time: Time,
     /// The shards whose files the node probably still has in its cache.
     shards: Vec<ShardKey>,
@@ -46,7 +53,7 @@ impl Membership {
             ..NodeTracker::default()
         };
         let nodes = state.members.keys().map(|node_id| (*node_id, create_tracker(node_id))).collect();
-        Self { start_time: now, nodes, losses: BTreeMap::new() }
+        Self { start_time: now, nodes, losses: BTreeMap::new(), caution_end_time: Time::ZERO }
     }
 
     pub(super) fn restart_timers(&mut self, now: Time) {
@@ -70,7 +77,11 @@ impl Membership {
             tracing::info!(node = member.name, "node joined");
             add_member(state, member);
             self.nodes.retain(|node_id, _| state.members.contains_key(node_id));
-            for key in self.losses.remove(&member.name).into_iter().flat_map(|loss| loss.shards) {
+            let loss = self.losses.remove(&member.name);
+            if loss.as_ref().is_some_and(|loss| loss.node_id == member.id) {
+                self.caution_end_time = now + CAUTION_PERIOD;
+            }
+            for key in loss.into_iter().flat_map(|loss| loss.shards) {
                 let placement =
                     state.indexes.get_mut(&key.index_id).map(|index| &mut index.shards[key.shard_id as usize]);
                 if let Some(placement) = placement.filter(|placement| !placement.has_replica(member.id)) {
@@ -113,11 +124,11 @@ impl Membership {
     }
 
     pub(super) fn remove_silent_members(&mut self, now: Time, state: &mut ClusterState) {
-        let is_lost =
-            |node_id: &&NodeId| **node_id != state.coordinator && self.is_silent(now, **node_id, MEMBER_TIMEOUT);
+        let timeout = if now < self.caution_end_time { CAUTIOUS_MEMBER_TIMEOUT } else { MEMBER_TIMEOUT };
+        let is_lost = |node_id: &&NodeId| **node_id != state.coordinator && self.is_silent(now, **node_id, timeout);
         for node_id in state.members.keys().filter(is_lost).copied().collect::<Vec<_>>() {
             let member = state.members.remove(&node_id).expect("the id is one of the map's keys");
-            tracing::warn!(node = member.name, "node removed: no report for {MEMBER_TIMEOUT:?}");
+            tracing::warn!(node = member.name, "node removed: no report for {timeout:?}");
             self.nodes.remove(&node_id);
             self.record_loss(now, state, &member);
             state.draining.remove(&node_id);
@@ -126,7 +137,11 @@ impl Membership {
     }
 
     fn record_loss(&mut self, now: Time, state: &ClusterState, member: &Member) {
-        let loss = self.losses.entry(member.name.clone()).or_insert(Loss { time: now, shards: Vec::new() });
+        let loss = self.losses.entry(member.name.clone()).or_insert(Loss {
+            node_id: member.id,
+            time: now,
+            shards: Vec::new(),
+        });
         loss.time = now;
         loss.shards.extend(
             state.list_placements().filter(|(_, placement)| placement.has_replica(member.id)).map(|(key, _)| key),
@@ -151,6 +166,10 @@ impl Membership {
 
     pub(super) fn is_store_unreachable(&self, node_id: NodeId) -> bool {
         self.nodes.get(&node_id).is_some_and(|tracker| tracker.condition.is_store_unreachable)
+    }
+
+    pub(super) fn get_free_cache_bytes(&self, node_id: NodeId) -> u64 {
+        self.nodes.get(&node_id).map_or(0, |tracker| tracker.condition.free_cache_bytes)
     }
 
     /// Returns the newest state revision that every member has adopted.

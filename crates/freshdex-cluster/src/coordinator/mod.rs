@@ -167,6 +167,7 @@ impl Coordinator {
         ShardCondition {
             is_owner_active: shard.is_owner_active(placement),
             has_been_active: placement.epoch > 1 || shard.is_owner_active(placement),
+            size_bytes: shard.tiers.run_bytes + shard.tiers.base_bytes,
             serving_replicas: shard.list_serving_replicas(progress.publication.read_timestamp).collect(),
             // An owner that has not reported to this coordinator yet is not replaced for that.
             open_replicas: (placement.list_replicas())
@@ -187,6 +188,7 @@ impl Coordinator {
             has_silent_member: members().any(|node_id| !membership.is_reporting(now, node_id)),
             nodes_without_store: members().filter(|node_id| membership.is_store_unreachable(*node_id)).collect(),
             clock_micros: context.read_clock(),
+            get_free_cache_bytes: &|node_id| membership.get_free_cache_bytes(node_id),
             get_condition: &|key, placement| Self::get_shard_condition(&self.progress[&key.index_id], key, placement),
         };
         placement::update_placement(&mut self.state, &input);

@@ -15,6 +15,8 @@ pub(super) struct ShardCondition {
     pub is_owner_active: bool,
     /// The shard is not new.
     pub has_been_active: bool,
+    /// The size of its files, or 0 if no owner has reported it.
+    pub size_bytes: u64,
     pub serving_replicas: Vec<NodeId>,
     /// The replicas that have loaded the shard, whether or not they are caught up.
     pub open_replicas: Vec<NodeId>,
@@ -25,11 +27,12 @@ pub(super) struct PlacementInput<'a> {
     pub usable_nodes: Vec<NodeId>,
     /// The members that cannot act as owners.
     pub nodes_without_store: BTreeSet<NodeId>,
-    /// A member has not reported lately. It reports or is removed within a second, and no shard is copied meanwhile.
+    /// A member has not reported lately. It reports or is removed within two seconds, and no shard is copied meanwhile.
     pub has_silent_member: bool,
     /// Nodes that may return. Their share of the standbys is left unassigned meanwhile.
     pub recent_loss_count: usize,
     pub clock_micros: u64,
+    pub get_free_cache_bytes: &'a dyn Fn(NodeId) -> u64,
     pub get_condition: &'a dyn Fn(ShardKey, &Placement) -> ShardCondition,
 }
 
@@ -70,19 +73,28 @@ struct Planner<'a> {
     draining: &'a BTreeSet<NodeId>,
     owner_loads: Loads,
     replica_loads: Loads,
+    /// Per node, the size of the replicas that it has been assigned and has not opened.
+    reserved_bytes: BTreeMap<NodeId, i64>,
 }
 
 /// Advances every shard's placement by one step, and raises the revision if any changed.
 pub(super) fn update_placement(state: &mut ClusterState, input: &PlacementInput<'_>) {
     let previous: Vec<_> = state.list_placements().map(|(_, placement)| placement.clone()).collect();
     let ClusterState { members, draining, indexes, .. } = state;
-    let mut planner = Planner { input, draining, owner_loads: Loads::default(), replica_loads: Loads::default() };
+    let mut planner = Planner {
+        input,
+        draining,
+        owner_loads: Loads::default(),
+        replica_loads: Loads::default(),
+        reserved_bytes: BTreeMap::new(),
+    };
     for (&index_id, index) in indexes.iter_mut() {
-        for placement in &mut index.shards {
+        for (shard_id, placement) in (0..).zip(&mut index.shards) {
             placement.owner.take_if(|owner| !members.contains_key(owner));
             placement.leaving.take_if(|leaving| !members.contains_key(leaving));
             placement.standbys.retain(|standby| members.contains_key(standby));
-            planner.count_placement(index_id, placement, 1);
+            let condition = (input.get_condition)(ShardKey { index_id, shard_id }, placement);
+            planner.count_placement(index_id, &condition, placement, 1);
         }
     }
     // Each step covers all shards before the next, so that new standbys are spread around known owners.
@@ -99,8 +111,8 @@ pub(super) fn update_placement(state: &mut ClusterState, input: &PlacementInput<
                 let mut updated = placement.clone();
                 step(&planner, &shape, &condition, &mut updated);
                 if updated != *placement {
-                    planner.count_placement(index_id, placement, -1);
-                    planner.count_placement(index_id, &updated, 1);
+                    planner.count_placement(index_id, &condition, placement, -1);
+                    planner.count_placement(index_id, &condition, &updated, 1);
                     *placement = updated;
                 }
             }
@@ -118,13 +130,23 @@ struct IndexShape {
 }
 
 impl Planner<'_> {
-    fn count_placement(&mut self, index_id: IndexId, placement: &Placement, amount: i64) {
+    fn count_placement(&mut self, index_id: IndexId, condition: &ShardCondition, placement: &Placement, amount: i64) {
         if let Some(owner) = placement.owner {
             self.owner_loads.add_load(index_id, owner, amount);
         }
         for replica in self.list_staying_replicas(placement) {
             self.replica_loads.add_load(index_id, replica, amount);
+            if !condition.open_replicas.contains(&replica) {
+                *self.reserved_bytes.entry(replica).or_default() += amount * condition.size_bytes as i64;
+            }
         }
+    }
+
+    /// Returns whether a node's cache fits the shard, and a quarter more for the output of merges. A full cache would
+    /// also stop the flushes of the node's other shards.
+    fn has_cache_space(&self, condition: &ShardCondition, node_id: NodeId) -> bool {
+        let reserved_bytes = self.reserved_bytes.get(&node_id).map_or(0, |bytes| *bytes as u64);
+        (self.input.get_free_cache_bytes)(node_id).saturating_sub(reserved_bytes) >= condition.size_bytes * 5 / 4
     }
 
     fn is_departing(&self, placement: &Placement, node_id: NodeId) -> bool {
@@ -151,18 +173,28 @@ impl Planner<'_> {
         })
     }
 
-    /// Returns the least loaded usable node without a replica; among equals, the next one after the owner.
-    fn choose_new_node(&self, shape: &IndexShape, placement: &Placement) -> Option<NodeId> {
+    /// Returns the least loaded usable node without a replica; among equals, the next one after the owner. Only a shard
+    /// without an owner goes to a node that lacks the space, which its stale files of that shard may occupy.
+    fn choose_new_node(&self, shape: &IndexShape, condition: &ShardCondition, placement: &Placement) -> Option<NodeId> {
         if self.input.has_silent_member {
             return None;
         }
-        let candidates = self.input.usable_nodes.iter().copied().filter(|&node_id| !placement.has_replica(node_id));
+        let candidates = self.input.usable_nodes.iter().copied().filter(|&node_id| {
+            !placement.has_replica(node_id) && (placement.owner.is_none() || self.has_cache_space(condition, node_id))
+        });
         candidates.min_by_key(|&node_id| {
             let (index_load, total_load) = self.replica_loads.get_load(shape.index_id, node_id);
             // An owner that ignored the other indexes' owners would make them move.
             let owner_load =
                 if placement.owner.is_none() { self.owner_loads.get_load(shape.index_id, node_id).1 } else { 0 };
-            (index_load, owner_load, total_load, Some(node_id) < placement.owner, node_id)
+            (
+                !self.has_cache_space(condition, node_id),
+                index_load,
+                owner_load,
+                total_load,
+                Some(node_id) < placement.owner,
+                node_id,
+            )
         })
     }
 
@@ -179,7 +211,7 @@ impl Planner<'_> {
                     && condition.open_replicas.contains(&standby);
                 is_handover || is_readier
             }),
-            _ => successor.or_else(|| self.choose_new_node(shape, placement)),
+            _ => successor.or_else(|| self.choose_new_node(shape, condition, placement)),
         };
         if let Some(new_owner) = new_owner {
             placement.assign_owner(new_owner, self.input.clock_micros);
@@ -192,7 +224,7 @@ impl Planner<'_> {
         let fair_share = (shape.shard_count * shape.replica_count).div_ceil(node_count.max(1)) as i64;
         while let staying_count = self.list_staying_replicas(placement).len()
             && staying_count < shape.replica_count
-            && let Some(node_id) = self.choose_new_node(shape, placement)
+            && let Some(node_id) = self.choose_new_node(shape, condition, placement)
         {
             let is_urgent = staying_count == 0 || self.input.recent_loss_count == 0 || !condition.has_been_active;
             if !is_urgent && self.replica_loads.get_load(shape.index_id, node_id).0 >= fair_share {
@@ -226,7 +258,7 @@ impl Planner<'_> {
         let index_id = shape.index_id;
         // Among equally loaded replicas the last one is chosen, a standby, whose move does not delay writes.
         let source = placement.list_replicas().max_by_key(|&replica| self.replica_loads.get_load(index_id, replica));
-        if let Some((source, target)) = source.zip(self.choose_new_node(shape, placement))
+        if let Some((source, target)) = source.zip(self.choose_new_node(shape, condition, placement))
             && self.replica_loads.is_move_useful(index_id, source, target)
         {
             placement.leaving = Some(source);
@@ -266,6 +298,7 @@ mod tests {
         let get_condition = |_, placement: &Placement| ShardCondition {
             is_owner_active: true,
             has_been_active: true,
+            size_bytes: 0,
             serving_replicas: placement.list_replicas().collect(),
             open_replicas: placement.list_replicas().collect(),
         };
@@ -275,6 +308,7 @@ mod tests {
             has_silent_member: false,
             recent_loss_count,
             clock_micros: 0,
+            get_free_cache_bytes: &|_| 0,
             get_condition: &get_condition,
         };
         let has_converged = (0..50).any(|_| {
@@ -315,6 +349,31 @@ mod tests {
     }
 
     #[test]
+    fn lost_standbys_are_rebuilt_only_where_they_fit() {
+        let count_new_replicas = |free_bytes: u64| {
+            let mut state = create_state(2);
+            converge_placement(&mut state, 0..1, 0);
+            state.members.insert(NodeId(1), Member { id: NodeId(1), name: String::new(), address: String::new() });
+            let input = PlacementInput {
+                usable_nodes: vec![NodeId(0), NodeId(1)],
+                nodes_without_store: BTreeSet::new(),
+                has_silent_member: false,
+                recent_loss_count: 0,
+                clock_micros: 0,
+                get_free_cache_bytes: &|_| free_bytes,
+                get_condition: &|_, _| ShardCondition {
+                    size_bytes: 100,
+                    open_replicas: vec![NodeId(0)],
+                    ..Default::default()
+                },
+            };
+            (0..3).for_each(|_| update_placement(&mut state, &input));
+            state.list_placements().filter(|(_, shard)| shard.has_replica(NodeId(1))).count()
+        };
+        assert_eq!([124, 125, 224, 225].map(count_new_replicas), [0, 1, 1, 2]);
+    }
+
+    #[test]
     fn restart_waits_for_silent_standby_and_then_prefers_the_replica_that_opens_first() {
         let mut state = create_state(1);
         converge_placement(&mut state, 0..3, 0);
@@ -328,6 +387,7 @@ mod tests {
                 has_silent_member: usable_ids.len() < 3,
                 recent_loss_count: 0,
                 clock_micros: 0,
+                get_free_cache_bytes: &|_| 0,
                 get_condition: &|_, _| ShardCondition {
                     has_been_active: true,
                     open_replicas: open_replicas(),

@@ -10,13 +10,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshdex_core::{Error, Result, Timestamp};
-use freshdex_runtime::{Executor, Time};
+use freshdex_runtime::Time;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::control::Event;
-use crate::message::{Body, CallMessage, Message, Reply, Request};
+use crate::message::{Body, CallMessage, Lane, Message, Reply, Request};
 use crate::node::Shared;
 use crate::state::NodeId;
 
@@ -62,8 +62,8 @@ impl Drop for CallGuard<'_> {
 }
 
 impl Shared {
-    fn send_call_message(&self, to: NodeId, message: CallMessage) {
-        self.network.send_message(to, Message(Body::Call(message)));
+    fn send_call_message(&self, to: NodeId, lane: Lane, message: CallMessage) {
+        self.network.send_message(to, Message(Body::Call(message, lane)));
     }
 
     /// Returns whether queries should avoid `node_id`, which lasts until it answers one of the probes sent from here.
@@ -73,7 +73,7 @@ impl Shared {
         if self.runtime.get_elapsed(suspicion.last_probe_time) >= PROBE_INTERVAL {
             suspicion.last_probe_time = self.runtime.get_time();
             drop(suspects);
-            self.send_call_message(node_id, CallMessage::Probe { call_id: 0 });
+            self.send_call_message(node_id, Lane::Read, CallMessage::Probe { call_id: 0 });
         }
         true
     }
@@ -88,11 +88,11 @@ impl Shared {
         if to == self.member.id {
             return self.handle_request(request).await;
         }
-        let call_id = self.calls.call_count.fetch_add(1, Relaxed) + 1;
+        let (call_id, lane) = (self.calls.call_count.fetch_add(1, Relaxed) + 1, request.get_lane());
         let (reply, receiver) = oneshot::channel();
         self.calls.outgoing.lock().insert(call_id, OutgoingCall { reply, unanswered_probe_count: 0 });
         let (_guard, mut receiver) = (CallGuard(&self.calls, call_id), pin!(receiver));
-        self.send_call_message(to, CallMessage::Request { call_id, request });
+        self.send_call_message(to, lane, CallMessage::Request { call_id, request });
         let probe_limit = if alternative == Alternative::Replica { 1 } else { MAX_UNANSWERED_PROBES };
         loop {
             if let Some(reply) = self.runtime.run_with_timeout(PROBE_INTERVAL, &mut receiver).await {
@@ -111,11 +111,11 @@ impl Shared {
                 let name = state.members.get(&to).map_or("", |member| &member.name);
                 return Err(Error::unavailable(format!("node [{name}] does not answer")));
             }
-            self.send_call_message(to, CallMessage::Probe { call_id });
+            self.send_call_message(to, lane, CallMessage::Probe { call_id });
         }
     }
 
-    pub(crate) fn receive_call_message(self: &Arc<Self>, from: NodeId, message: CallMessage) {
+    pub(crate) fn receive_call_message(self: &Arc<Self>, from: NodeId, lane: Lane, message: CallMessage) {
         match message {
             CallMessage::Request { call_id, request } => self.start_incoming_call(from, call_id, request),
             CallMessage::Reply { call_id, reply } => {
@@ -126,7 +126,7 @@ impl Shared {
             }
             CallMessage::Probe { call_id } => {
                 let is_running = self.calls.incoming.lock().contains(&(from, call_id));
-                self.send_call_message(from, CallMessage::ProbeReply { call_id, is_running });
+                self.send_call_message(from, lane, CallMessage::ProbeReply { call_id, is_running });
             }
             CallMessage::ProbeReply { call_id, is_running } => {
                 self.calls.suspects.lock().remove(&from);
@@ -141,14 +141,14 @@ impl Shared {
     }
 
     fn start_incoming_call(self: &Arc<Self>, from: NodeId, call_id: u64, request: Request) {
-        let shared = self.clone();
+        let (shared, lane) = (self.clone(), request.get_lane());
         self.calls.incoming.lock().insert((from, call_id));
         let call = async move {
             let reply = shared.handle_request(request).await;
-            shared.send_call_message(from, CallMessage::Reply { call_id, reply });
+            shared.send_call_message(from, lane, CallMessage::Reply { call_id, reply });
             shared.calls.incoming.lock().remove(&(from, call_id));
         };
-        self.runtime.spawn_task(Executor::Request, call.boxed());
+        self.runtime.spawn_task(lane.get_executor(), call.boxed());
     }
 
     async fn handle_request(self: &Arc<Self>, request: Request) -> Result<Reply> {

@@ -161,6 +161,8 @@ impl Replica {
                 self.open_engine(context, table);
                 self.start_role(context);
             }
+            // The coordinator then prefers any replica that is open.
+            (ReplicaEvent::Outdated, ..) => self.close_engine(context),
             (ReplicaEvent::TakenOver(takeover), ..) => self.become_owner(context, *takeover),
             (ReplicaEvent::Uploaded(position), Role::Owner(owner), _) => owner.complete_upload(context, position),
             (ReplicaEvent::Applied(mut progress), role, Some(engine)) => {

@@ -17,6 +17,7 @@ use freshdex_wal::LogPosition;
 
 use self::engine::ApplyProgress;
 use self::lifecycle::Replica;
+pub(crate) use self::recovery::MAX_CONCURRENT_DOWNLOAD_MIB;
 use self::recovery::{OpenTable, Takeover};
 use crate::control::{Context, Event};
 use crate::message::{ControlMessage, Outcome, Payload, ReplicaReport, Verdict};
@@ -30,6 +31,8 @@ const CACHE_RETENTION: Duration = Duration::from_secs(30);
 
 pub(crate) enum ReplicaEvent {
     Opened(OpenTable),
+    /// A takeover found that the open table lacks batches whose WAL may be deleted, and opens the manifest instead.
+    Outdated,
     TakenOver(Box<Takeover>),
     Uploaded(LogPosition),
     Applied(ApplyProgress),

@@ -9,10 +9,13 @@ use freshdex_shard::ShardWriter;
 use freshdex_wal::{Epoch, LogPosition, Versioned, seal_and_replay};
 use futures::FutureExt;
 
-use super::EventSender;
+use super::{EventSender, ReplicaEvent};
 use crate::commit::record::{ReplayedPrepare, collect_prepares};
-use crate::table::Table;
 use crate::table::manifest::{Manifest, claim_manifest, read_manifest};
+use crate::table::{CachedManifest, Table};
+
+/// The total size of the standbys that a node downloads at a time. A larger one is downloaded alone.
+pub(crate) const MAX_CONCURRENT_DOWNLOAD_MIB: u32 = 1024;
 
 pub(crate) type OpenTable = (Arc<Table>, Box<ShardWriter>);
 
@@ -31,9 +34,16 @@ pub(super) struct ReplicaPosition {
 }
 
 /// Opens the newest manifest's table.
+///
+/// Large shards are downloaded one after another, so that the first can serve while the others still load.
 pub(super) async fn open_standby(events: &EventSender, index: &Index) -> Result<OpenTable> {
-    let manifest = read_manifest(&events.shared.transfer_store, events.key).await?;
-    Table::open(&events.shared, events.key, index, manifest).await
+    let (shared, key) = (&events.shared, events.key);
+    let manifest = read_manifest(&shared.transfer_store, key).await?;
+    let size_mib = manifest.table.list_files().map(|file| file.size_bytes >> 20).sum::<u64>();
+    let permit = shared.download_permits.acquire_many(size_mib.min(MAX_CONCURRENT_DOWNLOAD_MIB.into()) as u32).await;
+    let cached = CachedManifest::fetch_files(shared, key, manifest).await?;
+    drop(permit);
+    Table::open(shared, key, index, cached).await
 }
 
 /// Fences every earlier owner and reads their log. Returns `None` if a later epoch has claimed the shard.
@@ -41,14 +51,15 @@ pub(super) async fn take_over_shard(
     events: &EventSender,
     index: &Index,
     epoch: Epoch,
-    position: Option<ReplicaPosition>,
+    mut position: Option<ReplicaPosition>,
 ) -> Result<Option<Takeover>> {
     let (shared, key) = (&events.shared, events.key);
     let store = &shared.control_store;
     // From here on no former owner can commit a manifest, so the replay point and the files stay where they are.
     let Some(manifest) = claim_manifest(store, key, epoch).await? else { return Ok(None) };
-    let position =
-        position.filter(|position| position.received_through >= manifest.value.table.get_flushed_timestamp());
+    if position.take_if(|position| position.received_through < manifest.value.table.get_flushed_timestamp()).is_some() {
+        events.send_event(ReplicaEvent::Outdated);
+    }
     let start = position.map_or(LogPosition::START, |position| position.replay_point).max(manifest.value.replay_point);
 
     let (open_table, table) = {
@@ -56,7 +67,10 @@ pub(super) async fn take_over_shard(
         let open_table = async move {
             match position {
                 Some(_) => Ok(None),
-                None => Table::open(&shared, key, &index, manifest).await.map(Some),
+                None => {
+                    let cached = CachedManifest::fetch_files(&shared, key, manifest).await?;
+                    Table::open(&shared, key, &index, cached).await.map(Some)
+                }
             }
         };
         open_table.remote_handle()

@@ -20,6 +20,8 @@ pub trait Cache: Send + Sync + 'static {
     fn open_directory(&self, name: &str) -> io::Result<Arc<dyn CacheDirectory>>;
     fn list_directories(&self) -> Vec<String>;
     fn remove_directory(&self, name: &str);
+    /// Returns how many more bytes fit.
+    fn get_free_bytes(&self) -> u64;
 }
 
 pub trait CacheDirectory: FileStore {
@@ -30,7 +32,7 @@ pub trait CacheDirectory: FileStore {
 /// Files on a local disk, read through memory maps.
 pub struct DiskCache {
     root: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl DiskCache {
@@ -45,7 +47,7 @@ impl DiskCache {
                 fs::remove_file(shard_directory.join(name))?;
             }
         }
-        Ok(Self { root, _lock: lock })
+        Ok(Self { root, lock })
     }
 }
 
@@ -72,6 +74,10 @@ impl Cache for DiskCache {
     fn remove_directory(&self, name: &str) {
         let path = self.root.join(name);
         warn_if_not_removed(&path, fs::remove_dir_all(&path));
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        rustix::fs::fstatvfs(&self.lock).map_or(0, |file_system| file_system.f_bavail * file_system.f_frsize)
     }
 }
 
@@ -179,6 +185,10 @@ impl Cache for MemoryCache {
 
     fn remove_directory(&self, name: &str) {
         self.0.lock().remove(name);
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        u64::MAX
     }
 }
 

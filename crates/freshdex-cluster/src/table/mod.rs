@@ -23,6 +23,10 @@ use crate::message::CommittedBatch;
 use crate::node::Shared;
 use crate::state::ShardKey;
 
+/// After fetching more, a replica also fetches what the owner has written meanwhile. It would otherwise open so far
+/// behind that the owner's stream no longer reaches back to it.
+const MAX_FINAL_ROUND_BYTES: u64 = 512 << 20;
+
 pub(crate) struct Table {
     pub shard: Arc<Shard>,
     pub signals: Mutex<Signals>,
@@ -50,29 +54,49 @@ pub(crate) struct Signals {
     announced_revision: u64,
 }
 
+/// A manifest whose files are all in the cache, verified.
+pub(crate) struct CachedManifest {
+    manifest: Manifest,
+    files: ShardFiles,
+}
+
+impl CachedManifest {
+    /// Fetches `manifest`, or a newer one if its owner has deleted some of its files or the transfer was long.
+    pub(crate) async fn fetch_files(shared: &Shared, key: ShardKey, mut manifest: Manifest) -> Result<Self> {
+        let (files, limit) = (ShardFiles::new(shared, key)?, TransferLimit::for_recovery());
+        let (mut verified_files, mut previous_bytes) = (Vec::new(), u64::MAX);
+        loop {
+            files.remove_cached_files(list_unused_names(files.cache.list_cached_files(), &manifest)).await;
+            let new_files: Vec<_> =
+                manifest.table.list_files().filter(|file| !verified_files.contains(*file)).cloned().collect();
+            let new_bytes: u64 = new_files.iter().map(|file| file.size_bytes).sum();
+            let result = files.fetch_files(shared, new_files.clone(), &limit).await;
+            if result.is_ok() {
+                // The rounds must shrink, or the owner writes files faster than they arrive.
+                if new_bytes <= MAX_FINAL_ROUND_BYTES || new_bytes >= std::mem::replace(&mut previous_bytes, new_bytes)
+                {
+                    return Ok(Self { manifest, files });
+                }
+                verified_files.extend(new_files);
+            }
+            let newest = read_manifest(&shared.transfer_store, key).await?;
+            if result.as_ref().is_err_and(|error| error.kind != ErrorKind::Unavailable)
+                || newest.revision == manifest.revision
+            {
+                return result.map(|()| Self { manifest, files });
+            }
+            manifest = newest;
+        }
+    }
+}
+
 impl Table {
-    /// Opens `manifest`, or a newer one if its owner has deleted some of its files meanwhile.
     pub(crate) async fn open(
         shared: &Arc<Shared>,
         key: ShardKey,
         index: &Index,
-        mut manifest: Manifest,
+        CachedManifest { manifest, files }: CachedManifest,
     ) -> Result<(Arc<Self>, Box<ShardWriter>)> {
-        let files = ShardFiles::new(shared, key)?;
-        loop {
-            files.remove_cached_files(list_unused_names(files.cache.list_cached_files(), &manifest)).await;
-            let Err(error) = files
-                .fetch_files(shared, manifest.table.list_files().cloned().collect(), &TransferLimit::for_recovery())
-                .await
-            else {
-                break;
-            };
-            let newest = read_manifest(&shared.transfer_store, key).await?;
-            if error.kind != ErrorKind::Unavailable || newest.revision == manifest.revision {
-                return Err(error);
-            }
-            manifest = newest;
-        }
         let (definition, options) = (index.definition.clone(), shared.config.shard_options.clone());
         let (cache, table_manifest) = (files.cache.clone(), manifest.table.clone());
         let (shard, writer) = shared

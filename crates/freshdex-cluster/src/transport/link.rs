@@ -7,14 +7,13 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use freshdex_runtime::Executor;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::Notify;
 
 use super::{RETAINED_BUFFER_BYTES, log_connection_error};
-use crate::message::Message;
+use crate::message::{Body, Message};
 
 /// Messages to a peer are dropped while this many bytes wait for it.
 const MAX_QUEUED_BYTES: usize = 128 << 20;
@@ -52,7 +51,7 @@ impl Link {
         }
         // The control loop sends many messages per poll, which the writer task combines. A query sends one and then
         // computes, so it writes by itself.
-        if let (Executor::Request, 0, Some(stream)) = (message.get_executor(), start, idle_stream) {
+        if let (Body::Call(..), 0, Some(stream)) = (&message.0, start, idle_stream) {
             let written_bytes = stream.try_write(frames).unwrap_or(0);
             frames.drain(..written_bytes);
         }

@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use freshdex_runtime::{Executor, Threads};
+use freshdex_runtime::Threads;
 use parking_lot::RwLock;
 use tokio::io::AsyncReadExt;
 use tokio::net::tcp::OwnedReadHalf;
@@ -24,11 +24,9 @@ use tokio::time::{sleep, timeout};
 use self::handshake::{Greeting, authenticate_incoming, authenticate_outgoing};
 use self::link::Link;
 use crate::identity::ClusterIdentity;
-use crate::message::{Message, Network};
+use crate::message::{Lane, Message, Network};
 use crate::node::Node;
 use crate::state::{Member, NodeId};
-
-const LANES: [Executor; 2] = [Executor::Control, Executor::Request];
 
 const RETAINED_BUFFER_BYTES: usize = 4 << 20;
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -41,7 +39,7 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct TcpNetwork {
     member: Member,
     secret: [u8; 32],
-    handles: [Handle; LANES.len()],
+    handles: [Handle; Lane::ALL.len()],
     peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     /// Receives the messages. It is created after the network, which it sends through.
     node: Arc<OnceLock<Weak<Node>>>,
@@ -51,8 +49,8 @@ pub struct TcpNetwork {
 struct Peer {
     id: NodeId,
     address: String,
-    links: [Arc<Link>; LANES.len()],
-    writers: [OnceLock<AbortHandle>; LANES.len()],
+    links: [Arc<Link>; Lane::ALL.len()],
+    writers: [OnceLock<AbortHandle>; Lane::ALL.len()],
 }
 
 impl Drop for Peer {
@@ -63,7 +61,7 @@ impl Drop for Peer {
 
 impl TcpNetwork {
     pub fn new(member: Member, identity: &ClusterIdentity, threads: &Threads) -> Arc<Self> {
-        let handles = LANES.map(|executor| threads.get_handle(executor).clone());
+        let handles = Lane::ALL.map(|lane| threads.get_handle(lane.get_executor()).clone());
         Arc::new(Self { member, secret: identity.peer_secret, handles, peers: RwLock::default(), node: Arc::default() })
     }
 
@@ -140,7 +138,7 @@ impl TcpNetwork {
 impl Network for TcpNetwork {
     fn send_message(&self, to: NodeId, message: Message) {
         let Some(peer) = self.peers.read().get(&to).cloned() else { return };
-        self.get_link(&peer, message.get_executor() as usize).send_message(&message);
+        self.get_link(&peer, message.get_lane() as usize).send_message(&message);
     }
 
     fn set_members(&self, members: &[&Member]) {
