@@ -14,6 +14,7 @@ use freshdex_shard::{
 use serde_json::{Value, json};
 
 pub const DELETE_RETENTION_MILLIS: u64 = 2000;
+pub const BATCH_INTERVAL_MILLIS: u64 = 10;
 
 /// Returns an index with every class of member: mirrored, multi-valued, copied, nested, stored-only, text and vector.
 pub fn create_definition(sort_fields: &[&str]) -> Arc<IndexDefinition> {
@@ -109,7 +110,7 @@ impl TestShard {
     }
 
     pub fn advance_clock(&mut self) -> Timestamp {
-        self.clock_millis += 10;
+        self.clock_millis += BATCH_INTERVAL_MILLIS;
         self.get_timestamp()
     }
 

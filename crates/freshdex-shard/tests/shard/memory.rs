@@ -7,7 +7,7 @@ use freshdex_core::operation::{Condition, OperationKind};
 use freshdex_shard::{MergeGoal, Snapshot};
 use serde_json::json;
 
-use crate::harness::{TestShard, Write};
+use crate::harness::{BATCH_INTERVAL_MILLIS, DELETE_RETENTION_MILLIS, TestShard, Write};
 
 thread_local! {
     static ALLOCATED_BYTES: Cell<isize> = const { Cell::new(0) };
@@ -70,7 +70,10 @@ fn memory_and_files_stay_bounded_under_churn_and_are_freed_with_shard() {
     let early_bytes = churn_rows(&mut shard, 0..60) - initial_bytes;
     let late_bytes = churn_rows(&mut shard, 60..240) - initial_bytes;
     assert!(late_bytes < early_bytes * 21 / 20, "{early_bytes} bytes grew to {late_bytes}");
-    assert!(shard.get_snapshot().get_row_id_bound() < 350);
+    // Each batch deletes one key, whose row is kept until the retention ends. The bound has no slack for a leak.
+    let (live_row_count, remembered_count) = (101, DELETE_RETENTION_MILLIS / BATCH_INTERVAL_MILLIS);
+    let row_id_bound = u64::from(shard.get_snapshot().get_row_id_bound());
+    assert!(row_id_bound <= live_row_count + remembered_count, "row_id_bound {row_id_bound}");
     drop(shard);
     assert_eq!(ALLOCATED_BYTES.get(), initial_bytes);
 }
