@@ -40,7 +40,7 @@ pub enum Pool {
     Apply,
     /// Runs the queries that are too long for an executor, within a time slice.
     Query,
-    /// Flushes that have fallen behind. Unlike the pools below, it never runs in the idle scheduling class.
+    /// Flushes that have fallen behind, and the opening of replicas. Unlike the pools below, it never runs in the idle scheduling class.
     UrgentFlush,
     /// Flushes, and the file work that recovery waits for.
     Flush,

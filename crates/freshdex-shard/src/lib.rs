@@ -35,5 +35,5 @@ pub use merge::{Job, MergeGoal};
 pub use options::{FileLimits, ShardOptions};
 pub use ordered::{IndexEntry, IndexKey};
 pub use read::{AttributeIndex, IndexScan, RowReader, Snapshot, TextIndex, VectorIndex};
-pub use shard::{Shard, ShardStatistics};
+pub use shard::{Shard, ShardOpener, ShardStatistics};
 pub use write::ShardWriter;

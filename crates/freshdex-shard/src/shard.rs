@@ -9,7 +9,7 @@ use freshdex_core::service::TierStatistics;
 use freshdex_core::{Error, IndexDefinition, Result, Timestamp};
 use parking_lot::Mutex;
 
-use crate::directory::{CommitPoint, Directory, DirectoryWriter};
+use crate::directory::{CommitPoint, Directory, DirectoryLoader, StoredRecords};
 use crate::layout::{Layout, ROWS_FAMILY};
 use crate::manifest::{FlushPoint, Tier};
 use crate::merge::JobPlanner;
@@ -77,29 +77,55 @@ pub struct Shard {
     pub(crate) timeline: Mutex<Timeline>,
 }
 
-impl Shard {
-    /// Opens the files of `manifest`, which are in `store`, and rebuilds the row directory from them.
-    pub fn open(
+/// Opens a shard in three steps, of which the longest, [`Self::load_rows`], can run on several threads.
+pub struct ShardOpener {
+    definition: Arc<IndexDefinition>,
+    options: ShardOptions,
+    store: Arc<dyn FileStore>,
+    table: Arc<Table>,
+    loader: DirectoryLoader<StoredRecords>,
+}
+
+impl ShardOpener {
+    /// Opens the files of `manifest`, which are in `store`.
+    pub fn new(
         definition: Arc<IndexDefinition>,
         options: ShardOptions,
         store: Arc<dyn FileStore>,
         manifest: &TableManifest,
-    ) -> Result<(Arc<Shard>, ShardWriter)> {
+    ) -> Result<Self> {
         let layout = Arc::new(Layout::new(&definition.schema));
         let table = Arc::new(Table::open(&layout, manifest, &*store, None)?);
-        let row_segments = table.families[ROWS_FAMILY].files.iter().filter_map(|file| match &file.source {
-            Source::Stored(StoredSource::Segment(segment)) => Some(&**segment),
+        let row_segments = table.families[ROWS_FAMILY].list_sources().filter_map(|source| match source {
+            Source::Stored(StoredSource::Segment(segment)) => Some(segment),
             _ => None,
         });
-        let mut directory_writer = DirectoryWriter::new(layout.clone());
-        let remembered_deletes = directory_writer.recover_rows(&row_segments.collect::<Vec<_>>())?;
-        let point = directory_writer.finish_batch(manifest.flushed.timestamp, manifest.flushed.version);
+        let loader = DirectoryLoader::new(layout, StoredRecords::locate_newest_records(row_segments.collect())?);
+        Ok(Self { definition, options, store, table, loader })
+    }
+
+    /// Returns the highest number of concurrent calls of [`Self::load_rows`] that all find work.
+    pub fn get_max_concurrency(&self) -> usize {
+        self.loader.count_ranges()
+    }
+
+    /// Rebuilds parts of the row directory until no part is left that another call has not taken.
+    pub fn load_rows(&self) {
+        self.loader.load_ranges();
+    }
+
+    /// Loads the remaining rows and returns the shard. Fails if any row record was malformed.
+    pub fn finish_open(self) -> Result<(Arc<Shard>, ShardWriter)> {
+        let Self { definition, options, store, table, loader } = self;
+        let (mut directory_writer, remembered_deletes) = loader.finish_load()?;
+        let flushed = table.manifest.flushed;
+        let point = directory_writer.finish_batch(flushed.timestamp, flushed.version);
         let directory = directory_writer.get_directory().clone();
 
-        let memtables = Memtables::new(&layout, &table, manifest.flushed.version + 1);
+        let memtables = Memtables::new(&directory.layout, &table, flushed.version + 1);
         let active = Generation { memtables: memtables.list_readers(), oldest_write: None };
         let tiers = Tiers { table, frozen: VecDeque::new(), frozen_point: None, active };
-        let shard = Arc::new(Self {
+        let shard = Arc::new(Shard {
             planner: JobPlanner::new(options, directory.clone(), store.clone()),
             context: Arc::new(ShardContext { definition, directory }),
             store,
@@ -107,8 +133,20 @@ impl Shard {
             timeline: Mutex::new(Timeline::new(point, tiers.list_sources())),
             tiers: Mutex::new(tiers),
         });
-        let writer = ShardWriter::new(shard.clone(), directory_writer, memtables, manifest.flushed, remembered_deletes);
+        let writer = ShardWriter::new(shard.clone(), directory_writer, memtables, flushed, remembered_deletes);
         Ok((shard, writer))
+    }
+}
+
+impl Shard {
+    /// Runs all steps of a [`ShardOpener`] on the calling thread.
+    pub fn open(
+        definition: Arc<IndexDefinition>,
+        options: ShardOptions,
+        store: Arc<dyn FileStore>,
+        manifest: &TableManifest,
+    ) -> Result<(Arc<Shard>, ShardWriter)> {
+        ShardOpener::new(definition, options, store, manifest)?.finish_open()
     }
 
     /// Returns the state after the last applied batch up to `timestamp`, or `Unavailable` if that is released.

@@ -13,7 +13,7 @@ use arc_swap::ArcSwap;
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Result, Timestamp};
 use freshdex_runtime::Pool;
-use freshdex_shard::{Shard, ShardWriter, Snapshot};
+use freshdex_shard::{Shard, ShardOpener, ShardWriter, Snapshot, TableManifest};
 use freshdex_wal::LogPosition;
 use parking_lot::Mutex;
 
@@ -97,12 +97,7 @@ impl Table {
         index: &Index,
         CachedManifest { manifest, files }: CachedManifest,
     ) -> Result<(Arc<Self>, Box<ShardWriter>)> {
-        let (definition, options) = (index.definition.clone(), shared.config.shard_options.clone());
-        let (cache, table_manifest) = (files.cache.clone(), manifest.table.clone());
-        let (shard, writer) = shared
-            .runtime
-            .run_job(Pool::Flush, move || Shard::open(definition, options, cache, &table_manifest))
-            .await?;
+        let (shard, writer) = open_shard(shared, index, &files, manifest.table.clone()).await?;
         let flushed_timestamp = manifest.table.get_flushed_timestamp();
         let table = Self {
             shard,
@@ -182,6 +177,26 @@ impl Table {
             .await;
         Ok(())
     }
+}
+
+/// Rebuilds the row directory on several threads, outside the idle scheduling class: a failover may wait for it.
+async fn open_shard(
+    shared: &Shared,
+    index: &Index,
+    files: &ShardFiles,
+    manifest: TableManifest,
+) -> Result<(Arc<Shard>, ShardWriter)> {
+    /// More threads would wait for the lock of the key table.
+    const MAX_LOAD_JOB_COUNT: usize = 8;
+    const POOL: Pool = Pool::UrgentFlush;
+    let (definition, options) = (index.definition.clone(), shared.config.shard_options.clone());
+    let (cache, runtime) = (files.cache.clone(), &shared.runtime);
+    let opener =
+        Arc::new(runtime.run_job(POOL, move || ShardOpener::new(definition, options, cache, &manifest)).await?);
+    let openers = std::iter::repeat_n(opener.clone(), opener.get_max_concurrency().min(MAX_LOAD_JOB_COUNT));
+    futures::future::join_all(openers.map(|opener| runtime.run_job(POOL, move || opener.load_rows()))).await;
+    let opener = Arc::into_inner(opener).expect("a job drops its captures before it returns its result");
+    runtime.run_job(POOL, move || opener.finish_open()).await
 }
 
 fn list_unused_names(mut names: Vec<String>, manifest: &Manifest) -> Vec<String> {

@@ -13,13 +13,13 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clap::Parser;
-use freshdex_core::{Result, Timestamp};
+use freshdex_core::{IndexDefinition, Result, Timestamp};
 use freshdex_runtime::get_thread_cpu_time;
-use freshdex_shard::{FileStore, Job, MergeGoal, Shard, ShardOptions, ShardWriter, TableManifest};
+use freshdex_shard::{FileStore, Job, MergeGoal, Shard, ShardOpener, ShardOptions, ShardWriter, TableManifest};
 use itertools::Itertools;
 use workload::{Mix, Workload, create_definition};
 
@@ -67,6 +67,9 @@ struct Args {
     text_dead_fraction: Option<f64>,
     #[arg(long)]
     vector_dead_fraction: Option<f64>,
+    /// The threads that open a second replica at the end. A node with 8 cores uses 4.
+    #[arg(long, default_value_t = 4)]
+    open_threads: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[arg(long, default_value_os_t = std::env::temp_dir())]
@@ -304,13 +307,24 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
         usize::from(driver.shard.get_snapshot(timestamp).is_ok())
     });
     reads::measure_reads(&driver.shard.get_snapshot(read_timestamp)?, &mut workload);
-    let (start, heap_bytes) = (get_thread_cpu_time(), read_anonymous_bytes());
-    let _replica = Shard::open(definition, args.create_options(), driver.store.clone(), &driver.manifest)?;
-    let heap_bytes_per_row = read_anonymous_bytes().saturating_sub(heap_bytes) / row_count;
-    let file_count = driver.manifest.list_files().count();
+    measure_open(&args, definition, driver.store.clone(), &driver.manifest)?;
+    Ok(())
+}
+
+fn measure_open(
+    args: &Args,
+    definition: Arc<IndexDefinition>,
+    store: Arc<MappedFileStore>,
+    manifest: &TableManifest,
+) -> Result<()> {
+    let start = Instant::now();
+    let opener = ShardOpener::new(definition, args.create_options(), store, manifest)?;
+    let serial_time = start.elapsed();
+    std::thread::scope(|scope| (0..args.open_threads).for_each(|_| drop(scope.spawn(|| opener.load_rows()))));
+    let _replica = opener.finish_open()?;
+    let (file_count, elapsed) = (manifest.list_files().count(), start.elapsed());
     println!(
-        "open: {:.2?} for {file_count} files; heap grew by {heap_bytes_per_row} B/row",
-        get_thread_cpu_time() - start
+        "open: {elapsed:.2?} for {file_count} files, of which {serial_time:.2?} to map them and locate the records"
     );
     Ok(())
 }

@@ -118,7 +118,7 @@ impl KeywordReferences {
     /// The caller is the only writer of `dictionary`, and keeps the returned table until all current readers are gone.
     pub unsafe fn acquire_keyword(&mut self, dictionary: &Dictionary, value: &str) -> (KeywordId, Option<HashTable>) {
         if let Some(id) = KeywordDictionary(dictionary).find_id(value) {
-            self.counts[id as usize] += 1;
+            self.add_reference(id);
             return (id, None);
         }
         let id = self.free_ids.pop().unwrap_or_else(|| {
@@ -132,6 +132,12 @@ impl KeywordReferences {
         dictionary.values.store_word(id, ThinBytes::allocate_bytes(value.as_bytes()));
         // SAFETY: guaranteed by the caller.
         (id, unsafe { dictionary.ids.insert_id(hash, id) })
+    }
+
+    /// Adds a reference to a value that has one already.
+    #[inline]
+    pub fn add_reference(&mut self, id: KeywordId) {
+        self.counts[id as usize] += 1;
     }
 
     /// Removes a reference. After the last one, unlinks the value and returns it.

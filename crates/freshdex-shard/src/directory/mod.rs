@@ -9,6 +9,7 @@
 
 mod column;
 mod dictionary;
+mod loader;
 mod record;
 mod undo;
 mod view;
@@ -24,6 +25,7 @@ pub use column::{
     BLOCK_ROW_COUNT, Cell, MISSING_CELL, MULTIPLE_CELL, SPAN_BLOCK_COUNT, Stamp, decode_float, encode_float,
 };
 pub use dictionary::{KeywordDictionary, KeywordId, hash_keyword};
+pub use loader::{DirectoryLoader, StoredRecords};
 pub use record::write_row_record;
 pub use view::{AttributeColumn, CellValues, DirectoryView, Liveness};
 pub use writer::DirectoryWriter;
@@ -74,13 +76,13 @@ fn get_block(row_id: RowId) -> u32 {
 }
 
 impl Directory {
-    fn new(layout: Arc<Layout>) -> Self {
+    fn new(layout: Arc<Layout>, key_count: usize) -> Self {
         Self {
             columns: layout.columns.iter().map(|&kind| Column::new(kind)).collect(),
             undo_heads: AtomicArray::default(),
             block_changes: AtomicArray::default(),
             existing_rows: AtomicArray::default(),
-            keys: HashIndex::default(),
+            keys: HashIndex::with_capacity(key_count),
             dictionaries: layout.attributes.iter().map(|_| Dictionary::default()).collect(),
             remains: Mutex::default(),
             layout,

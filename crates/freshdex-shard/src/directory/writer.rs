@@ -9,6 +9,7 @@ use std::sync::Arc;
 use freshdex_core::{RowId, Timestamp, Version};
 use parking_lot::Mutex;
 
+use super::column::Column;
 use super::dictionary::KeywordReferences;
 use super::undo::{UndoChunk, UndoLog};
 use super::{
@@ -32,26 +33,27 @@ pub struct DirectoryWriter {
     directory: Arc<Directory>,
     /// The number of the batch that is being applied.
     batch_number: u64,
-    row_count: u32,
-    pub(super) row_id_bound: RowId,
+    pub(super) row_count: u32,
+    row_id_bound: RowId,
     /// The unused ids below `row_id_bound`. Taking the lowest makes ids a function of the table's content alone.
     free_rows: BinaryHeap<Reverse<RowId>>,
     /// The first element is the row's state.
     staged_cells: Vec<(ColumnId, u64)>,
     undo_log: UndoLog,
-    keyword_references: Vec<KeywordReferences>,
+    pub(super) keyword_references: Vec<KeywordReferences>,
     /// In ascending order of the batch that unlinked it.
     garbage: VecDeque<(u64, Garbage)>,
 }
 
 impl DirectoryWriter {
-    pub fn new(layout: Arc<Layout>) -> Self {
+    /// Creates a directory whose rows below `row_id_bound` the caller loads.
+    pub(super) fn new(layout: Arc<Layout>, row_id_bound: RowId) -> Self {
         Self {
             keyword_references: layout.attributes.iter().map(|_| KeywordReferences::default()).collect(),
-            directory: Arc::new(Directory::new(layout)),
+            directory: Arc::new(Directory::new(layout, row_id_bound as usize)),
             batch_number: 0,
             row_count: 0,
-            row_id_bound: 0,
+            row_id_bound,
             free_rows: BinaryHeap::new(),
             staged_cells: vec![(STATE_COLUMN, 0)],
             undo_log: UndoLog::default(),
@@ -114,6 +116,11 @@ impl DirectoryWriter {
     /// Stages the key of a newly allocated row.
     pub fn stage_key(&mut self, row_id: RowId, key: &str, hash: u64) {
         self.stage_bytes(KEY_COLUMN, row_id, Some(key.as_bytes()));
+        self.index_key(row_id, hash);
+    }
+
+    #[inline]
+    pub(super) fn index_key(&mut self, row_id: RowId, hash: u64) {
         // SAFETY: `self` is the only writer, and garbage outlives all current readers.
         if let Some(table) = unsafe { self.directory.keys.insert_id(hash, row_id) } {
             self.retire_garbage(Garbage::HashTable(table));
@@ -176,11 +183,7 @@ impl DirectoryWriter {
         }
         let had_list = matches!(old_values, CellValues::List([_, ..]));
         let column = &self.directory.columns[cell_column];
-        let inline_bits = match values[..] {
-            [] => Some(0),
-            [value] => column.encode_value(value),
-            _ => None,
-        };
+        let inline_bits = encode_inline_cell(column, values);
         self.staged_cells.push((cell_column, inline_bits.unwrap_or(column.get_multiple_bits())));
         if had_list || inline_bits.is_none() {
             self.stage_bytes(list_column, row_id, inline_bits.is_none().then(|| bytemuck::cast_slice(values)));
@@ -198,18 +201,12 @@ impl DirectoryWriter {
         if let Some(chunk) = full_chunk {
             self.retire_garbage(Garbage::UndoChunk(chunk));
         }
-        self.store_row(row_id, state, state.get_version());
-    }
-
-    /// Stores the staged cells. Without an undo record, this is correct only before the first commit point.
-    #[inline]
-    pub(super) fn store_row(&mut self, row_id: RowId, state: Stamp, block_version: Version) {
         let directory = &*self.directory;
         let block = get_block(row_id);
         let was_present = directory.load_stamp(STATE_COLUMN, row_id).is_present();
         directory.columns[STATE_COLUMN].store_bits(row_id, state.0);
         let offset = u64::from(row_id) % BLOCK_ROW_COUNT as u64;
-        directory.block_changes.store_word(block, block_version * BLOCK_ROW_COUNT as u64 + offset);
+        directory.block_changes.store_word(block, state.get_version() * BLOCK_ROW_COUNT as u64 + offset);
         for (column_id, bits) in self.staged_cells.drain(1..) {
             directory.columns[column_id].store_bits(row_id, bits);
         }
@@ -220,15 +217,16 @@ impl DirectoryWriter {
         }
     }
 
-    /// Frees some of what only commit points before `oldest_batch_number` could read.
+    /// Frees some of what only commit points before `oldest_batch_number` could read. Returns the number of items.
     ///
     /// # Safety
     /// No commit point with a lower batch number exists.
-    pub unsafe fn reclaim_garbage(&mut self, oldest_batch_number: u64) {
+    pub unsafe fn reclaim_garbage(&mut self, oldest_batch_number: u64) -> usize {
         // A flush releases seconds of garbage at once. Spreading that over batches avoids a stall.
         const MIN_RECLAIMED_COUNT: usize = 256;
         let due_count = self.garbage.partition_point(|(batch_number, _)| *batch_number <= oldest_batch_number);
-        for _ in 0..due_count.min(MIN_RECLAIMED_COUNT + due_count / 16) {
+        let reclaimed_count = due_count.min(MIN_RECLAIMED_COUNT + due_count / 16);
+        for _ in 0..reclaimed_count {
             match self.garbage.pop_front().map(|(_, garbage)| garbage) {
                 Some(Garbage::KeySlot { hash, row_id }) => self.directory.keys.remove_id(hash, row_id),
                 Some(Garbage::KeywordReference(attribute_id, id)) => self.release_keyword(attribute_id, id),
@@ -236,6 +234,7 @@ impl DirectoryWriter {
                 _ => {}
             }
         }
+        reclaimed_count
     }
 
     /// Ends the current batch, whose last change has `version`.
@@ -249,6 +248,16 @@ impl DirectoryWriter {
             row_id_bound: self.row_id_bound,
             restored_cells: Mutex::default(),
         })
+    }
+}
+
+/// Returns the bits of the cell with `values`, or `None` if they need a list.
+#[inline]
+pub(super) fn encode_inline_cell(column: &Column, values: &[i64]) -> Option<u64> {
+    match *values {
+        [] => Some(0),
+        [value] => column.encode_value(value),
+        _ => None,
     }
 }
 

@@ -61,6 +61,15 @@ fn find_free_slot(slots: &[AtomicU64], hash: u64) -> &AtomicU64 {
 }
 
 impl HashIndex {
+    /// Creates tables that take `id_count` evenly hashed ids without a rebuild.
+    pub fn with_capacity(id_count: usize) -> Self {
+        let (index, partition_id_count) = (Self::default(), id_count / PARTITION_COUNT as usize);
+        if partition_id_count >= MIN_SLOT_COUNT {
+            (0..PARTITION_COUNT).for_each(|partition| drop(index.rebuild_table(partition, partition_id_count)));
+        }
+        index
+    }
+
     #[inline]
     fn get_slots(&self, partition: u32) -> &[AtomicU64] {
         match self.tables.load_word(partition) {
@@ -96,7 +105,7 @@ impl HashIndex {
     pub unsafe fn insert_id(&self, hash: u64, id: u32) -> Option<HashTable> {
         let partition = get_partition(hash);
         let is_full = self.used_slot_counts.load_word(partition) as usize * 4 >= self.get_slots(partition).len() * 3;
-        let replaced_table = if is_full { self.rebuild_table(partition) } else { None };
+        let replaced_table = if is_full { self.rebuild_table(partition, 0) } else { None };
         let slot = find_free_slot(self.get_slots(partition), hash);
         if slot.load(Ordering::Relaxed) == EMPTY_SLOT {
             self.used_slot_counts.store_word(partition, self.used_slot_counts.load_word(partition) + 1);
@@ -113,12 +122,12 @@ impl HashIndex {
     }
 
     #[cold]
-    fn rebuild_table(&self, partition: u32) -> Option<HashTable> {
+    fn rebuild_table(&self, partition: u32, min_id_count: usize) -> Option<HashTable> {
         let occupied_slots = (self.get_slots(partition).iter())
             .map(|slot| slot.load(Ordering::Relaxed))
             .filter(|slot| !matches!(*slot, EMPTY_SLOT | REMOVED_SLOT));
         let occupied_count = occupied_slots.clone().count();
-        let slot_count = (occupied_count * 3 / 2).next_power_of_two().max(MIN_SLOT_COUNT);
+        let slot_count = (occupied_count.max(min_id_count) * 3 / 2).next_power_of_two().max(MIN_SLOT_COUNT);
         let slots: Box<[_]> = (0..slot_count).map(|_| AtomicU64::new(EMPTY_SLOT)).collect();
         occupied_slots.for_each(|slot| find_free_slot(&slots, slot >> 32).store(slot, Ordering::Relaxed));
         let replaced_word = self.tables.load_word(partition);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshdex_core::Result;
 
 use super::Snapshot;
-use crate::directory::DirectoryWriter;
+use crate::directory::DirectoryLoader;
 use crate::shard::ShardContext;
 
 impl Snapshot {
@@ -15,8 +15,8 @@ impl Snapshot {
     /// the files and memtables that are current now, the active ones as they are at their freeze. The call takes
     /// time proportional to the row count.
     pub fn detach_from_shard(&self) -> Result<Self> {
-        let mut writer = DirectoryWriter::new(self.context.directory.layout.clone());
-        writer.copy_rows(self.get_view(), self.get_row_id_bound())?;
+        let records = (self.get_view(), self.get_row_id_bound());
+        let (mut writer, _) = DirectoryLoader::new(self.context.directory.layout.clone(), records).finish_load()?;
         let point = writer.finish_batch(self.point.timestamp, self.point.version);
         let (definition, directory) = (self.context.definition.clone(), writer.get_directory().clone());
         Ok(Self::new(Arc::new(ShardContext { definition, directory }), point, self.sources.clone()))

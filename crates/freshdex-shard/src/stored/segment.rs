@@ -92,6 +92,11 @@ impl StoredSegment {
         EntryId { row_id, version: self.get_version(ordinal) }
     }
 
+    /// Iterates over the row ids of all entries.
+    pub fn list_row_ids(&self) -> impl Iterator<Item = RowId> {
+        (0..self.get_entry_count() as usize).map(|ordinal| self.entries.get_value(ordinal, ROW_ID_COLUMN) as RowId)
+    }
+
     #[inline]
     pub fn get_version(&self, ordinal: u32) -> Version {
         self.entries.get_value(ordinal as usize, VERSION_COLUMN) as Version

@@ -7,3 +7,4 @@ mod harness;
 mod histories;
 mod indexes;
 mod memory;
+mod opening;

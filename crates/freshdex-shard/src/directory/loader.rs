@@ -1,0 +1,281 @@
+//! Fills a new directory from row records, on any number of threads.
+//!
+//! Threads take disjoint ranges of whole blocks, so no two store to the same word of a column. Everything that rows
+//! share (the key table, new keywords, reference counts) changes under one lock, which a range takes once at its end
+//! and once per block that has a new keyword. Keyword lookups take no lock, so nothing is freed before the load ends.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bumpalo::Bump;
+use freshdex_core::{EntryId, Error, Result, RowId};
+use parking_lot::Mutex;
+
+use super::record::{RecordPart, RowKind, decode_record, write_row_record};
+use super::writer::encode_inline_cell;
+use super::{
+    BLOCK_ROW_COUNT, Directory, DirectoryView, DirectoryWriter, KeywordDictionary, KeywordId, Stamp, get_block,
+    hash_key, hash_keyword,
+};
+use crate::layout::{AttributeId, KEY_COLUMN, Layout, STATE_COLUMN};
+use crate::memory::{ThinBytes, prefetch_bytes};
+use crate::stored::StoredSegment;
+
+/// Large enough that the lock is rarely contended, and small enough that a range's buffers stay in the L2 cache.
+const RANGE_ROW_COUNT: usize = 64 * BLOCK_ROW_COUNT;
+
+/// The record of each row id.
+pub trait RowRecords {
+    fn get_row_id_bound(&self) -> RowId;
+
+    /// Returns the last change and the record of each row of `row_ids`, in order.
+    fn read_records<'a>(&'a self, row_ids: Range<RowId>, arena: &'a Bump) -> Vec<(EntryId, &'a [u8])>;
+}
+
+/// The newest records in the files of the rows family.
+pub struct StoredRecords {
+    segments: Vec<Arc<StoredSegment>>,
+    /// Per row id: the index of the segment and the ordinal.
+    locations: Vec<(u32, u32)>,
+}
+
+impl StoredRecords {
+    /// `segments` are in ascending version order.
+    pub fn locate_newest_records(segments: Vec<Arc<StoredSegment>>) -> Result<Self> {
+        const NO_RECORD: (u32, u32) = (u32::MAX, 0);
+        // Row ids are dense, and each has a record.
+        let record_count: usize = segments.iter().map(|segment| segment.get_entry_count() as usize).sum();
+        let row_id_bound =
+            segments.iter().flat_map(|segment| segment.list_row_ids()).max().map_or(0, |id| id as usize + 1);
+        if row_id_bound > record_count {
+            let row_id = row_id_bound - 1;
+            return Err(Error::internal(format!("row id {row_id} exceeds the row record count {record_count}")));
+        }
+        let mut locations = vec![NO_RECORD; row_id_bound];
+        for (segment_index, segment) in (0..).zip(&segments) {
+            for (ordinal, row_id) in (0..).zip(segment.list_row_ids()) {
+                locations[row_id as usize] = (segment_index, ordinal);
+            }
+        }
+        match locations.iter().position(|&location| location == NO_RECORD) {
+            Some(row_id) => Err(Error::internal(format!("row id {row_id} has no row record"))),
+            None => Ok(Self { segments, locations }),
+        }
+    }
+}
+
+impl RowRecords for StoredRecords {
+    fn get_row_id_bound(&self) -> RowId {
+        self.locations.len() as RowId
+    }
+
+    fn read_records<'a>(&'a self, row_ids: Range<RowId>, arena: &'a Bump) -> Vec<(EntryId, &'a [u8])> {
+        let locations = self.locations[row_ids.start as usize..row_ids.end as usize].iter();
+        let locations = locations.map(|&(index, ordinal)| (&*self.segments[index as usize], ordinal));
+        locations.clone().for_each(|(segment, ordinal)| segment.prefetch_entry(ordinal));
+        let read_record = |(segment, ordinal): (&'a StoredSegment, u32)| {
+            let payload = segment.get_payload(ordinal);
+            prefetch_bytes(payload);
+            (segment.get_entry(ordinal), payload)
+        };
+        let mut records: Vec<_> = locations.clone().map(read_record).collect();
+        for ((_, record), (segment, _)) in records.iter_mut().zip(locations) {
+            *record = segment.decode_payload(record, arena);
+        }
+        records
+    }
+}
+
+/// The rows of another directory, below a row id bound.
+impl RowRecords for (DirectoryView<'_>, RowId) {
+    fn get_row_id_bound(&self) -> RowId {
+        self.1
+    }
+
+    fn read_records<'a>(&'a self, row_ids: Range<RowId>, arena: &'a Bump) -> Vec<(EntryId, &'a [u8])> {
+        let (view, mut record) = (self.0, Vec::new());
+        view.prefetch_rows(row_ids.clone());
+        let encode_row = |row_id| {
+            let entry = EntryId { row_id, version: view.read_stamp(STATE_COLUMN, row_id).get_version() };
+            record.clear();
+            write_row_record(view, entry, &mut record).expect("a write to memory succeeds");
+            (entry, &*arena.alloc_slice_copy(&record))
+        };
+        row_ids.map(encode_row).collect()
+    }
+}
+
+pub struct DirectoryLoader<R> {
+    records: R,
+    directory: Arc<Directory>,
+    next_range_index: AtomicUsize,
+    shared: Mutex<SharedState>,
+}
+
+struct SharedState {
+    writer: DirectoryWriter,
+    remembered_deletes: Vec<EntryId>,
+    error: Option<Error>,
+}
+
+/// What a range adds to the [`SharedState`].
+#[derive(Default)]
+struct RangeSummary {
+    key_hashes: Vec<(u64, RowId)>,
+    /// The keywords that were found without the lock, and whose references are not counted yet.
+    keyword_references: Vec<(u32, KeywordId)>,
+    absent_rows: Vec<(EntryId, RowKind)>,
+}
+
+/// A keyword of a block, and the element of the block's values that receives its id.
+struct KeywordLookup<'a> {
+    attribute_id: AttributeId,
+    value_index: usize,
+    keyword: &'a str,
+    hash: i64,
+    predicted_id: Option<KeywordId>,
+}
+
+impl<R: RowRecords> DirectoryLoader<R> {
+    pub fn new(layout: Arc<Layout>, records: R) -> Self {
+        let writer = DirectoryWriter::new(layout, records.get_row_id_bound());
+        let directory = writer.get_directory().clone();
+        let shared = Mutex::new(SharedState { writer, remembered_deletes: Vec::new(), error: None });
+        Self { records, directory, next_range_index: AtomicUsize::new(0), shared }
+    }
+
+    /// Returns the number of threads that [`Self::load_ranges`] can keep busy.
+    pub fn count_ranges(&self) -> usize {
+        (self.records.get_row_id_bound() as usize).div_ceil(RANGE_ROW_COUNT)
+    }
+
+    /// Loads ranges of rows until every range is taken. [`Self::finish_load`] reports errors.
+    pub fn load_ranges(&self) {
+        let (row_id_bound, mut arena) = (self.records.get_row_id_bound() as usize, Bump::new());
+        loop {
+            let start = self.next_range_index.fetch_add(1, Ordering::Relaxed) * RANGE_ROW_COUNT;
+            if start >= row_id_bound {
+                return;
+            }
+            let row_ids = start as RowId..row_id_bound.min(start + RANGE_ROW_COUNT) as RowId;
+            if let Err(error) = self.load_range(row_ids, &mut arena) {
+                self.shared.lock().error.get_or_insert(error);
+            }
+        }
+    }
+
+    /// Loads the remaining ranges. Returns the directory's writer and the remembered deletes.
+    pub fn finish_load(self) -> Result<(DirectoryWriter, Vec<EntryId>)> {
+        self.load_ranges();
+        let SharedState { mut writer, remembered_deletes, error } = self.shared.into_inner();
+        // SAFETY: `self` was not shared, so no lookup is running, and no commit point exists yet.
+        while unsafe { writer.reclaim_garbage(0) } > 0 {}
+        error.map_or(Ok((writer, remembered_deletes)), Err)
+    }
+
+    fn load_range(&self, row_ids: Range<RowId>, arena: &mut Bump) -> Result<()> {
+        let mut summary = RangeSummary::default();
+        for start in row_ids.clone().step_by(BLOCK_ROW_COUNT) {
+            arena.reset();
+            let block_row_ids = start..row_ids.end.min(start.saturating_add(BLOCK_ROW_COUNT as RowId));
+            self.load_block(&self.records.read_records(block_row_ids, arena), &mut summary)?;
+        }
+        let SharedState { writer, remembered_deletes, .. } = &mut *self.shared.lock();
+        for key_hashes in summary.key_hashes.chunks(BLOCK_ROW_COUNT) {
+            key_hashes.iter().for_each(|&(hash, _)| self.directory.keys.prefetch_slot(hash));
+            key_hashes.iter().for_each(|&(hash, row_id)| writer.index_key(row_id, hash));
+        }
+        for &(attribute_id, id) in &summary.keyword_references {
+            writer.keyword_references[attribute_id as AttributeId].add_reference(id);
+        }
+        writer.row_count += (row_ids.len() - summary.absent_rows.len()) as u32;
+        for &(entry, kind) in &summary.absent_rows {
+            match kind {
+                RowKind::Free => writer.free_row(entry.row_id),
+                _ => remembered_deletes.push(entry),
+            }
+        }
+        Ok(())
+    }
+
+    /// `records` are those of one block, from its first row on.
+    fn load_block(&self, records: &[(EntryId, &[u8])], summary: &mut RangeSummary) -> Result<()> {
+        let (directory, layout) = (&*self.directory, &*self.directory.layout);
+        let capacity = records.len() * layout.attributes.len();
+        // Each cell takes the next values.
+        let (mut cells, mut values) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        let (mut lookups, mut existing_rows) = (Vec::with_capacity(capacity), 0);
+        for (offset, &(entry @ EntryId { row_id, version }, record)) in records.iter().enumerate() {
+            let kind = decode_record(layout, version, record, |part| match part {
+                RecordPart::Key(key) => {
+                    summary.key_hashes.push((hash_key(key), row_id));
+                    directory.columns[KEY_COLUMN].store_bits(row_id, ThinBytes::allocate_bytes(key.as_bytes()));
+                }
+                RecordPart::Cell(column_id, bits) => directory.columns[column_id].store_bits(row_id, bits),
+                RecordPart::ValueCount(attribute_id, value_count) => cells.push((attribute_id, row_id, value_count)),
+                RecordPart::Number(value) => values.push(value),
+                RecordPart::Keyword(attribute_id, keyword) => {
+                    let (value_index, hash) = (values.len(), hash_keyword(keyword));
+                    self.get_dictionary(attribute_id).prefetch_slot(hash);
+                    lookups.push(KeywordLookup { attribute_id, value_index, keyword, hash, predicted_id: None });
+                    values.push(0);
+                }
+            });
+            let kind = kind.ok_or_else(|| Error::internal(format!("row record of {entry:?} is malformed")))?;
+            directory.columns[STATE_COLUMN].store_bits(row_id, Stamp::new(version, kind == RowKind::Existing).0);
+            match kind {
+                RowKind::Existing => existing_rows |= 1 << offset,
+                _ => summary.absent_rows.push((entry, kind)),
+            }
+        }
+        directory.existing_rows.store_word(get_block(records[0].0.row_id), existing_rows);
+        self.resolve_keywords(lookups, &mut values, summary);
+
+        let mut remaining_values = &mut values[..];
+        for (attribute_id, row_id, value_count) in cells {
+            let values;
+            (values, remaining_values) = remaining_values.split_at_mut(value_count);
+            values.sort_unstable();
+            let attribute = &layout.attributes[attribute_id];
+            let column = &directory.columns[attribute.cell_column];
+            let inline_bits = encode_inline_cell(column, values);
+            column.store_bits(row_id, inline_bits.unwrap_or(column.get_multiple_bits()));
+            if inline_bits.is_none() {
+                let address = ThinBytes::allocate_bytes(bytemuck::cast_slice(values));
+                directory.columns[attribute.list_column].store_bits(row_id, address);
+            }
+        }
+        Ok(())
+    }
+
+    fn get_dictionary(&self, attribute_id: AttributeId) -> KeywordDictionary<'_> {
+        KeywordDictionary(&self.directory.dictionaries[attribute_id])
+    }
+
+    /// Stores the id of each keyword in `values`. The three dependent cache misses of a lookup overlap in stages.
+    fn resolve_keywords(&self, mut lookups: Vec<KeywordLookup<'_>>, values: &mut [i64], summary: &mut RangeSummary) {
+        for lookup in &mut lookups {
+            let dictionary = self.get_dictionary(lookup.attribute_id);
+            lookup.predicted_id = dictionary.predict_id(lookup.hash).inspect(|&id| dictionary.prefetch_address(id));
+        }
+        for lookup in &lookups {
+            lookup.predicted_id.inspect(|&id| self.get_dictionary(lookup.attribute_id).prefetch_value(id));
+        }
+        lookups.retain(|lookup| {
+            let dictionary = self.get_dictionary(lookup.attribute_id);
+            let id = lookup.predicted_id.filter(|&id| dictionary.get_value(id) == Some(lookup.keyword));
+            id.inspect(|&id| {
+                values[lookup.value_index] = id.into();
+                summary.keyword_references.push((lookup.attribute_id as u32, id));
+            })
+            .is_none()
+        });
+        if !lookups.is_empty() {
+            let writer = &mut self.shared.lock().writer;
+            for lookup in lookups {
+                values[lookup.value_index] = writer.acquire_keyword(lookup.attribute_id, lookup.keyword);
+            }
+        }
+    }
+}
