@@ -13,6 +13,7 @@ use hyper::body::Incoming;
 
 use crate::ApiArgs;
 use crate::access::{AccessPolicy, check_role};
+use crate::admission::ReadAdmission;
 use crate::body::{BodyReader, discard_body};
 use crate::budget::MemoryBudget;
 use crate::error::ApiError;
@@ -21,6 +22,7 @@ use crate::handlers::{Request, run_handler};
 use crate::limits::MAX_SMALL_BODY_BYTES;
 use crate::metrics::{Metrics, RequestClass};
 use crate::parameters::Parameters;
+use crate::queue_delay::WakeClock;
 use crate::response::{JSON_CONTENT_TYPE, JsonBuffer, Response};
 use crate::route::{Endpoint, resolve_route};
 
@@ -32,6 +34,7 @@ pub struct Api {
     /// Separate from the budget of bodies, so that slow readers cannot block writes.
     pub response_budget: Arc<MemoryBudget>,
     access_policy: AccessPolicy,
+    read_admission: ReadAdmission,
     max_bulk_bytes: u64,
 }
 
@@ -43,15 +46,16 @@ impl Api {
             body_reader: BodyReader::new(args),
             response_budget: MemoryBudget::new("responses", args.max_in_flight_mib),
             access_policy: AccessPolicy::new(args, listen_address)?,
+            read_admission: ReadAdmission::new(Instant::now()),
             max_bulk_bytes: u64::from(args.max_body_mib) << 20,
         })
     }
 
-    pub async fn handle_request(&self, request: http::Request<Incoming>) -> Response {
+    pub async fn handle_request(&self, request: http::Request<Incoming>, wake_clock: &WakeClock) -> Response {
         let start_time = Instant::now();
         let (head, mut body) = request.into_parts();
         let mut class = RequestClass::Other;
-        let result = self.run_request(&head, &mut body, start_time, &mut class).await;
+        let result = self.run_request(&head, &mut body, start_time, wake_clock, &mut class).await;
         self.metrics.record_request(class, start_time.elapsed(), result.as_ref().err().map(|error| error.status));
         let error = match result {
             Ok(response) => return response,
@@ -71,6 +75,7 @@ impl Api {
         head: &Parts,
         body: &mut Incoming,
         start_time: Instant,
+        wake_clock: &WakeClock,
         class: &mut RequestClass,
     ) -> Result<Response, ApiError> {
         let route = resolve_route(&head.method, head.uri.path());
@@ -90,6 +95,8 @@ impl Api {
         if matches!(endpoint, Endpoint::Bulk | Endpoint::WriteDocument(_)) {
             self.service.check_write_admission()?;
         }
+        let admit_read = || self.read_admission.admit_read(start_time, wake_clock.get_queue_delay(start_time));
+        let read_permit = endpoint.is_read().then(admit_read).transpose()?;
         let (body, _reservation) = self.body_reader.read_body(&head.headers, body, size_limit_bytes).await?;
 
         let mut request = Request { api: self, route, parameters, filter_path, body, start_time, class };
@@ -104,10 +111,7 @@ impl Api {
             response = self.body_reader.run_sized_work(size_bytes, reformat).await?;
         }
         // A 429 promises that nothing was applied, so only the response to a read can be refused.
-        if matches!(
-            endpoint,
-            Endpoint::GetDocument | Endpoint::GetSource | Endpoint::MultiGet | Endpoint::Search | Endpoint::MultiSearch
-        ) {
+        if read_permit.is_some() {
             *response.body_mut() = self.response_budget.reserve_response(std::mem::take(response.body_mut()))?;
         }
         Ok(response)

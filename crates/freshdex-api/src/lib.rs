@@ -1,10 +1,11 @@
 //! The OpenSearch-compatible REST layer: HTTP/1.1 in, [`freshdex_core::service::Service`] calls out.
 //!
 //! A request passes through `server` (connection), `access` (browser checks, API key), `route` and `parameters`,
-//! `body` (size, memory budget, gzip) and one of the `handlers`. Every refusal of this crate precedes the call to the
-//! service, so a refused write is never applied.
+//! `admission`, `body` (size, memory budget, gzip) and one of the `handlers`. Every refusal of this crate precedes the
+//! call to the service, so a refused write is never applied.
 
 mod access;
+mod admission;
 mod args;
 mod body;
 mod budget;
@@ -15,6 +16,7 @@ mod handlers;
 mod limits;
 mod metrics;
 mod parameters;
+mod queue_delay;
 mod response;
 mod route;
 mod search;

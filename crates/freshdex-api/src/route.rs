@@ -141,6 +141,12 @@ fn match_segments<'a>(method: &str, segments: &[&'a str]) -> Option<(Endpoint, O
 }
 
 impl Endpoint {
+    /// Returns whether the endpoint is a get or a search.
+    pub fn is_read(self) -> bool {
+        use Endpoint::*;
+        matches!(self, GetDocument | GetSource | MultiGet | Search | MultiSearch | Count)
+    }
+
     pub fn get_required_role(self) -> Role {
         use Endpoint::*;
         match self {

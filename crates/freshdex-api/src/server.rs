@@ -26,6 +26,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::ApiArgs;
 use crate::dispatch::Api;
 use crate::limits::MAX_HEAD_BYTES;
+use crate::queue_delay::WakeClock;
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -117,9 +118,10 @@ async fn serve_socket(server: Arc<Server>, (socket, _permit): (TcpStream, OwnedS
 async fn serve_stream(server: &Server, stream: impl AsyncRead + AsyncWrite + Unpin) {
     // One timer per connection and an atomic store per request replace a timer registration per request.
     let idle_clock = &IdleClock::new();
+    let wake_clock = &WakeClock::new();
     let service = service_fn(|request| async move {
         idle_clock.mark_busy();
-        let mut response = server.api.handle_request(request).await;
+        let mut response = server.api.handle_request(request, wake_clock).await;
         if server.is_draining.load(Ordering::Relaxed) {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
@@ -134,7 +136,7 @@ async fn serve_stream(server: &Server, stream: impl AsyncRead + AsyncWrite + Unp
     let mut close_signal = server.close_signal.subscribe();
     tokio::select! {
         biased;
-        _ = &mut connection => return,
+        _ = wake_clock.observe_future(connection.as_mut()) => return,
         () = &mut idle_timeout => return,
         _ = close_signal.wait_for(|is_closing| *is_closing) => {}
     }

@@ -40,7 +40,7 @@ impl Response {
 /// Returns the meaning of an error status of a request or a bulk item.
 pub fn classify_status(status: u16) -> FailureKind {
     match status {
-        409 | 429 | 503 => FailureKind::Refused,
+        408 | 409 | 429 | 503 => FailureKind::Refused,
         400..500 => FailureKind::Rejected,
         _ => FailureKind::Unknown,
     }

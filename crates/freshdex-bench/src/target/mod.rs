@@ -22,7 +22,7 @@ pub use http_client::HttpClient;
 /// Why a request, or an item of one, did not succeed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FailureKind {
-    /// Not applied, and retryable: 429, 503, a conflict, or never sent.
+    /// Not applied, and retryable: 408, 429, 503, a conflict, or never sent.
     Refused,
     /// Possibly applied, now or later: 504, a timeout or a broken connection.
     Unknown,

@@ -52,14 +52,13 @@ impl RestTarget {
         let mut is_first_attempt = true;
         loop {
             let response = self.client.send_request(0, request.clone(), true, SETUP_TIMEOUT).await;
-            let is_health_timeout = response.as_ref().is_ok_and(|reply| reply.status == StatusCode::REQUEST_TIMEOUT);
             let Err(Failure { kind, message }) = response.and_then(Response::into_success_body) else {
                 return Ok(true);
             };
             if tolerated_error.is_some_and(|error| message.contains(error)) {
                 return Ok(false);
             }
-            if (kind == FailureKind::Rejected && !is_health_timeout) || Instant::now() > deadline {
+            if kind == FailureKind::Rejected || Instant::now() > deadline {
                 bail!("{method} {path} failed: {message}");
             }
             if std::mem::take(&mut is_first_attempt) {
