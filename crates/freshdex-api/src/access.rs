@@ -9,16 +9,14 @@ use std::net::{IpAddr, SocketAddr};
 use anyhow::{Context, bail, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use http::header::{AUTHORIZATION, HOST, HeaderName, ORIGIN};
-use http::{HeaderMap, StatusCode};
+use http::StatusCode;
 use subtle::ConstantTimeEq;
 
 use crate::ApiArgs;
 use crate::error::ApiError;
+use crate::protocol::RequestHead;
 
 const MIN_SECRET_BYTES: usize = 16;
-static SEC_FETCH_SITE: HeaderName = HeaderName::from_static("sec-fetch-site");
-static SEC_FETCH_DEST: HeaderName = HeaderName::from_static("sec-fetch-dest");
 
 /// Text that `Debug` does not show.
 #[derive(Clone)]
@@ -77,30 +75,27 @@ impl AccessPolicy {
     }
 
     /// Refuses a request that a page of another origin caused. A link may open a page if `is_page`.
-    pub fn check_origin(&self, headers: &HeaderMap, is_page: bool) -> Result<(), ApiError> {
-        let get_text = |name: &HeaderName| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
-        let host = get_text(&HOST);
-        if let Some((host, allowed_hosts)) = host.zip(self.allowed_hosts.as_ref())
+    pub fn check_origin(&self, head: &RequestHead<'_>, is_page: bool) -> Result<(), ApiError> {
+        if let Some((host, allowed_hosts)) = head.host.zip(self.allowed_hosts.as_ref())
             && !is_allowed_host(host, allowed_hosts)
         {
             return Err(create_forbidden_error(format!("Host [{host:.100}] is not allowed; see --allowed-host")));
         }
-        let origin_host = get_text(&ORIGIN).map(|origin| origin.split_once("://").map_or("?", |(_, host)| host));
-        let is_cross_site = get_text(&SEC_FETCH_SITE).is_some_and(|site| !matches!(site, "same-origin" | "none"));
-        let is_link = is_page && get_text(&SEC_FETCH_DEST) == Some("document");
-        if (origin_host.is_some() && origin_host != host) || (is_cross_site && !is_link) {
+        let origin_host = head.origin.map(|origin| origin.split_once("://").map_or("?", |(_, host)| host));
+        let is_cross_site = head.sec_fetch_site.is_some_and(|site| !matches!(site, "same-origin" | "none"));
+        let is_link = is_page && head.sec_fetch_dest == Some("document");
+        if (origin_host.is_some() && origin_host != head.host) || (is_cross_site && !is_link) {
             return Err(create_forbidden_error("cross-origin requests are not allowed".to_owned()));
         }
         Ok(())
     }
 
     /// Returns the role of the request's API key, or [`Role::Admin`] if the node has no keys.
-    pub fn authenticate_request(&self, headers: &HeaderMap) -> Result<Role, ApiError> {
+    pub fn authenticate_request(&self, head: &RequestHead<'_>) -> Result<Role, ApiError> {
         if self.keys.is_empty() {
             return Ok(Role::Admin);
         }
-        let secret = headers.get(AUTHORIZATION).and_then(|value| parse_authorization(value.to_str().ok()?));
-        let secret = secret.unwrap_or_default();
+        let secret = head.authorization.and_then(parse_authorization).unwrap_or_default();
         let matching_keys = self.keys.iter().filter(|(_, Secret(key))| key.as_bytes().ct_eq(&secret).into());
         matching_keys.map(|(role, _)| *role).max().ok_or_else(|| {
             let reason = "missing or invalid API key: send it as a Bearer token or as the Basic password";

@@ -1,109 +1,129 @@
-//! Sheds reads while the request threads have a standing queue.
+//! Sheds the reads of an HTTP thread while it has a standing queue.
 //!
-//! A short read runs on the thread that receives it, so under overload reads wait in the scheduler's run queue, where
-//! no count of reads in flight sees them. The signal is therefore each read's queue delay. As in CoDel, a backlog that
-//! drains is tolerated and a standing one is not: once most reads have been late for [`STANDING_QUEUE_PERIOD`], late
-//! reads get 429, which costs a small fraction of a search. The queue then stays short, also for writes and for calls
-//! from other nodes, and the threads stay busy. `journal/threads.md` has the measurements.
+//! A short read runs on the thread that receives it, so under overload reads wait in sockets and in the scheduler,
+//! where no count of reads in flight sees them. The signal is therefore the duration of the scheduler's passes. As in
+//! CoDel, a backlog that drains is tolerated and a standing one is not. While the thread sheds, each pass admits
+//! [`READ_TIME_PER_PASS`] of reads and answers the others with 429, which costs a small fraction of a search. So the
+//! thread stays busy, writes wait only briefly for it, and they cannot starve the reads either.
+//! `journal/threads.md` has the measurements.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::pin::Pin;
 use std::time::{Duration, Instant};
 
 use freshdex_core::{Error, Result};
-use parking_lot::Mutex;
 
-use crate::limits::MAX_READS_IN_FLIGHT;
+use crate::limits::MAX_READS_PER_THREAD;
 
-/// A read that has waited longer cannot meet the search service level.
-const LATE_DELAY: Duration = Duration::from_millis(20);
-/// The queue delay above which a read is refused while the node sheds.
-const SHEDDING_DELAY: Duration = Duration::from_millis(10);
-const INTERVAL: Duration = Duration::from_millis(100);
-/// The backlog of a 300 ms stall drains within this time at up to 85% utilization.
+/// A read that waits for a longer pass cannot meet the search service level.
+const LONG_PASS_DURATION: Duration = Duration::from_millis(20);
+/// A pass admits this much, or a quarter of the previous pass if writes have made that longer.
+const READ_TIME_PER_PASS: Duration = Duration::from_millis(10);
+const WINDOW_DURATION: Duration = Duration::from_millis(250);
+/// The backlog of a 300 ms stall drains within this time at up to 80% utilization.
 const STANDING_QUEUE_PERIOD: Duration = Duration::from_secs(2);
-/// Shedding ends when the share of refused reads has been negligible for this long.
-const RECOVERY_PERIOD: Duration = Duration::from_millis(500);
-const NEGLIGIBLE_REFUSAL_DIVISOR: u64 = 20;
+/// Shedding ends after a window in which at most one of this many reads was refused.
+const NEGLIGIBLE_REFUSAL_DIVISOR: u32 = 50;
 
 pub struct ReadAdmission {
-    origin: Instant,
-    /// The end of the current interval, in milliseconds after `origin`.
-    interval_end_millis: AtomicU64,
-    /// The reads of the current interval, and those of them above the delay threshold of the current state.
-    read_count: AtomicU64,
-    late_count: AtomicU64,
-    is_shedding: AtomicBool,
-    /// For how long consecutive intervals have contradicted `is_shedding`.
-    contradiction_period: Mutex<Duration>,
-    in_flight_count: AtomicUsize,
+    window_start_time: Instant,
+    window: Window,
+    /// For how long consecutive windows have consisted mostly of long passes.
+    backlog_period: Duration,
+    is_shedding: bool,
+    /// The thread's time per admitted read in the latest window that had any. A read is charged when it is admitted,
+    /// because one that waits for other nodes does its work in later passes.
+    mean_read_time: Duration,
+    pass_read_count: u32,
+    pass_read_limit: Duration,
+    in_flight_count: usize,
 }
 
-/// Counts a read as in flight until it is dropped.
-pub struct ReadPermit<'a>(&'a AtomicUsize);
-
-impl Drop for ReadPermit<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
-    }
+#[derive(Default)]
+struct Window {
+    pass_time: Duration,
+    long_pass_time: Duration,
+    read_time: Duration,
+    admitted_count: u32,
+    refused_count: u32,
 }
 
 impl ReadAdmission {
-    pub fn new(origin: Instant) -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
-            origin,
-            interval_end_millis: AtomicU64::new(0),
-            read_count: AtomicU64::new(0),
-            late_count: AtomicU64::new(0),
-            is_shedding: AtomicBool::new(false),
-            contradiction_period: Mutex::default(),
-            in_flight_count: AtomicUsize::new(0),
+            window_start_time: now,
+            window: Window::default(),
+            backlog_period: Duration::ZERO,
+            is_shedding: false,
+            mean_read_time: Duration::ZERO,
+            pass_read_count: 0,
+            pass_read_limit: READ_TIME_PER_PASS,
+            in_flight_count: 0,
         }
     }
 
-    /// Admits a read that has waited `queue_delay` for a thread, or fails as `Overloaded`.
-    pub fn admit_read(&self, now: Instant, queue_delay: Duration) -> Result<ReadPermit<'_>> {
-        let now_millis = now.saturating_duration_since(self.origin).as_millis() as u64;
-        if now_millis >= self.interval_end_millis.load(Relaxed) {
-            self.close_interval(now_millis);
+    fn admit_read(&mut self) -> Result<()> {
+        if self.is_shedding && self.mean_read_time * self.pass_read_count >= self.pass_read_limit {
+            self.window.refused_count += 1;
+            return Err(Error::overloaded("the node receives more requests than its HTTP threads can serve"));
         }
-        let is_shedding = self.is_shedding.load(Relaxed);
-        self.read_count.fetch_add(1, Relaxed);
-        if queue_delay > if is_shedding { SHEDDING_DELAY } else { LATE_DELAY } {
-            self.late_count.fetch_add(1, Relaxed);
-            if is_shedding {
-                return Err(Error::overloaded(format!(
-                    "the node is overloaded, and the read waited more than {SHEDDING_DELAY:?} for a thread"
-                )));
-            }
+        if self.in_flight_count >= MAX_READS_PER_THREAD {
+            let message = format!("the HTTP thread has its limit of {MAX_READS_PER_THREAD} reads in flight");
+            return Err(Error::overloaded(message));
         }
-        let permit = ReadPermit(&self.in_flight_count);
-        if self.in_flight_count.fetch_add(1, Relaxed) >= MAX_READS_IN_FLIGHT {
-            return Err(Error::overloaded(format!("the node has its limit of {MAX_READS_IN_FLIGHT} reads in flight")));
-        }
-        Ok(permit)
+        self.in_flight_count += 1;
+        self.pass_read_count += 1;
+        self.window.admitted_count += 1;
+        Ok(())
     }
 
-    /// An interval counts as [`INTERVAL`] however long it lasted, so a stall by itself is no standing queue.
-    fn close_interval(&self, now_millis: u64) {
-        let mut contradiction_period = self.contradiction_period.lock();
-        let Some(overrun_millis) = now_millis.checked_sub(self.interval_end_millis.load(Relaxed)) else { return };
-        self.interval_end_millis.store(now_millis + INTERVAL.as_millis() as u64, Relaxed);
-        let (read_count, late_count) = (self.read_count.swap(0, Relaxed), self.late_count.swap(0, Relaxed));
-        let is_shedding = self.is_shedding.load(Relaxed);
-        let (is_contradicted, required_period) = match is_shedding {
-            false => (late_count * 2 > read_count, STANDING_QUEUE_PERIOD),
-            true => (late_count * NEGLIGIBLE_REFUSAL_DIVISOR <= read_count, RECOVERY_PERIOD),
-        };
-        *contradiction_period = if is_contradicted { *contradiction_period + INTERVAL } else { Duration::ZERO };
-        let was_idle = is_shedding && Duration::from_millis(overrun_millis) >= RECOVERY_PERIOD;
-        if *contradiction_period >= required_period || was_idle {
-            *contradiction_period = Duration::ZERO;
-            self.is_shedding.store(!is_shedding, Relaxed);
-            match is_shedding {
-                false => tracing::warn!("the request threads are overloaded; refusing late reads"),
-                true => tracing::info!("the request threads have recovered"),
-            }
+    /// Records a pass of `duration` that has ended at `now`.
+    pub fn finish_pass(&mut self, now: Instant, duration: Duration) {
+        (self.pass_read_count, self.pass_read_limit) = (0, READ_TIME_PER_PASS.max(duration / 4));
+        self.window.pass_time += duration;
+        self.window.long_pass_time += if duration > LONG_PASS_DURATION { duration } else { Duration::ZERO };
+        let elapsed = now - self.window_start_time;
+        if elapsed < WINDOW_DURATION {
+            return;
         }
+        let window = std::mem::take(&mut self.window);
+        self.window_start_time = now;
+        self.mean_read_time = window.read_time.checked_div(window.admitted_count).unwrap_or(self.mean_read_time);
+        let has_backlog = !self.is_shedding && window.long_pass_time > elapsed / 2;
+        self.backlog_period = if has_backlog { self.backlog_period + elapsed } else { Duration::ZERO };
+        let has_refusals = window.refused_count * NEGLIGIBLE_REFUSAL_DIVISOR > window.admitted_count;
+        let is_shedding =
+            self.backlog_period > STANDING_QUEUE_PERIOD || (has_refusals && window.pass_time > elapsed / 4);
+        if std::mem::replace(&mut self.is_shedding, is_shedding) != is_shedding && is_shedding {
+            tracing::warn!(backlog_period = ?self.backlog_period, "an HTTP thread is overloaded and sheds reads");
+        }
+    }
+}
+
+/// Counts an admitted read as in flight until it is dropped.
+pub struct ReadPermit<'a>(&'a RefCell<ReadAdmission>);
+
+impl<'a> ReadPermit<'a> {
+    /// Fails as `Overloaded` if the read is refused.
+    pub fn acquire_permit(admission: &'a RefCell<ReadAdmission>) -> Result<Self> {
+        admission.borrow_mut().admit_read().map(|()| Self(admission))
+    }
+
+    /// Runs `read`, and records the time of its polls.
+    pub fn measure_read<F: Future>(&self, mut read: Pin<&mut F>) -> impl Future<Output = F::Output> {
+        poll_fn(move |context| {
+            let start_time = Instant::now();
+            let poll = read.as_mut().poll(context);
+            self.0.borrow_mut().window.read_time += start_time.elapsed();
+            poll
+        })
+    }
+}
+
+impl Drop for ReadPermit<'_> {
+    fn drop(&mut self) {
+        self.0.borrow_mut().in_flight_count -= 1;
     }
 }
 
@@ -114,44 +134,52 @@ mod tests {
     const READ_COST: Duration = Duration::from_micros(200);
     const REFUSAL_COST: Duration = Duration::from_micros(10);
 
-    /// One thread with a FIFO queue, in virtual time.
-    struct QueueModel {
+    /// One thread in virtual time. Each pass serves the reads that arrived before it.
+    struct ThreadModel {
         admission: ReadAdmission,
-        arrival_time: Instant,
-        /// When the thread has finished all earlier requests.
-        idle_time: Instant,
+        now: Instant,
+        next_arrival_time: Instant,
+        /// The time that each pass spends on writes.
+        write_time: Duration,
     }
 
     #[derive(Debug, Default)]
     struct Totals {
         admitted_count: u32,
         refused_count: u32,
-        max_admitted_delay: Duration,
+        max_delay: Duration,
     }
 
-    impl QueueModel {
+    impl ThreadModel {
         fn new() -> Self {
-            let origin = Instant::now();
-            Self { admission: ReadAdmission::new(origin), arrival_time: origin, idle_time: origin }
+            let now = Instant::now();
+            Self { admission: ReadAdmission::new(now), now, next_arrival_time: now, write_time: Duration::ZERO }
         }
 
         fn stall_thread(&mut self, duration: Duration) {
-            self.idle_time = self.idle_time.max(self.arrival_time) + duration;
+            self.now += duration;
+            self.admission.finish_pass(self.now, duration);
         }
 
         fn offer_load(&mut self, utilization: f64, seconds: u64) -> Totals {
-            let (end_time, mut totals) = (self.arrival_time + Duration::from_secs(seconds), Totals::default());
-            while self.arrival_time < end_time {
-                let now = self.idle_time.max(self.arrival_time);
-                if self.admission.admit_read(now, now - self.arrival_time).is_ok() {
-                    totals.admitted_count += 1;
-                    totals.max_admitted_delay = totals.max_admitted_delay.max(now - self.arrival_time);
-                    self.idle_time = now + READ_COST;
-                } else {
-                    totals.refused_count += 1;
-                    self.idle_time = now + REFUSAL_COST;
+            let (end_time, mut totals) = (self.now + Duration::from_secs(seconds), Totals::default());
+            while self.now < end_time {
+                let start_time = self.now.max(self.next_arrival_time);
+                self.now = start_time + self.write_time;
+                while self.next_arrival_time <= start_time {
+                    totals.max_delay = totals.max_delay.max(self.now - self.next_arrival_time);
+                    if self.admission.admit_read().is_ok() {
+                        self.admission.window.read_time += READ_COST;
+                        self.admission.in_flight_count -= 1;
+                        totals.admitted_count += 1;
+                        self.now += READ_COST;
+                    } else {
+                        totals.refused_count += 1;
+                        self.now += REFUSAL_COST;
+                    }
+                    self.next_arrival_time += READ_COST.div_f64(utilization);
                 }
-                self.arrival_time += READ_COST.div_f64(utilization);
+                self.admission.finish_pass(self.now, self.now - start_time);
             }
             totals
         }
@@ -159,44 +187,45 @@ mod tests {
 
     #[test]
     fn no_read_is_refused_after_short_stalls() {
-        for (utilization, stall_millis) in [(0.85, 300), (0.95, 100), (0.3, 3000)] {
-            let mut model = QueueModel::new();
+        for (utilization, stall_millis) in [(0.8, 300), (0.95, 100), (0.3, 1000)] {
+            let mut model = ThreadModel::new();
             for _stall in 0..3 {
+                assert_eq!(model.offer_load(utilization, 1).refused_count, 0);
                 model.stall_thread(Duration::from_millis(stall_millis));
-                assert_eq!(model.offer_load(utilization, 6).refused_count, 0, "{utilization} {stall_millis}");
+                assert_eq!(model.offer_load(utilization, 4).refused_count, 0, "{utilization} {stall_millis}");
             }
         }
     }
 
     #[test]
     fn overload_is_shed_with_bounded_delay_and_high_throughput_until_it_ends() {
-        let mut model = QueueModel::new();
-        model.offer_load(3.0, 3);
-        let totals = model.offer_load(3.0, 5);
-        assert!(totals.max_admitted_delay <= SHEDDING_DELAY, "{totals:?}");
-        assert!(READ_COST * totals.admitted_count > Duration::from_secs(5).mul_f64(0.85), "{totals:?}");
-        model.offer_load(0.5, 1);
-        model.stall_thread(Duration::from_millis(300));
-        assert_eq!(model.offer_load(0.5, 3).refused_count, 0);
+        for utilization in [1.1, 3.0] {
+            let mut model = ThreadModel::new();
+            model.offer_load(utilization, 8);
+            let totals = model.offer_load(utilization, 5);
+            assert!(totals.max_delay <= LONG_PASS_DURATION, "{totals:?}");
+            assert!(READ_COST * totals.admitted_count > Duration::from_secs(5).mul_f64(0.85), "{totals:?}");
+            model.offer_load(0.5, 1);
+            model.stall_thread(Duration::from_millis(300));
+            assert_eq!(model.offer_load(0.5, 3).refused_count, 0);
+        }
     }
 
     #[test]
-    fn shedding_ends_during_idle_period() {
-        let mut model = QueueModel::new();
-        assert!(model.offer_load(3.0, 4).refused_count > 0);
-        model.arrival_time += Duration::from_secs(1);
-        model.stall_thread(Duration::from_millis(100));
-        assert_eq!(model.offer_load(0.5, 1).refused_count, 0);
+    fn writes_that_delay_every_read_do_not_starve_reads() {
+        let mut model = ThreadModel { write_time: Duration::from_millis(200), ..ThreadModel::new() };
+        model.offer_load(1.0, 8);
+        let totals = model.offer_load(1.0, 5);
+        assert!(totals.refused_count > 0 && READ_COST * totals.admitted_count > Duration::from_secs(1), "{totals:?}");
     }
 
     #[test]
     fn read_beyond_in_flight_limit_is_refused_until_permit_is_dropped() {
-        let now = Instant::now();
-        let admission = ReadAdmission::new(now);
-        let admit_read = || admission.admit_read(now, Duration::ZERO);
-        let mut permits: Vec<_> = (0..MAX_READS_IN_FLIGHT).map(|_| admit_read().unwrap()).collect();
-        assert!(admit_read().is_err());
+        let admission = RefCell::new(ReadAdmission::new(Instant::now()));
+        let acquire_permit = || ReadPermit::acquire_permit(&admission);
+        let mut permits: Vec<_> = (0..MAX_READS_PER_THREAD).map(|_| acquire_permit().unwrap()).collect();
+        assert!(acquire_permit().is_err());
         permits.pop();
-        assert!(admit_read().is_ok());
+        assert!(acquire_permit().is_ok());
     }
 }

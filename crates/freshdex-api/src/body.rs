@@ -9,15 +9,13 @@ use bytes::buf::Reader;
 use bytes::{Buf, Bytes};
 use flate2::bufread::MultiGzDecoder;
 use freshdex_core::Error;
-use http::header::{CONTENT_ENCODING, CONTENT_TYPE, EXPECT};
-use http::{HeaderMap, StatusCode};
-use http_body_util::BodyExt;
-use hyper::body::{Body as _, Incoming};
+use http::StatusCode;
 use tokio::sync::Semaphore;
 
 use crate::ApiArgs;
 use crate::budget::{MemoryBudget, Reservation};
 use crate::error::ApiError;
+use crate::protocol::{Connection, RequestHead};
 
 /// Parsing this many bytes of the reference mix takes about 0.1 ms; see `journal/request-parsing.md`.
 const MAX_INLINE_BYTES: usize = 128 << 10;
@@ -64,26 +62,26 @@ impl BodyReader {
     /// Returns the decompressed body. The caller keeps the reservation until it has the response.
     pub async fn read_body(
         &self,
-        headers: &HeaderMap,
-        body: &mut Incoming,
+        head: &RequestHead<'_>,
+        connection: &mut Connection,
         size_limit_bytes: u64,
     ) -> Result<(Bytes, Option<BodyReservation>), ApiError> {
-        if body.is_end_stream() {
+        if connection.is_body_finished() {
             return Ok((Bytes::new(), None));
         }
-        let declared_bytes = body.size_hint().lower();
-        let is_compressed = is_gzip(headers)?;
+        let declared_bytes = connection.get_declared_bytes();
+        let is_compressed = is_gzip(head.content_encoding)?;
         let mut reservation = BodyReservation { reservation: self.budget.create_reservation(), size_limit_bytes };
         reservation.reserve_bytes(declared_bytes)?;
         let bytes =
-            tokio::time::timeout(self.timeout, collect_chunks(body, &mut reservation)).await.map_err(|_| {
+            tokio::time::timeout(self.timeout, collect_parts(connection, &mut reservation)).await.map_err(|_| {
                 let reason = format!("request body did not arrive within {:?}", self.timeout);
                 ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout_exception", reason)
             })??;
         if bytes.is_empty() {
             return Ok((bytes, None));
         }
-        check_content_type(headers)?;
+        check_content_type(head.content_type.unwrap_or_default())?;
         if !is_compressed {
             return Ok((bytes, Some(reservation)));
         }
@@ -117,25 +115,19 @@ impl BodyReader {
 
 /// Consumes the unread body of a refused request. Closing the socket instead would reset the connection, and a client
 /// that is still sending would see an unknown outcome instead of the refusal.
-pub async fn discard_body(headers: &HeaderMap, body: &mut Incoming) {
-    if !body.is_end_stream() && !headers.contains_key(EXPECT) {
-        _ = tokio::time::timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
-    }
+pub async fn discard_body(connection: &mut Connection) {
+    _ = tokio::time::timeout(DISCARD_TIMEOUT, connection.discard_body()).await;
 }
 
-async fn collect_chunks(body: &mut Incoming, reservation: &mut BodyReservation) -> Result<Bytes, ApiError> {
+async fn collect_parts(connection: &mut Connection, reservation: &mut BodyReservation) -> Result<Bytes, ApiError> {
     let mut buffer = Vec::new();
-    while let Some(frame) = body.frame().await {
-        let frame = frame.map_err(|error| ApiError::illegal_argument(format!("cannot read request body: {error}")))?;
-        let Ok(chunk) = frame.into_data() else { continue };
-        reservation.reserve_bytes((buffer.len() + chunk.len()) as u64)?;
-        if buffer.is_empty() {
-            if body.is_end_stream() {
-                return Ok(chunk);
-            }
-            buffer.reserve_exact(reservation.reservation.get_reserved_bytes() as usize);
+    let create_error = |error| ApiError::illegal_argument(format!("cannot read request body: {error}"));
+    while let Some(part) = connection.read_body_part().await.map_err(create_error)? {
+        reservation.reserve_bytes((buffer.len() + part.len()) as u64)?;
+        if buffer.is_empty() && connection.is_body_finished() {
+            return Ok(part);
         }
-        buffer.extend_from_slice(&chunk);
+        buffer.extend_from_slice(&part);
     }
     Ok(buffer.into())
 }
@@ -160,8 +152,8 @@ impl Inflater {
     }
 }
 
-fn is_gzip(headers: &HeaderMap) -> Result<bool, ApiError> {
-    match headers.get(CONTENT_ENCODING).map(|value| value.to_str().unwrap_or("?").to_ascii_lowercase()).as_deref() {
+fn is_gzip(content_encoding: Option<&str>) -> Result<bool, ApiError> {
+    match content_encoding.map(str::to_ascii_lowercase).as_deref() {
         None | Some("identity") => Ok(false),
         Some("gzip" | "x-gzip") => Ok(true),
         Some(encoding) => {
@@ -172,8 +164,7 @@ fn is_gzip(headers: &HeaderMap) -> Result<bool, ApiError> {
 }
 
 /// Requires a JSON media type, which a web page cannot send to another origin without a CORS preflight.
-fn check_content_type(headers: &HeaderMap) -> Result<(), ApiError> {
-    let content_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
+fn check_content_type(content_type: &str) -> Result<(), ApiError> {
     let media_type = content_type.split(';').next().unwrap_or_default().trim_ascii();
     let subtype = media_type.rsplit(['/', '+']).next().unwrap_or_default();
     let is_json = ["json", "x-ndjson", "ndjson"].iter().any(|name| name.eq_ignore_ascii_case(subtype));

@@ -74,10 +74,6 @@ pub struct Reservation {
 }
 
 impl Reservation {
-    pub fn get_reserved_bytes(&self) -> u64 {
-        self.reserved_bytes
-    }
-
     /// Grows the reservation to at least `size_bytes`, or fails as `Overloaded`.
     pub fn reserve_bytes(&mut self, size_bytes: u64) -> Result<()> {
         let (budget, added_bytes) = (&self.budget, size_bytes.saturating_sub(self.reserved_bytes));

@@ -3,8 +3,7 @@
 //! Invariant: 429 and 503 mean that the request is never applied. An unknown outcome is always 504.
 
 use freshdex_core::{Error, ErrorKind};
-use http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
-use http::{HeaderValue, StatusCode};
+use http::StatusCode;
 
 use crate::response::{JsonBuffer, Response};
 
@@ -66,11 +65,11 @@ impl ApiError {
         self.write_body(&mut output);
         let mut response = output.into_response(self.status);
         let (name, value) = match self.status {
-            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => (RETRY_AFTER, "1"),
-            StatusCode::UNAUTHORIZED => (WWW_AUTHENTICATE, r#"Basic realm="Freshdex", charset="UTF-8""#),
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => ("retry-after", "1"),
+            StatusCode::UNAUTHORIZED => ("www-authenticate", r#"Basic realm="Freshdex", charset="UTF-8""#),
             _ => return response,
         };
-        response.headers_mut().insert(name, HeaderValue::from_static(value));
+        response.extra_headers.push((name, value.into()));
         response
     }
 }

@@ -1,8 +1,8 @@
 //! The OpenSearch-compatible REST layer: HTTP/1.1 in, [`freshdex_core::service::Service`] calls out.
 //!
-//! A request passes through `server` (connection), `access` (browser checks, API key), `route` and `parameters`,
-//! `admission`, `body` (size, memory budget, gzip) and one of the `handlers`. Every refusal of this crate precedes the
-//! call to the service, so a refused write is never applied.
+//! `server` assigns each connection to a `worker` thread. A request passes through `protocol`, `access` (browser checks,
+//! API key), `route` and `parameters`, `admission`, `body` (size, memory budget, gzip) and one of the `handlers`. Every
+//! refusal of a write precedes the call to the service, so a refused write is never applied.
 
 mod access;
 mod admission;
@@ -16,12 +16,14 @@ mod handlers;
 mod limits;
 mod metrics;
 mod parameters;
-mod queue_delay;
+mod protocol;
 mod response;
 mod route;
+mod scheduler;
 mod search;
 mod server;
 mod status_page;
+mod worker;
 mod write;
 
 pub use args::ApiArgs;

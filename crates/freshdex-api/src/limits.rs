@@ -4,15 +4,16 @@ use freshdex_core::{Error, Result};
 
 /// The largest body of any request other than `_bulk`.
 pub const MAX_SMALL_BODY_BYTES: u64 = freshdex_core::document::MAX_DOCUMENT_BYTES as u64;
-/// The largest request line with its headers. It is also the size limit of a connection's read buffer.
+/// The largest request line with its headers.
 pub const MAX_HEAD_BYTES: usize = 128 << 10;
+pub const MAX_HEADER_COUNT: usize = 100;
 pub const MAX_ACTION_LINE_BYTES: usize = 64 << 10;
 pub const MAX_KEY_BYTES: usize = 512;
 pub const MAX_BULK_ITEM_COUNT: usize = 100_000;
 pub const MAX_MULTI_GET_COUNT: usize = 10_000;
 pub const MAX_MULTI_SEARCH_COUNT: usize = 256;
-/// Gets and searches that are admitted and not answered.
-pub const MAX_READS_IN_FLIGHT: usize = 8192;
+/// Gets and searches that one HTTP thread has admitted and not answered.
+pub const MAX_READS_PER_THREAD: usize = 2048;
 /// The sources of one search or `_mget`, and the whole response of `_msearch`.
 pub const MAX_RESPONSE_BYTES: u64 = 100 << 20;
 /// Queries and analyzed tokens in one search.

@@ -1,19 +1,23 @@
 //! Assembles response bodies directly in their final buffer.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use freshdex_core::json::{self, JsonValue};
-use http::header::CONTENT_TYPE;
-use http::{HeaderValue, StatusCode};
-
-pub type Response = http::Response<Bytes>;
+use http::StatusCode;
 
 pub const JSON_CONTENT_TYPE: &str = "application/json; charset=UTF-8";
 
+pub struct Response {
+    pub status: StatusCode,
+    pub content_type: &'static str,
+    /// Names and values, which are written verbatim and so never contain text of a request.
+    pub extra_headers: Vec<(&'static str, Cow<'static, str>)>,
+    pub body: Bytes,
+}
+
 pub fn create_response(status: StatusCode, content_type: &'static str, body: impl Into<Bytes>) -> Response {
-    let mut response = Response::new(body.into());
-    *response.status_mut() = status;
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
-    response
+    Response { status, content_type, extra_headers: Vec::new(), body: body.into() }
 }
 
 /// Returns a 200 response, for endpoints whose speed does not matter.

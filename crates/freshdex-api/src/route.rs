@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use http::{Method, StatusCode};
+use http::StatusCode;
 use smallvec::SmallVec;
 
 use crate::access::Role;
@@ -64,14 +64,14 @@ pub struct Route<'a> {
 }
 
 /// Resolves `path`. `HEAD` resolves like `GET`, and the connection omits the body.
-pub fn resolve_route<'a>(method: &Method, path: &'a str) -> Result<Route<'a>, ApiError> {
+pub fn resolve_route<'a>(method: &str, path: &'a str) -> Result<Route<'a>, ApiError> {
     let trimmed_path = path.strip_prefix('/').unwrap_or(path);
     let segments: SmallVec<[&str; 4]> = trimmed_path.split_terminator('/').take(4).collect();
-    let method_name = if method == Method::HEAD { "GET" } else { method.as_str() };
+    let method_name = if method == "HEAD" { "GET" } else { method };
     let Some((endpoint, index_name, key)) = match_segments(method_name, &segments) else {
         let mut methods = vec!["GET", "POST", "PUT", "DELETE"];
         methods.retain(|method| match_segments(method, &segments).is_some());
-        let reason = format!("[{method} {path:.300}] is not supported");
+        let reason = format!("[{method:.100} {path:.300}] is not supported");
         return Err(match methods[..] {
             [] => ApiError::illegal_argument(reason),
             _ => {

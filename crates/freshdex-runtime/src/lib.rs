@@ -17,7 +17,7 @@ use futures::channel::oneshot;
 use futures::future::{AbortHandle, BoxFuture, Either};
 
 pub use simulated::SimulatedEnvironment;
-pub use threads::{ThreadEnvironment, Threads, get_thread_cpu_time};
+pub use threads::{ThreadEnvironment, Threads, get_thread_cpu_time, spawn_http_thread};
 
 /// A reading of one node's monotonic clock, as the time since an arbitrary origin.
 pub type Time = Duration;
@@ -27,7 +27,7 @@ pub type Time = Duration;
 pub enum Executor {
     /// The commit protocol, heartbeats, leases and WAL uploads.
     Control,
-    /// HTTP, short queries and the query messages between nodes.
+    /// The query messages between nodes, and the short queries that they request.
     Request,
     /// Uploads and downloads of table files.
     Transfer,

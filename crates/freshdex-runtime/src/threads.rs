@@ -12,6 +12,9 @@ use tokio::runtime::{Builder, Handle};
 use crate::priority::{IdleJobs, set_thread_niceness};
 use crate::{Environment, Executor, Pool, Runtime, Time};
 
+/// Of the threads that run short queries.
+const REQUEST_NICENESS: i32 = 2;
+
 /// Owns a node's threads. Dropping it abandons their tasks and jobs.
 pub struct Threads {
     runtimes: Vec<tokio::runtime::Runtime>,
@@ -31,7 +34,8 @@ impl Threads {
     /// Starts threads for `core_count` cores.
     pub fn start(core_count: usize) -> io::Result<Self> {
         let half_count = core_count.div_ceil(2);
-        let executors = [("control", 1, 0), ("request", core_count, 2), ("transfer", core_count.div_ceil(8), 4)];
+        let executors =
+            [("control", 1, 0), ("request", core_count, REQUEST_NICENESS), ("transfer", core_count.div_ceil(8), 4)];
         let pools = [
             ("apply", core_count, 0),
             ("query", half_count, 4),
@@ -83,6 +87,16 @@ fn build_runtime(builder: &mut Builder, name: &str, niceness: i32) -> io::Result
         .thread_keep_alive(Duration::MAX / 4)
         .on_thread_start(move || set_thread_niceness(niceness))
         .build()
+}
+
+/// Starts a thread that runs the future of `create_future` on a Tokio runtime of its own, and ends with it.
+pub fn spawn_http_thread<F: Future<Output = ()>>(create_future: impl FnOnce() -> F + Send + 'static) -> io::Result<()> {
+    let runtime = Builder::new_current_thread().enable_all().thread_name("http-blocking").build()?;
+    let run_thread = move || {
+        set_thread_niceness(REQUEST_NICENESS);
+        runtime.block_on(create_future());
+    };
+    std::thread::Builder::new().name("http".into()).spawn(run_thread).map(drop)
 }
 
 fn read_clock(clock_id: ClockId) -> Duration {

@@ -6,6 +6,7 @@ mod null_service;
 mod workload;
 
 use std::hint::black_box;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use freshdex_core::service::Index;
 use freshdex_runtime::get_thread_cpu_time;
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::TokioIo;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 
@@ -82,19 +84,21 @@ fn measure_server(
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let address = listener.local_addr().unwrap();
         let (shutdown_sender, shutdown_receiver) = tokio::sync::oneshot::channel::<()>();
-        let start_time = get_thread_cpu_time();
-        std::thread::scope(|scope| {
-            scope.spawn(|| {
+        let get_process_cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap();
+        let start_time = get_process_cpu_time();
+        let client_cpu_time = std::thread::scope(|scope| {
+            let client = scope.spawn(|| {
                 let connections = (0..connection_count).map(|first_index| run_connection(address, first_index));
                 create_runtime().block_on(futures::future::join_all(connections));
                 drop(shutdown_sender);
+                get_thread_cpu_time()
             });
-            let service = Arc::new(NullService::new(index.clone()));
-            runtime
-                .block_on(serve(listener, service, &ApiArgs::default(), async { _ = shutdown_receiver.await }))
-                .unwrap();
+            let (service, shutdown) =
+                (Arc::new(NullService::new(index.clone())), async { _ = shutdown_receiver.await });
+            runtime.block_on(serve(listener, service, &ApiArgs::default(), NonZeroUsize::MIN, shutdown)).unwrap();
+            client.join().unwrap()
         });
-        (get_thread_cpu_time() - start_time).as_nanos() as f64 / request_count as f64
+        (get_process_cpu_time() - start_time - client_cpu_time).as_nanos() as f64 / request_count as f64
     });
 }
 

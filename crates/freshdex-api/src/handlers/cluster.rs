@@ -124,7 +124,7 @@ fn create_health_response(status: &ClusterStatus, is_timed_out: bool) -> Respons
         "active_shards_percent_as_number": if total_count == 0 { 100.0 } else { 100.0 * active_count as f64 / total_count as f64 },
     }));
     if is_timed_out {
-        *response.status_mut() = StatusCode::REQUEST_TIMEOUT;
+        response.status = StatusCode::REQUEST_TIMEOUT;
     }
     response
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use freshdex_core::export::ExportPage;
-use http::{HeaderValue, StatusCode};
+use http::StatusCode;
 use serde_json::json;
 
 use super::Request;
@@ -53,10 +53,7 @@ pub async fn read_export_page(request: &mut Request<'_>) -> Result<Response, Api
     };
     let body = request.api.body_reader.run_sized_work(size_bytes, write_page).await?;
     let mut response = create_response(StatusCode::OK, "application/x-ndjson", body);
-    if let Some(cursor) = next_cursor {
-        let value = HeaderValue::try_from(cursor.to_string()).expect("a cursor consists of digits and hyphens");
-        response.headers_mut().insert(NEXT_CURSOR_HEADER, value);
-    }
+    response.extra_headers.extend(next_cursor.map(|cursor| (NEXT_CURSOR_HEADER, cursor.to_string().into())));
     Ok(response)
 }
 

@@ -1,6 +1,7 @@
 //! `_bulk`, and the single-document writes.
 
 use std::borrow::Cow;
+use std::pin::Pin;
 
 use freshdex_core::json::decode_text;
 use freshdex_core::operation::OperationResult;
@@ -11,6 +12,7 @@ use super::Request;
 use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::response::{JSON_CONTENT_TYPE, Response, create_response};
+use crate::scheduler::defer_completion;
 use crate::write::{Action, ActionMetadata, Batch, ResponseFormat, find_bulk_index_name, parse_bulk};
 
 /// Writing one item of a response takes as long as parsing about this many bytes.
@@ -65,7 +67,7 @@ async fn commit_batch(
     if operation_count == 0 {
         return Ok(Vec::new());
     }
-    let results = api.service.write_batch(index, shards).await?;
+    let results = defer_completion(Pin::new(&mut api.service.write_batch(index, shards))).await?;
     api.metrics.record_batch(operation_count, body_bytes as u64);
     Ok(results)
 }

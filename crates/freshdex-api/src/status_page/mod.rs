@@ -3,8 +3,7 @@
 //! The script writes names from the cluster only through `textContent`, and the content security policy forbids
 //! inline code and other origins.
 
-use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, X_CONTENT_TYPE_OPTIONS};
-use http::{HeaderValue, StatusCode};
+use http::StatusCode;
 
 use crate::response::{Response, create_response};
 
@@ -30,11 +29,11 @@ impl Asset {
     pub fn to_response(&self) -> Response {
         let mut response = create_response(StatusCode::OK, self.content_type, self.content);
         let headers = [
-            (CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'"),
-            (X_CONTENT_TYPE_OPTIONS, "nosniff"),
-            (CACHE_CONTROL, "no-cache"),
+            ("content-security-policy", "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'"),
+            ("x-content-type-options", "nosniff"),
+            ("cache-control", "no-cache"),
         ];
-        response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+        response.extra_headers.extend(headers.map(|(name, value)| (name, value.into())));
         response
     }
 }

@@ -12,9 +12,9 @@ use crate::harness::{TestServer, send_on_stream};
 use crate::write::BULK;
 
 const MIB: usize = 1 << 20;
-const BULK_HEAD: &str = "POST /shop/_bulk HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/x-ndjson\r\n";
+pub const BULK_HEAD: &str = "POST /shop/_bulk HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/x-ndjson\r\n";
 
-fn pad_bulk(size_bytes: usize) -> String {
+pub fn pad_bulk(size_bytes: usize) -> String {
     format!("{BULK}{}", " ".repeat(size_bytes - BULK.len()))
 }
 
@@ -24,13 +24,13 @@ fn compress_text(text: &str) -> Vec<u8> {
     encoder.finish().unwrap()
 }
 
-async fn send_text(server: &TestServer, text: &str) -> TcpStream {
+pub async fn send_text(server: &TestServer, text: &str) -> TcpStream {
     let mut socket = server.open_socket().await;
     socket.write_all(text.as_bytes()).await.unwrap();
     socket
 }
 
-async fn read_until_closed(mut socket: TcpStream) -> String {
+pub async fn read_until_closed(mut socket: TcpStream) -> String {
     let mut text = String::new();
     socket.read_to_string(&mut text).await.unwrap();
     text

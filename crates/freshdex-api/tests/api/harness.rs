@@ -1,6 +1,7 @@
 //! A server on a loopback port, with the index `shop`, and a client for it.
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -76,8 +77,8 @@ impl TestServer {
         let address = listener.local_addr().unwrap();
         let (shutdown_sender, shutdown_receiver) = oneshot::channel();
         let served = service.clone();
-        let task =
-            tokio::spawn(async move { serve(listener, served, &args, async { _ = shutdown_receiver.await }).await });
+        let (thread_count, shutdown) = (NonZeroUsize::new(2).unwrap(), async { _ = shutdown_receiver.await });
+        let task = tokio::spawn(async move { serve(listener, served, &args, thread_count, shutdown).await });
         Self { address, service, shutdown_sender: Some(shutdown_sender), task }
     }
 

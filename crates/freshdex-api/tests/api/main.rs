@@ -7,6 +7,7 @@ mod fuzz;
 mod get;
 mod harness;
 mod mock_service;
+mod protocol;
 mod query;
 mod response_budget;
 mod search;

@@ -132,11 +132,12 @@ impl NodeArgs {
 /// Runs the node until SIGTERM or SIGINT, then drains it. A second signal skips the drain.
 pub fn run(args: NodeArgs, available_core_count: usize) -> anyhow::Result<()> {
     args.validate_options()?;
-    let threads = Threads::start(args.cores.map_or(available_core_count, usize::from))?;
-    threads.get_handle(Executor::Request).block_on(run_node(args, &threads))
+    let core_count = args.cores.or(NonZeroUsize::new(available_core_count)).unwrap_or(NonZeroUsize::MIN);
+    let threads = Threads::start(core_count.get())?;
+    threads.get_handle(Executor::Request).block_on(run_node(args, &threads, core_count))
 }
 
-async fn run_node(args: NodeArgs, threads: &Threads) -> anyhow::Result<()> {
+async fn run_node(args: NodeArgs, threads: &Threads, core_count: NonZeroUsize) -> anyhow::Result<()> {
     let (runtime, control) = (threads.get_runtime(), threads.get_handle(Executor::Control));
     let counters = Arc::default();
     let create_store = || {
@@ -190,7 +191,7 @@ async fn run_node(args: NodeArgs, threads: &Threads) -> anyhow::Result<()> {
             () = second_signal => std::process::exit(1),
         }
     };
-    freshdex_api::serve(http_listener, node.clone(), &args.api, shutdown).await
+    freshdex_api::serve(http_listener, node.clone(), &args.api, core_count, shutdown).await
 }
 
 fn bind_listener(option: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {

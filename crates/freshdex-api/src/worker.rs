@@ -1,0 +1,168 @@
+//! One HTTP thread, which owns its connections from their first request to their end.
+//!
+//! A running request is never cancelled, not even when its client disconnects: a commit that is abandoned halfway
+//! would delay every later write of its shards until it is resolved.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use tokio::net::TcpStream;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::{MissedTickBehavior, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::admission::ReadAdmission;
+use crate::dispatch::Api;
+use crate::error::ApiError;
+use crate::protocol::{Connection, Stream};
+use crate::response::Response;
+use crate::scheduler::Scheduler;
+
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Connections have no timers. All of them are woken this many times per idle timeout instead.
+const IDLE_CHECKS_PER_TIMEOUT: u32 = 16;
+/// A thread with this many running requests starts its passes [`COALESCING_INTERVAL`] apart. Those are mostly writes,
+/// which wait far longer for the store, and a wake-up costs about as much as a request (`journal/threads.md`).
+const COALESCING_REQUEST_COUNT: usize = 384;
+const COALESCING_INTERVAL: Duration = Duration::from_micros(500);
+
+/// The state that all threads share.
+pub struct Server {
+    pub api: Api,
+    pub tls_acceptor: Option<TlsAcceptor>,
+    pub idle_timeout: Duration,
+    /// Responses carry `Connection: close`.
+    pub is_draining: AtomicBool,
+}
+
+pub enum Command {
+    /// The thread drops the permit and the counter's reference when the connection ends.
+    ServeSocket {
+        socket: std::net::TcpStream,
+        permit: OwnedSemaphorePermit,
+        connection_counter: Arc<()>,
+    },
+    CloseIdleConnections,
+}
+
+struct Worker {
+    server: Arc<Server>,
+    admission: RefCell<ReadAdmission>,
+    pass_start_time: Cell<Instant>,
+    running_request_count: Cell<usize>,
+    is_closing: Cell<bool>,
+}
+
+/// Serves connections until `commands` closes. It must be the only future of its runtime, because it blocks.
+pub async fn run_worker(server: Arc<Server>, mut commands: mpsc::UnboundedReceiver<Command>) {
+    let mut idle_checks =
+        tokio::time::interval((server.idle_timeout / IDLE_CHECKS_PER_TIMEOUT).max(Duration::from_millis(1)));
+    idle_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let worker = &Worker {
+        server,
+        admission: RefCell::new(ReadAdmission::new(Instant::now())),
+        pass_start_time: Cell::new(Instant::now()),
+        running_request_count: Cell::new(0),
+        is_closing: Cell::new(false),
+    };
+    let mut scheduler = Scheduler::default();
+    let run_passes = poll_fn(|context| {
+        while let Poll::Ready(command) = commands.poll_recv(context) {
+            match command {
+                Some(Command::ServeSocket { socket, permit, connection_counter }) => {
+                    scheduler.spawn_task(Box::pin(async move {
+                        worker.serve_socket(socket).await;
+                        drop((connection_counter, permit));
+                    }));
+                }
+                Some(Command::CloseIdleConnections) => {
+                    worker.is_closing.set(true);
+                    scheduler.wake_all_tasks();
+                }
+                None => return Poll::Ready(()),
+            }
+        }
+        while idle_checks.poll_tick(context).is_ready() {
+            scheduler.wake_all_tasks();
+        }
+        let start_time = Instant::now();
+        worker.pass_start_time.set(start_time);
+        scheduler.run_pass(start_time);
+        let duration = start_time.elapsed();
+        worker.admission.borrow_mut().finish_pass(start_time + duration, duration);
+        if worker.running_request_count.get() >= COALESCING_REQUEST_COUNT && !scheduler.has_deferred_tasks() {
+            std::thread::sleep(COALESCING_INTERVAL.saturating_sub(duration));
+        }
+        scheduler.register_waker(context.waker());
+        Poll::Pending
+    });
+    // Tokio's budget of operations per poll would end every long pass early.
+    tokio::task::unconstrained(run_passes).await;
+}
+
+impl Worker {
+    async fn serve_socket(&self, socket: std::net::TcpStream) {
+        let connection_count = &self.server.api.metrics.connection_count;
+        connection_count.fetch_add(1, Relaxed);
+        match Box::pin(self.open_stream(socket)).await {
+            Ok(stream) => self.serve_requests(&mut Connection::new(stream)).await,
+            Err(error) => tracing::debug!(%error, "cannot start an HTTP connection"),
+        }
+        connection_count.fetch_sub(1, Relaxed);
+    }
+
+    async fn open_stream(&self, socket: std::net::TcpStream) -> io::Result<Stream> {
+        socket.set_nodelay(true)?;
+        let socket = TcpStream::from_std(socket)?;
+        Ok(match &self.server.tls_acceptor {
+            None => Stream::Left(socket),
+            Some(acceptor) => Stream::Right(Box::new(timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??)),
+        })
+    }
+
+    async fn serve_requests(&self, connection: &mut Connection) {
+        loop {
+            let head = self.wait_for_client(pin!(connection.read_head()), &self.is_closing).await;
+            let result = match head {
+                Some(Ok(Some(head_bytes))) => self.serve_request(connection, &head_bytes).await,
+                Some(Err(error)) => Err(error),
+                Some(Ok(None)) | None => return,
+            };
+            let is_last = result.is_err() || self.server.is_draining.load(Relaxed);
+            let response = result.unwrap_or_else(|error| error.to_response());
+            let send = pin!(connection.send_response(response, is_last));
+            if !matches!(self.wait_for_client(send, &Cell::new(false)).await, Some(Ok(true))) {
+                return;
+            }
+        }
+    }
+
+    /// Fails only if the head is malformed.
+    async fn serve_request(&self, connection: &mut Connection, head_bytes: &[u8]) -> Result<Response, ApiError> {
+        let head = connection.start_request(head_bytes)?;
+        self.running_request_count.update(|count| count + 1);
+        let response = self.server.api.handle_request(&head, connection, &self.admission).await;
+        self.running_request_count.update(|count| count - 1);
+        Ok(response)
+    }
+
+    /// Returns `None` if `transfer` is pending after the idle timeout, or while `is_cancelled` is set.
+    fn wait_for_client<F: Future>(
+        &self,
+        mut transfer: Pin<&mut F>,
+        is_cancelled: &Cell<bool>,
+    ) -> impl Future<Output = Option<F::Output>> {
+        let start_time = self.pass_start_time.get();
+        poll_fn(move |context| match transfer.as_mut().poll(context) {
+            Poll::Pending if is_cancelled.get() => Poll::Ready(None),
+            Poll::Pending if self.pass_start_time.get() - start_time > self.server.idle_timeout => Poll::Ready(None),
+            poll => poll.map(Some),
+        })
+    }
+}
