@@ -21,6 +21,7 @@ mod results;
 mod row_set;
 mod scorer;
 mod search;
+mod simd;
 mod span;
 mod vector_scan;
 

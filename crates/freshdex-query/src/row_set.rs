@@ -3,9 +3,11 @@
 use std::ops::ControlFlow;
 
 use freshdex_core::{Result, RowId};
-use freshdex_shard::{AttributeColumn, BLOCK_ROW_COUNT, Cell};
+use freshdex_shard::{AttributeColumn, BLOCK_ROW_COUNT, Cell, SPAN_BLOCK_COUNT};
 
 use crate::Budget;
+use crate::filter::access::{BLOCK_NANOS, CELL_NANOS};
+use crate::simd::{list_rows, run_vectorized};
 
 /// Rows per block; a block's rows are the bits of one `u64` mask.
 pub(crate) const BLOCK_SIZE: u32 = BLOCK_ROW_COUNT as u32;
@@ -15,6 +17,9 @@ pub(crate) const BATCH_ROW_COUNT: usize = 256;
 
 /// Reading a whole block of a column is cheaper than reading this many of its cells one by one.
 pub(crate) const BLOCK_READ_MIN_ROW_COUNT: u32 = 6;
+
+/// From this many rows per block on, a set's cells are copied from whole spans of a column and not gathered.
+const SPAN_READ_MIN_ROW_COUNT: usize = 2;
 
 /// Iterates over the rows of `block` whose bits are set in `mask`, ascending.
 #[inline]
@@ -80,48 +85,52 @@ impl RowSet {
         }
     }
 
-    /// Visits all rows in ascending batches of about [`BATCH_ROW_COUNT`].
+    /// Visits all rows in ascending batches of at most [`BATCH_ROW_COUNT`].
     pub fn visit_batches<B>(&self, mut visit: impl FnMut(&[RowId]) -> ControlFlow<B>) -> ControlFlow<B> {
         match self {
             Self::Sparse(row_ids) => row_ids.chunks(BATCH_ROW_COUNT).try_for_each(visit),
             Self::Dense { masks, .. } => {
-                let mut batch = Vec::with_capacity(BATCH_ROW_COUNT + BLOCK_ROW_COUNT);
-                for (block, &mask) in (0..).zip(masks) {
-                    batch.extend(iterate_mask(block, mask));
-                    if batch.len() >= BATCH_ROW_COUNT {
-                        visit(&batch)?;
-                        batch.clear();
-                    }
+                let (mut batch, mut buffer) = (Vec::new(), Vec::new());
+                for (first_block, masks) in (0..).step_by(SPAN_BLOCK_COUNT).zip(masks.chunks(SPAN_BLOCK_COUNT)) {
+                    batch.extend_from_slice(list_rows(first_block, masks, &mut buffer));
+                    let full_row_count = batch.len() - batch.len() % BATCH_ROW_COUNT;
+                    batch[..full_row_count].chunks(BATCH_ROW_COUNT).try_for_each(&mut visit)?;
+                    batch.drain(..full_row_count);
                 }
                 visit(&batch)
             }
         }
     }
 
-    /// Visits each row with its cell of `column`, in ascending order.
+    /// Visits the rows in ascending batches, with their cells of `column`.
     #[inline]
-    pub fn visit_cells(
+    pub fn visit_cell_batches(
         &self,
         column: AttributeColumn<'_>,
         budget: &Budget<'_>,
-        mut visit: impl FnMut(RowId, Cell),
+        mut visit: impl FnMut(&[RowId], &[Cell]),
     ) -> Result<()> {
-        match self {
-            Self::Dense { masks, row_count } if *row_count >= masks.len() * BLOCK_READ_MIN_ROW_COUNT as usize => {
-                let mut cells = [0; BLOCK_ROW_COUNT];
-                for (block, &mask) in (0..).zip(masks).filter(|(_, mask)| **mask != 0) {
-                    budget.charge_work(100)?;
-                    column.read_block(block, &mut cells);
-                    iterate_mask(block, mask).for_each(|row_id| visit(row_id, cells[(row_id % BLOCK_SIZE) as usize]));
-                }
+        let mut cells = Vec::new();
+        if let Self::Dense { masks, row_count } = self
+            && *row_count >= masks.len() * SPAN_READ_MIN_ROW_COUNT
+        {
+            let mut row_ids = Vec::new();
+            for (first_block, masks) in (0..).step_by(SPAN_BLOCK_COUNT).zip(masks.chunks(SPAN_BLOCK_COUNT)) {
+                let row_ids = list_rows(first_block, masks, &mut row_ids);
+                cells.resize(cells.len().max(row_ids.len()), 0);
+                column.read_span_cells(first_block, masks, row_ids, &mut cells);
+                visit(row_ids, &cells[..row_ids.len()]);
+                budget.charge_work(masks.len() as u64 * BLOCK_NANOS + 2 * row_ids.len() as u64)?;
             }
-            _ => {
-                let _: ControlFlow<()> = self.visit_batches(|row_ids| {
-                    row_ids.iter().for_each(|&row_id| column.prefetch_cell(row_id));
-                    row_ids.iter().for_each(|&row_id| visit(row_id, column.get_cell(row_id)));
-                    budget.charge_work(row_ids.len() as u64 * 10).map_or(ControlFlow::Break(()), ControlFlow::Continue)
-                });
-            }
+        } else {
+            let _: ControlFlow<()> = self.visit_batches(|row_ids| {
+                cells.resize(row_ids.len(), 0);
+                column.read_cells(row_ids, &mut cells);
+                visit(row_ids, &cells);
+                budget
+                    .charge_work(row_ids.len() as u64 * CELL_NANOS)
+                    .map_or(ControlFlow::Break(()), ControlFlow::Continue)
+            });
         }
         budget.check_never_exceeded()
     }
@@ -152,23 +161,25 @@ impl RowSetBuilder {
                 self.convert_to_dense();
             }
         } else {
-            for row_id in row_ids {
-                let (mask, bit) = (&mut self.masks[(row_id / BLOCK_SIZE) as usize], 1 << (row_id % BLOCK_SIZE));
-                self.dense_row_count += usize::from(*mask & bit == 0);
-                *mask |= bit;
-            }
+            let masks = &mut self.masks[..];
+            let insert_row = |row_id: RowId| {
+                let (mask, bit) = (&mut masks[(row_id / BLOCK_SIZE) as usize], 1 << (row_id % BLOCK_SIZE));
+                usize::from(std::mem::replace(mask, *mask | bit) & bit == 0)
+            };
+            self.dense_row_count += row_ids.into_iter().map(insert_row).sum::<usize>();
         }
     }
 
     /// Inserts the rows of the span `masks`, which starts at `first_block`.
     pub fn insert_span(&mut self, first_block: u32, masks: &[u64]) {
-        for (block, &mask) in (first_block..).zip(masks).filter(|(_, mask)| **mask != 0) {
-            if self.masks.is_empty() {
-                self.insert_rows(iterate_mask(block, mask))
-            } else {
-                self.insert_mask(block, mask)
-            }
+        if self.masks.is_empty() {
+            return self.insert_rows((first_block..).zip(masks).flat_map(|(block, &mask)| iterate_mask(block, mask)));
         }
+        let own_masks = &mut self.masks[first_block as usize..];
+        let insert_mask = |(own_mask, &mask): (&mut u64, &u64)| {
+            (mask & !std::mem::replace(own_mask, *own_mask | mask)).count_ones() as usize
+        };
+        self.dense_row_count += run_vectorized(|| own_masks.iter_mut().zip(masks).map(insert_mask).sum::<usize>());
     }
 
     /// Returns whether more than `row_count` distinct rows were inserted.
@@ -187,13 +198,6 @@ impl RowSetBuilder {
         } else {
             RowSet::Dense { masks: self.masks, row_count: self.dense_row_count }
         }
-    }
-
-    #[inline]
-    fn insert_mask(&mut self, block: u32, mask: u64) {
-        let block_mask = &mut self.masks[block as usize];
-        self.dense_row_count += (mask & !*block_mask).count_ones() as usize;
-        *block_mask |= mask;
     }
 
     fn convert_to_dense(&mut self) {

@@ -3,25 +3,20 @@
 //! Rows are read in ascending order, so a floating-point sum does not depend on the plan or the replica.
 
 use std::cmp::Reverse;
-use std::ops::Range;
 
 use foldhash::HashMap;
-use freshdex_core::schema::FieldKind;
-use freshdex_core::search::{
-    Aggregation, AggregationKind, AggregationRange, AggregationResult, Bucket, Statistics, TermsOrder,
-};
+use freshdex_core::search::{Aggregation, AggregationKind, AggregationResult, Bucket, TermsOrder};
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, Result, RowId};
-use freshdex_shard::{KeywordId, MISSING_CELL, MULTIPLE_CELL, decode_float};
-use smallvec::SmallVec;
+use freshdex_shard::KeywordId;
 
-use super::{EMPTY_STATISTICS, MAX_PARTIAL_BUCKET_COUNT};
-use crate::Budget;
+use super::MAX_PARTIAL_BUCKET_COUNT;
+use super::values::{Bucketing, compute_statistics, count_ranges, visit_bucket_keys};
 use crate::context::SearchContext;
 use crate::filter::Filter;
 use crate::filter::access::AccessPlan;
 use crate::filter::attribute::Attribute;
-use crate::row_set::{BATCH_ROW_COUNT, RowSet};
+use crate::row_set::RowSet;
 
 /// Bucket keys below this bound are counted in an array, all others in a hash map.
 const MIN_ARRAY_KEY_BOUND: usize = 4096;
@@ -45,13 +40,6 @@ fn validate_children(parent: &Aggregation) -> Result<()> {
         ))),
         _ => validate_children(child),
     })
-}
-
-/// Maps a value to the keys of its buckets: the cell itself, a range's position or a histogram bucket's index.
-enum Bucketing<'a> {
-    Terms,
-    Ranges(&'a [AggregationRange]),
-    Histogram { interval: f64, offset: f64 },
 }
 
 struct Collector<'a> {
@@ -185,6 +173,16 @@ impl Collector<'_> {
         if !is_local_order_final || counts.len() <= bucket_limit {
             return 0;
         }
+        let sum_counts = |counts: &[(i64, u32)]| -> u64 {
+            let row_counts = counts.iter().map(|&(_, row_count)| u64::from(row_count));
+            row_counts.filter(|&row_count| row_count >= minimum_row_count).sum()
+        };
+        let total_row_count = sum_counts(counts);
+        if order == TermsOrder::CountDescending {
+            // Strings are read only for the terms that tie with the last one.
+            let &mut (_, last_count) = counts.select_nth_unstable_by_key(bucket_limit, |count| Reverse(count.1)).1;
+            counts.retain(|&(_, row_count)| row_count >= last_count);
+        }
         let get_value = |key| (attribute.get_keyword(key), key);
         counts.select_nth_unstable_by(bucket_limit, |left, right| match order {
             TermsOrder::CountDescending => {
@@ -193,144 +191,7 @@ impl Collector<'_> {
             TermsOrder::KeyAscending => get_value(left.0).cmp(&get_value(right.0)),
             TermsOrder::KeyDescending => get_value(right.0).cmp(&get_value(left.0)),
         });
-        let row_counts = counts.drain(bucket_limit..).map(|(_, row_count)| u64::from(row_count));
-        row_counts.filter(|&row_count| row_count >= minimum_row_count).sum()
+        counts.truncate(bucket_limit);
+        total_row_count - sum_counts(counts)
     }
-}
-
-/// Converts a value of a numeric attribute to the user's units.
-#[inline]
-fn convert_to_number(kind: FieldKind, value: i64) -> f64 {
-    match kind {
-        FieldKind::Float | FieldKind::Double => decode_float(value),
-        FieldKind::ScaledFloat { scaling_factor } => value as f64 / scaling_factor,
-        _ => value as f64,
-    }
-}
-
-/// Returns the row count of each range. The column is read once, and the comparisons have no branches.
-fn count_ranges(
-    attribute: Attribute<'_>,
-    ranges: &[AggregationRange],
-    rows: &RowSet,
-    budget: &Budget<'_>,
-) -> Result<Vec<u32>> {
-    let bounds: Vec<_> = ranges.iter().map(convert_to_bounds).collect();
-    let mut counts = vec![0; ranges.len()];
-    let count_numbers = |numbers: &mut Vec<f64>, counts: &mut [u32]| {
-        if budget.charge_work((numbers.len() * bounds.len()) as u64).is_ok() {
-            for (count, bounds) in counts.iter_mut().zip(&bounds) {
-                let is_member = |number: f64| (bounds.start <= number) & (number < bounds.end);
-                *count += numbers.iter().map(|&number| u64::from(is_member(number))).sum::<u64>() as u32;
-            }
-        }
-        numbers.clear();
-    };
-    let mut numbers = Vec::with_capacity(BATCH_ROW_COUNT);
-    rows.visit_cells(attribute.column, budget, |row_id, cell| match cell {
-        MISSING_CELL => {}
-        MULTIPLE_CELL => {
-            let values = attribute.column.get_values(row_id);
-            if budget.charge_work((values.len() * bounds.len()) as u64).is_ok() {
-                for (count, bounds) in counts.iter_mut().zip(&bounds) {
-                    let is_member = |&value| bounds.contains(&convert_to_number(attribute.kind, value));
-                    *count += u32::from(values.iter().any(is_member));
-                }
-            }
-        }
-        value => {
-            numbers.push(convert_to_number(attribute.kind, value));
-            if numbers.len() == BATCH_ROW_COUNT {
-                count_numbers(&mut numbers, &mut counts);
-            }
-        }
-    })?;
-    count_numbers(&mut numbers, &mut counts);
-    budget.check_never_exceeded().map(|()| counts)
-}
-
-fn convert_to_bounds(range: &AggregationRange) -> Range<f64> {
-    range.from.unwrap_or(f64::NEG_INFINITY)..range.to.unwrap_or(f64::INFINITY)
-}
-
-/// Visits each row once per bucket that it belongs to.
-#[inline]
-fn visit_bucket_keys(
-    attribute: Attribute<'_>,
-    bucketing: &Bucketing<'_>,
-    rows: &RowSet,
-    budget: &Budget<'_>,
-    mut visit: impl FnMut(RowId, i64),
-) -> Result<()> {
-    let kind = attribute.kind;
-    match *bucketing {
-        Bucketing::Terms => visit_distinct_keys(attribute, rows, budget, |value| value, visit),
-        Bucketing::Histogram { interval, offset } => {
-            let compute_index = |value| {
-                // Equals `floor`, which is a library call on the baseline x86-64 target.
-                let quotient = (convert_to_number(kind, value) - offset) / interval;
-                (quotient as i64).saturating_sub(i64::from(quotient < quotient as i64 as f64))
-            };
-            visit_distinct_keys(attribute, rows, budget, compute_index, visit)
-        }
-        Bucketing::Ranges(ranges) => (0..).zip(ranges).try_for_each(|(position, range)| {
-            let bounds = convert_to_bounds(range);
-            rows.visit_cells(attribute.column, budget, |row_id, cell| {
-                let mut is_member = false;
-                attribute
-                    .visit_values(row_id, cell, |value| is_member |= bounds.contains(&convert_to_number(kind, value)));
-                if is_member {
-                    visit(row_id, position);
-                }
-            })
-        }),
-    }
-}
-
-/// Visits each row once per distinct key of its values. `compute_key` must be monotonic.
-#[inline]
-fn visit_distinct_keys(
-    attribute: Attribute<'_>,
-    rows: &RowSet,
-    budget: &Budget<'_>,
-    compute_key: impl Fn(i64) -> i64,
-    mut visit: impl FnMut(RowId, i64),
-) -> Result<()> {
-    rows.visit_cells(attribute.column, budget, |row_id, cell| match cell {
-        MISSING_CELL => {}
-        MULTIPLE_CELL => {
-            let mut keys: SmallVec<[i64; 8]> =
-                attribute.column.get_values(row_id).iter().copied().map(&compute_key).collect();
-            keys.dedup();
-            keys.into_iter().for_each(|key| visit(row_id, key));
-        }
-        value => visit(row_id, compute_key(value)),
-    })
-}
-
-fn compute_statistics(attribute: Attribute<'_>, rows: &RowSet, budget: &Budget<'_>) -> Result<Statistics> {
-    let (mut value_count, mut min, mut max) = (0, i64::MAX, i64::MIN);
-    let (mut integer_sum, mut float_sum) = (0_i128, 0.0);
-    let is_float = attribute.is_float();
-    rows.visit_cells(attribute.column, budget, |row_id, cell| {
-        attribute.visit_values(row_id, cell, |value| {
-            (value_count, min, max) = (value_count + 1, min.min(value), max.max(value));
-            if is_float {
-                float_sum += decode_float(value);
-            } else {
-                integer_sum += i128::from(value);
-            }
-        });
-    })?;
-    let sum = match attribute.kind {
-        _ if value_count == 0 => return Ok(EMPTY_STATISTICS),
-        FieldKind::ScaledFloat { scaling_factor } => integer_sum as f64 / scaling_factor,
-        _ => integer_sum as f64 + float_sum,
-    };
-    Ok(Statistics {
-        value_count,
-        min: convert_to_number(attribute.kind, min),
-        max: convert_to_number(attribute.kind, max),
-        sum,
-    })
 }

@@ -2,6 +2,7 @@
 
 mod collect;
 mod merge;
+mod values;
 
 pub(crate) use collect::collect_aggregations;
 use freshdex_core::search::Statistics;

@@ -7,13 +7,13 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use freshdex_core::{Result, RowId};
-use freshdex_shard::{AttributeIndex, IndexKey, MISSING_CELL, MULTIPLE_CELL, Snapshot};
+use freshdex_shard::{AttributeIndex, IndexRanges, MISSING_CELL, MULTIPLE_CELL, Snapshot};
 
 use super::Filter;
 use super::text::TextClause;
 use crate::Budget;
 use crate::context::SearchContext;
-use crate::row_set::{BATCH_ROW_COUNT, RowSet, RowSetBuilder, ScoredRows};
+use crate::row_set::{RowSet, RowSetBuilder, ScoredRows};
 use crate::span::{SpanMasks, list_spans};
 
 /// Estimated cost of evaluating one leaf of a filter for one block.
@@ -22,11 +22,14 @@ pub(crate) const BLOCK_NANOS: u64 = 15;
 /// Estimated cost of looking up each cell of a block in a set of values.
 const LOOKUP_BLOCK_NANOS: u64 = 250;
 
-/// Estimated cost of reading one index entry and checking its row.
-const ENTRY_NANOS: u64 = 20;
+/// Estimated cost of reading one index entry and checking that it is live.
+const ENTRY_NANOS: u64 = 8;
 
-/// Estimated cost of positioning a cursor in all sources of an attribute index.
-const SEEK_NANOS: u64 = 2000;
+/// Estimated cost of reading one row's cell as part of a batch.
+pub(crate) const CELL_NANOS: u64 = 4;
+
+/// An index is searched for at most one value per this much of a scan's cost, which is about eight searches' worth.
+const SCAN_NANOS_PER_SEEK: u64 = 2000;
 
 /// Returns the estimated cost of evaluating `filter` on every block.
 pub(crate) fn estimate_scan_nanos(snapshot: &Snapshot, filter: &Filter<'_>) -> u64 {
@@ -47,7 +50,7 @@ pub(crate) struct IndexPath<'a> {
 }
 
 enum CandidateSource<'a> {
-    Attribute { index: AttributeIndex<'a>, ranges: Vec<(IndexKey, IndexKey)> },
+    Attribute(Box<IndexRanges<'a>>),
     Text(Rc<TextClause<'a>>),
     Rows(Rc<ScoredRows>),
     Union(Vec<IndexPath<'a>>),
@@ -93,7 +96,7 @@ impl<'a> IndexPath<'a> {
         };
         let residual =
             if is_exact { filter.remove_conjuncts(|other| std::ptr::eq(other, conjunct)) } else { filter.clone() };
-        let cost_nanos = source_nanos + candidate_count * residual.count_leaves().min(2) * ENTRY_NANOS / 3;
+        let cost_nanos = source_nanos + candidate_count * residual.count_leaves().min(2) * CELL_NANOS;
         Some(Self { cost_nanos, candidate_count, source, residual })
     }
 
@@ -102,30 +105,40 @@ impl<'a> IndexPath<'a> {
         let first = filter.list_attribute_conjuncts(fields[0]).min_by_key(|first| first.intervals.len())?;
         let second = (fields.get(1).and_then(|&field_id| filter.list_attribute_conjuncts(field_id).next()))
             .filter(|second| second.attribute.dictionary.is_none());
-        let seek_limit = (estimate_scan_nanos(snapshot, filter) / SEEK_NANOS).max(4) as usize;
-        let mut residual = filter.clone();
+        let seek_limit = (estimate_scan_nanos(snapshot, filter) / SCAN_NANOS_PER_SEEK).max(4) as usize;
+        let first_values = first.list_index_values(seek_limit);
+        // A keyword's key is its hash, and too many numbers are read as one range.
+        let decides_first = match first.attribute.dictionary {
+            Some(_) if first_values.is_none() => return None,
+            Some(dictionary) => !dictionary.may_have_hash_collision(),
+            None => first_values.is_some() || first.intervals.len() == 1,
+        };
+        let mut decided_conjuncts = [decides_first.then_some(first), None];
         let mut second_intervals = vec![(i64::MIN, i64::MAX)];
         if let Some(second) = second {
             let (lower, upper) = second.get_hull();
             second_intervals = vec![(lower.max(MISSING_CELL + 1), upper)];
             if second.attribute.column.may_have_multiple_cells() {
                 second_intervals.push((MULTIPLE_CELL, MULTIPLE_CELL));
-            } else if second.intervals.len() == 1 && first.attribute.dictionary.is_some() {
-                // The key range decides this conjunct. The first one is still checked, because its key is a hash.
-                residual = filter.remove_conjuncts(
-                    |conjunct| matches!(conjunct, Filter::Attribute(other) if std::ptr::eq(&**other, second)),
-                );
+            } else if second.intervals.len() == 1 && first_values.is_some() {
+                decided_conjuncts[1] = Some(second);
             }
         }
+        let residual = filter.remove_conjuncts(|conjunct| match conjunct {
+            Filter::Attribute(other) => {
+                decided_conjuncts.iter().flatten().any(|&decided| std::ptr::eq(&**other, decided))
+            }
+            _ => false,
+        });
         let list_ranges = |value| second_intervals.iter().map(move |&(lower, upper)| ([value, lower], [value, upper]));
-        let ranges: Vec<_> = match first.list_index_values(seek_limit) {
+        let key_ranges: Vec<_> = match first_values {
             Some(values) => values.into_iter().flat_map(list_ranges).collect(),
-            None if first.attribute.dictionary.is_some() => return None,
             None => vec![([first.get_hull().0, i64::MIN], [first.get_hull().1, i64::MAX])],
         };
-        let candidate_count = ranges.iter().map(|&(lower, upper)| index.estimate_entry_count(lower, upper)).sum();
-        let cost_nanos = ranges.len() as u64 * SEEK_NANOS / 2 + candidate_count * ENTRY_NANOS;
-        Some(Self { cost_nanos, candidate_count, source: CandidateSource::Attribute { index, ranges }, residual })
+        let ranges = Box::new(index.find_ranges(&key_ranges));
+        let candidate_count = ranges.count_entries();
+        let cost_nanos = candidate_count * (ENTRY_NANOS + residual.count_leaves().min(2) * CELL_NANOS);
+        Some(Self { cost_nanos, candidate_count, source: CandidateSource::Attribute(ranges), residual })
     }
 
     /// Visits every match at least once, in no particular order.
@@ -149,20 +162,7 @@ impl<'a> IndexPath<'a> {
             visit(&mut buffer)
         };
         match &self.source {
-            CandidateSource::Attribute { index, ranges } => {
-                let mut batch = Vec::with_capacity(BATCH_ROW_COUNT);
-                for &(lower, upper) in ranges {
-                    index.visit_range(lower, upper, |row_id| {
-                        if batch.len() == BATCH_ROW_COUNT {
-                            visit_candidates(&batch)?;
-                            batch.clear();
-                        }
-                        batch.push(row_id);
-                        ControlFlow::Continue(())
-                    })?;
-                }
-                visit_candidates(&batch)
-            }
+            CandidateSource::Attribute(ranges) => ranges.visit_rows(|row_ids| visit_candidates(row_ids)),
             CandidateSource::Text(clause) if clause.prefers_materialization() => {
                 clause.materialize_matches().rows.visit_batches(visit_candidates)
             }

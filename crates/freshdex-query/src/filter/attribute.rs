@@ -6,8 +6,8 @@ use freshdex_core::schema::FieldKind;
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, FieldId, Result, RowId};
 use freshdex_shard::{
-    AttributeColumn, BLOCK_ROW_COUNT, Cell, KeywordDictionary, MISSING_CELL, MULTIPLE_CELL, Snapshot, decode_float,
-    encode_float, hash_keyword,
+    AttributeColumn, BLOCK_ROW_COUNT, Cell, KeywordDictionary, KeywordId, MISSING_CELL, MULTIPLE_CELL, Snapshot,
+    decode_float, encode_float,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -85,6 +85,23 @@ impl<'a> Attribute<'a> {
             MULTIPLE_CELL => self.column.get_values(row_id).iter().copied().for_each(visit),
             value => visit(value),
         }
+    }
+
+    /// Removes the rows that fail `predicate(row_id, cell)`. The cache misses overlap, and no branch depends on the result.
+    #[inline]
+    pub fn retain_rows(&self, row_ids: &mut Vec<RowId>, mut predicate: impl FnMut(RowId, Cell) -> bool) {
+        let (mut cells, mut retained_count) = ([0; BATCH_ROW_COUNT], 0);
+        let rows = &mut row_ids[..];
+        for start in (0..rows.len()).step_by(BATCH_ROW_COUNT) {
+            let indexes = start..rows.len().min(start + BATCH_ROW_COUNT);
+            self.column.read_cells(&rows[indexes.clone()], &mut cells);
+            for (index, &cell) in indexes.zip(&cells) {
+                let row_id = rows[index];
+                rows[retained_count] = row_id;
+                retained_count += usize::from(predicate(row_id, cell));
+            }
+        }
+        row_ids.truncate(retained_count);
     }
 
     /// Removes the rows that fail `predicate(row_id, cell)` from the span `masks`, which starts at `first_block`.
@@ -165,14 +182,15 @@ impl<'a> AttributeFilter<'a> {
     ) -> Result<Self> {
         let dictionary = (attribute.dictionary)
             .ok_or_else(|| Error::invalid_request(format!("field [{}] is not a keyword field", attribute.name)))?;
-        let (may_have_prefix, id_bound) = (dictionary.create_prefix_test(prefix.as_bytes()), dictionary.get_id_bound());
         let is_match = |keyword: &str| keyword.starts_with(prefix) && predicate(keyword);
-        let (mut cells, mut ids) = (Vec::new(), Vec::with_capacity(BATCH_ROW_COUNT));
-        for first_id in (0..id_bound).step_by(BATCH_ROW_COUNT) {
-            ids.extend((first_id..id_bound).take(BATCH_ROW_COUNT).filter(|&id| may_have_prefix(id)));
-            budget.charge_work((BATCH_ROW_COUNT + 20 * ids.len()) as u64)?;
+        budget.charge_work(u64::from(dictionary.get_id_bound()) / 4)?;
+        let mut cells = Vec::new();
+        for ids in dictionary.list_prefix_candidates(prefix.as_bytes()).chunks(BATCH_ROW_COUNT) {
+            budget.charge_work(20 * ids.len() as u64)?;
+            ids.iter().for_each(|&id| dictionary.prefetch_address(id));
             ids.iter().for_each(|&id| dictionary.prefetch_value(id));
-            cells.extend(ids.drain(..).filter(|&id| dictionary.get_value(id).is_some_and(is_match)).map(Cell::from));
+            let matches = ids.iter().filter(|&&id| dictionary.get_value(id).is_some_and(is_match));
+            cells.extend(matches.map(|&id| Cell::from(id)));
         }
         Ok(Self::from_cells(attribute, &cells))
     }
@@ -214,8 +232,8 @@ impl<'a> AttributeFilter<'a> {
         if values.len() > value_limit {
             return None;
         }
-        if self.attribute.dictionary.is_some() {
-            values.iter_mut().for_each(|cell| *cell = hash_keyword(self.attribute.get_keyword(*cell).unwrap_or("")));
+        if let Some(dictionary) = self.attribute.dictionary {
+            values.iter_mut().for_each(|cell| *cell = dictionary.get_hash(*cell as KeywordId));
         }
         Some(values)
     }
@@ -223,6 +241,20 @@ impl<'a> AttributeFilter<'a> {
     #[inline]
     pub fn matches_row(&self, row_id: RowId) -> bool {
         self.matches_cell(row_id, self.attribute.column.get_cell(row_id))
+    }
+
+    /// Removes the rows that do not match.
+    pub fn retain_matches(&self, row_ids: &mut Vec<RowId>) {
+        match self.intervals[..] {
+            [(lower, upper)] => {
+                let lower = lower.max(MISSING_CELL + 1);
+                self.attribute.retain_rows(row_ids, |row_id, cell| match cell {
+                    MULTIPLE_CELL => self.matches_cell(row_id, cell),
+                    value => (lower <= value) & (value <= upper),
+                });
+            }
+            _ => self.attribute.retain_rows(row_ids, |row_id, cell| self.matches_cell(row_id, cell)),
+        }
     }
 
     /// Removes the rows that do not match from the span `masks`, which starts at `first_block`.

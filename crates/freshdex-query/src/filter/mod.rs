@@ -158,9 +158,17 @@ impl<'a> Filter<'a> {
     pub fn retain_matches(&self, row_ids: &mut Vec<RowId>) {
         for conjunct in self.get_conjuncts() {
             match conjunct {
-                Self::Attribute(filter) => {
-                    row_ids.iter().for_each(|&row_id| filter.attribute.column.prefetch_cell(row_id));
-                    retain_rows(row_ids, |row_id| filter.matches_row(row_id));
+                Self::Attribute(filter) => filter.retain_matches(row_ids),
+                Self::Not(filter) => {
+                    let mut excluded_rows = row_ids.clone();
+                    filter.retain_matches(&mut excluded_rows);
+                    // The excluded rows are a subsequence, and repeated rows have one outcome.
+                    let mut excluded_count = 0;
+                    retain_rows(row_ids, |row_id| {
+                        let is_excluded = excluded_rows.get(excluded_count) == Some(&row_id);
+                        excluded_count += usize::from(is_excluded);
+                        !is_excluded
+                    });
                 }
                 conjunct => {
                     row_ids.iter().for_each(|&row_id| conjunct.prefetch_row(row_id));
@@ -170,14 +178,13 @@ impl<'a> Filter<'a> {
         }
     }
 
-    /// Like [`Self::filter_span`], for rows that need not exist. Attributes can be read for any row, so they are
-    /// compared first, and existence is checked only in the blocks that still have candidates.
+    /// Like [`Self::filter_span`], for rows that need not exist. Attributes can be read for any row, and only existing
+    /// rows have values, so a leading attribute conjunct replaces the check of existence.
     pub fn scan_span(&self, snapshot: &Snapshot, first_block: u32, masks: &mut [u64]) {
-        let conjuncts = self.get_conjuncts();
-        let attribute_count = conjuncts.iter().take_while(|conjunct| matches!(conjunct, Self::Attribute(_))).count();
-        conjuncts[..attribute_count].iter().for_each(|conjunct| conjunct.filter_span(first_block, masks));
-        snapshot.retain_existing_rows(first_block, masks);
-        conjuncts[attribute_count..].iter().for_each(|conjunct| conjunct.filter_span(first_block, masks));
+        if !matches!(self.get_conjuncts(), [Self::Attribute(_), ..]) {
+            snapshot.retain_existing_rows(first_block, masks);
+        }
+        self.filter_span(first_block, masks);
     }
 
     /// Removes the rows that do not match from the span `masks`, which starts at `first_block`.

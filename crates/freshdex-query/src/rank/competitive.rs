@@ -12,7 +12,6 @@ use super::Ranker;
 use super::ranker::{SortCell, SortSource};
 use crate::filter::attribute::Attribute;
 use crate::order::compare_by_key;
-use crate::row_set::retain_rows;
 use crate::span::{SpanMasks, combine_masks};
 
 /// The values of the first sort key that a further hit can have. An inner `None` is the missing value.
@@ -24,7 +23,7 @@ pub(super) struct CompetitiveRange<'a> {
     pub excludes_last: bool,
 }
 
-impl CompetitiveRange<'_> {
+impl<'a> CompetitiveRange<'a> {
     #[inline]
     fn contains_value(&self, value: Option<SortCell<'_>>) -> bool {
         let compare = |bound| compare_by_key(&self.sort_key, value, bound, |left, right| left.cmp(&right));
@@ -44,6 +43,12 @@ impl CompetitiveRange<'_> {
             true => last.map_or(i64::MIN, |last| last.saturating_add(margin))..=first.unwrap_or(i64::MAX),
             false => first.unwrap_or(i64::MIN)..=last.map_or(i64::MAX, |last| last.saturating_sub(margin)),
         }
+    }
+
+    /// Returns a lower and an upper bound, inclusive, of the range's strings. `None` is unbounded.
+    fn get_strings(&self) -> [Option<&'a str>; 2] {
+        let get_string = |bound| if let Some(Some(SortCell::String(string))) = bound { Some(string) } else { None };
+        if self.sort_key.is_descending { [self.last, self.first] } else { [self.first, self.last] }.map(get_string)
     }
 
     /// Returns a test of keyword cells that remembers the ids outside the range, which only narrows.
@@ -69,15 +74,14 @@ impl Ranker<'_> {
         if range.is_unbounded() {
             return;
         }
-        row_ids.iter().for_each(|&row_id| attribute.column.prefetch_cell(row_id));
         if attribute.dictionary.is_some() {
             let mut is_competitive = range.create_keyword_test(attribute, &mut self.rejected_keywords);
-            return retain_rows(row_ids, |row_id| is_competitive(attribute.column.get_cell(row_id)));
+            return attribute.retain_rows(row_ids, |_, cell| is_competitive(cell));
         }
-        let (numbers, contains_missing) = (range.get_numbers(), range.contains_value(None));
-        retain_rows(row_ids, |row_id| match attribute.column.get_cell(row_id) {
+        let ((lower, upper), contains_missing) = (range.get_numbers().into_inner(), range.contains_value(None));
+        attribute.retain_rows(row_ids, |_, cell| match cell {
             MISSING_CELL => contains_missing,
-            cell => cell == MULTIPLE_CELL || numbers.contains(&cell),
+            cell => (cell == MULTIPLE_CELL) | (lower <= cell) & (cell <= upper),
         });
     }
 
@@ -89,20 +93,25 @@ impl Ranker<'_> {
         }
     }
 
-    /// Under a sort by an attribute, removes rows that are not competitive from the span `masks`. Spans must come in
+    /// Under a sort by an attribute or `_id`, removes rows that are not competitive from the span `masks`. Spans must come in
     /// the order of ties, so that under a single sort key a row has to beat the threshold.
     pub(super) fn retain_competitive_span(&mut self, first_block: u32, masks: &mut [u64]) {
         let range = self.get_competitive_range(self.sort_keys.len() == 1);
-        let SortSource::Attribute(attribute) = self.sources[0] else { return };
-        if range.is_unbounded() {
-            return;
-        }
+        let attribute = match self.sources[0] {
+            _ if range.is_unbounded() => return,
+            SortSource::Score => return,
+            SortSource::Key => {
+                return self.snapshot.skip_blocks_outside_key_range(first_block, masks, range.get_strings());
+            }
+            SortSource::Attribute(attribute) => attribute,
+        };
         if attribute.dictionary.is_some() {
             let mut is_competitive = range.create_keyword_test(attribute, &mut self.rejected_keywords);
             return attribute.filter_span(first_block, masks, |_, cell| is_competitive(cell));
         }
         let candidates = range.contains_value(None).then(|| SpanMasks::from_slice(masks));
         let (lower, upper) = range.get_numbers().into_inner();
+        attribute.column.skip_blocks_outside_range(first_block, masks, lower, upper);
         attribute.column.retain_in_range(first_block, masks, lower, upper);
         if let Some(candidates) = candidates {
             let mut missing_rows = candidates.clone();

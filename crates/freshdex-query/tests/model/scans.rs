@@ -5,14 +5,20 @@ use std::time::Duration;
 
 use freshdex_core::operation::OperationKind;
 use freshdex_core::query::Query;
-use freshdex_core::search::{SearchRequest, SortKey, SortTarget};
+use freshdex_core::search::{
+    Aggregation, AggregationKind, AggregationRange, Metric, SearchRequest, SortKey, SortTarget, TermsOrder,
+};
+use freshdex_core::value::Scalar;
 use freshdex_core::{ErrorKind, IndexDefinition};
 use freshdex_query::{Budget, search_shard};
+use freshdex_shard::hash_keyword;
 use rand::Rng;
 use serde_json::json;
 
 use crate::check::{ShardView, check_search};
-use crate::generate::{DEFINITION, Generator, build_exact_vector, build_range, build_request, get_field_id};
+use crate::generate::{
+    DEFINITION, Generator, build_exact_vector, build_range, build_request, build_sort_key, build_terms, get_field_id,
+};
 use crate::harness::{Harness, Role};
 use crate::table::Write;
 
@@ -80,4 +86,98 @@ fn exact_vector_search_equals_model_and_fails_at_once_if_time_slice_is_far_too_s
         search_shard(&view.snapshot, 0, request, &budget).err().map(|error| error.kind)
     });
     assert_eq!(error_kinds, [None, Some(ErrorKind::DeadlineExceeded)]);
+}
+
+#[test]
+fn sorts_equal_model_when_newer_and_older_snapshots_alternate_on_the_block_bounds() {
+    // With `index.sort.field`, no index serves these sorts.
+    let mut harness = Harness::new(5, ROW_COUNT);
+    let writes: Vec<_> =
+        (0..ROW_COUNT - 200).map(|key_index| generate_write(&mut harness.generator, key_index)).collect();
+    harness.apply_writes(&writes);
+    // Deletes expire between the rounds, so that their row ids get other keys.
+    harness.tick = Duration::from_secs(3600);
+    let mut views = vec![harness.get_view(Role::Owner)];
+    for round in 1..=6 {
+        let mut generate = |write_index: i64| {
+            let key_index = harness.generator.rng.random_range(0..ROW_COUNT);
+            let mut write = generate_write(&mut harness.generator, key_index);
+            // New extremes, in blocks whose bounds exclude them so far.
+            match write_index {
+                0..8 => write.kind = OperationKind::Delete,
+                8..12 => write.key = format!("{}{round}-{write_index}", ["a", "z"][write_index as usize % 2]),
+                12..16 => write.document["price"] = json!((2000 + round) * (write_index % 2 * 2 - 1)),
+                16 => write.document["price"] = json!([-3000 - round, 3000 + round]),
+                _ => {}
+            }
+            write
+        };
+        let writes: Vec<_> = (0..60).map(&mut generate).collect();
+        harness.apply_writes(&writes);
+        views.push(harness.get_view(Role::Owner));
+        let older_index = harness.generator.rng.random_range(0..views.len() - 1);
+        for views in [views.len() - 1, older_index].map(|index| &views[index..=index]) {
+            for target in [SortTarget::Field(get_field_id("price")), SortTarget::Key] {
+                for is_descending in [false, true] {
+                    let sort = vec![SortKey { target, is_descending, is_missing_first: false }];
+                    let mut request = SearchRequest { sort, count_limit: 0, ..build_request(Query::MatchAll, 20) };
+                    request.search_after = check_search(views, &request).hits.last().map(|hit| hit.sort_values.clone());
+                    check_search(views, &request);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn aggregations_equal_model_for_sparse_and_dense_matches() {
+    let (_harness, view) = create_view();
+    let views = [view];
+    let build_aggregation = |name: &str, kind| Aggregation {
+        name: name.to_owned(),
+        field_id: get_field_id(name),
+        kind,
+        children: Vec::new(),
+    };
+    let ranges = vec![AggregationRange { key: None, from: Some(1.0), to: Some(700.0) }];
+    let numeric_kinds = [
+        AggregationKind::Metric(Metric::Stats),
+        AggregationKind::Range { ranges },
+        AggregationKind::Histogram { interval: 3.0, offset: 1.0, minimum_row_count: 1 },
+    ];
+    let terms = AggregationKind::Terms { bucket_limit: 10, order: TermsOrder::CountDescending, minimum_row_count: 1 };
+    let mut aggregations = vec![build_aggregation("category", terms)];
+    for name in ["price", "stock"] {
+        aggregations.extend(numeric_kinds.clone().map(|kind| build_aggregation(name, kind)));
+    }
+    let prefixes = ["", "c1", "c29", "c299", "c2990"]
+        .map(|prefix| Query::Prefix { field_id: get_field_id("category"), prefix: prefix.to_owned() });
+    for query in prefixes.into_iter().chain([0, 40, 200, 2000].map(|upper| build_range("price", 0, upper))) {
+        check_search(&views, &SearchRequest { aggregations: aggregations.clone(), ..build_request(query, 10) });
+    }
+}
+
+#[test]
+fn term_query_excludes_other_keyword_with_the_same_hash() {
+    const KEYWORDS: [&str; 2] = ["k0006646", "5vKAf8Fn"];
+    assert_eq!(hash_keyword(KEYWORDS[0]), hash_keyword(KEYWORDS[1]));
+    let mut harness = Harness::new(1, 2);
+    let mut views = Vec::new();
+    for (key_index, keyword) in KEYWORDS.into_iter().enumerate() {
+        let document = json!({"category": keyword, "tags": keyword, "price": 1});
+        harness.apply_writes(&[Write { kind: OperationKind::Index, key: format!("key-{key_index}"), document }]);
+        views.push(harness.get_view(Role::Owner));
+    }
+    harness.flush_memtables();
+    harness.restart_replica(Role::Owner);
+    views.push(harness.get_view(Role::Owner));
+    for view in views.chunks(1) {
+        for (field_name, keyword) in
+            ["category", "tags"].into_iter().flat_map(|name| KEYWORDS.map(|keyword| (name, keyword)))
+        {
+            let request = build_request(build_terms(field_name, Scalar::String(keyword.to_owned())), 10);
+            check_search(view, &request);
+            check_search(view, &SearchRequest { sort: vec![build_sort_key("price", false)], ..request });
+        }
+    }
 }

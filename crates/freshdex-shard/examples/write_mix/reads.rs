@@ -55,8 +55,8 @@ pub fn measure_reads(snapshot: &Snapshot, workload: &mut Workload) {
         } else if index.get_fields() == [find_field("seller_id")] {
             measure_read("all rows of a seller", &keys, |key| {
                 let (seller, mut row_count) = ([hash_keyword(&format!("seller-{}", key % 200_003)), 0], 0);
-                let _ = index.visit_range(seller, seller, |_| {
-                    row_count += 1;
+                let _ = index.find_ranges(&[(seller, seller)]).visit_rows(|row_ids| {
+                    row_count += row_ids.len();
                     ControlFlow::Continue(())
                 });
                 row_count

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering, fence};
 
 use freshdex_core::{RowId, Version};
 
+use super::kernels;
 use crate::layout::ColumnKind;
 use crate::memory::{AtomicArray, prefetch_line};
 
@@ -29,10 +30,12 @@ pub fn encode_float(value: f64) -> Cell {
 }
 
 /// Inverts [`encode_float`].
+#[inline]
 pub fn decode_float(cell: Cell) -> f64 {
     f64::from_bits(flip_negative_magnitude(cell) as u64)
 }
 
+#[inline]
 fn flip_negative_magnitude(bits: i64) -> i64 {
     bits ^ ((bits >> 63) & i64::MAX)
 }
@@ -74,7 +77,7 @@ impl Column {
     }
 
     #[inline(always)]
-    fn is_narrow(&self) -> bool {
+    pub(super) fn is_narrow(&self) -> bool {
         self.kind == ColumnKind::Narrow
     }
 
@@ -86,7 +89,7 @@ impl Column {
     #[inline(always)]
     pub fn load_bits(&self, row_id: RowId) -> u64 {
         let word = self.words.load_word(self.get_word_index(row_id));
-        if self.is_narrow() { u64::from((word >> (row_id % 2 * 32)) as u32) } else { word }
+        if self.is_narrow() { get_half(word, row_id) } else { word }
     }
 
     /// Called only by the writer.
@@ -140,7 +143,7 @@ impl Column {
     }
 
     #[inline(always)]
-    fn get_block_words(&self, block: u32) -> &[AtomicU64] {
+    pub(super) fn get_block_words(&self, block: u32) -> &[AtomicU64] {
         static ZERO_WORDS: [AtomicU64; BLOCK_ROW_COUNT] = [const { AtomicU64::new(0) }; BLOCK_ROW_COUNT];
         let first_index = self.get_word_index(block * BLOCK_ROW_COUNT as u32);
         &self.words.get_words(first_index).unwrap_or(&ZERO_WORDS)[..BLOCK_ROW_COUNT >> u32::from(self.is_narrow())]
@@ -158,114 +161,70 @@ impl Column {
         let words = self.get_block_words(block).iter().map(|word| word.load(Ordering::Relaxed));
         if self.is_narrow() {
             for (pair, word) in cells.as_chunks_mut().0.iter_mut().zip(words) {
-                *pair = [self.decode_cell(u64::from(word as u32)), self.decode_cell(word >> 32)];
+                *pair = [0, 1].map(|row_id| get_half(word, row_id) as i64);
             }
         } else {
-            cells.iter_mut().zip(words).for_each(|(cell, word)| *cell = word as i64 ^ i64::MIN);
+            cells.iter_mut().zip(words).for_each(|(cell, word)| *cell = word as i64);
         }
+        self.decode_cells(cells);
         fence(Ordering::Acquire);
+    }
+
+    /// Loads the newest bits of `row_ids`. Prefetches overlap three times as many cache misses as the loads alone.
+    #[inline]
+    pub fn load_rows(&self, row_ids: impl Iterator<Item = RowId> + Clone, output: &mut [u64]) {
+        let shift = u32::from(self.is_narrow());
+        row_ids.clone().for_each(|row_id| self.words.prefetch_word(row_id >> shift));
+        let pairs = output.iter_mut().zip(row_ids);
+        match self.is_narrow() {
+            true => pairs.for_each(|(bits, row_id)| *bits = get_half(self.words.load_word(row_id / 2), row_id)),
+            false => pairs.for_each(|(bits, row_id)| *bits = self.words.load_word(row_id)),
+        }
+    }
+
+    /// Replaces bits with their cells.
+    #[inline]
+    pub fn decode_cells(&self, cells: &mut [Cell]) {
+        // The check vectorizes, and most batches hold no marker.
+        let is_marker = |bits: Cell| (bits as u32).wrapping_add(1) < 2;
+        if self.is_narrow() && cells.iter().fold(false, |has_marker, &bits| has_marker | is_marker(bits)) {
+            cells.iter_mut().for_each(|cell| *cell = self.decode_cell(*cell as u64));
+        } else {
+            let bias = self.get_bias();
+            cells.iter_mut().for_each(|cell| *cell = cell.wrapping_add(bias));
+        }
     }
 
     /// Compares the newest cells of a block with `lower..=upper`.
     #[inline]
     pub fn match_block(&self, block: u32, lower: i64, upper: i64) -> BlockMatch {
         let mut result = BlockMatch::default();
-        self.match_blocks(std::iter::once(block), lower, upper, |_, block_match| result = block_match);
+        self.match_blocks(block, 1, lower, upper, |_, block_match| result = block_match);
         result
     }
 
-    /// Calls `visit` with each of `blocks` and its [`Self::match_block`].
+    /// Calls `visit` with each offset in the bitmap `blocks` and the [`Self::match_block`] of `first_block + offset`.
     #[inline]
     pub fn match_blocks(
         &self,
-        blocks: impl Iterator<Item = u32>,
+        first_block: u32,
+        blocks: u64,
         lower: i64,
         upper: i64,
-        mut visit: impl FnMut(u32, BlockMatch),
+        visit: impl FnMut(u32, BlockMatch),
     ) {
         let (lowest_value, highest_value) = (self.get_bias() + 1, !self.get_bias() - 1);
         let (lower, upper) = (lower.max(lowest_value), upper.min(highest_value));
-        #[cfg(target_arch = "x86_64")]
-        if lower <= upper && is_x86_feature_detected!("avx2") {
-            let (lower_bits, width) = (lower.wrapping_sub(self.get_bias()), upper.wrapping_sub(lower));
-            // SAFETY: the CPU supports AVX2.
-            return unsafe { avx2::match_blocks(self, blocks, lower_bits, width, visit) };
-        }
-        blocks.for_each(|block| visit(block, self.match_range_scalar(block, lower, upper)));
-    }
-
-    fn match_range_scalar(&self, block: u32, lower: i64, upper: i64) -> BlockMatch {
-        let mut cells = [MISSING_CELL; BLOCK_ROW_COUNT];
-        self.load_block(block, &mut cells);
-        cells.iter().rev().fold(BlockMatch::default(), |result, cell| BlockMatch {
-            in_range: result.in_range << 1 | u64::from((lower..=upper).contains(cell)),
-            multiple: result.multiple << 1 | u64::from(*cell == MULTIPLE_CELL),
-        })
+        let encode_value = |value: i64| value.wrapping_sub(self.get_bias()) as u64;
+        let range = (lower <= upper).then(|| (encode_value(lower), encode_value(upper)));
+        kernels::match_blocks(self, first_block, blocks, range, visit);
     }
 }
 
-#[cfg(target_arch = "x86_64")]
-mod avx2 {
-    use std::arch::x86_64::*;
-    use std::sync::atomic::AtomicU64;
-
-    use super::{BlockMatch, Column};
-
-    /// Loads four words that the writer may be storing to. Rust has no atomic vector load, and a plain one would be
-    /// a data race.
-    #[target_feature(enable = "avx2")]
-    #[inline]
-    fn load_words(words: &[AtomicU64; 4]) -> __m256i {
-        let vector;
-        // SAFETY: the 32 bytes are readable. The instruction acts as four acquire loads of aligned words on x86-64.
-        unsafe {
-            std::arch::asm!(
-                "vmovdqu {vector}, [{address}]",
-                vector = out(ymm_reg) vector,
-                address = in(reg) words.as_ptr(),
-                options(nostack, preserves_flags),
-            );
-        }
-        vector
-    }
-
-    #[target_feature(enable = "avx2")]
-    pub fn match_blocks(
-        column: &Column,
-        blocks: impl Iterator<Item = u32>,
-        lower_bits: i64,
-        width: i64,
-        mut visit: impl FnMut(u32, BlockMatch),
-    ) {
-        for block in blocks {
-            visit(block, match_words(column.get_block_words(block), column.is_narrow(), lower_bits, width));
-        }
-    }
-
-    /// A cell is in range if `bits - lower_bits <= width`, unsigned. AVX2 compares signed, so both sides are biased.
-    #[target_feature(enable = "avx2")]
-    #[inline]
-    fn match_words(words: &[AtomicU64], is_narrow: bool, lower_bits: i64, width: i64) -> BlockMatch {
-        let (mut out_of_range, mut multiple) = (0, 0);
-        let all_ones = _mm256_set1_epi8(-1);
-        if is_narrow {
-            let lower = _mm256_set1_epi32(lower_bits as i32 ^ i32::MIN);
-            let width = _mm256_set1_epi32(width as i32 ^ i32::MIN);
-            let extract_mask = |lanes| _mm256_movemask_ps(_mm256_castsi256_ps(lanes)) as u64;
-            for (index, bits) in words[..32].as_chunks().0.iter().map(|words| load_words(words)).enumerate() {
-                out_of_range |= extract_mask(_mm256_cmpgt_epi32(_mm256_sub_epi32(bits, lower), width)) << (index * 8);
-                multiple |= extract_mask(_mm256_cmpeq_epi32(bits, all_ones)) << (index * 8);
-            }
-        } else {
-            let (lower, width) = (_mm256_set1_epi64x(lower_bits ^ i64::MIN), _mm256_set1_epi64x(width ^ i64::MIN));
-            let extract_mask = |lanes| _mm256_movemask_pd(_mm256_castsi256_pd(lanes)) as u64;
-            for (index, bits) in words[..64].as_chunks().0.iter().map(|words| load_words(words)).enumerate() {
-                out_of_range |= extract_mask(_mm256_cmpgt_epi64(_mm256_sub_epi64(bits, lower), width)) << (index * 4);
-                multiple |= extract_mask(_mm256_cmpeq_epi64(bits, all_ones)) << (index * 4);
-            }
-        }
-        BlockMatch { in_range: !out_of_range, multiple }
-    }
+/// Returns the bits of `row_id` in a word of a narrow column.
+#[inline(always)]
+fn get_half(word: u64, row_id: RowId) -> u64 {
+    u64::from((word >> (row_id % 2 * 32)) as u32)
 }
 
 #[cfg(test)]
@@ -273,6 +232,7 @@ mod tests {
     use itertools::iproduct;
 
     use super::*;
+    use crate::memory::list_bits;
 
     #[test]
     fn float_encoding_preserves_order_and_value() {
@@ -280,6 +240,25 @@ mod tests {
         assert!(values.map(encode_float).is_sorted_by(|left, right| left < right));
         assert_eq!(values.map(encode_float).map(decode_float), values);
         assert_eq!(encode_float(-0.0), encode_float(0.0));
+    }
+
+    #[test]
+    fn select_bits_returns_the_cells_of_the_masked_rows_in_order() {
+        let mut masks: Vec<_> = (0..64).map(|count| u64::MAX.unbounded_shr(count + 1).rotate_left(count * 7)).collect();
+        masks[1] = u64::MAX;
+        let spans = [&masks[..], &masks[..3], &[u64::MAX; 64], &[]];
+        for (kind, masks) in iproduct!([ColumnKind::Narrow, ColumnKind::Wide], spans) {
+            let column = Column::new(kind);
+            let get_bits = |row_id: RowId| u64::from(row_id).wrapping_mul(u64::MAX / 977) & column.get_multiple_bits();
+            (0..70 * 64).for_each(|row_id| column.store_bits(row_id, get_bits(row_id)));
+            let row_ids = (5..).zip(masks).flat_map(|(block, &mask)| list_bits(mask).map(move |row| block * 64 + row));
+            let expected: Vec<_> = row_ids.map(get_bits).collect();
+            kernels::test_each_kernel(|kernel| {
+                let mut actual = vec![0; expected.len()];
+                kernels::select_bits(&column, 5, masks, &mut actual);
+                assert_eq!(actual, expected, "{kernel:?} {kind:?}");
+            });
+        }
     }
 
     #[test]
@@ -299,9 +278,9 @@ mod tests {
                     expected.in_range |= u64::from(is_inline && (lower..=upper).contains(value)) << (index * 3);
                     expected.multiple |= u64::from(!is_inline) << (index * 3);
                 }
-                assert_eq!(column.match_block(1, lower, upper), expected, "{kind:?} {lower}..={upper}");
-                let (lower, upper) = (lower.max(MISSING_CELL + 1), upper.min(MULTIPLE_CELL - 1));
-                assert_eq!(column.match_range_scalar(1, lower, upper), expected, "{kind:?} {lower}..={upper}");
+                kernels::test_each_kernel(|kernel| {
+                    assert_eq!(column.match_block(1, lower, upper), expected, "{kernel:?} {kind:?} {lower}..={upper}");
+                });
             }
         }
     }

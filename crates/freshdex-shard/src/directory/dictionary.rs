@@ -3,9 +3,12 @@
 //! Ids are local to one process and never stored. A value is unlinked when no commit point has a row with it, and
 //! its id is reused only after every reader that could have looked it up is gone.
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
-use crate::memory::{AtomicArray, HashIndex, HashTable, ThinBytes};
+use super::column::Column;
+use super::{BLOCK_ROW_COUNT, Cell, SPAN_BLOCK_COUNT};
+use crate::layout::ColumnKind;
+use crate::memory::{AtomicArray, HashIndex, HashTable, ThinBytes, list_bits};
 
 /// A keyword's number in its attribute's dictionary. Ids have no order and differ between replicas.
 pub type KeywordId = u32;
@@ -17,12 +20,13 @@ pub fn hash_keyword(value: &str) -> i64 {
     xxhash_rust::xxh3::xxh3_64(value.as_bytes()) as i64 >> 1
 }
 
-/// Packs the low four bits of each of the first 16 bytes, so that a prefix search reads one word per keyword.
-fn compute_signature(bytes: &[u8]) -> u64 {
-    (0..u64::BITS).step_by(4).zip(bytes).fold(0, |signature, (shift, byte)| signature | u64::from(byte & 15) << shift)
+/// Packs the low four bits of each of the first 15 bytes, the first byte highest, with `padding` after the last. The
+/// keywords with one prefix thus have the signatures of one interval, which a column scan finds.
+fn compute_signature(bytes: &[u8], padding: u8) -> Cell {
+    let digits = bytes.iter().copied().chain(std::iter::repeat(padding)).take(15);
+    digits.fold(0, |signature, byte| signature << 4 | Cell::from(byte & 15))
 }
 
-#[derive(Default)]
 pub struct Dictionary {
     ids: HashIndex,
     /// Per id: the address of its value, or zero.
@@ -30,8 +34,17 @@ pub struct Dictionary {
     /// Per id: its [`hash_keyword`].
     hashes: AtomicArray,
     /// Per id: its [`compute_signature`].
-    signatures: AtomicArray,
+    signatures: Column,
     id_bound: AtomicU32,
+    /// Whether two linked values ever had one hash.
+    has_hash_collision: AtomicBool,
+}
+
+impl Default for Dictionary {
+    fn default() -> Self {
+        let (ids, values, hashes, id_bound, has_hash_collision) = Default::default();
+        Self { ids, values, hashes, signatures: Column::new(ColumnKind::Wide), id_bound, has_hash_collision }
+    }
 }
 
 impl Drop for Dictionary {
@@ -74,12 +87,21 @@ impl<'a> KeywordDictionary<'a> {
         ThinBytes::prefetch_bytes(self.0.values.load_word(id));
     }
 
-    /// Returns a test that every id whose value starts with `prefix` passes, and few others. It reads no value.
-    #[inline]
-    pub fn create_prefix_test(&self, prefix: &[u8]) -> impl Fn(KeywordId) -> bool + use<'a> {
-        let mask = compute_signature(&[u8::MAX; 16][..prefix.len().min(16)]);
-        let (signatures, signature) = (&self.0.signatures, compute_signature(prefix));
-        move |id| signatures.load_word(id) & mask == signature
+    /// Returns, ascending, every id whose value starts with `prefix`, and few others. It reads no value.
+    pub fn list_prefix_candidates(&self, prefix: &[u8]) -> Vec<KeywordId> {
+        let [lower, upper] = [0, u8::MAX].map(|padding| compute_signature(prefix, padding));
+        let mut ids = Vec::new();
+        for first_block in (0..self.get_id_bound().div_ceil(BLOCK_ROW_COUNT as u32)).step_by(SPAN_BLOCK_COUNT) {
+            self.0.signatures.match_blocks(first_block, u64::MAX, lower, upper, |offset, result| {
+                ids.extend(list_bits(result.in_range).map(|bit| (first_block + offset) * BLOCK_ROW_COUNT as u32 + bit));
+            });
+        }
+        ids
+    }
+
+    /// Returns whether the hash of an id that this reader has found can also stand for another value in its snapshot.
+    pub fn may_have_hash_collision(&self) -> bool {
+        self.0.has_hash_collision.load(Ordering::Acquire)
     }
 
     /// Returns a number above every id in the snapshot's cells.
@@ -98,7 +120,9 @@ impl<'a> KeywordDictionary<'a> {
         self.0.ids.find_candidates(hash as u64).next()
     }
 
-    pub(crate) fn get_hash(&self, id: KeywordId) -> i64 {
+    /// Returns the [`hash_keyword`] of an id that this reader has found, even if its value was unlinked since.
+    #[inline]
+    pub fn get_hash(&self, id: KeywordId) -> i64 {
         self.0.hashes.load_word(id) as i64
     }
 }
@@ -127,8 +151,12 @@ impl KeywordReferences {
         });
         self.counts[id as usize] = 1;
         let hash = hash_keyword(value) as u64;
+        if dictionary.ids.find_candidates(hash).any(|other_id| dictionary.hashes.load_word(other_id) == hash) {
+            dictionary.has_hash_collision.store(true, Ordering::Release);
+        }
         dictionary.hashes.store_word(id, hash);
-        dictionary.signatures.store_word(id, compute_signature(value.as_bytes()));
+        let signature = dictionary.signatures.encode_value(compute_signature(value.as_bytes(), 0));
+        dictionary.signatures.store_bits(id, signature.expect("a signature has 60 bits"));
         dictionary.values.store_word(id, ThinBytes::allocate_bytes(value.as_bytes()));
         // SAFETY: guaranteed by the caller.
         (id, unsafe { dictionary.ids.insert_id(hash, id) })

@@ -7,8 +7,11 @@
 //! Memory that a batch unlinks is freed only when every [`CommitPoint`] before that batch is gone. All `unsafe` reads
 //! in this module rest on that rule, and on the rule that a [`DirectoryView`] borrows a commit point.
 
+mod attribute;
+mod bounds;
 mod column;
 mod dictionary;
+mod kernels;
 mod loader;
 mod record;
 mod undo;
@@ -21,17 +24,19 @@ use foldhash::HashMap;
 use freshdex_core::{RowId, Timestamp, Version};
 use parking_lot::Mutex;
 
+pub use attribute::{AttributeColumn, CellValues};
 pub use column::{
     BLOCK_ROW_COUNT, Cell, MISSING_CELL, MULTIPLE_CELL, SPAN_BLOCK_COUNT, Stamp, decode_float, encode_float,
 };
 pub use dictionary::{KeywordDictionary, KeywordId, hash_keyword};
 pub use loader::{DirectoryLoader, StoredRecords};
 pub use record::write_row_record;
-pub use view::{AttributeColumn, CellValues, DirectoryView, Liveness};
+pub use view::{DirectoryView, Liveness};
 pub use writer::DirectoryWriter;
 
-use crate::layout::{ColumnId, ColumnKind, Layout};
+use crate::layout::{ColumnId, ColumnKind, Layout, STATE_COLUMN};
 use crate::memory::{AtomicArray, HashIndex, ThinBytes};
+use bounds::BlockBounds;
 use column::Column;
 use dictionary::Dictionary;
 
@@ -61,6 +66,9 @@ pub struct Directory {
     keys: HashIndex,
     /// Per attribute; empty unless it is a keyword.
     dictionaries: Box<[Dictionary]>,
+    /// Per attribute.
+    attribute_bounds: Box<[BlockBounds]>,
+    key_bounds: BlockBounds,
     /// What a dropped writer had not freed yet, and the row id bound that it reached.
     remains: Mutex<(Vec<writer::Garbage>, RowId)>,
 }
@@ -75,6 +83,24 @@ fn get_block(row_id: RowId) -> u32 {
     row_id / BLOCK_ROW_COUNT as u32
 }
 
+/// Returns the lowest word of [`Directory::block_changes`] that stands for a change after `version`.
+#[inline]
+fn get_first_change_after(version: Version) -> u64 {
+    version.saturating_add(1).saturating_mul(BLOCK_ROW_COUNT as u64)
+}
+
+/// Returns the bitmap of the offsets at which the span `masks` has rows.
+#[inline]
+fn list_candidate_blocks(masks: &[u64]) -> u64 {
+    collect_bits(masks, |&mask| mask != 0)
+}
+
+/// Returns the bitmap of those of at most 64 `items` that satisfy `predicate`.
+#[inline(always)]
+fn collect_bits<T>(items: &[T], predicate: impl Fn(&T) -> bool) -> u64 {
+    items.iter().rev().fold(0, |bits, item| bits * 2 + u64::from(predicate(item)))
+}
+
 impl Directory {
     fn new(layout: Arc<Layout>, key_count: usize) -> Self {
         Self {
@@ -84,6 +110,8 @@ impl Directory {
             existing_rows: AtomicArray::default(),
             keys: HashIndex::with_capacity(key_count),
             dictionaries: layout.attributes.iter().map(|_| Dictionary::default()).collect(),
+            attribute_bounds: layout.attributes.iter().map(|_| BlockBounds::default()).collect(),
+            key_bounds: BlockBounds::default(),
             remains: Mutex::default(),
             layout,
         }
@@ -93,6 +121,22 @@ impl Directory {
     #[inline]
     pub fn load_stamp(&self, column_id: ColumnId, row_id: RowId) -> Stamp {
         Stamp(self.columns[column_id].load_bits(row_id))
+    }
+
+    /// Returns the mask of the rows of `block` that have changed after `version`.
+    #[inline]
+    fn find_changed_rows(&self, block: u32, version: Version) -> u64 {
+        let states = &self.columns[STATE_COLUMN];
+        states.match_block(block, states.decode_cell(Stamp::new(version + 1, false).0), i64::MAX).in_range
+    }
+
+    /// Returns those of `blocks`, a bitmap of offsets from `first_block`, that have changed after `version`.
+    #[inline]
+    fn find_changed_blocks(&self, first_block: u32, blocks: u64, version: Version) -> u64 {
+        let changes = &mut [0; SPAN_BLOCK_COUNT][..(u64::BITS - blocks.leading_zeros()) as usize];
+        self.block_changes.load_words(first_block, changes);
+        let first_later_word = get_first_change_after(version);
+        blocks & collect_bits(changes, |&word| word >= first_later_word)
     }
 
     #[inline]

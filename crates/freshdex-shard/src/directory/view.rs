@@ -1,14 +1,11 @@
 //! Reads the directory as of one commit point.
 
-use std::ops::Deref;
-
 use freshdex_core::{EntryId, RowId, Version};
 
-use super::column::Column;
 use super::undo::UndoRecord;
 use super::{
-    BLOCK_ROW_COUNT, Cell, CommitPoint, Directory, KeywordDictionary, KeywordId, MISSING_CELL, MULTIPLE_CELL,
-    SPAN_BLOCK_COUNT, Stamp, get_block, hash_key,
+    AttributeColumn, BLOCK_ROW_COUNT, CommitPoint, Directory, KeywordDictionary, KeywordId, SPAN_BLOCK_COUNT, Stamp,
+    get_block, get_first_change_after, hash_key, list_candidate_blocks,
 };
 use crate::layout::{AttributeId, ColumnId, DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, Layout, STATE_COLUMN};
 use crate::memory::{ThinBytes, list_bits};
@@ -16,15 +13,18 @@ use crate::memory::{ThinBytes, list_bits};
 /// Undo chains up to this length are walked without consulting the commit point's cache.
 const UNCACHED_UNDO_RECORD_COUNT: usize = 6;
 
+/// The number of stamps that a batch loads before it compares any.
+const LIVENESS_WINDOW_ENTRY_COUNT: usize = 256;
+
 /// Scans prefetch this many blocks ahead.
 const PREFETCH_BLOCK_COUNT: u32 = 16;
 
 #[derive(Clone, Copy)]
 pub struct DirectoryView<'a> {
-    directory: &'a Directory,
+    pub(super) directory: &'a Directory,
     /// `None` in the writer's own view, which sees every change and during which nothing is freed.
     point: Option<&'a CommitPoint>,
-    version: Version,
+    pub(super) version: Version,
 }
 
 impl<'a> DirectoryView<'a> {
@@ -55,9 +55,22 @@ impl<'a> DirectoryView<'a> {
         (word / row_count > self.version).then(|| block * BLOCK_ROW_COUNT as u32 + (word % row_count) as u32)
     }
 
+    /// Visits the index of each of `row_ids` whose block changed after the commit point, up to at least the caller's
+    /// last load.
+    #[inline]
+    pub(super) fn visit_rows_in_changed_blocks(&self, row_ids: &[RowId], mut visit: impl FnMut(usize)) {
+        let (changes, first_later_word) = (&self.directory.block_changes, get_first_change_after(self.version));
+        for (index, &row_id) in row_ids.iter().enumerate() {
+            if changes.load_word(get_block(row_id)) >= first_later_word {
+                std::hint::cold_path();
+                visit(index);
+            }
+        }
+    }
+
     /// Overlaps the three dependent cache misses of undoing a change with a scan in ascending block order.
     #[inline]
-    fn prefetch_later_changes(&self, block: u32) {
+    pub(super) fn prefetch_later_changes(&self, block: u32) {
         if let Some(row_id) = self.find_last_change(block + 2 * PREFETCH_BLOCK_COUNT) {
             self.directory.undo_heads.prefetch_word(row_id);
             self.directory.columns[STATE_COLUMN].prefetch_block(get_block(row_id));
@@ -110,7 +123,11 @@ impl<'a> DirectoryView<'a> {
     /// A stamp shows by itself whether it is too new, so this needs no block version.
     #[inline]
     pub fn read_stamp(&self, column_id: ColumnId, row_id: RowId) -> Stamp {
-        let stamp = self.directory.load_stamp(column_id, row_id);
+        self.restore_stamp(column_id, row_id, self.directory.load_stamp(column_id, row_id))
+    }
+
+    #[inline(always)]
+    fn restore_stamp(&self, column_id: ColumnId, row_id: RowId, stamp: Stamp) -> Stamp {
         match self.point {
             Some(point) if stamp.get_version() > self.version => {
                 Stamp(self.restore_bits(point, column_id, row_id, stamp.0))
@@ -121,31 +138,25 @@ impl<'a> DirectoryView<'a> {
 
     /// Returns the rows of `block` that changed after the commit point, up to at least the caller's last load.
     #[inline]
-    fn find_changed_rows(&self, block: u32) -> u64 {
+    pub(super) fn find_changed_rows(&self, block: u32) -> u64 {
         if !self.has_block_changed(block) {
             return 0;
         }
-        let states = &self.directory.columns[STATE_COLUMN];
-        let first_new_state = states.decode_cell(Stamp::new(self.version + 1, false).0);
-        states.match_block(block, first_new_state, i64::MAX).in_range
+        self.directory.find_changed_rows(block, self.version)
     }
 
-    /// Returns one bit per block of a span, set if the block has candidates and changed after the commit point, up to
-    /// at least the caller's last load.
+    /// Returns those of `blocks`, a bitmap of offsets from `first_block`, that changed after the commit point, up to at
+    /// least the caller's last load.
     #[inline]
-    fn find_changed_blocks(&self, first_block: u32, candidates: &[u64]) -> u64 {
-        let changes = &mut [0; SPAN_BLOCK_COUNT][..candidates.len()];
-        self.directory.block_changes.load_words(first_block, changes);
-        changes.iter().zip(candidates).rev().fold(0, |changed_blocks, (&word, &mask)| {
-            changed_blocks << 1 | u64::from((mask != 0) & (word / BLOCK_ROW_COUNT as u64 > self.version))
-        })
+    fn find_changed_blocks(&self, first_block: u32, blocks: u64) -> u64 {
+        self.directory.find_changed_blocks(first_block, blocks, self.version)
     }
 
     /// Calls `load_span`, which loads the newest cells of a span, and returns [`Self::find_changed_blocks`]. The cache
     /// misses of undoing the changes overlap with those of `load_span`.
     #[inline]
-    fn read_span(&self, first_block: u32, candidates: &[u64], load_span: impl FnOnce()) -> u64 {
-        let early_blocks = self.find_changed_blocks(first_block, candidates);
+    pub(super) fn read_span(&self, first_block: u32, blocks: u64, load_span: impl FnOnce()) -> u64 {
+        let early_blocks = self.find_changed_blocks(first_block, blocks);
         let list_changes = || list_bits(early_blocks).filter_map(|offset| self.find_last_change(first_block + offset));
         for row_id in list_changes() {
             self.directory.undo_heads.prefetch_word(row_id);
@@ -153,16 +164,17 @@ impl<'a> DirectoryView<'a> {
         }
         load_span();
         list_changes().for_each(|row_id| UndoRecord::prefetch_record(self.directory.undo_heads.load_word(row_id)));
-        self.find_changed_blocks(first_block, candidates)
+        self.find_changed_blocks(first_block, blocks)
     }
 
     /// Removes the rows that do not exist from the span `masks`, which starts at `first_block`.
     pub fn retain_existing_rows(&self, first_block: u32, masks: &mut [u64]) {
-        if masks.iter().all(|&mask| mask == 0) {
+        let blocks = list_candidate_blocks(masks);
+        if blocks == 0 {
             return;
         }
         let mut existing_rows = [0; SPAN_BLOCK_COUNT];
-        let changed_blocks = self.read_span(first_block, masks, || {
+        let changed_blocks = self.read_span(first_block, blocks, || {
             self.directory.existing_rows.load_words(first_block, &mut existing_rows[..masks.len()]);
         });
         for offset in list_bits(changed_blocks) {
@@ -297,6 +309,24 @@ impl Liveness<'_> {
             && self.view.read_stamp(self.stamp_column, entry.row_id).get_version() == entry.version
     }
 
+    /// Appends the row of each live one of `entries` to `row_ids`. The cache misses overlap.
+    pub fn append_live_rows(&self, entries: &[EntryId], row_ids: &mut Vec<RowId>) {
+        let mut stamps = [0; LIVENESS_WINDOW_ENTRY_COUNT];
+        let column = &self.view.directory.columns[self.stamp_column];
+        for window in entries.chunks(LIVENESS_WINDOW_ENTRY_COUNT) {
+            column.load_rows(window.iter().map(|entry| entry.row_id), &mut stamps);
+            let start = row_ids.len();
+            row_ids.resize(start + window.len(), 0);
+            let (output, mut live_count) = (&mut row_ids[start..], 0);
+            for (entry, &bits) in window.iter().zip(&stamps) {
+                let stamp = self.view.restore_stamp(self.stamp_column, entry.row_id, Stamp(bits));
+                output[live_count] = entry.row_id;
+                live_count += usize::from(stamp.get_version() == entry.version);
+            }
+            row_ids.truncate(start + live_count);
+        }
+    }
+
     /// Returns whether `other`, from the same snapshot, decides by the same stamps.
     pub fn has_same_entries(&self, other: &Self) -> bool {
         self.stamp_column == other.stamp_column
@@ -313,116 +343,5 @@ impl Liveness<'_> {
     pub fn get_entry(&self, row_id: RowId) -> Option<EntryId> {
         let stamp = self.view.read_stamp(self.stamp_column, row_id);
         stamp.is_present().then(|| EntryId { row_id, version: stamp.get_version() })
-    }
-}
-
-/// The values of one attribute in one row, in ascending order. Numbers may repeat, keyword ids do not.
-#[derive(Clone, Copy, Debug)]
-pub enum CellValues<'a> {
-    Single([i64; 1]),
-    List(&'a [i64]),
-}
-
-impl Deref for CellValues<'_> {
-    type Target = [i64];
-
-    #[inline]
-    fn deref(&self) -> &[i64] {
-        match self {
-            Self::Single(value) => value,
-            Self::List(values) => values,
-        }
-    }
-}
-
-/// The values of one attribute in a snapshot.
-#[derive(Clone, Copy)]
-pub struct AttributeColumn<'a> {
-    view: DirectoryView<'a>,
-    column: &'a Column,
-    cell_column: ColumnId,
-    attribute_id: AttributeId,
-}
-
-impl<'a> AttributeColumn<'a> {
-    /// Returns the row's only value, [`MISSING_CELL`] or [`MULTIPLE_CELL`].
-    #[inline]
-    pub fn get_cell(&self, row_id: RowId) -> Cell {
-        self.column.decode_cell(self.view.read_bits(self.cell_column, row_id))
-    }
-
-    #[inline]
-    pub fn prefetch_cell(&self, row_id: RowId) {
-        self.column.prefetch_bits(row_id);
-        self.view.directory.block_changes.prefetch_word(get_block(row_id));
-    }
-
-    #[inline]
-    pub fn get_values(&self, row_id: RowId) -> CellValues<'a> {
-        match self.get_cell(row_id) {
-            MISSING_CELL => CellValues::List(&[]),
-            MULTIPLE_CELL => {
-                let list_column = self.view.get_layout().attributes[self.attribute_id].list_column;
-                let address = self.view.read_bits(list_column, row_id);
-                // SAFETY: this cell is always written together with a list, and only a later batch can retire it.
-                CellValues::List(bytemuck::cast_slice(unsafe { ThinBytes::read_bytes(address) }))
-            }
-            value => CellValues::Single([value]),
-        }
-    }
-
-    /// Returns false only if no row has [`MULTIPLE_CELL`].
-    pub fn may_have_multiple_cells(&self) -> bool {
-        !self.view.directory.columns[self.view.get_layout().attributes[self.attribute_id].list_column].is_unused()
-    }
-
-    /// Reads the cells of all rows of a block.
-    #[inline]
-    pub fn read_block(&self, block: u32, cells: &mut [Cell; BLOCK_ROW_COUNT]) {
-        self.view.prefetch_later_changes(block);
-        self.column.load_block(block, cells);
-        for offset in list_bits(self.view.find_changed_rows(block)) {
-            cells[offset as usize] = self.get_cell(block * BLOCK_ROW_COUNT as u32 + offset);
-        }
-    }
-
-    /// Returns the rows of a block that have a value in `lower..=upper`.
-    #[inline]
-    pub fn match_block(&self, block: u32, lower: i64, upper: i64) -> u64 {
-        let result = self.column.match_block(block, lower, upper);
-        let undecided_rows = result.multiple | self.view.find_changed_rows(block);
-        let is_match = |row_id| self.get_values(row_id).iter().any(|value| (lower..=upper).contains(value));
-        list_bits(undecided_rows)
-            .filter(|offset| is_match(block * BLOCK_ROW_COUNT as u32 + offset))
-            .fold(result.in_range & !undecided_rows, |mask, offset| mask | 1 << offset)
-    }
-
-    /// Removes the rows without a value in `lower..=upper` from the span `masks`, which starts at `first_block`.
-    pub fn retain_in_range(&self, first_block: u32, masks: &mut [u64], lower: i64, upper: i64) {
-        let (mut matches, mut undecided_blocks) = ([0; SPAN_BLOCK_COUNT], 0);
-        let blocks = (first_block..).zip(&*masks).filter(|(_, mask)| **mask != 0).map(|(block, _)| block);
-        let changed_blocks = self.view.read_span(first_block, masks, || {
-            let mut later_blocks = blocks.clone();
-            later_blocks
-                .by_ref()
-                .take(PREFETCH_BLOCK_COUNT as usize)
-                .for_each(|block| self.column.prefetch_block(block));
-            self.column.match_blocks(blocks, lower, upper, |block, result| {
-                later_blocks.next().inspect(|&later_block| self.column.prefetch_block(later_block));
-                matches[(block - first_block) as usize] = result.in_range;
-                undecided_blocks |= u64::from(result.multiple != 0) << (block - first_block);
-            });
-        });
-        for offset in list_bits(undecided_blocks | changed_blocks) {
-            matches[offset as usize] = self.match_block(first_block + offset, lower, upper);
-        }
-        masks.iter_mut().zip(matches).for_each(|(mask, rows)| *mask &= rows);
-    }
-
-    /// Returns `None` unless the attribute is a keyword.
-    #[inline]
-    pub fn get_dictionary(&self) -> Option<KeywordDictionary<'a>> {
-        let is_keyword = self.view.get_layout().attributes[self.attribute_id].is_keyword;
-        is_keyword.then(|| KeywordDictionary(&self.view.directory.dictionaries[self.attribute_id]))
     }
 }

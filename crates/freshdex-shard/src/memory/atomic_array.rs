@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use super::prefetch_line;
 
 const FIRST_SEGMENT_BITS: u32 = 6;
-const SEGMENT_COUNT: usize = 32;
+/// Segment `n` has `2^n` words, so those below [`FIRST_SEGMENT_BITS`] are unused.
+const SEGMENT_COUNT: usize = 33;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 #[expect(dead_code, reason = "the fields own the memory that `AtomicArray::segments` points to")]
@@ -21,22 +22,27 @@ enum Allocation {
 }
 
 /// Words indexed by `u32`. Loads acquire and stores release.
-#[derive(Default)]
 pub struct AtomicArray {
     segments: [AtomicPtr<AtomicU64>; SEGMENT_COUNT],
     allocations: Mutex<Vec<Allocation>>,
+}
+
+impl Default for AtomicArray {
+    fn default() -> Self {
+        Self { segments: std::array::from_fn(|_| AtomicPtr::default()), allocations: Mutex::default() }
+    }
 }
 
 /// Returns the segment of `index` and its offset in that segment.
 #[inline(always)]
 fn locate_word(index: u32) -> (usize, usize) {
     let position = u64::from(index) + (1 << FIRST_SEGMENT_BITS);
-    let bit_count = position.ilog2();
-    ((bit_count - FIRST_SEGMENT_BITS) as usize % SEGMENT_COUNT, (position ^ (1 << bit_count)) as usize)
+    let segment = position.ilog2() as usize;
+    (segment, position as usize ^ get_segment_length(segment))
 }
 
 fn get_segment_length(segment: usize) -> usize {
-    1 << (segment as u32 + FIRST_SEGMENT_BITS)
+    1 << segment
 }
 
 impl AtomicArray {
@@ -51,9 +57,23 @@ impl AtomicArray {
             .then(|| unsafe { std::slice::from_raw_parts(start.add(offset), get_segment_length(segment) - offset) })
     }
 
+    /// Returns a word to load from. Without a segment that is a constant zero, which later stores do not change.
+    #[inline(always)]
+    pub fn find_word(&self, index: u32) -> &AtomicU64 {
+        static ZERO_WORD: AtomicU64 = AtomicU64::new(0);
+        let (segment, offset) = locate_word(index);
+        let start = self.segments[segment].load(Ordering::Acquire);
+        if start.is_null() {
+            std::hint::cold_path();
+            return &ZERO_WORD;
+        }
+        // SAFETY: as in `get_words`. Indexing its slice would add a bounds check to every read of the directory.
+        unsafe { &*start.add(offset) }
+    }
+
     #[inline(always)]
     pub fn load_word(&self, index: u32) -> u64 {
-        self.get_words(index).and_then(<[_]>::first).map_or(0, |word| word.load(Ordering::Acquire))
+        self.find_word(index).load(Ordering::Acquire)
     }
 
     /// Loads consecutive words from `index` on, and locates each segment once.
@@ -76,9 +96,7 @@ impl AtomicArray {
 
     #[inline(always)]
     pub fn prefetch_word(&self, index: u32) {
-        if let Some(words) = self.get_words(index) {
-            prefetch_line(words.as_ptr());
-        }
+        prefetch_line(self.find_word(index));
     }
 
     /// Returns whether no word was ever stored.

@@ -8,7 +8,9 @@ mod segment;
 use std::sync::Arc;
 
 pub use memtable::{OrderedMemtable, OrderedMemtableWriter};
-pub use segment::{IndexEntry, IndexKey, OrderedSegment, PackedEntry, find_ranges, write_ordered_segment};
+pub use segment::{
+    IndexEntry, IndexKey, OrderedSegment, PackedEntry, RangeSearch, find_range_side, find_ranges, write_ordered_segment,
+};
 
 #[derive(Clone)]
 pub enum OrderedSource {

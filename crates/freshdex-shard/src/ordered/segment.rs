@@ -4,12 +4,10 @@ use std::cmp::Ordering;
 use std::hint::select_unpredictable;
 use std::io::{self, Write};
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use freshdex_core::{EntryId, Error, Result, RowId, Version};
 use itertools::Itertools;
-use smallvec::SmallVec;
 
 use crate::file_store::FileTrailer;
 use crate::packed_table::{PackedTable, write_packed_table};
@@ -17,7 +15,7 @@ use crate::packed_table::{PackedTable, write_packed_table};
 const TRAILER: FileTrailer = FileTrailer { format_version: 1, magic: *b"FDXO" };
 
 /// A value of the index's first field, and the cell of its second field or 0. A keyword is its
-/// [`crate::hash_keyword`], so it supports equality only, and a match must be confirmed on the column.
+/// [`crate::hash_keyword`], so it supports equality only, and after a hash collision a match must be confirmed on the column.
 pub type IndexKey = [i64; 2];
 
 /// One entry of an attribute index.
@@ -103,11 +101,17 @@ impl OrderedSegment {
     #[inline(always)]
     pub fn get_id(&self, ordinal: usize) -> EntryId {
         match self {
-            Self::File(table) => EntryId {
-                row_id: table.get_value(ordinal, 2) as RowId,
-                version: table.get_value(ordinal, 3) as Version,
-            },
+            Self::File(table) => read_id(table, ordinal),
             Self::Memory(entries) => entries[ordinal].get_id(),
+        }
+    }
+
+    /// Appends [`Self::get_id`] of each of `ordinals`.
+    #[inline]
+    pub fn append_ids(&self, ordinals: Range<usize>, ids: &mut Vec<EntryId>) {
+        match self {
+            Self::File(table) => ids.extend(ordinals.map(|ordinal| read_id(table, ordinal))),
+            Self::Memory(entries) => ids.extend(entries[ordinals].iter().map(PackedEntry::get_id)),
         }
     }
 
@@ -118,29 +122,68 @@ impl OrderedSegment {
     }
 }
 
-/// Returns, for each segment, the ordinals of the entries with keys in `lower..=upper`.
-///
-/// All binary searches advance in lockstep, so that their cache misses overlap.
-pub fn find_ranges(
-    segments: &[Arc<OrderedSegment>],
-    lower: IndexKey,
-    upper: IndexKey,
-) -> impl Iterator<Item = Range<usize>> {
-    let (lower, upper) = (widen_key(lower), widen_key(upper));
-    // A segment, the length of the two intervals that remain, and the start of each.
-    let start_search = |segment| (segment, OrderedSegment::get_entry_count(segment) + 1, 0, 0);
-    let mut searches: SmallVec<[_; 16]> = segments.iter().map(|segment| start_search(&**segment)).collect();
+#[inline(always)]
+fn read_id(table: &PackedTable<4>, ordinal: usize) -> EntryId {
+    EntryId { row_id: table.get_value(ordinal, 2) as RowId, version: table.get_value(ordinal, 3) as Version }
+}
+
+/// A search for the entries of `segment` with keys between two inclusive bounds.
+pub struct RangeSearch<'a> {
+    segment: &'a OrderedSegment,
+    bounds: [i128; 2],
+    /// The result so far: the first entry in the range, and the first one after it.
+    ordinals: [usize; 2],
+    /// The number of values that the ordinal that is being searched can still have.
+    choice_count: usize,
+}
+
+impl<'a> RangeSearch<'a> {
+    pub fn new(segment: &'a OrderedSegment, lower: IndexKey, upper: IndexKey) -> Self {
+        Self { segment, bounds: [lower, upper].map(widen_key), ordinals: [0; 2], choice_count: 0 }
+    }
+
+    /// Returns the result of [`find_ranges`] or [`find_range_side`].
+    pub fn get_ordinals(&self) -> Range<usize> {
+        self.ordinals[0]..self.ordinals[1]
+    }
+}
+
+/// Finds both ends of each range.
+pub fn find_ranges(searches: &mut [RangeSearch<'_>]) {
+    /// Most ranges have fewer entries, so their end is near the cache lines of their start.
+    const SHORT_RANGE_ENTRY_COUNT: usize = 32;
+    find_range_side(searches, false);
+    for search in &mut *searches {
+        let Range { start, end } = search.get_ordinals();
+        let probe = start + SHORT_RANGE_ENTRY_COUNT - 1;
+        let is_short = probe < end && widen_key(search.segment.get_key(probe)) > search.bounds[1];
+        (search.ordinals[1], search.choice_count) = (start, if is_short { probe } else { end } - start + 1);
+    }
+    advance_searches::<1>(searches);
+}
+
+/// Finds the start or the end of each range, and leaves its other side at that of the segment.
+pub fn find_range_side(searches: &mut [RangeSearch<'_>], is_end: bool) {
+    for search in &mut *searches {
+        let entry_count = search.segment.get_entry_count();
+        (search.ordinals, search.choice_count) = ([0, if is_end { 0 } else { entry_count }], entry_count + 1);
+    }
+    if is_end { advance_searches::<1>(searches) } else { advance_searches::<0>(searches) }
+}
+
+/// Runs the binary searches for `ordinals[SIDE]` in lockstep, so that their cache misses overlap.
+fn advance_searches<const SIDE: usize>(searches: &mut [RangeSearch<'_>]) {
     let mut is_searching = true;
     while std::mem::take(&mut is_searching) {
-        for (segment, length, start, end) in searches.iter_mut().filter(|search| search.1 > 1) {
-            let half = *length / 2;
-            *start += select_unpredictable(widen_key(segment.get_key(*start + half - 1)) < lower, half, 0);
-            *end += select_unpredictable(widen_key(segment.get_key(*end + half - 1)) <= upper, half, 0);
-            *length -= half;
+        for search in searches.iter_mut().filter(|search| search.choice_count > 1) {
+            let half = search.choice_count / 2;
+            let key = widen_key(search.segment.get_key(search.ordinals[SIDE] + half - 1));
+            let is_before = if SIDE == 0 { key < search.bounds[0] } else { key <= search.bounds[1] };
+            search.ordinals[SIDE] += select_unpredictable(is_before, half, 0);
+            search.choice_count -= half;
             is_searching = true;
         }
     }
-    searches.into_iter().map(|(_, _, start, end)| start..end.max(start))
 }
 
 /// Writes the union of `arrays`, each of which is sorted. Iterates over them twice.

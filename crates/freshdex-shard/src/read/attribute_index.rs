@@ -1,16 +1,25 @@
 //! Range scans over all sources of an ordered attribute index.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::Arc;
 
 use freshdex_core::{EntryId, FieldId, RowId, Version};
+use itertools::Itertools;
 use smallvec::SmallVec;
 
-use crate::ordered::{OrderedSegment, OrderedSource, PackedEntry, find_ranges};
+use crate::ordered::{OrderedSegment, OrderedSource, PackedEntry, RangeSearch, find_range_side, find_ranges};
 use crate::{IndexEntry, IndexKey, Liveness};
 
 /// The number of liveness checks whose cache misses overlap.
 const PREFETCH_DISTANCE: usize = 16;
+
+/// The number of binary searches whose cache misses overlap.
+const SEARCH_WINDOW_COUNT: usize = 32;
+
+/// The entries per batch of [`IndexRanges::visit_rows`].
+const BATCH_ENTRY_COUNT: usize = 256;
+
+type SegmentList = SmallVec<[Arc<OrderedSegment>; 16]>;
 
 /// An ordered index in a snapshot. A row has one entry per distinct value of the first field. Bounds are inclusive.
 #[derive(Clone, Copy)]
@@ -26,64 +35,94 @@ impl<'a> AttributeIndex<'a> {
         self.fields
     }
 
-    fn visit_ranges(&self, lower: IndexKey, upper: IndexKey, mut visit: impl FnMut(Arc<OrderedSegment>, Range<usize>)) {
-        let mut segments: SmallVec<[_; 16]> = SmallVec::new();
+    /// Returns sorted arrays that together hold all entries with keys in `lower..=upper`.
+    fn list_segments(&self, lower: IndexKey, upper: IndexKey) -> SegmentList {
+        let mut segments = SegmentList::new();
         for source in self.sources {
             source.visit_segments(lower, upper, |segment| segments.push(segment.clone()));
         }
-        let ranges: SmallVec<[_; 16]> = find_ranges(&segments, lower, upper).collect();
-        for (segment, ordinals) in segments.into_iter().zip(ranges).filter(|(_, ordinals)| !ordinals.is_empty()) {
-            visit(segment, ordinals);
-        }
+        segments
     }
 
-    /// Returns the number of entries in the range, dead ones included.
-    pub fn estimate_entry_count(&self, lower: IndexKey, upper: IndexKey) -> u64 {
-        let mut entry_count = 0;
-        self.visit_ranges(lower, upper, |_, ordinals| entry_count += ordinals.len() as u64);
-        entry_count
+    /// Finds the entries of all `ranges`, each a lower and an upper key. The cache misses of the searches overlap.
+    pub fn find_ranges(&self, ranges: &[(IndexKey, IndexKey)]) -> IndexRanges<'a> {
+        let hull = ranges.iter().copied().reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)));
+        let segments = hull.map(|(lower, upper)| self.list_segments(lower, upper)).unwrap_or_default();
+        let mut parts = Vec::new();
+        let mut pairs = (0..segments.len()).cartesian_product(ranges).peekable();
+        while pairs.peek().is_some() {
+            let (segment_indexes, mut searches): (
+                SmallVec<[_; SEARCH_WINDOW_COUNT]>,
+                SmallVec<[_; SEARCH_WINDOW_COUNT]>,
+            ) = (pairs.by_ref().take(SEARCH_WINDOW_COUNT))
+                .map(|(index, &(lower, upper))| (index, RangeSearch::new(&segments[index], lower, upper)))
+                .unzip();
+            find_ranges(&mut searches);
+            let results = segment_indexes.into_iter().zip(searches.iter().map(RangeSearch::get_ordinals));
+            parts.extend(results.filter(|(_, ordinals)| !ordinals.is_empty()));
+        }
+        IndexRanges { liveness: self.liveness, segments, parts }
     }
 
     /// Iterates over the live entries in the range, by key and row id or in the exact reverse order.
     pub fn scan_range(&self, lower: IndexKey, upper: IndexKey, is_descending: bool) -> IndexScan<'a> {
-        let mut cursors = Vec::with_capacity(4 * self.sources.len());
-        self.visit_ranges(lower, upper, |segment, ordinals| {
+        let segments = self.list_segments(lower, upper);
+        let mut searches: SmallVec<[_; 16]> =
+            segments.iter().map(|segment| RangeSearch::new(segment, lower, upper)).collect();
+        find_range_side(&mut searches, is_descending);
+        let ranges: SmallVec<[_; 16]> = searches.into_iter().map(|search| search.get_ordinals()).collect();
+        let mut cursors = Vec::with_capacity(segments.len());
+        for (segment, ordinals) in segments.into_iter().zip(ranges).filter(|(_, ordinals)| !ordinals.is_empty()) {
             let head = segment.get_entry(if is_descending { ordinals.end - 1 } else { ordinals.start });
-            cursors.push(Cursor { segment, ordinals, head });
-        });
-        let candidates = Vec::with_capacity(PREFETCH_DISTANCE);
-        IndexScan { liveness: self.liveness, is_descending, cursors, candidates, last_dead_row: None }
+            if (lower..=upper).contains(&{ head.key }) {
+                cursors.push(Cursor { segment, ordinals, head });
+            }
+        }
+        let (keys, candidates) = (lower..=upper, Vec::with_capacity(PREFETCH_DISTANCE));
+        IndexScan { liveness: self.liveness, keys, is_descending, cursors, candidates, last_dead_row: None }
+    }
+}
+
+/// The result of [`AttributeIndex::find_ranges`].
+pub struct IndexRanges<'a> {
+    liveness: Liveness<'a>,
+    segments: SegmentList,
+    /// An index into `segments`, and ordinals of that segment.
+    parts: Vec<(usize, Range<usize>)>,
+}
+
+impl IndexRanges<'_> {
+    /// Returns the number of entries, dead ones included.
+    pub fn count_entries(&self) -> u64 {
+        self.parts.iter().map(|(_, ordinals)| ordinals.len() as u64).sum()
     }
 
-    /// Visits the row of each live entry in the range, in no particular order. Faster than [`Self::scan_range`].
-    pub fn visit_range(
-        &self,
-        lower: IndexKey,
-        upper: IndexKey,
-        mut visit: impl FnMut(RowId) -> ControlFlow<()>,
-    ) -> ControlFlow<()> {
-        let mut ranges = Vec::new();
-        self.visit_ranges(lower, upper, |segment, ordinals| ranges.push((segment, ordinals)));
-        for (segment, ordinals) in ranges {
-            let prefetch_row = |ordinal| self.liveness.prefetch_row(segment.get_id(ordinal).row_id);
-            ordinals.clone().take(PREFETCH_DISTANCE).for_each(prefetch_row);
-            for ordinal in ordinals.clone() {
-                if ordinal + PREFETCH_DISTANCE < ordinals.end {
-                    prefetch_row(ordinal + PREFETCH_DISTANCE);
-                }
-                let entry = segment.get_id(ordinal);
-                if self.liveness.is_live(entry) {
-                    visit(entry.row_id)?;
+    /// Visits the row of each live entry, in batches and in no particular order. Faster than an [`IndexScan`].
+    pub fn visit_rows(&self, mut visit: impl FnMut(&mut Vec<RowId>) -> ControlFlow<()>) -> ControlFlow<()> {
+        let (mut entries, mut row_ids) = (Vec::with_capacity(BATCH_ENTRY_COUNT), Vec::new());
+        let mut visit_entries = |entries: &mut Vec<EntryId>| {
+            row_ids.clear();
+            self.liveness.append_live_rows(entries, &mut row_ids);
+            entries.clear();
+            visit(&mut row_ids)
+        };
+        for (segment_index, Range { mut start, end }) in self.parts.iter().cloned() {
+            while start < end {
+                let ordinals = start..end.min(start + BATCH_ENTRY_COUNT - entries.len());
+                start = ordinals.end;
+                self.segments[segment_index].append_ids(ordinals, &mut entries);
+                if entries.len() == BATCH_ENTRY_COUNT {
+                    visit_entries(&mut entries)?;
                 }
             }
         }
-        ControlFlow::Continue(())
+        visit_entries(&mut entries)
     }
 }
 
 struct Cursor {
     segment: Arc<OrderedSegment>,
-    /// The entries that remain, including `head`.
+    /// The entries from `head` to the end of the segment, in the direction of the scan.
     ordinals: Range<usize>,
     head: PackedEntry,
 }
@@ -91,6 +130,7 @@ struct Cursor {
 /// The result of [`AttributeIndex::scan_range`].
 pub struct IndexScan<'a> {
     liveness: Liveness<'a>,
+    keys: RangeInclusive<IndexKey>,
     is_descending: bool,
     cursors: Vec<Cursor>,
     /// The next entries, last first, whose liveness is being prefetched.
@@ -113,9 +153,10 @@ impl IndexScan<'_> {
             true => (ordinals.start..ordinals.end - 1).rfind(|&ordinal| may_be_live(segment.get_id(ordinal))),
             false => (ordinals.start + 1..ordinals.end).find(|&ordinal| may_be_live(segment.get_id(ordinal))),
         };
-        match next_ordinal {
-            Some(ordinal) if self.is_descending => (ordinals.end, *head) = (ordinal + 1, segment.get_entry(ordinal)),
-            Some(ordinal) => (ordinals.start, *head) = (ordinal, segment.get_entry(ordinal)),
+        let next_entry = next_ordinal.map(|ordinal| (ordinal, segment.get_entry(ordinal)));
+        match next_entry.filter(|(_, entry)| self.keys.contains(&{ entry.key })) {
+            Some((ordinal, entry)) if self.is_descending => (ordinals.end, *head) = (ordinal + 1, entry),
+            Some((ordinal, entry)) => (ordinals.start, *head) = (ordinal, entry),
             None => drop(self.cursors.swap_remove(index)),
         }
         Some(entry)

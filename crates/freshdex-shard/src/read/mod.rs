@@ -11,7 +11,7 @@ use freshdex_text::TextSource;
 use freshdex_vector::{VectorSource, VectorStore};
 use smallvec::SmallVec;
 
-pub use attribute_index::{AttributeIndex, IndexScan};
+pub use attribute_index::{AttributeIndex, IndexRanges, IndexScan};
 pub use row::RowReader;
 pub(crate) use row::{SourceMember, get_member_order, is_mirrored, read_group};
 
@@ -102,6 +102,12 @@ impl Snapshot {
         let view = self.get_view();
         row_ids.iter().for_each(|&row_id| view.prefetch_key(row_id));
         row_ids.retain(|&row_id| view.get_key(row_id).is_some_and(&mut predicate));
+    }
+
+    /// Clears the masks of blocks whose keys all lie outside the inclusive `bounds`, of which `None` is unbounded. The
+    /// first call for a block reads its keys.
+    pub fn skip_blocks_outside_key_range(&self, first_block: u32, masks: &mut [u64], bounds: [Option<&str>; 2]) {
+        self.get_view().skip_blocks_outside_key_range(first_block, masks, bounds);
     }
 
     /// Returns `None` if the row does not exist.

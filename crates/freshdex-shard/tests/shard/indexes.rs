@@ -105,10 +105,11 @@ fn verify_attribute_index(index: AttributeIndex<'_>, expected: &BTreeMap<RowId, 
             |is_descending| index.scan_range(lower, upper, is_descending).map(|item| (item.key, item.entry.row_id));
         assert_eq!(scan(false).collect_vec(), entries);
         assert!(scan(true).eq(entries.iter().rev().copied()));
-        assert!(index.estimate_entry_count(lower, upper) >= entries.len() as u64);
+        let ranges = index.find_ranges(&[(lower, upper)]);
+        assert!(ranges.count_entries() >= entries.len() as u64);
         let mut row_ids = Vec::new();
-        let _ = index.visit_range(lower, upper, |row_id| {
-            row_ids.push(row_id);
+        let _ = ranges.visit_rows(|batch| {
+            row_ids.append(batch);
             ControlFlow::Continue(())
         });
         assert!(row_ids.into_iter().sorted().eq(entries.iter().map(|entry| entry.1).sorted()));
