@@ -13,6 +13,7 @@ use freshdex_core::service::{Index, IndexId, TierStatistics};
 use freshdex_core::{IndexDefinition, Result, RowId, ShardId, Timestamp};
 use freshdex_query::ShardResult;
 use freshdex_runtime::Executor;
+use freshdex_shard::FileReference;
 use freshdex_wal::{Epoch, LogPosition};
 use serde::{Deserialize, Serialize};
 
@@ -341,6 +342,11 @@ pub(crate) enum Request {
     Export(ExportRequest),
     /// To the owner: the current size of the shard's tiers.
     Tiers(ShardKey),
+    /// Owner to standby: downloads files that a coming manifest will name.
+    Prefetch {
+        key: ShardKey,
+        files: Vec<FileReference>,
+    },
 }
 
 impl Request {

@@ -169,9 +169,10 @@ impl ControlLoop {
         if state.revision <= self.context.state.revision {
             return;
         }
+        let previous = self.context.state.clone();
         self.context.set_state(state);
         self.context.schedule_report(Duration::ZERO);
-        self.candidate.observe_state(&mut self.context);
+        self.candidate.observe_state(&mut self.context, &previous);
         self.replicas.apply_placement(&mut self.context);
     }
 }

@@ -16,6 +16,7 @@ use freshdex_wal::store::PutOutcome;
 use serde::{Deserialize, Serialize};
 
 use super::Coordinator;
+use super::losses::Losses;
 use crate::control::{Context, Event};
 use crate::metrics::Counter;
 use crate::state::{ClusterState, NodeId};
@@ -73,6 +74,7 @@ pub(crate) struct Candidate {
     candidacy_time: Time,
     /// When each member was last heard, as far as this node knows from before its election.
     last_heard_times: BTreeMap<NodeId, Time>,
+    losses: Losses,
 }
 
 impl Candidate {
@@ -92,7 +94,9 @@ impl Candidate {
         }
     }
 
-    pub(crate) fn observe_state(&mut self, context: &mut Context) {
+    pub(crate) fn observe_state(&mut self, context: &mut Context, previous: &ClusterState) {
+        self.losses.retain_recent(context.now, context.shared.config.standby_replacement_delay);
+        self.losses.observe_change(context.now, previous, &context.state);
         if self.coordinator.as_ref().is_some_and(|coordinator| coordinator.get_term() < context.state.term) {
             self.request = None;
             self.step_down(context);
@@ -153,7 +157,8 @@ impl Candidate {
             }
             tracing::info!(term = record.state.term, "elected coordinator");
             context.shared.metrics.add_count(Counter::Elections, 1);
-            self.coordinator = Some(Coordinator::new(context, record, previous, &last_heard_times));
+            self.coordinator =
+                Some(Coordinator::new(context, record, previous, &last_heard_times, self.losses.clone()));
         }
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.extend_lease(context, send_time, record);

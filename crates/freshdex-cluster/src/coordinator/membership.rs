@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use freshdex_runtime::Time;
 
+use super::losses::Losses;
 use crate::message::{NodeCondition, Report};
-use crate::state::{ClusterState, Member, NodeId, ShardKey};
+use crate::state::{ClusterState, Member, NodeId};
 
 /// A member that is silent for this long is removed.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -25,16 +26,8 @@ const ELECTION_GRACE_PERIOD: Duration = Duration::from_millis(80);
 pub(super) struct Membership {
     start_time: Time,
     nodes: BTreeMap<NodeId, NodeTracker>,
-    /// The members that were recently removed or began to drain, by name.
-    losses: BTreeMap<String, Loss>,
+    losses: Losses,
     caution_end_time: Time,
-}
-
-struct Loss {
-    node_id: NodeId,
-    time: Time,
-    /// The shards whose files the node probably still has in its cache.
-    shards: Vec<ShardKey>,
 }
 
 #[derive(Default)]
@@ -47,13 +40,18 @@ struct NodeTracker {
 }
 
 impl Membership {
-    pub(super) fn new(now: Time, state: &ClusterState, last_heard_times: &BTreeMap<NodeId, Time>) -> Self {
+    pub(super) fn new(
+        now: Time,
+        state: &ClusterState,
+        last_heard_times: &BTreeMap<NodeId, Time>,
+        losses: Losses,
+    ) -> Self {
         let create_tracker = |node_id| NodeTracker {
             last_heard_time: last_heard_times.get(node_id).copied().unwrap_or(now),
             ..NodeTracker::default()
         };
         let nodes = state.members.keys().map(|node_id| (*node_id, create_tracker(node_id))).collect();
-        Self { start_time: now, nodes, losses: BTreeMap::new(), caution_end_time: Time::ZERO }
+        Self { start_time: now, nodes, losses, caution_end_time: Time::ZERO }
     }
 
     pub(super) fn restart_timers(&mut self, now: Time) {
@@ -77,7 +75,7 @@ impl Membership {
             tracing::info!(node = member.name, "node joined");
             add_member(state, member);
             self.nodes.retain(|node_id, _| state.members.contains_key(node_id));
-            let loss = self.losses.remove(&member.name);
+            let loss = self.losses.take_loss(&member.name);
             if loss.as_ref().is_some_and(|loss| loss.node_id == member.id) {
                 self.caution_end_time = now + CAUTION_PERIOD;
             }
@@ -100,7 +98,7 @@ impl Membership {
         tracker.condition = *condition;
         if condition.is_draining && state.draining.insert(member.id) {
             tracing::info!(node = member.name, "node is draining");
-            self.record_loss(now, state, member);
+            self.losses.record_loss(now, state, member);
             state.revision += 1;
         }
         true
@@ -130,28 +128,15 @@ impl Membership {
             let member = state.members.remove(&node_id).expect("the id is one of the map's keys");
             tracing::warn!(node = member.name, "node removed: no report for {timeout:?}");
             self.nodes.remove(&node_id);
-            self.record_loss(now, state, &member);
+            self.losses.record_loss(now, state, &member);
             state.draining.remove(&node_id);
             state.revision += 1;
         }
     }
 
-    fn record_loss(&mut self, now: Time, state: &ClusterState, member: &Member) {
-        let loss = self.losses.entry(member.name.clone()).or_insert(Loss {
-            node_id: member.id,
-            time: now,
-            shards: Vec::new(),
-        });
-        loss.time = now;
-        loss.shards.extend(
-            state.list_placements().filter(|(_, placement)| placement.has_replica(member.id)).map(|(key, _)| key),
-        );
-    }
-
     /// Returns how many members were lost or began to drain within `period` and have not returned.
     pub(super) fn count_recent_losses(&mut self, now: Time, period: Duration) -> usize {
-        self.losses.retain(|_, loss| now < loss.time + period);
-        self.losses.len()
+        self.losses.retain_recent(now, period)
     }
 
     pub(super) fn is_reporting(&self, now: Time, node_id: NodeId) -> bool {

@@ -2,6 +2,7 @@
 
 mod administration;
 mod election;
+mod losses;
 mod membership;
 mod placement;
 mod progress;
@@ -17,6 +18,7 @@ use freshdex_runtime::Time;
 use self::administration::{DeferredReply, IndexCollector};
 pub(crate) use self::election::{Candidate, LEASE_PATH, LeaseEvent};
 use self::election::{LEASE_DURATION, LeaseRecord, RENEWAL_INTERVAL};
+use self::losses::Losses;
 use self::membership::Membership;
 use self::placement::{PlacementInput, ShardCondition};
 use self::progress::IndexProgress;
@@ -57,15 +59,17 @@ impl Coordinator {
         record: &LeaseRecord,
         previous: Option<&LeaseRecord>,
         last_heard_times: &BTreeMap<NodeId, Time>,
+        mut losses: Losses,
     ) -> Self {
         let state = ClusterState::clone(&record.state);
+        losses.observe_change(context.now, &context.state, &state);
         let was_released = previous.is_some_and(|previous| previous.is_released);
         Self {
             durable: record.clone(),
             lease_start_time: Time::ZERO,
             term_start: Timestamp::end_of_micros(previous.map_or(0, |previous| previous.clock_limit_micros)),
             resignation_allowed_time: context.now + if was_released { MIN_TENURE } else { Duration::ZERO },
-            membership: Membership::new(context.now, &state, last_heard_times),
+            membership: Membership::new(context.now, &state, last_heard_times, losses),
             progress: state.indexes.iter().map(|(id, index)| (*id, IndexProgress::new(index.shards.len()))).collect(),
             routing: Arc::new(Routing { revision: (state.term, 0), replicas: BTreeMap::new() }),
             has_new_reports: true,

@@ -174,13 +174,14 @@ impl Planner<'_> {
     }
 
     /// Returns the least loaded usable node without a replica; among equals, the next one after the owner. Only a shard
-    /// without an owner goes to a node that lacks the space, which its stale files of that shard may occupy.
+    /// without any replica to wait for goes to a node that lacks the space, which stale files may occupy.
     fn choose_new_node(&self, shape: &IndexShape, condition: &ShardCondition, placement: &Placement) -> Option<NodeId> {
         if self.input.has_silent_member {
             return None;
         }
+        let ignores_space = placement.owner.is_none() && self.input.recent_loss_count == 0;
         let candidates = self.input.usable_nodes.iter().copied().filter(|&node_id| {
-            !placement.has_replica(node_id) && (placement.owner.is_none() || self.has_cache_space(condition, node_id))
+            !placement.has_replica(node_id) && (ignores_space || self.has_cache_space(condition, node_id))
         });
         candidates.min_by_key(|&node_id| {
             let (index_load, total_load) = self.replica_loads.get_load(shape.index_id, node_id);

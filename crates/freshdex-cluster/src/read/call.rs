@@ -174,6 +174,9 @@ impl Shared {
                 })
             }
             Request::Tiers(key) => Ok(Reply::Tiers(self.find_table(key)?.shard.get_statistics(Timestamp::ZERO).tiers)),
+            Request::Prefetch { key, files } => {
+                self.find_table(key)?.prefetch_files(self, files).await.map(|()| Reply::Done)
+            }
             Request::Administration(request) => {
                 let (reply, receiver) = oneshot::channel();
                 self.send_event(Event::Administration { request, reply });

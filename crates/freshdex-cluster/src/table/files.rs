@@ -5,6 +5,7 @@
 
 use std::io::Write;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshdex_core::{Error, Result};
 use freshdex_runtime::{Pool, Runtime};
@@ -21,7 +22,11 @@ use crate::state::ShardKey;
 /// Part of the stored format.
 const CHUNK_BYTES: usize = 8 << 20;
 const CONCURRENT_FILE_DOWNLOADS: usize = 4;
-const CONCURRENT_CHUNKS_PER_FILE: usize = 3;
+const CONCURRENT_CHUNKS_PER_FILE: usize = 4;
+
+/// A download that trails an upload asks for a missing chunk at this interval, and gives up after this timeout.
+const CHUNK_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const CHUNK_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Limits the chunks in flight of the transfers that share it.
 ///
@@ -31,12 +36,12 @@ pub(super) struct TransferLimit(Semaphore);
 impl TransferLimit {
     /// For a replica that serves requests meanwhile.
     pub(super) fn for_background() -> Self {
-        Self(Semaphore::new(2))
+        Self(Semaphore::new(3))
     }
 
     /// For a replica that serves nothing until the transfer has finished.
     pub(super) fn for_recovery() -> Self {
-        Self(Semaphore::new(6))
+        Self(Semaphore::new(8))
     }
 
     async fn run_transfer<T>(&self, transfer: impl Future<Output = T>) -> T {
@@ -103,7 +108,7 @@ impl ShardFiles {
             if self.is_cached(&file).await {
                 return Ok(());
             }
-            self.download_file(&file, limit).await?;
+            self.download_file(&file, limit, Duration::ZERO).await?;
             if self.is_cached(&file).await {
                 return Ok(());
             }
@@ -114,6 +119,14 @@ impl ShardFiles {
             )))
         };
         stream::iter(files).map(Ok).try_for_each_concurrent(CONCURRENT_FILE_DOWNLOADS, fetch_file).await
+    }
+
+    /// Downloads files that are being uploaded in this order, without verifying them.
+    pub(super) async fn download_during_upload(&self, files: &[FileReference], limit: &TransferLimit) -> Result<()> {
+        for file in files {
+            self.download_file(file, limit, CHUNK_UPLOAD_TIMEOUT).await?;
+        }
+        Ok(())
     }
 
     async fn is_cached(&self, file: &FileReference) -> bool {
@@ -127,13 +140,20 @@ impl ShardFiles {
         self.runtime.run_job(Pool::Flush, verify_file).await
     }
 
-    async fn download_file(&self, file: &FileReference, limit: &TransferLimit) -> Result<()> {
+    /// Fails once a chunk has been missing for `upload_timeout`.
+    async fn download_file(&self, file: &FileReference, limit: &TransferLimit, upload_timeout: Duration) -> Result<()> {
         let mut writer = self.cache.create_file(&file.name).map_err(convert_cache_error)?;
         let download_chunk = |chunk_index| async move {
             let path = self.get_chunk_path(file, chunk_index);
-            let chunk =
-                limit.run_transfer(self.store.get_object(&path, CHUNK_BYTES.min(file.size_bytes as usize))).await;
-            chunk.ok_or_else(|| Error::unavailable(format!("object {path} is missing")))
+            let deadline = self.runtime.get_time() + upload_timeout;
+            loop {
+                match limit.run_transfer(self.store.get_object(&path, CHUNK_BYTES.min(file.size_bytes as usize))).await
+                {
+                    Some(chunk) => return Ok(chunk),
+                    None if self.runtime.get_time() < deadline => self.runtime.sleep(CHUNK_POLL_INTERVAL).await,
+                    None => return Err(Error::unavailable(format!("object {path} is missing"))),
+                }
+            }
         };
         let mut chunks = stream::iter(0..count_chunks(file)).map(download_chunk).buffered(CONCURRENT_CHUNKS_PER_FILE);
         while let Some(chunk) = chunks.try_next().await? {

@@ -90,7 +90,7 @@ struct JobNumbers {
 }
 
 struct Maintainer<'a> {
-    shared: &'a Shared,
+    shared: &'a Arc<Shared>,
     table: &'a Arc<Table>,
     epoch: Epoch,
     committed: tokio::sync::Mutex<Versioned<Manifest>>,
@@ -170,8 +170,11 @@ impl Maintainer<'_> {
 
     async fn prepare_edit(&self, kind: JobKind, job: Job) -> Result<TableEdit> {
         let edit = self.shared.runtime.run_job(self.select_pool(kind), move || job.run()).await?;
-        self.table.files.upload_files(edit.list_new_files(), &self.upload_limits[kind as usize]).await?;
-        if kind == JobKind::Merge {
+        let (files, limit) = (edit.list_new_files(), &self.upload_limits[kind as usize]);
+        if kind == JobKind::Flush {
+            self.table.files.upload_files(files, limit).await?;
+        } else {
+            self.table.upload_merge_output(self.shared, files, limit).await?;
             let required_timestamp = edit.get_required_flushed_timestamp();
             self.request_freeze(required_timestamp);
             wait_until(self.shared, || self.table.get_manifest().table.get_flushed_timestamp() >= required_timestamp)

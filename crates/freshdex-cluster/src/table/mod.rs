@@ -4,6 +4,7 @@ pub(crate) mod cache;
 mod files;
 pub(crate) mod maintenance;
 pub(crate) mod manifest;
+mod prefetch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwap;
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Result, Timestamp};
-use freshdex_runtime::Pool;
+use freshdex_runtime::{Pool, Time};
 use freshdex_shard::{Shard, ShardOpener, ShardWriter, Snapshot, TableManifest};
 use freshdex_wal::LogPosition;
 use parking_lot::Mutex;
@@ -32,6 +33,7 @@ pub(crate) struct Table {
     pub signals: Mutex<Signals>,
     key: ShardKey,
     files: ShardFiles,
+    prefetch_limit: TransferLimit,
     /// The installed manifest.
     manifest: ArcSwap<Manifest>,
     /// Orders installations, also one that a cancelled task has left running.
@@ -52,6 +54,8 @@ pub(crate) struct Signals {
     /// A merge waits for a freeze at or above it.
     requested_freeze: Timestamp,
     announced_revision: u64,
+    /// Cached files that a coming manifest may name, with the time until which they are kept for it.
+    prefetched_files: BTreeMap<String, Time>,
 }
 
 /// A manifest whose files are all in the cache, verified.
@@ -104,6 +108,7 @@ impl Table {
             signals: Mutex::new(Signals { frozen_through: flushed_timestamp, ..Signals::default() }),
             key,
             files,
+            prefetch_limit: TransferLimit::for_background(),
             manifest: ArcSwap::from_pointee(manifest),
             installation_lock: Mutex::new(()),
             readable_through: AtomicU64::new(flushed_timestamp.0),
@@ -172,9 +177,15 @@ impl Table {
             )
             .await?;
         self.install_manifest(shared, manifest).await?;
-        self.files
-            .remove_cached_files(list_unused_names(self.files.cache.list_cached_files(), &self.get_manifest()))
-            .await;
+        let mut unused_names = list_unused_names(self.files.cache.list_cached_files(), &self.get_manifest());
+        {
+            let prefetched_files = &mut self.signals.lock().prefetched_files;
+            // A prefetched file that the manifest names is an ordinary one from now on.
+            let is_pending = |name: &String| !self.get_manifest().table.list_files().any(|file| file.name == *name);
+            prefetched_files.retain(|name, expiry_time| shared.runtime.get_time() < *expiry_time && is_pending(name));
+            unused_names.retain(|name| !prefetched_files.contains_key(name));
+        }
+        self.files.remove_cached_files(unused_names).await;
         Ok(())
     }
 }

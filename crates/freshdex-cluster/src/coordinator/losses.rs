@@ -1,0 +1,56 @@
+//! The members that have recently left and may return, with the shards that they held.
+//!
+//! Every node derives them from the cluster states that it adopts, so a new coordinator knows them too. Without that,
+//! it would copy shards to other nodes while their replicas are about to rejoin.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshdex_runtime::Time;
+
+use crate::state::{ClusterState, Member, NodeId, ShardKey};
+
+/// By member name.
+#[derive(Clone, Default)]
+pub(super) struct Losses(BTreeMap<String, Loss>);
+
+#[derive(Clone)]
+pub(super) struct Loss {
+    pub node_id: NodeId,
+    time: Time,
+    /// The shards whose files the node probably still has in its cache.
+    pub shards: Vec<ShardKey>,
+}
+
+impl Losses {
+    /// Records that `member` was removed or began to drain. `state` still places its replicas.
+    pub(super) fn record_loss(&mut self, now: Time, state: &ClusterState, member: &Member) {
+        let loss =
+            self.0.entry(member.name.clone()).or_insert(Loss { node_id: member.id, time: now, shards: Vec::new() });
+        loss.time = now;
+        loss.shards.extend(
+            state.list_placements().filter(|(_, placement)| placement.has_replica(member.id)).map(|(key, _)| key),
+        );
+    }
+
+    pub(super) fn take_loss(&mut self, name: &str) -> Option<Loss> {
+        self.0.remove(name)
+    }
+
+    /// Records the departures and returns between two states.
+    pub(super) fn observe_change(&mut self, now: Time, previous: &ClusterState, next: &ClusterState) {
+        let is_staying = |state: &ClusterState, id| state.members.contains_key(&id) && !state.draining.contains(&id);
+        for member in previous.members.values().filter(|member| !is_staying(next, member.id)) {
+            self.record_loss(now, previous, member);
+        }
+        for member in next.members.values().filter(|member| is_staying(next, member.id)) {
+            self.take_loss(&member.name);
+        }
+    }
+
+    /// Forgets the losses older than `period`, and returns how many remain.
+    pub(super) fn retain_recent(&mut self, now: Time, period: Duration) -> usize {
+        self.0.retain(|_, loss| now < loss.time + period);
+        self.0.len()
+    }
+}
