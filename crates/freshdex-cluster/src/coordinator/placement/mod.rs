@@ -3,10 +3,15 @@
 //! Every change of owner is the same step, a new epoch, whether the former owner is dead, draining or overloaded.
 //! A replica moves by adding the new one first and removing the old one once the new one answers queries.
 
+mod loads;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshdex_core::service::IndexId;
 
+use self::loads::{Loads, Move};
 use crate::state::{ClusterState, IndexState, NodeId, Placement, ShardKey};
 
 /// What the coordinator has observed about a shard.
@@ -39,33 +44,6 @@ pub(super) struct PlacementInput<'a> {
 /// Returns how many replicas, the owner included, each shard of `index` should have.
 pub(super) fn get_desired_replica_count(index: &IndexState, node_count: usize) -> usize {
     index.index.definition.replica_count.map_or(node_count.clamp(1, 2), |standby_count| standby_count as usize + 1)
-}
-
-/// Counts owners or replicas per node, within each index and overall.
-#[derive(Default)]
-struct Loads {
-    by_index: BTreeMap<(IndexId, NodeId), i64>,
-    totals: BTreeMap<NodeId, i64>,
-}
-
-impl Loads {
-    fn add_load(&mut self, index_id: IndexId, node_id: NodeId, amount: i64) {
-        *self.by_index.entry((index_id, node_id)).or_default() += amount;
-        *self.totals.entry(node_id).or_default() += amount;
-    }
-
-    fn get_load(&self, index_id: IndexId, node_id: NodeId) -> (i64, i64) {
-        (
-            self.by_index.get(&(index_id, node_id)).map_or(0, |load| *load),
-            self.totals.get(&node_id).map_or(0, |load| *load),
-        )
-    }
-
-    /// A move must even out the index, or leave it as even and even out the totals, so moves cannot cycle.
-    fn is_move_useful(&self, index_id: IndexId, source: NodeId, target: NodeId) -> bool {
-        let (source_load, target_load) = (self.get_load(index_id, source), self.get_load(index_id, target));
-        (source_load.0 - target_load.0, source_load.1 - target_load.1) >= (1, 2)
-    }
 }
 
 struct Planner<'a> {
@@ -118,6 +96,7 @@ pub(super) fn update_placement(state: &mut ClusterState, input: &PlacementInput<
             }
         }
     }
+    indexes.values_mut().for_each(|index| planner.balance_owner_chain(index));
     if !state.list_placements().map(|(_, placement)| placement).eq(&previous) {
         state.revision += 1;
     }
@@ -249,13 +228,32 @@ impl Planner<'_> {
         }
     }
 
-    fn balance_shard(&self, shape: &IndexShape, condition: &ShardCondition, placement: &mut Placement) {
+    /// Returns the owner if it is active, and every replica serves and stays.
+    fn find_stable_owner(&self, condition: &ShardCondition, placement: &Placement) -> Option<NodeId> {
         let is_stable =
             |replica| condition.serving_replicas.contains(&replica) && !self.is_departing(placement, replica);
-        let Some(owner) = placement.owner else { return };
-        if !condition.is_owner_active || !placement.list_replicas().all(is_stable) {
-            return;
+        placement.owner.filter(|_| condition.is_owner_active && placement.list_replicas().all(is_stable))
+    }
+
+    /// After failovers, the nodes with the most and the fewest owners may share no shard. Ownership then shifts along
+    /// the shards between them, all at once, so that writes pause only once.
+    fn balance_owner_chain(&mut self, index: &mut IndexState) {
+        let mut moves = Vec::new();
+        for (key, placement) in index.list_placements() {
+            let condition = (self.input.get_condition)(key, placement);
+            let Some(source) = self.find_stable_owner(&condition, placement) else { return };
+            let targets = placement.standbys.iter().filter(|standby| self.input.usable_nodes.contains(standby));
+            moves.extend(targets.map(|&target| Move { shard_id: key.shard_id, source, target }));
         }
+        for Move { shard_id, source, target } in self.owner_loads.find_move_chain(index.index.id, &moves) {
+            index.shards[shard_id as usize].assign_owner(target, self.input.clock_micros);
+            self.owner_loads.add_load(index.index.id, source, -1);
+            self.owner_loads.add_load(index.index.id, target, 1);
+        }
+    }
+
+    fn balance_shard(&self, shape: &IndexShape, condition: &ShardCondition, placement: &mut Placement) {
+        let Some(owner) = self.find_stable_owner(condition, placement) else { return };
         let index_id = shape.index_id;
         // Among equally loaded replicas the last one is chosen, a standby, whose move does not delay writes.
         let source = placement.list_replicas().max_by_key(|&replica| self.replica_loads.get_load(index_id, replica));
@@ -269,137 +267,5 @@ impl Planner<'_> {
         {
             placement.assign_owner(successor, self.input.clock_micros);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use freshdex_core::mapping::parse_index_definition;
-    use freshdex_core::service::Index;
-
-    use super::*;
-    use crate::state::Member;
-
-    fn create_state(shard_count: usize) -> ClusterState {
-        let index = Index { id: 0, definition: Arc::new(parse_index_definition("listings", b"{}").unwrap()) };
-        let index = IndexState { index, creation_token: 0, shards: vec![Placement::default(); shard_count] };
-        ClusterState { indexes: [(0, index)].into(), ..ClusterState::default() }
-    }
-
-    /// Sets the members, plans until nothing changes, and returns each member's replica count.
-    fn converge_placement(
-        state: &mut ClusterState,
-        node_ids: std::ops::Range<u64>,
-        recent_loss_count: usize,
-    ) -> Vec<usize> {
-        let create_member = |id| (id, Member { id, name: String::new(), address: String::new() });
-        state.members = node_ids.map(NodeId).map(create_member).collect();
-        let get_condition = |_, placement: &Placement| ShardCondition {
-            is_owner_active: true,
-            has_been_active: true,
-            size_bytes: 0,
-            serving_replicas: placement.list_replicas().collect(),
-            open_replicas: placement.list_replicas().collect(),
-        };
-        let input = PlacementInput {
-            usable_nodes: state.members.keys().copied().filter(|node_id| !state.draining.contains(node_id)).collect(),
-            nodes_without_store: BTreeSet::new(),
-            has_silent_member: false,
-            recent_loss_count,
-            clock_micros: 0,
-            get_free_cache_bytes: &|_| 0,
-            get_condition: &get_condition,
-        };
-        let has_converged = (0..50).any(|_| {
-            let revision = state.revision;
-            update_placement(state, &input);
-            state.revision == revision
-        });
-        assert!(has_converged);
-        let count_replicas =
-            |node_id: &NodeId| state.list_placements().filter(|(_, shard)| shard.has_replica(*node_id)).count();
-        state.members.keys().map(count_replicas).collect()
-    }
-
-    #[test]
-    fn new_index_is_spread_evenly_without_changing_an_owner() {
-        let mut state = create_state(8);
-        assert_eq!(converge_placement(&mut state, 0..8, 0), [2; 8]);
-        let owners: BTreeSet<_> = state.list_placements().map(|(_, shard)| (shard.owner, shard.epoch)).collect();
-        assert!(owners.into_iter().eq((0..8).map(|id| (Some(NodeId(id)), 1))));
-    }
-
-    #[test]
-    fn joining_node_gets_its_share_and_draining_node_loses_it() {
-        let mut state = create_state(12);
-        converge_placement(&mut state, 0..3, 0);
-        assert_eq!(converge_placement(&mut state, 0..4, 0), [6; 4]);
-        state.draining.insert(NodeId(0));
-        assert_eq!(converge_placement(&mut state, 0..4, 0), [0, 8, 8, 8]);
-    }
-
-    #[test]
-    fn lost_standbys_wait_for_a_replacement_node() {
-        let mut state = create_state(8);
-        converge_placement(&mut state, 0..8, 0);
-        assert_eq!(converge_placement(&mut state, 1..8, 1), [2; 7]);
-        assert!(state.list_placements().all(|(_, shard)| shard.owner.is_some()));
-        assert_eq!(converge_placement(&mut state, 1..9, 1), [2; 8]);
-    }
-
-    #[test]
-    fn lost_standbys_are_rebuilt_only_where_they_fit() {
-        let count_new_replicas = |free_bytes: u64| {
-            let mut state = create_state(2);
-            converge_placement(&mut state, 0..1, 0);
-            state.members.insert(NodeId(1), Member { id: NodeId(1), name: String::new(), address: String::new() });
-            let input = PlacementInput {
-                usable_nodes: vec![NodeId(0), NodeId(1)],
-                nodes_without_store: BTreeSet::new(),
-                has_silent_member: false,
-                recent_loss_count: 0,
-                clock_micros: 0,
-                get_free_cache_bytes: &|_| free_bytes,
-                get_condition: &|_, _| ShardCondition {
-                    size_bytes: 100,
-                    open_replicas: vec![NodeId(0)],
-                    ..Default::default()
-                },
-            };
-            (0..3).for_each(|_| update_placement(&mut state, &input));
-            state.list_placements().filter(|(_, shard)| shard.has_replica(NodeId(1))).count()
-        };
-        assert_eq!([124, 125, 224, 225].map(count_new_replicas), [0, 1, 1, 2]);
-    }
-
-    #[test]
-    fn restart_waits_for_silent_standby_and_then_prefers_the_replica_that_opens_first() {
-        let mut state = create_state(1);
-        converge_placement(&mut state, 0..3, 0);
-        let mut plan_owner = |owner, usable_ids: &[u64], open_ids: &[u64]| {
-            state.indexes.get_mut(&0).unwrap().shards[0] =
-                Placement { owner, standbys: vec![NodeId(1)], ..Default::default() };
-            let open_replicas = || open_ids.iter().copied().map(NodeId).collect();
-            let input = PlacementInput {
-                usable_nodes: usable_ids.iter().copied().map(NodeId).collect(),
-                nodes_without_store: BTreeSet::new(),
-                has_silent_member: usable_ids.len() < 3,
-                recent_loss_count: 0,
-                clock_micros: 0,
-                get_free_cache_bytes: &|_| 0,
-                get_condition: &|_, _| ShardCondition {
-                    has_been_active: true,
-                    open_replicas: open_replicas(),
-                    ..Default::default()
-                },
-            };
-            update_placement(&mut state, &input);
-            state.indexes[&0].shards[0].owner
-        };
-        assert_eq!(plan_owner(None, &[0, 2], &[]), None);
-        assert_eq!(plan_owner(Some(NodeId(0)), &[0, 1, 2], &[1]), Some(NodeId(1)));
-        assert_eq!(plan_owner(Some(NodeId(0)), &[0, 1, 2], &[0, 1]), Some(NodeId(0)));
     }
 }
