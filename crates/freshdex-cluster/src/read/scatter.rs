@@ -84,6 +84,9 @@ impl Shared {
         let is_local = |shard_id: &ShardId| routes[*shard_id as usize].contains(&self.member.id);
         let first_local = remaining.iter().position(is_local).unwrap_or(0);
         remaining.rotate_left(first_local);
+        // A shard's only replica takes part in every search, so it is spared the shards that have another. The
+        // neighbors of a lost node would otherwise get twice their load.
+        let is_sole_replica = |node_id: NodeId| routes.iter().any(|replicas| replicas[..] == [node_id]);
         let (mut assignments, mut salt) = (Vec::new(), None);
         while let Some(&shard_id) = remaining.first() {
             let replicas = &routes[shard_id as usize];
@@ -96,6 +99,7 @@ impl Shared {
                 let rank_replica = |node_id: &&NodeId| {
                     (
                         self.is_suspected(**node_id),
+                        is_sole_replica(**node_id),
                         Reverse(count_shards(node_id)),
                         (node_id.0 ^ salt).wrapping_mul(salt | 1),
                     )
@@ -105,8 +109,11 @@ impl Shared {
                 })?
             };
             let is_suspected = node_id != self.member.id && self.is_suspected(node_id);
-            let is_assigned =
-                |id: &mut ShardId| *id == shard_id || (!is_suspected && routes[*id as usize].contains(&node_id));
+            let is_spared = is_suspected || (node_id != self.member.id && is_sole_replica(node_id));
+            let is_assigned = |id: &mut ShardId| {
+                let replicas = &routes[*id as usize];
+                *id == shard_id || (replicas.contains(&node_id) && (!is_spared || replicas.len() == 1))
+            };
             let shard_ids: Vec<_> = remaining.extract_if(.., is_assigned).collect();
             let has_alternative =
                 may_switch_replica && !is_suspected && shard_ids.iter().any(|id| routes[*id as usize].len() > 1);

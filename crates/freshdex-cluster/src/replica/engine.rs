@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshdex_core::operation::OperationResult;
 use freshdex_core::{Result, Timestamp};
-use freshdex_runtime::Pool;
+use freshdex_runtime::{Pool, Time};
 use freshdex_shard::{ShardStatistics, ShardWriter};
 
 use super::history::History;
@@ -27,6 +27,8 @@ const MAX_SOURCE_COUNT: f32 = 1500.0;
 /// until it has downloaded the next manifest's files, which can include a large merge.
 const MEMTABLES_WITHOUT_PRESSURE: u64 = 6;
 
+const PRESSURE_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
 pub(super) struct Engine {
     pub table: Arc<Table>,
     pub history: History,
@@ -39,6 +41,7 @@ pub(super) struct Engine {
     queue: Vec<Arc<CommittedBatch>>,
     /// Holds once the queue is applied.
     queued_watermark: Option<Watermark>,
+    next_warning_time: Time,
 }
 
 pub(crate) struct ApplyProgress {
@@ -60,6 +63,7 @@ impl Engine {
             writer: Some(writer),
             queue: Vec::new(),
             queued_watermark: None,
+            next_warning_time: Time::ZERO,
         }
     }
 
@@ -116,6 +120,18 @@ impl Engine {
         self.history.forget_outcomes(context.now, publication.settled_through);
         self.history.truncate_stream(self.table.get_manifest().table.get_flushed_timestamp(), stream_needed_after);
         self.statistics = self.table.shard.get_statistics(context.read_clock_timestamp());
+        if self.get_pressure() > 0.0 && context.now >= self.next_warning_time {
+            self.next_warning_time = context.now + PRESSURE_WARNING_INTERVAL;
+            let ShardStatistics { tiers, source_count, .. } = &self.statistics;
+            let (shard, memtable_mib, run_mib) = (self.events.key, tiers.memtable_bytes >> 20, tiers.run_bytes >> 20);
+            tracing::warn!(
+                ?shard,
+                memtable_mib,
+                run_mib,
+                source_count,
+                "flushes or merges are behind; delaying writes"
+            );
+        }
     }
 
     /// Returns the admission pressure: 0 while flushes and merges keep up, rising to 1 at the limits.

@@ -147,7 +147,11 @@ impl Replica {
             ShardParticipant::new(context, key, WalWriter::new(key.to_wal_directory(), epoch, interval), prepares);
         let maintenance = maintain_table(events.clone(), engine.table.clone(), manifest);
         let maintenance = context.shared.runtime.spawn(Executor::Transfer, maintenance);
-        self.role = Role::Owner(Box::new(Owner::new(context, participant, events, maintenance)));
+        let mut owner = Box::new(Owner::new(context, participant, events, maintenance));
+        if epoch > 1 {
+            owner.stream.expect_returning_replica(context.now);
+        }
+        self.role = Role::Owner(owner);
     }
 
     pub(super) fn handle_event(&mut self, context: &mut Context, generation: u64, event: ReplicaEvent) {
@@ -216,7 +220,7 @@ impl Replica {
             Role::Owner(owner) => {
                 if is_housekeeping_due {
                     let standbys = context.state.find_placement(key).map_or(&[][..], |placement| &placement.standbys);
-                    let stream_needed_after = owner.stream.retain_standbys(standbys);
+                    let stream_needed_after = owner.stream.retain_standbys(context.now, standbys);
                     engine.perform_housekeeping(context, stream_needed_after);
                     owner.check_freeze(context, engine);
                 }

@@ -19,10 +19,14 @@ const WINDOW_BYTES: u64 = 32 << 20;
 const TARGET_MESSAGE_BYTES: u64 = 1 << 20;
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(40);
 
+/// After a replica is lost, the owner keeps its stream for this long. Catching up is much faster than reopening.
+const RETURN_PERIOD: Duration = Duration::from_secs(30);
+
 /// The owner's side.
 #[derive(Default)]
 pub(super) struct StreamSender {
     subscribers: BTreeMap<NodeId, Subscriber>,
+    return_deadline: Time,
 }
 
 struct Subscriber {
@@ -46,9 +50,18 @@ impl StreamSender {
         }
     }
 
-    /// Forgets former standbys, and returns the timestamp above which the current ones need the stream.
-    pub(super) fn retain_standbys(&mut self, standbys: &[NodeId]) -> Timestamp {
-        self.subscribers.retain(|node_id, _| standbys.contains(node_id));
+    pub(super) fn expect_returning_replica(&mut self, now: Time) {
+        self.return_deadline = now + RETURN_PERIOD;
+    }
+
+    /// Forgets former standbys, and returns the timestamp above which a standby may need the stream.
+    pub(super) fn retain_standbys(&mut self, now: Time, standbys: &[NodeId]) -> Timestamp {
+        if self.subscribers.extract_if(.., |node_id, _| !standbys.contains(node_id)).count() > 0 {
+            self.expect_returning_replica(now);
+        }
+        if now < self.return_deadline {
+            return Timestamp::ZERO;
+        }
         let get_progress =
             |node_id| self.subscribers.get(node_id).map_or(Timestamp::ZERO, |subscriber| subscriber.applied_through);
         standbys.iter().map(get_progress).min().unwrap_or(Timestamp::MAX)
