@@ -107,6 +107,15 @@ pub struct FieldLayout {
     pub members: Vec<MemberId>,
 }
 
+/// A member whose patch can bypass the coercion of values and the rewriting of groups.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DirectTarget {
+    /// The member is the only source of one `integer`, `long` or `date` attribute, and feeds no other field.
+    Integer(AttributeId),
+    /// The member feeds no field and is alone in its group.
+    Group,
+}
+
 #[derive(Debug)]
 pub struct MemberLayout {
     /// The group that stores the member's source value, unless `mirror_field` reproduces it.
@@ -120,6 +129,7 @@ pub struct MemberLayout {
     pub patch_columns: Vec<ColumnId>,
     /// The stored family whose old payload a write of this member is compared with.
     pub compared_family: Option<FamilyId>,
+    pub direct_target: Option<DirectTarget>,
 }
 
 #[derive(Debug, Default)]
@@ -268,7 +278,34 @@ impl Layout {
                 _ => has_text.then_some(TEXT_FAMILY),
             };
             let patch_columns = self.list_patch_columns(group, &fields);
-            self.members.push(MemberLayout { group, fields, mirror_field, patch_columns, compared_family });
+            let direct_target = None;
+            self.members.push(MemberLayout {
+                group,
+                fields,
+                mirror_field,
+                patch_columns,
+                compared_family,
+                direct_target,
+            });
+        }
+        // The member counts of the groups are final only now.
+        for member_index in 0..self.members.len() {
+            self.members[member_index].direct_target = self.find_direct_target(schema, member_index);
+        }
+    }
+
+    fn find_direct_target(&self, schema: &Schema, member_index: usize) -> Option<DirectTarget> {
+        let member = &self.members[member_index];
+        if member.fields.is_empty() {
+            let is_alone = matches!(self.families[member.group].kind, FamilyKind::Members { member_count: 1 });
+            return is_alone.then_some(DirectTarget::Group);
+        }
+        let field_id = member.mirror_field.filter(|_| schema.members[member_index].inputs.len() == 1)?;
+        match (schema.get_field(field_id).kind, self.get_field(field_id).target) {
+            (FieldKind::Integer | FieldKind::Long | FieldKind::Date, FieldTarget::Attribute(attribute_id)) => {
+                Some(DirectTarget::Integer(attribute_id))
+            }
+            _ => None,
         }
     }
 

@@ -191,6 +191,20 @@ impl DirectoryWriter {
         true
     }
 
+    /// Like [`Self::stage_attribute`] for one number. Stages nothing and returns `None` if the old or the new cell
+    /// needs a list.
+    #[inline]
+    pub fn stage_inline_number(&mut self, attribute_id: AttributeId, row_id: RowId, value: i64) -> Option<bool> {
+        let column_id = self.directory.layout.attributes[attribute_id].cell_column;
+        let column = &self.directory.columns[column_id];
+        let (old_bits, bits) = (column.load_bits(row_id), column.encode_value(value)?);
+        if old_bits == column.get_multiple_bits() {
+            return None;
+        }
+        self.staged_cells.extend((bits != old_bits).then_some((column_id, bits)));
+        Some(bits != old_bits)
+    }
+
     /// Stores the staged cells and the row's new state, after an undo record that hides them from older readers.
     #[inline]
     pub fn commit_row(&mut self, row_id: RowId, state: Stamp) {

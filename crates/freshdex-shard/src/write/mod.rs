@@ -4,6 +4,7 @@
 //! what is flushed, merged or released. Every replica therefore computes the same ones.
 
 mod condition;
+mod direct;
 mod memtables;
 mod row;
 mod window;

@@ -50,7 +50,7 @@ pub struct RowWriter {
     pub memtables: Memtables,
     /// The attribute indexes whose key the staged change modifies.
     changed_indexes: Vec<FamilyId>,
-    payload_buffer: Vec<u8>,
+    pub(super) payload_buffer: Vec<u8>,
     cell_buffer: Vec<Cell>,
 }
 
@@ -76,6 +76,15 @@ impl RowWriter {
         entry: EntryId,
         members: &[SourceMember<'_>],
     ) -> Result<()> {
+        let members: SmallVec<[SourceMember; 4]> = members
+            .iter()
+            .copied()
+            .filter(|&member| !self.stage_direct_member(context.layout, entry, member))
+            .collect();
+        let members = &members[..];
+        if members.is_empty() {
+            return Ok(());
+        }
         if !members.iter().any(|(_, value)| is_object(*value)) {
             return self.stage_members(context, entry, members, false);
         }
@@ -326,18 +335,24 @@ impl RowWriter {
             });
         }
         if self.directory.stage_attribute(attribute_id, entry.row_id, &mut self.cell_buffer) {
-            for &index in &layout.attributes[attribute_id].indexes {
-                if !self.changed_indexes.contains(&index) {
-                    self.changed_indexes.push(index);
-                    self.stage_entry(layout, index, entry);
-                }
+            self.stage_index_entries(layout, attribute_id, entry);
+        }
+    }
+
+    /// Gives the row a new entry in each index of a changed attribute.
+    #[inline]
+    pub(super) fn stage_index_entries(&mut self, layout: &Layout, attribute_id: AttributeId, entry: EntryId) {
+        for &index in &layout.attributes[attribute_id].indexes {
+            if !self.changed_indexes.contains(&index) {
+                self.changed_indexes.push(index);
+                self.stage_entry(layout, index, entry);
             }
         }
     }
 
     /// Makes `entry` the row's live entry in a family.
     #[inline]
-    fn stage_entry(&mut self, layout: &Layout, family_id: FamilyId, entry: EntryId) {
+    pub(super) fn stage_entry(&mut self, layout: &Layout, family_id: FamilyId, entry: EntryId) {
         self.directory.stage_bits(layout.families[family_id].stamp_column, Stamp::new(entry.version, true).0);
     }
 
