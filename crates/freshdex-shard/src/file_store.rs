@@ -20,6 +20,15 @@ pub struct FileReference {
     pub checksum: u32,
 }
 
+/// When the pages of an opened file are mapped.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Residency {
+    /// At once, so that no reader takes a page fault.
+    Resident,
+    /// At their first read, so that the others do not count toward the resident memory.
+    OnDemand,
+}
+
 /// Local storage for files that are written once.
 pub trait FileStore: Send + Sync {
     /// Creates a file, which is complete once the writer is flushed and dropped.
@@ -27,6 +36,11 @@ pub trait FileStore: Send + Sync {
 
     /// Returns the content of a complete file. The content stays valid after the file is deleted.
     fn open_file(&self, name: &str) -> io::Result<Bytes>;
+
+    /// Like [`Self::open_file`], for a file of which little is read. A store of mapped files maps no page in advance.
+    fn open_file_on_demand(&self, name: &str) -> io::Result<Bytes> {
+        self.open_file(name)
+    }
 }
 
 /// A [`FileStore`] on the heap, for tests and simulation.
@@ -125,10 +139,15 @@ pub(crate) fn write_file(
 pub(crate) fn read_file<T>(
     store: &dyn FileStore,
     file: &FileReference,
+    residency: Residency,
     decode_content: impl FnOnce(Bytes) -> Result<T>,
 ) -> Result<T> {
     let describe_error = |cause: String| Error::internal(format!("cannot open file {}: {cause}", file.name));
-    let content = store.open_file(&file.name).map_err(|error| describe_error(error.to_string()))?;
+    let content = match residency {
+        Residency::Resident => store.open_file(&file.name),
+        Residency::OnDemand => store.open_file_on_demand(&file.name),
+    };
+    let content = content.map_err(|error| describe_error(error.to_string()))?;
     if content.len() as u64 != file.size_bytes {
         return Err(describe_error(format!("size is {} bytes, expected {}", content.len(), file.size_bytes)));
     }

@@ -4,6 +4,7 @@
 //! hold every entry that is live at the flushed timestamp.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use freshdex_core::{Error, Result, Timestamp, Version};
 use itertools::Itertools;
@@ -71,6 +72,14 @@ impl FamilyManifest {
         self.quantizer.iter().chain(&self.previous_quantizer).chain(used_quantizers).unique_by(|file| &file.name)
     }
 
+    /// Returns the indexes of the adjacent files named `inputs`.
+    fn find_inputs(&self, inputs: &[String]) -> Result<Range<usize>> {
+        let start = (self.files.windows(inputs.len()))
+            .position(|files| files.iter().map(|file| &file.file.name).eq(inputs))
+            .ok_or_else(|| Error::unavailable(format!("merge inputs {inputs:?} are not in the manifest")))?;
+        Ok(start..start + inputs.len())
+    }
+
     fn verify_quantizer(&self, file: &SourceFile) -> Result<()> {
         match &file.quantizer {
             Some(quantizer) if !self.list_quantizers().contains(quantizer) => Err(Error::unavailable(format!(
@@ -104,6 +113,11 @@ pub(crate) enum TableChange {
         output: Option<SourceFile>,
         is_base_merge: bool,
     },
+    /// Moves the first runs into the base.
+    Promotion {
+        family: String,
+        inputs: Vec<String>,
+    },
     Training {
         family: String,
         quantizer: FileReference,
@@ -124,7 +138,7 @@ impl TableEdit {
 
     /// Returns whether the edit changes the base.
     pub fn is_base_merge(&self) -> bool {
-        matches!(self.change, TableChange::Merge { is_base_merge: true, .. })
+        matches!(self.change, TableChange::Merge { is_base_merge: true, .. } | TableChange::Promotion { .. })
     }
 
     /// Returns the time at which the entries that the edit drops were dead. It is the flushed timestamp of the
@@ -195,10 +209,12 @@ impl TableManifest {
             TableChange::Merge { family, inputs, output, .. } => {
                 let family = manifest.families.entry(family.clone()).or_default();
                 output.iter().try_for_each(|file| family.verify_quantizer(file))?;
-                let start = (family.files.windows(inputs.len()))
-                    .position(|files| files.iter().map(|file| &file.file.name).eq(inputs))
-                    .ok_or_else(|| Error::unavailable(format!("merge inputs {inputs:?} are not in the manifest")))?;
-                family.files.splice(start..start + inputs.len(), output.clone());
+                family.files.splice(family.find_inputs(inputs)?, output.clone());
+            }
+            TableChange::Promotion { family, inputs } => {
+                let family = manifest.families.entry(family.clone()).or_default();
+                let inputs = family.find_inputs(inputs)?;
+                family.files[inputs].iter_mut().for_each(|file| file.tier = Tier::Base);
             }
             TableChange::Training { family, quantizer } => {
                 let family = manifest.families.entry(family.clone()).or_default();

@@ -11,7 +11,7 @@ pub struct FileLimits {
     pub max_base_file_count: usize,
     /// No merge combines files whose live content exceeds this size.
     pub max_file_bytes: u64,
-    /// A base file is rewritten when this fraction of its entries is dead.
+    /// A base file is rewritten when this fraction of the bytes of all base files is dead.
     pub max_dead_fraction: f64,
 }
 
@@ -28,6 +28,8 @@ pub struct ShardOptions {
     pub max_dead_vector_fraction: f64,
     /// For indexes. A query reads every file.
     pub index_limits: FileLimits,
+    /// A merge of base files waits while it and the running ones would write more than this. One always runs.
+    pub max_concurrent_rewrite_bytes: u64,
     /// A vector field gets its first trained quantizer at this number of rows.
     pub min_training_row_count: u64,
 }
@@ -38,18 +40,19 @@ impl Default for ShardOptions {
             base_merge_delay: Duration::from_secs(45),
             stored_limits: FileLimits {
                 max_run_count: 48,
-                max_base_file_count: 12,
+                max_base_file_count: 32,
                 max_file_bytes: 256 << 20,
-                max_dead_fraction: 0.35,
+                max_dead_fraction: 0.2,
             },
-            max_dead_text_fraction: 0.15,
-            max_dead_vector_fraction: 0.06,
+            max_dead_text_fraction: 0.1,
+            max_dead_vector_fraction: 0.05,
             index_limits: FileLimits {
                 max_run_count: 3,
                 max_base_file_count: 2,
                 max_file_bytes: 1 << 30,
-                max_dead_fraction: 0.25,
+                max_dead_fraction: 0.15,
             },
+            max_concurrent_rewrite_bytes: 512 << 20,
             min_training_row_count: freshdex_vector::MIN_TRAINING_ROW_COUNT,
         }
     }
@@ -66,6 +69,7 @@ impl ShardOptions {
             max_dead_text_fraction: 0.3,
             max_dead_vector_fraction: 0.3,
             index_limits: limits,
+            max_concurrent_rewrite_bytes: 32 << 10,
             min_training_row_count: 16,
         }
     }

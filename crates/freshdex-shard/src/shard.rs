@@ -14,7 +14,6 @@ use crate::layout::{Layout, ROWS_FAMILY};
 use crate::manifest::{FlushPoint, Tier};
 use crate::merge::JobPlanner;
 use crate::sources::{Source, SourceLists};
-use crate::stored::StoredSource;
 use crate::table::Table;
 use crate::timeline::Timeline;
 use crate::write::Memtables;
@@ -96,11 +95,9 @@ impl ShardOpener {
     ) -> Result<Self> {
         let layout = Arc::new(Layout::new(&definition.schema));
         let table = Arc::new(Table::open(&layout, manifest, &*store, None)?);
-        let row_segments = table.families[ROWS_FAMILY].list_sources().filter_map(|source| match source {
-            Source::Stored(StoredSource::Segment(segment)) => Some(segment),
-            _ => None,
-        });
-        let loader = DirectoryLoader::new(layout, StoredRecords::locate_newest_records(row_segments.collect())?);
+        let row_segments = table.families[ROWS_FAMILY].files.iter().map(|file| file.open_row_records(&*store));
+        let records = StoredRecords::locate_newest_records(row_segments.collect())?;
+        let loader = DirectoryLoader::new(layout, records);
         Ok(Self { definition, options, store, table, loader })
     }
 

@@ -8,8 +8,8 @@ use freshdex_core::{Error, Result};
 use freshdex_text::{TextSegment, TextSource};
 use freshdex_vector::{Quantizer, VectorSegment, VectorSource};
 
-use crate::file_store::read_file;
-use crate::layout::{Family, FamilyKind, Layout};
+use crate::file_store::{Residency, read_file};
+use crate::layout::{Family, FamilyId, FamilyKind, Layout};
 use crate::manifest::{FamilyManifest, SourceFile};
 use crate::ordered::{OrderedSegment, OrderedSource};
 use crate::sources::Source;
@@ -24,7 +24,19 @@ pub struct TableFile {
     pub live_fraction: OnceLock<f64>,
 }
 
-#[derive(Default)]
+impl TableFile {
+    /// Maps a file of row records again, so that its pages are resident only while the result exists. Returns the
+    /// table's own mapping if the file has been removed from `store`.
+    pub fn open_row_records(&self, store: &dyn FileStore) -> Arc<StoredSegment> {
+        let Source::Stored(StoredSource::Segment(segment)) = &self.source else {
+            unreachable!("row records are in stored segments");
+        };
+        let result = read_file(store, &self.description.file, Residency::Resident, StoredSegment::open);
+        result.map_or_else(|_| segment.clone(), Arc::new)
+    }
+}
+
+#[derive(Clone, Default)]
 pub struct TableFamily {
     pub files: Vec<TableFile>,
     /// The file of the quantizer for new entries of a vector index. `None` is the untrained one.
@@ -47,18 +59,22 @@ impl TableFamily {
                 let name = get_quantizer_name(file);
                 let quantizer = match (opened.quantizers.get(name).or(previous.quantizers.get(name)), file) {
                     (Some(quantizer), _) => quantizer.clone(),
-                    (None, Some(file)) => Arc::new(read_file(store, file, |content| Quantizer::open(&content))?),
+                    (None, Some(file)) => {
+                        Arc::new(read_file(store, file, Residency::Resident, |content| Quantizer::open(&content))?)
+                    }
                     (None, None) => Arc::new(Quantizer::new_untrained(space, dimension)),
                 };
                 opened.quantizers.insert(name.to_owned(), quantizer);
             }
         }
+        // Only the merge planner reads row records through these mappings, and only a sample of their entries.
+        let residency = if matches!(family.kind, FamilyKind::Rows) { Residency::OnDemand } else { Residency::Resident };
         for description in &manifest.files {
-            let file = match previous.files.iter().find(|file| file.description == *description) {
-                Some(file) => file.clone(),
+            let file = match previous.files.iter().find(|file| file.description.file == description.file) {
+                Some(file) => TableFile { description: description.clone(), ..file.clone() },
                 None => TableFile {
                     description: description.clone(),
-                    source: read_file(store, &description.file, |content| {
+                    source: read_file(store, &description.file, residency, |content| {
                         opened.open_source(family, description, content)
                     })?,
                     live_fraction: OnceLock::new(),
@@ -125,5 +141,17 @@ impl Table {
             files.for_each(|file| file.live_fraction = OnceLock::new());
         }
         Ok(table)
+    }
+
+    /// Returns a table with only the files that a job of one family reads. A long job would otherwise keep the disk
+    /// space and the pages of every file that other jobs replace meanwhile.
+    pub fn select_family(&self, layout: &Layout, family_id: FamilyId) -> Self {
+        let is_read = |id| {
+            id == family_id
+                || matches!(layout.families[family_id].kind, FamilyKind::VectorIndex { vectors, .. } if vectors == id)
+        };
+        let families = self.families.iter().enumerate();
+        let families = families.map(|(id, family)| if is_read(id) { family.clone() } else { TableFamily::default() });
+        Self { manifest: self.manifest.clone(), families: families.collect() }
     }
 }

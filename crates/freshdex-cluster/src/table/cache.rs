@@ -92,10 +92,20 @@ impl FileStore for DiskDirectory {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Bytes> {
+        self.map_file(name, memmap2::MmapOptions::new().populate())
+    }
+
+    fn open_file_on_demand(&self, name: &str) -> io::Result<Bytes> {
+        self.map_file(name, &memmap2::MmapOptions::new())
+    }
+}
+
+impl DiskDirectory {
+    fn map_file(&self, name: &str, options: &memmap2::MmapOptions) -> io::Result<Bytes> {
         let file = File::open(self.0.join(name))?;
         // SAFETY: a file gets its name only when it is complete, and is never written or truncated afterward. The
         // cache's lock keeps other nodes out, and a mapping stays valid when its file is removed or replaced.
-        let mapping = unsafe { memmap2::MmapOptions::new().populate().map(&file)? };
+        let mapping = unsafe { options.map(&file)? };
         Ok(Bytes::from_owner(FileMapping(Some(mapping))))
     }
 }
@@ -226,6 +236,7 @@ mod tests {
         let mapping = directory.open_file("file").unwrap();
         write_file(&*directory, b"new", true);
         assert_eq!(directory.open_file("file").unwrap(), "new");
+        assert_eq!(directory.open_file_on_demand("file").unwrap(), "new");
         cache.remove_directory("shard");
         assert_eq!(mapping, "original");
     }

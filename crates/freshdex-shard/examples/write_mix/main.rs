@@ -43,9 +43,6 @@ struct Args {
     seconds: u64,
     #[arg(long, value_enum, default_value_t = Mix::Reference)]
     mix: Mix,
-    /// The length of the incompressible `change_note`. The load generator's reference profile sends 43.
-    #[arg(long, default_value_t = 200)]
-    note_bytes: usize,
     /// `index.sort.field`; give the option no value for none.
     #[arg(long, num_args = 0.., value_delimiter = ',', default_value = "category,price")]
     sort_fields: Vec<String>,
@@ -59,6 +56,10 @@ struct Args {
     index_runs: Option<usize>,
     #[arg(long)]
     index_base_files: Option<usize>,
+    #[arg(long)]
+    index_file_mib: Option<u64>,
+    #[arg(long)]
+    stored_base_files: Option<usize>,
     #[arg(long)]
     stored_dead_fraction: Option<f64>,
     #[arg(long)]
@@ -80,7 +81,8 @@ impl Args {
     fn create_options(&self) -> ShardOptions {
         let mut options = ShardOptions::default();
         let (index, stored) = (&mut options.index_limits, &mut options.stored_limits);
-        index.max_file_bytes /= self.scale_down;
+        index.max_file_bytes = self.index_file_mib.map_or(index.max_file_bytes, |mib| mib << 20) / self.scale_down;
+        stored.max_base_file_count = self.stored_base_files.unwrap_or(stored.max_base_file_count);
         stored.max_file_bytes /= self.scale_down;
         index.max_run_count = self.index_runs.unwrap_or(index.max_run_count);
         index.max_base_file_count = self.index_base_files.unwrap_or(index.max_base_file_count);
@@ -131,6 +133,9 @@ struct Totals {
     max_lag_seconds: f64,
     /// The most bytes of files at once, with both the inputs and the output of a job.
     max_file_bytes: u64,
+    largest_output_bytes: u64,
+    /// The bytes that jobs wrote in each interval of 30 simulated seconds.
+    interval_bytes: BTreeMap<u64, u64>,
 }
 
 impl Totals {
@@ -154,6 +159,14 @@ impl Totals {
         let get_ratio = |bytes: u64| bytes as f64 / self.ingested_bytes as f64;
         let families = self.written_bytes.iter().map(|(family, &bytes)| format!("{family} {:.2}", get_ratio(bytes)));
         println!("  bytes written per byte ingested: {}", families.collect::<Vec<_>>().join(", "));
+        let job_bytes: u64 = self.written_bytes.values().sum();
+        println!(
+            "  jobs write {} B/write, in their busiest 30 s {:.1} times the mean; largest output {} B/row",
+            job_bytes / self.write_count,
+            (self.interval_bytes.values().max().unwrap_or(&0) * self.interval_bytes.len() as u64) as f64
+                / job_bytes as f64,
+            self.largest_output_bytes / row_count,
+        );
         let sample_count = self.samples.len() as f64;
         println!(
             "  write amplification {:.2} with the WAL; sources mean {:.1}, max {}; files mean {:.0}, max {} B/row; lag max {:.0} s; heap {} B/row",
@@ -255,6 +268,9 @@ impl Driver {
         self.totals.record_phase(&if is_flush { "flush".to_owned() } else { format!("merge {family}") }, start);
         for file in edit.list_new_files() {
             *self.totals.written_bytes.entry(get_family_name(&file.name).to_owned()).or_default() += file.size_bytes;
+            let interval = self.batch_count * self.batch_interval_micros / 30_000_000;
+            *self.totals.interval_bytes.entry(interval).or_default() += file.size_bytes;
+            self.totals.largest_output_bytes = self.totals.largest_output_bytes.max(file.size_bytes);
         }
         let file_bytes = self.manifest.list_files().chain(edit.list_new_files()).map(|file| file.size_bytes).sum();
         self.totals.max_file_bytes = self.totals.max_file_bytes.max(file_bytes);
@@ -275,7 +291,7 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     let args = Args::parse();
     let (row_count, write_rate) = (args.rows / args.scale_down, args.write_rate / args.scale_down);
     let definition = create_definition(&args.sort_fields);
-    let mut workload = Workload::new(definition.clone(), row_count, args.note_bytes, args.seed);
+    let mut workload = Workload::new(definition.clone(), row_count, args.seed);
     let (definition, manifest) = (Arc::new(definition), TableManifest::default());
     let store = Arc::new(MappedFileStore(tempfile::tempdir_in(&args.parent_directory)?));
     let (shard, writer) = Shard::open(definition.clone(), args.create_options(), store.clone(), &manifest)?;

@@ -12,6 +12,9 @@ const DIMENSION: usize = 128;
 const VOCABULARY_SIZE: usize = 200_000;
 const CATEGORY_COUNT: usize = 2000;
 const POOL_SIZE: usize = 1 << 18;
+/// The lengths of `change_note` in the load generator: in a price patch, and in other writes.
+const LONG_NOTE_BYTES: usize = 249;
+const SHORT_NOTE_BYTES: usize = 43;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 pub enum Mix {
@@ -53,21 +56,19 @@ pub struct Workload {
     /// Samples of the word distribution; drawing from them is much cheaper than from the distribution.
     word_pool: Vec<u32>,
     note_pool: String,
-    note_bytes: usize,
     component_pool: Vec<f32>,
     deleted_keys: Vec<u64>,
     clock_millis: i64,
 }
 
 impl Workload {
-    pub fn new(definition: IndexDefinition, row_count: u64, note_bytes: usize, seed: u64) -> Self {
+    pub fn new(definition: IndexDefinition, row_count: u64, seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
         let create_zipf = |count: f64, exponent| Zipf::new(count, exponent).expect("the count is positive");
         let word_ranks = create_zipf(VOCABULARY_SIZE as f64, 1.0);
         Self {
             definition,
             row_count,
-            note_bytes,
             key_ranks: create_zipf(row_count as f64, 0.99),
             category_ranks: create_zipf(CATEGORY_COUNT as f64, 1.0),
             words: (0..VOCABULARY_SIZE).map(spell_word).collect(),
@@ -117,8 +118,11 @@ impl Workload {
         let (price, stock) = (self.random.random_range(100..100_000), self.random.random_range(0..50));
         self.push_member(members, "price", SourceValue::Integer(price));
         self.push_member(members, "stock", SourceValue::Integer(stock));
-        let offset = self.random.random_range(0..POOL_SIZE - self.note_bytes);
-        self.push_member(members, "change_note", SourceValue::String(&self.note_pool[offset..][..self.note_bytes]));
+    }
+
+    fn push_note(&mut self, members: &mut MembersEncoder<'_>, note_bytes: usize) {
+        let offset = self.random.random_range(0..POOL_SIZE - note_bytes);
+        self.push_member(members, "change_note", SourceValue::String(&self.note_pool[offset..][..note_bytes]));
     }
 
     fn push_remaining_members(&mut self, members: &mut MembersEncoder<'_>, key: u64) {
@@ -151,6 +155,9 @@ impl Workload {
             }
             if has_description {
                 self.push_text(members, "description", key, 20..51);
+            }
+            if kind != OperationKind::Delete {
+                self.push_note(members, if has_description { SHORT_NOTE_BYTES } else { LONG_NOTE_BYTES });
             }
             if kind == OperationKind::Index {
                 self.push_remaining_members(members, key);

@@ -99,7 +99,7 @@ impl RowRecords for (DirectoryView<'_>, RowId) {
         let encode_row = |row_id| {
             let entry = EntryId { row_id, version: view.read_stamp(STATE_COLUMN, row_id).get_version() };
             record.clear();
-            write_row_record(view, entry, &mut record).expect("a write to memory succeeds");
+            write_row_record(view, row_id, &mut record);
             (entry, &*arena.alloc_slice_copy(&record))
         };
         row_ids.map(encode_row).collect()

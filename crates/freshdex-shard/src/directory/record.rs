@@ -4,50 +4,70 @@
 //! any other family. The record of a freed row id is empty; it shadows the older ones until the id is reused.
 //! Records are written by the flush from a commit point, not by the apply path. See `docs/formats/table.md`.
 
-use std::io::{self, Write};
-
-use freshdex_core::{EntryId, Version};
-use serde::{Deserialize, Serialize};
+use freshdex_core::{RowId, Version};
 
 use super::{DirectoryView, KeywordId, Stamp};
-use crate::layout::{AttributeId, ColumnId, DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout};
+use crate::layout::{AttributeId, ColumnId, DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, STATE_COLUMN};
 
-#[inline]
-fn write_value(output: &mut impl Write, value: impl Serialize) -> io::Result<()> {
-    postcard::to_io(&value, output).map(drop).map_err(io::Error::other)
-}
-
-#[inline]
-fn read_value<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Option<T> {
-    let (value, remainder) = postcard::take_from_bytes(input).ok()?;
-    *input = remainder;
-    Some(value)
-}
-
-/// Appends the record of `entry`, which is the row's last change in `view`.
-pub fn write_row_record(view: DirectoryView<'_>, entry: EntryId, output: &mut Vec<u8>) -> io::Result<()> {
-    let (layout, row_id) = (view.get_layout(), entry.row_id);
-    let Some(key) = view.get_key(row_id) else { return Ok(()) };
-    let delete_expiry = view.read_bits(DELETE_EXPIRY_COLUMN, row_id);
-    write_value(output, (key, view.read_bits(DOCUMENT_VERSION_COLUMN, row_id), delete_expiry))?;
-    if delete_expiry != 0 {
-        return Ok(());
+// These four functions use postcard's encodings. Its own are not inlined, and a record has about 25 values.
+#[inline(always)]
+fn write_varint(output: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
     }
+    output.push(value as u8);
+}
+
+#[inline(always)]
+fn write_string(output: &mut Vec<u8>, value: &str) {
+    write_varint(output, value.len() as u64);
+    output.extend_from_slice(value.as_bytes());
+}
+
+#[inline(always)]
+fn read_varint(input: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *input.split_off_first()?;
+        value |= u64::from(byte & 0x7F) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+#[inline(always)]
+fn read_string<'a>(input: &mut &'a [u8]) -> Option<&'a str> {
+    let length = read_varint(input)? as usize;
+    std::str::from_utf8(input.split_off(..length)?).ok()
+}
+
+/// Appends the record of a row's last change in `view`.
+pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec<u8>) {
+    let (layout, state) = (view.get_layout(), view.read_stamp(STATE_COLUMN, row_id));
+    let Some(key) = view.get_key(row_id) else { return };
+    write_string(output, key);
+    write_varint(output, view.read_bits(DOCUMENT_VERSION_COLUMN, row_id));
+    if !state.is_present() {
+        return write_varint(output, view.read_bits(DELETE_EXPIRY_COLUMN, row_id));
+    }
+    write_varint(output, 0);
     for &column_id in &layout.stamp_columns {
         let stamp = view.read_stamp(column_id, row_id);
-        write_value(output, if stamp.is_present() { entry.version - stamp.get_version() + 1 } else { 0 })?;
+        write_varint(output, if stamp.is_present() { state.get_version() - stamp.get_version() + 1 } else { 0 });
     }
     for column in (0..layout.attributes.len()).map(|attribute_id| view.get_attribute(attribute_id)) {
         let values = column.get_values(row_id);
-        write_value(output, values.len())?;
+        write_varint(output, values.len() as u64);
         for &value in values.iter() {
             match column.get_dictionary() {
-                Some(dictionary) => write_value(output, dictionary.get_value(value as KeywordId).unwrap_or_default())?,
-                None => write_value(output, value)?,
+                Some(dictionary) => write_string(output, dictionary.get_value(value as KeywordId).unwrap_or_default()),
+                None => write_varint(output, ((value << 1) ^ (value >> 63)) as u64),
             }
         }
     }
-    Ok(())
 }
 
 /// One part of a decoded record.
@@ -68,7 +88,7 @@ pub(super) enum RowKind {
 }
 
 /// Calls `visit` with each part of the record that was written at `version`. Returns `None` if it is malformed.
-#[inline]
+#[inline(always)]
 pub(super) fn decode_record<'a>(
     layout: &Layout,
     version: Version,
@@ -78,27 +98,29 @@ pub(super) fn decode_record<'a>(
     if record.is_empty() {
         return Some(RowKind::Free);
     }
-    visit(RecordPart::Key(read_value(&mut record)?));
-    visit(RecordPart::Cell(DOCUMENT_VERSION_COLUMN, read_value(&mut record)?));
-    let delete_expiry = read_value(&mut record)?;
+    visit(RecordPart::Key(read_string(&mut record)?));
+    visit(RecordPart::Cell(DOCUMENT_VERSION_COLUMN, read_varint(&mut record)?));
+    let delete_expiry = read_varint(&mut record)?;
     if delete_expiry != 0 {
         visit(RecordPart::Cell(DELETE_EXPIRY_COLUMN, delete_expiry));
         return record.is_empty().then_some(RowKind::RememberedDelete);
     }
     for &column_id in &layout.stamp_columns {
-        if let Some(distance) = read_value::<Version>(&mut record)?.checked_sub(1) {
+        if let Some(distance) = read_varint(&mut record)?.checked_sub(1) {
             visit(RecordPart::Cell(column_id, Stamp::new(version.checked_sub(distance)?, true).0));
         }
     }
     for (attribute_id, attribute) in layout.attributes.iter().enumerate() {
-        let value_count = read_value(&mut record)?;
+        let value_count = read_varint(&mut record)? as usize;
         if value_count > 0 {
             visit(RecordPart::ValueCount(attribute_id, value_count));
         }
         for _ in 0..value_count {
             visit(match attribute.is_keyword {
-                true => RecordPart::Keyword(attribute_id, read_value(&mut record)?),
-                false => RecordPart::Number(read_value(&mut record)?),
+                true => RecordPart::Keyword(attribute_id, read_string(&mut record)?),
+                false => {
+                    RecordPart::Number(read_varint(&mut record).map(|bits| (bits >> 1) as i64 ^ -(bits as i64 & 1))?)
+                }
             });
         }
     }

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshdex_core::{Result, Timestamp};
+use freshdex_core::{Result, RowId, Timestamp};
 use freshdex_vector::Quantizer;
 use itertools::Itertools;
 
@@ -15,10 +15,11 @@ use crate::directory::{CommitPoint, Directory, DirectoryView, write_row_record};
 use crate::file_store::{FileWriter, write_file};
 use crate::layout::{FamilyId, FamilyKind, ROWS_FAMILY};
 use crate::manifest::{FlushPoint, SourceFile, TableChange, Tier};
+use crate::memory::prefetch_bytes;
 use crate::ordered::{OrderedSource, write_ordered_segment};
 use crate::shard::Generation;
 use crate::sources::{FamilySources, Source};
-use crate::stored::StoredSegmentWriter;
+use crate::stored::{StoredSegmentWriter, StoredSource};
 use crate::table::Table;
 use crate::{FileStore, TableEdit};
 
@@ -30,6 +31,8 @@ pub(super) enum JobKind {
     Flush { generations: Vec<Generation>, point: Arc<CommitPoint>, end: FlushPoint },
     /// If `enters_base` is false, the output stays in the tier of the inputs.
     Merge { family_id: FamilyId, inputs: Range<usize>, enters_base: bool },
+    /// Moves the first runs into the base without rewriting them.
+    Promotion { family_id: FamilyId, inputs: Range<usize> },
     /// `row_count` is the estimate that called for training, so that the same estimate does not call for it again.
     Training { family_id: FamilyId, row_count: u64 },
 }
@@ -38,7 +41,7 @@ pub(super) struct JobContext {
     pub name_prefix: String,
     pub directory: Arc<Directory>,
     pub store: Arc<dyn FileStore>,
-    /// The files when the job was planned.
+    /// The files when the job was planned. Only a flush has those of all families.
     pub table: Arc<Table>,
 }
 
@@ -60,11 +63,16 @@ impl Job {
         let change = match self.kind {
             JobKind::Flush { generations, point, end } => context.flush_memtables(&generations, &point, end)?,
             JobKind::Merge { family_id, inputs, enters_base } => context.merge_files(family_id, inputs, enters_base)?,
+            JobKind::Promotion { family_id, inputs } => TableChange::Promotion {
+                family: context.get_family_name(family_id),
+                inputs: context.list_file_names(family_id, inputs),
+            },
             JobKind::Training { family_id, row_count } => context.train_quantizer(family_id, row_count)?,
         };
         let new_files = match &change {
             TableChange::Flush { runs, .. } => runs.iter().map(|(_, run)| run.file.clone()).collect(),
             TableChange::Merge { output, .. } => output.iter().map(|output| output.file.clone()).collect(),
+            TableChange::Promotion { .. } => Vec::new(),
             TableChange::Training { quantizer, .. } => vec![quantizer.clone()],
         };
         let required_flushed_timestamp = context.table.manifest.flushed.timestamp;
@@ -95,8 +103,15 @@ impl JobContext {
     }
 
     fn select_entries(&self, family_id: FamilyId, inputs: Range<usize>) -> Vec<Selection> {
-        let sources = self.table.families[family_id].files[inputs].iter().map(|file| file.source.clone());
+        let sources = self.table.families[family_id].files[inputs].iter().map(|file| match family_id {
+            ROWS_FAMILY => Source::Stored(StoredSource::Segment(file.open_row_records(&*self.store))),
+            _ => file.source.clone(),
+        });
         select_flushed_entries(sources, &self.directory, family_id, self.table.manifest.flushed.version)
+    }
+
+    fn list_file_names(&self, family_id: FamilyId, inputs: Range<usize>) -> Vec<String> {
+        self.table.families[family_id].files[inputs].iter().map(|file| file.description.file.name.clone()).collect()
     }
 
     fn list_files(&self, family_id: FamilyId) -> FamilySources {
@@ -106,10 +121,10 @@ impl JobContext {
     fn merge_files(&self, family_id: FamilyId, inputs: Range<usize>, enters_base: bool) -> Result<TableChange> {
         let files = &self.table.families[family_id].files[inputs.clone()];
         let tier = if enters_base { Tier::Base } else { files[0].description.tier };
-        let selections = self.select_entries(family_id, inputs);
+        let selections = self.select_entries(family_id, inputs.clone());
         Ok(TableChange::Merge {
             family: self.get_family_name(family_id),
-            inputs: files.iter().map(|file| file.description.file.name.clone()).collect(),
+            inputs: self.list_file_names(family_id, inputs),
             output: self.write_source_file(family_id, tier, &selections, |output| {
                 self.copy_entries(family_id, &selections, |id| self.list_files(id), output)
             })?,
@@ -195,15 +210,26 @@ impl JobContext {
 fn write_row_records(view: DirectoryView<'_>, selections: &[Selection], output: &mut FileWriter) -> io::Result<()> {
     let entries = selections.iter().flat_map(|item| item.list_ordinals().map(|ordinal| item.source.get_entry(ordinal)));
     let entries = entries.collect_vec();
-    let mut writer = StoredSegmentWriter::new(output, entries.len());
-    let mut record = Vec::new();
-    for window in entries.chunks(RECORD_WINDOW_ROW_COUNT) {
-        view.prefetch_rows(window.iter().map(|entry| entry.row_id));
-        for &entry in window {
-            record.clear();
-            write_row_record(view, entry, &mut record)?;
-            writer.append_entry(entry, &record)?;
+    // In row order, neighbors share cache lines and pages of the columns. The file needs version order.
+    let mut row_order =
+        (0u32..).zip(&entries).map(|(index, entry)| u64::from(entry.row_id) << 32 | u64::from(index)).collect_vec();
+    row_order.sort_unstable();
+    let (mut records, mut ranges) = (Vec::new(), vec![0..0; entries.len()]);
+    for window in row_order.chunks(RECORD_WINDOW_ROW_COUNT) {
+        view.prefetch_rows(window.iter().map(|&item| (item >> 32) as RowId));
+        for &item in window {
+            let start_offset = records.len();
+            write_row_record(view, (item >> 32) as RowId, &mut records);
+            ranges[item as u32 as usize] = start_offset..records.len();
         }
+    }
+    let mut writer = StoredSegmentWriter::new(output, entries.len());
+    for (entries, ranges) in entries.chunks(RECORD_WINDOW_ROW_COUNT).zip(ranges.chunks(RECORD_WINDOW_ROW_COUNT)) {
+        ranges.iter().for_each(|range| prefetch_bytes(&records[range.clone()]));
+        entries
+            .iter()
+            .zip(ranges)
+            .try_for_each(|(&entry, range)| writer.append_entry(entry, &records[range.clone()]))?;
     }
     writer.finish_segment(None)
 }

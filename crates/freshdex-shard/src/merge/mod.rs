@@ -6,7 +6,6 @@ mod policy;
 mod reservation;
 mod selection;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use freshdex_core::Timestamp;
@@ -21,7 +20,7 @@ use crate::sources::FamilySources;
 use crate::table::{Table, TableFile};
 use crate::{FileLimits, FileStore, ShardOptions};
 use job::{JobContext, JobKind};
-use policy::{FileSummary, Urgency, choose_merge};
+use policy::{FileSummary, Urgency, can_promote_runs, choose_merge};
 use reservation::Reservations;
 
 /// Which merges [`crate::Shard::plan_merge`] may choose.
@@ -53,6 +52,12 @@ impl JobPlanner {
     fn create_job(&self, name_prefix: &str, table: Arc<Table>, kind: JobKind, resources: Vec<String>) -> Option<Job> {
         let reservation = self.reservations.reserve_resources(resources)?;
         let (directory, store) = (self.directory.clone(), self.store.clone());
+        let table = match kind {
+            JobKind::Flush { .. } => table,
+            JobKind::Merge { family_id, .. }
+            | JobKind::Promotion { family_id, .. }
+            | JobKind::Training { family_id, .. } => Arc::new(table.select_family(&directory.layout, family_id)),
+        };
         Some(Job::new(JobContext { name_prefix: name_prefix.to_owned(), directory, store, table }, kind, reservation))
     }
 
@@ -74,28 +79,53 @@ impl JobPlanner {
                 }
             }
         }
-        let candidates = (0..families.len()).filter_map(|id| Some((id, self.choose_merge(&table, id, goal)?)));
+        let summaries: Vec<_> = (0..families.len()).map(|family_id| self.summarize_files(&table, family_id)).collect();
+        let candidates = summaries.iter().enumerate().filter_map(|(family_id, files)| {
+            Some((family_id, choose_merge(files, &self.get_limits(family_id), self.options.base_merge_delay, goal)?))
+        });
         let (family_id, (urgency, inputs)) = candidates.min_by_key(|(_, (urgency, _))| *urgency)?;
+        let input_summaries = &summaries[family_id][inputs.clone()];
+        if self.exceeds_rewrite_limit(&summaries, input_summaries) {
+            return None;
+        }
         let files = &table.families[family_id].files[inputs.clone()];
         let resources = files.iter().map(|file| file.description.file.name.clone()).collect();
         let enters_base = matches!(urgency, Urgency::BaseMerge { .. });
-        self.create_job(name_prefix, table, JobKind::Merge { family_id, inputs, enters_base }, resources)
+        // A merge bounds the file count of an index, and compresses row records.
+        let is_promotion = enters_base
+            && matches!(goal, MergeGoal::Background { .. })
+            && matches!(families[family_id].kind, FamilyKind::Members { .. } | FamilyKind::Vectors)
+            && can_promote_runs(input_summaries, &self.get_limits(family_id));
+        let kind = match is_promotion {
+            true => JobKind::Promotion { family_id, inputs },
+            false => JobKind::Merge { family_id, inputs, enters_base },
+        };
+        self.create_job(name_prefix, table, kind, resources)
     }
 
-    fn choose_merge(&self, table: &Table, family_id: FamilyId, goal: MergeGoal) -> Option<(Urgency, Range<usize>)> {
+    /// An output coexists with its inputs on the disk and in memory, and delays other transfers. Merges of runs are
+    /// exempt, because they bound the source count and the merge lag.
+    fn exceeds_rewrite_limit(&self, summaries: &[Vec<FileSummary>], inputs: &[FileSummary]) -> bool {
+        let count_base_bytes = |file: &FileSummary| if file.oldest_write.is_none() { file.live_bytes } else { 0 };
+        let running_bytes: u64 = summaries.iter().flatten().filter(|file| file.is_reserved).map(count_base_bytes).sum();
+        let new_bytes: u64 = inputs.iter().map(count_base_bytes).sum();
+        running_bytes > 0 && new_bytes > 0 && running_bytes + new_bytes > self.options.max_concurrent_rewrite_bytes
+    }
+
+    fn summarize_files(&self, table: &Table, family_id: FamilyId) -> Vec<FileSummary> {
         let family = &table.families[family_id];
         let summarize_file = |file: &TableFile| {
-            let live_fraction = self.estimate_live_fraction(table, family_id, file);
+            let size_bytes = file.description.file.size_bytes;
+            let live_bytes = (size_bytes as f64 * self.estimate_live_fraction(table, family_id, file)) as u64;
             FileSummary {
                 oldest_write: file.description.tier.get_oldest_write(),
-                live_bytes: (file.description.file.size_bytes as f64 * live_fraction) as u64,
-                dead_fraction: 1.0 - live_fraction,
+                live_bytes,
+                dead_bytes: size_bytes - live_bytes,
                 has_old_quantizer: file.description.quantizer != family.quantizer_file,
                 is_reserved: self.reservations.is_reserved(&file.description.file.name),
             }
         };
-        let files: Vec<_> = family.files.iter().map(summarize_file).collect();
-        choose_merge(&files, &self.get_limits(family_id), self.options.base_merge_delay, goal)
+        family.files.iter().map(summarize_file).collect()
     }
 
     fn get_limits(&self, family_id: FamilyId) -> FileLimits {

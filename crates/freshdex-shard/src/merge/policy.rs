@@ -1,8 +1,10 @@
 //! Chooses the next merge of one family. The measurements are in `journal/merge-policy.md`.
 //!
 //! Uniform keys kill entries evenly in all files, so rewriting the base for each run would cost far more than it
-//! reclaims. Old runs become one new base file instead. A base file is rewritten only when enough of it is dead, or
-//! when the family has too many files. Only adjacent files merge, which keeps the version ranges disjoint.
+//! reclaims. Old runs become one new base file instead, or enter the base as they are if a rewrite would gain nothing.
+//! A base file is rewritten only when the family has too many files or too many dead bytes. The limit on dead bytes is
+//! the family's and not each file's, so files that were written together are not all due together.
+//! Only adjacent files merge, which keeps the version ranges disjoint.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -16,9 +18,22 @@ pub struct FileSummary {
     /// `None` for a base file.
     pub oldest_write: Option<Timestamp>,
     pub live_bytes: u64,
-    pub dead_fraction: f64,
+    pub dead_bytes: u64,
     pub has_old_quantizer: bool,
     pub is_reserved: bool,
+}
+
+/// Returns the fraction of the bytes of `files` that is dead.
+fn compute_dead_fraction(files: &[FileSummary]) -> f64 {
+    let dead_bytes: u64 = files.iter().map(|file| file.dead_bytes).sum();
+    dead_bytes as f64 / (dead_bytes + files.iter().map(|file| file.live_bytes).sum::<u64>()).max(1) as f64
+}
+
+/// Returns whether `runs` of a stored group have too few dead bytes to repay a rewrite.
+///
+/// Base files age from no dead bytes to about twice their family's limit before they are rewritten.
+pub fn can_promote_runs(runs: &[FileSummary], limits: &FileLimits) -> bool {
+    compute_dead_fraction(runs) <= 2.0 * limits.max_dead_fraction
 }
 
 /// The reason for a merge, most urgent first.
@@ -108,17 +123,22 @@ impl Policy<'_> {
             .min_by(|left, right| compute_cost(left).total_cmp(&compute_cost(right)))
     }
 
-    /// Returns the base file with the most dead entries if it exceeds the limit, with the neighbors that are nearly due.
+    /// If the base exceeds its limit, returns the file with the highest dead fraction and its neighbors that come close.
     fn reclaim_dead_entries(&self, base: Range<usize>) -> Option<Range<usize>> {
         const NEIGHBOR_THRESHOLD_FACTOR: f64 = 0.7;
-        let get_dead_fraction = |index: usize| self.files[index].dead_fraction;
+        // A running merge is about to reclaim the dead bytes of the reserved files.
+        let dead_bytes: u64 =
+            self.files[base.clone()].iter().filter(|file| !file.is_reserved).map(|file| file.dead_bytes).sum();
+        let total_bytes = dead_bytes + self.sum_live_bytes(base.clone());
+        if dead_bytes as f64 <= total_bytes as f64 * self.limits.max_dead_fraction {
+            return None;
+        }
+        let get_dead_fraction = |index: usize| compute_dead_fraction(&self.files[index..=index]);
         let index = (base.clone())
-            .filter(|&index| !self.files[index].is_reserved && get_dead_fraction(index) > self.limits.max_dead_fraction)
+            .filter(|&index| !self.files[index].is_reserved)
             .max_by(|&left, &right| get_dead_fraction(left).total_cmp(&get_dead_fraction(right)))?;
-        let is_nearly_due = |index: usize| {
-            base.contains(&index)
-                && get_dead_fraction(index) > self.limits.max_dead_fraction * NEIGHBOR_THRESHOLD_FACTOR
-        };
+        let threshold = get_dead_fraction(index) * NEIGHBOR_THRESHOLD_FACTOR;
+        let is_nearly_due = |index: usize| base.contains(&index) && get_dead_fraction(index) > threshold;
         let mut inputs = index..index + 1;
         while inputs.start > 0 && is_nearly_due(inputs.start - 1) && self.is_mergeable(inputs.start - 1..inputs.end) {
             inputs.start -= 1;
@@ -138,7 +158,8 @@ mod tests {
         FileLimits { max_run_count: 3, max_base_file_count: 2, max_file_bytes: 1000, max_dead_fraction: 0.5 };
 
     fn create_base_file(live_bytes: u64, dead_fraction: f64) -> FileSummary {
-        FileSummary { oldest_write: None, live_bytes, dead_fraction, has_old_quantizer: false, is_reserved: false }
+        let dead_bytes = (live_bytes as f64 * dead_fraction / (1.0 - dead_fraction)) as u64;
+        FileSummary { oldest_write: None, live_bytes, dead_bytes, has_old_quantizer: false, is_reserved: false }
     }
 
     fn create_run(live_bytes: u64, oldest_write: u64) -> FileSummary {
@@ -171,7 +192,17 @@ mod tests {
 
     #[test]
     fn rewrite_of_dead_file_includes_neighbor_that_is_nearly_due() {
-        let files = [create_base_file(600, 0.1), create_base_file(200, 0.6), create_base_file(200, 0.4)];
+        let files = [create_base_file(600, 0.4), create_base_file(200, 0.7), create_base_file(200, 0.6)];
         assert_eq!(choose_inputs(&files, 0), Some(1..3));
+    }
+
+    #[test]
+    fn rewrite_of_one_file_defers_the_others_while_the_family_is_within_its_limit() {
+        let mut files = [0.52, 0.55, 0.52].map(|dead_fraction| create_base_file(600, dead_fraction));
+        assert_eq!(choose_inputs(&files, 0), Some(1..2));
+        files[1].is_reserved = true;
+        assert_eq!(choose_inputs(&files, 0), None);
+        files[1] = create_base_file(600, 0.0);
+        assert_eq!(choose_inputs(&files, 0), None);
     }
 }

@@ -56,6 +56,63 @@ fn runs_only_bounds_source_count_and_background_empties_runs_after_delay() {
     assert_eq!(shard.manifest.get_merged_timestamp(), shard.manifest.get_flushed_timestamp());
 }
 
+fn list_file_names(shard: &TestShard, family: &str) -> Vec<String> {
+    shard.manifest.list_files().map(|file| file.name.clone()).filter(|name| name.ends_with(family)).collect()
+}
+
+#[test]
+fn stored_runs_enter_base_without_rewrite_unless_most_of_them_is_dead() {
+    let mut shard = create_shard_with_runs(1);
+    let run_names = list_file_names(&shard, ".text");
+    shard.finish_merges(MergeGoal::Background { now: Timestamp::MAX });
+    assert_eq!(list_file_names(&shard, ".text"), run_names);
+    assert_eq!(shard.manifest.get_merged_timestamp(), shard.manifest.get_flushed_timestamp());
+
+    for title in ["first", "second", "third"] {
+        shard.apply_writes(&[Write::new(OperationKind::Index, "hot", json!({"title": title}))]);
+        shard.flush_memtables();
+    }
+    shard.finish_merges(MergeGoal::Background { now: Timestamp::MAX });
+    assert_eq!(list_file_names(&shard, ".text").len(), 2);
+}
+
+#[test]
+fn merges_of_base_files_run_one_at_a_time_at_the_rewrite_limit() {
+    let mut shard = create_shard_with_runs(1);
+    shard.finish_merges(ALL_WRITES);
+    let delete_row = |number| Write::new(OperationKind::Delete, &format!("0-{number}"), json!({}));
+    shard.apply_writes(&(0..8).map(delete_row).collect::<Vec<_>>());
+    shard.flush_memtables();
+    shard.finish_merges(ALL_WRITES);
+    let count_concurrent_jobs = |max_concurrent_rewrite_bytes| {
+        let options = ShardOptions { max_concurrent_rewrite_bytes, ..ShardOptions::for_tests() };
+        let (replica, _) =
+            Shard::open(shard.definition.clone(), options, shard.store.clone(), &shard.manifest).unwrap();
+        let jobs = std::iter::from_fn(|| replica.plan_merge("job", MergeGoal::Background { now: Timestamp::MAX }));
+        jobs.collect::<Vec<_>>().len()
+    };
+    assert_eq!(count_concurrent_jobs(1), 1);
+    assert!(count_concurrent_jobs(u64::MAX) > 3);
+}
+
+#[test]
+fn planned_merge_keeps_no_replaced_file_of_another_family() {
+    let mut shard = create_shard_with_runs(2);
+    let _job = shard.plan_merge(ALL_WRITES).unwrap();
+    let content = shard.store.open_file(&list_file_names(&shard, ".text")[0]).unwrap();
+    shard.finish_merges(ALL_WRITES);
+    shard.shard.release_snapshots_before(shard.get_timestamp());
+    assert!(content.is_unique());
+}
+
+#[test]
+fn merges_succeed_after_their_inputs_are_removed_from_the_store() {
+    let mut shard = create_shard_with_runs(2);
+    shard.store.list_files().iter().for_each(|name| shard.store.remove_file(name));
+    shard.finish_merges(ALL_WRITES);
+    assert_eq!(read_rows(&shard.open_replica().0.get_snapshot(Timestamp::MAX).unwrap()).len(), 20);
+}
+
 #[test]
 fn empty_flush_advances_timestamp_without_files() {
     let mut shard = TestShard::new();
