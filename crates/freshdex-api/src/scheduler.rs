@@ -116,7 +116,7 @@ impl<'a> Scheduler<'a> {
         }
     }
 
-    pub fn has_deferred_tasks(&self) -> bool {
+    fn has_deferred_tasks(&self) -> bool {
         !self.deferred_indexes.is_empty()
     }
 

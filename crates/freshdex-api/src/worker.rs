@@ -27,10 +27,6 @@ use crate::scheduler::Scheduler;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Connections have no timers. All of them are woken this many times per idle timeout instead.
 const IDLE_CHECKS_PER_TIMEOUT: u32 = 16;
-/// A thread with this many running requests starts its passes [`COALESCING_INTERVAL`] apart. Those are mostly writes,
-/// which wait far longer for the store, and a wake-up costs about as much as a request (`journal/threads.md`).
-const COALESCING_REQUEST_COUNT: usize = 384;
-const COALESCING_INTERVAL: Duration = Duration::from_micros(500);
 
 /// The state that all threads share.
 pub struct Server {
@@ -55,11 +51,10 @@ struct Worker {
     server: Arc<Server>,
     admission: RefCell<ReadAdmission>,
     pass_start_time: Cell<Instant>,
-    running_request_count: Cell<usize>,
     is_closing: Cell<bool>,
 }
 
-/// Serves connections until `commands` closes. It must be the only future of its runtime, because it blocks.
+/// Serves connections until `commands` closes.
 pub async fn run_worker(server: Arc<Server>, mut commands: mpsc::UnboundedReceiver<Command>) {
     let mut idle_checks =
         tokio::time::interval((server.idle_timeout / IDLE_CHECKS_PER_TIMEOUT).max(Duration::from_millis(1)));
@@ -68,7 +63,6 @@ pub async fn run_worker(server: Arc<Server>, mut commands: mpsc::UnboundedReceiv
         server,
         admission: RefCell::new(ReadAdmission::new(Instant::now())),
         pass_start_time: Cell::new(Instant::now()),
-        running_request_count: Cell::new(0),
         is_closing: Cell::new(false),
     };
     let mut scheduler = Scheduler::default();
@@ -96,9 +90,6 @@ pub async fn run_worker(server: Arc<Server>, mut commands: mpsc::UnboundedReceiv
         scheduler.run_pass(start_time);
         let duration = start_time.elapsed();
         worker.admission.borrow_mut().finish_pass(start_time + duration, duration);
-        if worker.running_request_count.get() >= COALESCING_REQUEST_COUNT && !scheduler.has_deferred_tasks() {
-            std::thread::sleep(COALESCING_INTERVAL.saturating_sub(duration));
-        }
         scheduler.register_waker(context.waker());
         Poll::Pending
     });
@@ -146,10 +137,7 @@ impl Worker {
     /// Fails only if the head is malformed.
     async fn serve_request(&self, connection: &mut Connection, head_bytes: &[u8]) -> Result<Response, ApiError> {
         let head = connection.start_request(head_bytes)?;
-        self.running_request_count.update(|count| count + 1);
-        let response = self.server.api.handle_request(&head, connection, &self.admission).await;
-        self.running_request_count.update(|count| count - 1);
-        Ok(response)
+        Ok(self.server.api.handle_request(&head, connection, &self.admission).await)
     }
 
     /// Returns `None` if `transfer` is pending after the idle timeout, or while `is_cancelled` is set.
