@@ -69,6 +69,7 @@ fn main() -> ExitCode {
 fn run_command(cli: Cli) -> anyhow::Result<()> {
     logging::initialize_logging(&cli.logging)?;
     process::raise_open_file_limit();
+    process::grow_descriptor_table();
     if cli.exit_with_parent {
         process::exit_when_stdin_closes();
     }
