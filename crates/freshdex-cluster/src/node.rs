@@ -11,6 +11,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::NodeConfig;
+use crate::commit::inbox::WriteInbox;
 use crate::control::{ControlLoop, Event};
 use crate::message::{Body, Message, Network, Publication};
 use crate::metrics::Metrics;
@@ -60,6 +61,7 @@ pub(crate) struct Shared {
     pub leased_view: RwLock<Option<LeasedView>>,
     /// The open replicas.
     pub tables: ArcSwap<BTreeMap<ShardKey, Arc<Table>>>,
+    pub write_inbox: WriteInbox,
     pub pending_write_bytes: AtomicUsize,
     pub query_permits: Semaphore,
     pub download_permits: Semaphore,
@@ -96,6 +98,7 @@ impl Node {
             publication: RwLock::default(),
             leased_view: RwLock::default(),
             tables: ArcSwap::default(),
+            write_inbox: WriteInbox::default(),
             pending_write_bytes: AtomicUsize::new(0),
             query_permits: Semaphore::new(MAX_PENDING_QUERIES),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),

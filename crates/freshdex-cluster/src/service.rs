@@ -13,7 +13,6 @@ use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestam
 use tokio::sync::oneshot;
 
 use crate::commit::gateway::{WriteReply, WriteRequest};
-use crate::control::Event;
 use crate::message::{Administration, Reply, Request};
 use crate::node::Node;
 use crate::read::call::{Alternative, create_reply_error};
@@ -70,13 +69,7 @@ impl Node {
         let _pending = PendingWrite(&shared.pending_write_bytes, size_bytes);
         let (reply, receiver) = oneshot::channel();
         let arrival_time = shared.runtime.get_time();
-        shared.send_event(Event::Write(WriteRequest {
-            index_id: index.id,
-            operations,
-            size_bytes,
-            arrival_time,
-            reply,
-        }));
+        shared.post_write_request(WriteRequest { index_id: index.id, operations, size_bytes, arrival_time, reply });
         receiver.await.unwrap_or_else(|_| Err(Error::new(ErrorKind::OutcomeUnknown, "the node is stopping")))
     }
 

@@ -16,6 +16,7 @@ use freshdex_core::{Error, ErrorKind, Result, ShardId, Timestamp};
 use freshdex_runtime::Time;
 use tokio::sync::oneshot;
 
+use super::inbox::InboxCollector;
 use super::tally::{QuestionSet, Tally};
 use crate::control::Context;
 use crate::message::{Batch, BatchId, ControlMessage, Outcome, Participant, Payload, Verdict};
@@ -66,6 +67,7 @@ impl WriteRequest {
 
 #[derive(Default)]
 pub(crate) struct Gateway {
+    inbox: InboxCollector,
     indexes: BTreeMap<IndexId, IndexGateway>,
     batch_count: u64,
     /// Requests that arrived before it are refused unless they are committed.
@@ -95,11 +97,13 @@ struct BatchInFlight {
 }
 
 impl Gateway {
-    pub(crate) fn enqueue_request(&mut self, request: WriteRequest) {
-        if request.arrival_time < self.pause_refusal_time {
-            return request.fail_request(create_pause_error());
+    fn enqueue_requests(&mut self, context: &mut Context) {
+        for request in self.inbox.collect_requests(context) {
+            match request.arrival_time < self.pause_refusal_time {
+                true => request.fail_request(create_pause_error()),
+                false => self.indexes.entry(request.index_id).or_default().queue.push_back(request),
+            }
         }
-        self.indexes.entry(request.index_id).or_default().queue.push_back(request);
     }
 
     /// The clients of a paused node have probably given up and written newer values elsewhere.
@@ -153,6 +157,7 @@ impl Gateway {
     }
 
     pub(crate) fn poll_gateway(&mut self, context: &mut Context) {
+        self.enqueue_requests(context);
         let has_progress = std::mem::take(&mut self.has_progress);
         let is_timeout_check_due = context.now >= self.next_timeout_check_time;
         if is_timeout_check_due {

@@ -5,6 +5,7 @@
 //! on a timeout: only a participant that promises never to log the batch does.
 
 pub(crate) mod gateway;
+pub(crate) mod inbox;
 pub(crate) mod participant;
 pub(crate) mod record;
 mod tally;

@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 pub(crate) use self::context::Context;
 pub(crate) use self::heartbeat::HEARTBEAT_INTERVAL;
 use self::heartbeat::Heartbeat;
-use crate::commit::gateway::{Gateway, WriteRequest};
+use crate::commit::gateway::Gateway;
 use crate::coordinator::{Candidate, LeaseEvent};
 use crate::message::{Administration, ControlMessage, Reply};
 use crate::node::Shared;
@@ -33,7 +33,7 @@ const MAX_EVENTS_PER_POLL: usize = 256;
 
 pub(crate) enum Event {
     Message { from: NodeId, message: ControlMessage },
-    Write(WriteRequest),
+    Writes,
     Administration { request: Administration, reply: oneshot::Sender<Result<Reply>> },
     Replica { key: ShardKey, generation: u64, event: ReplicaEvent },
     Lease(LeaseEvent),
@@ -121,7 +121,8 @@ impl ControlLoop {
         let context = &mut self.context;
         match event {
             Event::Message { from, message } => self.handle_message(from, message),
-            Event::Write(request) => self.gateway.enqueue_request(request),
+            // The gateway empties the write inbox in the poll that follows.
+            Event::Writes => {}
             Event::Administration { request, reply } => match self.candidate.get_coordinator() {
                 Some(coordinator) => coordinator.administer_cluster(context, request, reply),
                 None => drop(reply.send(Err(Error::unavailable("the node is no longer the coordinator")))),

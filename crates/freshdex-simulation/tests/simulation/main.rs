@@ -5,6 +5,7 @@ mod corruption;
 mod fencing;
 mod protocol_rules;
 mod random_faults;
+mod write_groups;
 
 use std::time::Duration;
 
