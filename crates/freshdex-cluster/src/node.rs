@@ -19,6 +19,7 @@ use crate::read::call::Calls;
 use crate::read::execute::MAX_PENDING_QUERIES;
 use crate::read::export::PinnedExports;
 use crate::read::view::{LeasedView, ViewRequests};
+use crate::read::window::ReadWindow;
 use crate::replica::MAX_CONCURRENT_DOWNLOAD_MIB;
 use crate::state::{ClusterState, Member, NodeId, ShardKey};
 use crate::table::Table;
@@ -63,6 +64,7 @@ pub(crate) struct Shared {
     pub tables: ArcSwap<BTreeMap<ShardKey, Arc<Table>>>,
     pub write_inbox: WriteInbox,
     pub pending_write_bytes: AtomicUsize,
+    pub read_window: ReadWindow,
     pub query_permits: Semaphore,
     pub download_permits: Semaphore,
     /// Unbounded, because each source of events has its own bound: admitted writes, stream windows and heartbeats.
@@ -100,6 +102,7 @@ impl Node {
             tables: ArcSwap::default(),
             write_inbox: WriteInbox::default(),
             pending_write_bytes: AtomicUsize::new(0),
+            read_window: ReadWindow::new(),
             query_permits: Semaphore::new(MAX_PENDING_QUERIES),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),
             events,

@@ -8,3 +8,4 @@ pub(crate) mod execute;
 pub(crate) mod export;
 mod scatter;
 pub(crate) mod view;
+pub(crate) mod window;

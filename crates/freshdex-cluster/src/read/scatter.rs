@@ -66,6 +66,10 @@ impl Shared {
         }
     }
 
+    async fn retry_read<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
+        self.retry_while_unavailable(|| self.read_window.run_read(&self.runtime, attempt())).await
+    }
+
     /// Covers the shards with few nodes, this one first, so that a search needs few messages.
     pub(super) async fn plan_read(
         &self,
@@ -180,7 +184,7 @@ impl Shared {
                 .await?;
             self.read_documents(&plan, &groups, |keys| ShardRead::Get { keys, filter: filter.clone() }).await
         };
-        let documents = self.retry_while_unavailable(attempt).await?;
+        let documents = self.retry_read(attempt).await?;
         Ok(restore_order(shard_ids.into_iter(), documents).collect())
     }
 
@@ -190,7 +194,7 @@ impl Shared {
         request: SearchRequest,
     ) -> Result<SearchResponse> {
         let (request, start_time) = (Arc::new(request), self.runtime.get_time());
-        self.retry_while_unavailable(|| self.attempt_search(index, &request, start_time)).await
+        self.retry_read(|| self.attempt_search(index, &request, start_time)).await
     }
 
     async fn attempt_search(
