@@ -2,6 +2,8 @@
 //!
 //! Seals are never deleted: a deleted key is absent, so a paused former owner could create it and count it as durable.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use freshdex_core::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,7 +11,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::segment::{Epoch, LogPosition, SEAL_BYTES, SegmentBuilder, decode_segment};
 use crate::store::{PutOutcome, Store};
 
-const CONCURRENT_READS: usize = 32;
+/// A standby that was in sync needs few segments. A longer log is read with more requests at a time.
+const INITIAL_READ_COUNT: u64 = 32;
+const CONCURRENT_READS: usize = 128;
 const CONCURRENT_EPOCHS: usize = 4;
 const TYPICAL_SEGMENT_BYTES: usize = 1 << 20;
 
@@ -38,11 +42,12 @@ async fn seal_epoch(store: &Store, directory: &str, start: LogPosition) -> Resul
     let get_position = |sequence| LogPosition { sequence, ..start };
     let mut replay = EpochReplay { directory, next_position: start, records: Vec::new() };
 
-    let mut objects = stream::iter(start.sequence..)
-        .map(|sequence| async move {
-            store.get_object(&get_position(sequence).to_path(directory), TYPICAL_SEGMENT_BYTES).await
-        })
-        .buffered(CONCURRENT_READS);
+    let read_segment = |sequence| async move {
+        store.get_object(&get_position(sequence).to_path(directory), TYPICAL_SEGMENT_BYTES).await
+    };
+    let read_segments = |sequences: Range<u64>| stream::iter(sequences).map(read_segment).buffered(CONCURRENT_READS);
+    let initial_end = start.sequence + INITIAL_READ_COUNT;
+    let mut objects = read_segments(start.sequence..initial_end).chain(read_segments(initial_end..u64::MAX));
     while let Some(Some(object)) = objects.next().await {
         if replay.push_segment(&object.value)? == SegmentKind::Seal {
             return Ok(replay.records);

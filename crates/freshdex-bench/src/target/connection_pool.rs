@@ -69,6 +69,10 @@ impl ConnectionPool {
             }
             result = &mut exchange => result.inspect(|_| self.idle_connections.lock().push(connection)),
         };
+        if result.is_err() {
+            // After a machine has lost power, its idle connections look open, and each would fail one more request.
+            self.idle_connections.lock().clear();
+        }
         result.map_err(|error| self.describe_failure(FailureKind::Unknown, error.into()))
     }
 

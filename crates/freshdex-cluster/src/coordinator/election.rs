@@ -95,7 +95,6 @@ impl Candidate {
     }
 
     pub(crate) fn observe_state(&mut self, context: &mut Context, previous: &ClusterState) {
-        self.losses.retain_recent(context.now, context.shared.config.standby_replacement_delay);
         self.losses.observe_change(context.now, previous, &context.state);
         if self.coordinator.as_ref().is_some_and(|coordinator| coordinator.get_term() < context.state.term) {
             self.request = None;

@@ -10,6 +10,9 @@ use freshdex_runtime::Time;
 
 use crate::state::{ClusterState, Member, NodeId, ShardKey};
 
+/// A node that returns within this time is given its former shards again, unless they have enough replicas.
+const RETENTION: Duration = Duration::from_secs(24 * 3600);
+
 /// By member name.
 #[derive(Clone, Default)]
 pub(super) struct Losses(BTreeMap<String, Loss>);
@@ -25,6 +28,7 @@ pub(super) struct Loss {
 impl Losses {
     /// Records that `member` was removed or began to drain. `state` still places its replicas.
     pub(super) fn record_loss(&mut self, now: Time, state: &ClusterState, member: &Member) {
+        self.0.retain(|_, loss| now < loss.time + RETENTION);
         let loss =
             self.0.entry(member.name.clone()).or_insert(Loss { node_id: member.id, time: now, shards: Vec::new() });
         loss.time = now;
@@ -48,9 +52,7 @@ impl Losses {
         }
     }
 
-    /// Forgets the losses older than `period`, and returns how many remain.
-    pub(super) fn retain_recent(&mut self, now: Time, period: Duration) -> usize {
-        self.0.retain(|_, loss| now < loss.time + period);
-        self.0.len()
+    pub(super) fn count_recent(&self, now: Time, period: Duration) -> usize {
+        self.0.values().filter(|loss| now < loss.time + period).count()
     }
 }

@@ -135,8 +135,8 @@ impl Membership {
     }
 
     /// Returns how many members were lost or began to drain within `period` and have not returned.
-    pub(super) fn count_recent_losses(&mut self, now: Time, period: Duration) -> usize {
-        self.losses.retain_recent(now, period)
+    pub(super) fn count_recent_losses(&self, now: Time, period: Duration) -> usize {
+        self.losses.count_recent(now, period)
     }
 
     pub(super) fn is_reporting(&self, now: Time, node_id: NodeId) -> bool {
