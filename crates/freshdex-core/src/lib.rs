@@ -1,5 +1,6 @@
 //! Schema, document, operation, query and error types of Freshdex. This crate performs no I/O.
 
+pub mod bitmap;
 pub mod date;
 pub mod document;
 pub mod entry;

@@ -18,6 +18,6 @@ mod term;
 pub use analysis::analyze;
 pub use bm25::{Bm25, FieldStatistics};
 pub use memtable::{TextMemtable, TextMemtableWriter};
-pub use search::{EntryFilter, ScoredEntry, TextQuery, TextSearcher};
+pub use search::{Candidates, EntryFilter, ScoredEntry, TextQuery, TextSearcher};
 pub use segment::{TextSegment, write_segment};
 pub use source::TextSource;

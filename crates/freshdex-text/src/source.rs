@@ -30,6 +30,14 @@ impl TextSource {
         }
     }
 
+    /// Appends the entry of each of `ordinals`.
+    pub(crate) fn read_entries(&self, ordinals: &[u32], entries: &mut Vec<EntryId>) {
+        match self {
+            Self::Memtable(memtable) => entries.extend(ordinals.iter().map(|&ordinal| memtable.get_entry(ordinal))),
+            Self::Segment(segment) => segment.read_entries(ordinals, entries),
+        }
+    }
+
     /// Returns the heap memory of a memtable or the file size of a segment.
     pub fn get_size_bytes(&self) -> u64 {
         match self {

@@ -106,11 +106,7 @@ impl TextMemtable {
 
     /// Returns the terms that start with `prefix`, in no particular order.
     pub(crate) fn list_terms(&self, prefix: &[u8]) -> Vec<(Term, ListState)> {
-        self.term_table
-            .load()
-            .list_terms(&self.arena)
-            .filter(|(term, _)| prefix.is_empty() || term.to_bytes().starts_with(prefix))
-            .collect()
+        self.term_table.load().list_terms(prefix, &self.arena).collect()
     }
 
     /// Requests the last chunk of a list, or with `skipped_count` one of its predecessors.

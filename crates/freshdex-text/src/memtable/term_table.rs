@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use smallvec::SmallVec;
 
 use super::arena::{Allocator, Arena, ListState};
-use crate::encoding::hash_term;
+use crate::encoding::{hash_term, load_prefix};
 use crate::prefetch::prefetch_element;
 use crate::term::Term;
 
@@ -173,16 +173,23 @@ impl TermTable {
         table
     }
 
-    /// Yields each term with its list, in no particular order.
-    pub fn list_terms(&self, arena: &Arena) -> impl Iterator<Item = (Term, ListState)> {
-        self.slots.iter().filter_map(|slot| {
+    /// Yields each term that starts with `prefix`, with its list, in no particular order.
+    pub fn list_terms(&self, prefix: &[u8], arena: &Arena) -> impl Iterator<Item = (Term, ListState)> {
+        // One comparison rejects nearly every short term and, unless `prefix` is empty, every empty slot.
+        let head_mask = u64::MAX.checked_shl(8 * prefix.len().min(8) as u32).map_or(u64::MAX, |mask| !mask);
+        let prefix_head = load_prefix(prefix) as u64;
+        let may_match = move |slot: &&Slot| {
+            let head = slot.head.load(Relaxed);
+            (head & head_mask == prefix_head) | (head & LONG_TERM_TAG == LONG_TERM_TAG)
+        };
+        self.slots.iter().filter(may_match).filter_map(|slot| {
             let key = slot.load_key()?;
             let term = if key.is_long() {
                 Term::new(&arena.read_term(key.get_address()).collect::<SmallVec<[u8; 64]>>())
             } else {
                 Term::from_prefix(u128::from(key.tail) << 64 | u128::from(key.head))
             };
-            Some((term, slot.load_list()))
+            (prefix.is_empty() || term.to_bytes().starts_with(prefix)).then(|| (term, slot.load_list()))
         })
     }
 }

@@ -54,6 +54,15 @@ impl<'a> Cursor<'a> {
             | u32::from(u16::from_le_bytes(self.ordinals.as_chunks().0[index]))
     }
 
+    /// Reads the next postings without their impacts, and returns their number.
+    pub fn read_ordinals(&mut self, ordinals: &mut [u32; BATCH_CAPACITY]) -> usize {
+        let count = BATCH_CAPACITY.min(self.postings.get_posting_count().saturating_sub(self.index));
+        ordinals[..count].iter_mut().zip(self.index as u32..).for_each(|(slot, index)| *slot = index);
+        self.index += count;
+        self.resolve_ordinals(&mut ordinals[..count]);
+        count
+    }
+
     /// Reads the next postings whose impact is at least `min_impact`, and returns their number. It is 0 only at the
     /// end.
     ///

@@ -38,7 +38,7 @@ impl PostingsEncoder {
     ///
     /// Which postings are kept is unpredictable, so each is written and the lengths advance conditionally.
     pub fn copy_postings(&mut self, postings: &Postings, map_ordinal: impl Fn(u32) -> (bool, u32)) -> u64 {
-        let mut input = postings.seek_positions(0);
+        let mut input = postings.get_positions();
         let (mut length, mut positions_length, mut token_count) = (self.ordinals.len(), self.positions.len(), 0);
         self.resize_buffers(length + postings.get_posting_count(), positions_length + input.len());
         let (ordinals, impacts) = (&mut self.ordinals[..], &mut self.impacts[..]);

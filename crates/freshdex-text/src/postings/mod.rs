@@ -12,15 +12,17 @@ pub mod positions;
 mod probe;
 
 use std::borrow::Cow;
+use std::ops::Range;
 
 pub use cursor::{BATCH_CAPACITY, Cursor};
 pub use encoder::PostingsEncoder;
 pub use impact::ImpactScale;
-pub use layout::PADDING_BYTES;
-use layout::{BLOCK_LENGTH, Header, Layout};
-pub use probe::Hit;
+use layout::{Header, Layout};
+pub use layout::{PADDING_BYTES, WINDOW_BITS};
+pub use positions::PositionReader;
+pub use probe::Hits;
 
-use crate::encoding::{read_array, view_array};
+use crate::encoding::view_array;
 use crate::prefetch::prefetch_range;
 
 /// The size of the start of a list that a lookup prefetches.
@@ -84,29 +86,30 @@ impl<'a> Postings<'a> {
     pub fn get_frequency(&self, index: usize, norm: u8, scale: ImpactScale) -> u32 {
         scale
             .decode_frequency(self.get_impacts()[index], norm)
-            .unwrap_or_else(|| positions::read_positions(&mut self.seek_positions(index), |_| {}))
+            .unwrap_or_else(|| positions::read_positions(&mut PositionReader::new(self).seek_posting(index), |_| {}))
     }
 
-    /// Returns the encoded positions of posting `index` and of all later postings.
-    pub fn seek_positions(&self, index: usize) -> &[u8] {
-        let mut bytes = self.get_block_positions(index / BLOCK_LENGTH);
-        for _ in 0..index % BLOCK_LENGTH {
-            positions::read_positions(&mut bytes, |_| {});
+    /// Returns the encoded positions of all postings.
+    pub fn get_positions(&self) -> &[u8] {
+        &self.bytes[self.layout.positions..self.layout.end]
+    }
+
+    /// Sets the bit of each ordinal in `windows`. Bit 0 of `bitmap` stands for the first ordinal of `windows`.
+    pub fn mark_ordinals(&self, windows: Range<usize>, bitmap: &mut [u64]) {
+        let set_bit = |bitmap: &mut [u64], index: usize| bitmap[index / 64] |= 1 << (index % 64);
+        if self.is_sparse() {
+            let (start, end) = (windows.start << WINDOW_BITS, windows.end << WINDOW_BITS);
+            let (ordinals, decode) = (self.get_whole_ordinals(), |bytes: &[u8; 4]| u32::from_le_bytes(*bytes) as usize);
+            let later_ordinals = ordinals[ordinals.partition_point(|bytes| decode(bytes) < start)..].iter().map(decode);
+            return later_ordinals
+                .take_while(|&ordinal| ordinal < end)
+                .for_each(|ordinal| set_bit(bitmap, ordinal - start));
         }
-        bytes
-    }
-
-    /// Requests the bytes that [`Self::seek_positions`] typically reads.
-    pub fn prefetch_positions(&self, index: usize) {
-        prefetch_range(self.get_block_positions(index / BLOCK_LENGTH), 0..=index % BLOCK_LENGTH * 2);
-    }
-
-    #[inline]
-    fn get_block_positions(&self, block_index: usize) -> &[u8] {
-        let offset = block_index
-            .checked_sub(1)
-            .map_or(0, |index| u32::from_le_bytes(read_array(&self.bytes, self.layout.position_offsets + 4 * index)));
-        &self.bytes[self.layout.positions + offset as usize..self.layout.end]
+        let (window_starts, low_ordinals) = (self.get_window_starts(), self.get_low_ordinals());
+        for (window, words) in windows.zip(bitmap.chunks_mut((1 << WINDOW_BITS) / 64)) {
+            let [start, end] = [window, window + 1].map(|index| u32::from_le_bytes(window_starts[index]) as usize);
+            low_ordinals[start..end].iter().for_each(|&low| set_bit(words, u16::from_le_bytes(low).into()));
+        }
     }
 
     #[inline]

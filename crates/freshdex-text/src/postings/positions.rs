@@ -1,7 +1,12 @@
 //! The positions of one posting. The encoding is self-delimiting, so a merge copies it without decoding, and the
 //! common case, one position below 254, takes one byte.
 
-use crate::encoding::{read_varint, write_varint};
+use wide::u8x16;
+
+use super::Postings;
+use super::layout::BLOCK_LENGTH;
+use crate::encoding::{read_array, read_varint, write_varint};
+use crate::prefetch::prefetch_element;
 
 /// Precedes a frequency above 1, as a varint.
 const FREQUENCY_MARKER: u8 = 0xff;
@@ -62,6 +67,139 @@ pub fn copy_positions(bytes: &mut &[u8], output: &mut [u8]) -> (u32, usize) {
             let size_bytes = input.len() - bytes.len();
             output[..size_bytes].copy_from_slice(&input[..size_bytes]);
             (frequency, size_bytes)
+        }
+    }
+}
+
+/// Returns the position of the posting at the start of `bytes`, if it has only one and that takes one byte.
+#[inline(always)]
+pub fn read_single_position(bytes: &[u8]) -> Option<u32> {
+    (bytes[0] < LARGE_DELTA_MARKER).then_some(bytes[0].into())
+}
+
+/// Finds the positions of postings. A seek within a block continues from the previous one.
+pub struct PositionReader<'a> {
+    /// Where the positions of each block after the first one start.
+    block_offsets: &'a [[u8; 4]],
+    /// The positions of the list, followed by padding.
+    bytes: &'a [u8],
+    has_one_byte_per_posting: bool,
+    /// The last posting that was sought, and its offset in `bytes`.
+    index: usize,
+    offset: usize,
+}
+
+impl<'a> PositionReader<'a> {
+    #[inline]
+    pub fn new(postings: &'a Postings<'a>) -> Self {
+        let Postings { bytes, layout, .. } = postings;
+        Self {
+            block_offsets: bytes[layout.position_offsets..layout.positions].as_chunks().0,
+            bytes: &bytes[layout.positions..],
+            has_one_byte_per_posting: postings.has_single_occurrences(),
+            index: 0,
+            offset: 0,
+        }
+    }
+
+    #[inline(always)]
+    fn get_block_offset(&self, index: usize) -> usize {
+        let offset = self.block_offsets.get((index / BLOCK_LENGTH).wrapping_sub(1));
+        offset.map_or(0, |&offset| u32::from_le_bytes(offset) as usize)
+    }
+
+    /// Requests the bytes that [`Self::seek_posting`] typically reads.
+    #[inline]
+    pub fn prefetch_posting(&self, index: usize) {
+        let offset = self.get_block_offset(index);
+        prefetch_element(self.bytes, offset);
+        prefetch_element(self.bytes, offset + index % BLOCK_LENGTH * 3 / 2);
+    }
+
+    /// Returns the bytes that start with the positions of posting `index`.
+    #[inline]
+    pub fn seek_posting(&mut self, index: usize) -> &'a [u8] {
+        if self.has_one_byte_per_posting {
+            return &self.bytes[index..];
+        }
+        let block_start = (index - index % BLOCK_LENGTH, self.get_block_offset(index));
+        let is_continued = (block_start.0 <= self.index) & (self.index <= index);
+        let (first_index, offset) =
+            std::hint::select_unpredictable(is_continued, (self.index, self.offset), block_start);
+        (self.index, self.offset) = (index, skip_postings(self.bytes, offset, index - first_index));
+        &self.bytes[self.offset..]
+    }
+}
+
+/// Returns the offset of the posting that is `skipped_count` postings after the one at `offset`. Up to the next marker,
+/// each byte is a posting.
+#[inline(always)]
+fn skip_postings(bytes: &[u8], mut offset: usize, mut skipped_count: usize) -> usize {
+    const CHUNK_BYTES: usize = 32;
+    loop {
+        let chunk: [u8; CHUNK_BYTES] = read_array(bytes, offset);
+        let marker_mask = chunk.as_chunks::<16>().0.iter().rev().fold(1, |mask, &lanes| {
+            let is_marker = (u8x16::new(lanes) | u8x16::splat(1)).cmp_eq(u8x16::splat(FREQUENCY_MARKER));
+            mask << 16 | u64::from(is_marker.move_mask() as u16)
+        });
+        let plain_count = marker_mask.trailing_zeros() as usize;
+        if skipped_count <= plain_count {
+            return offset + skipped_count;
+        }
+        (offset, skipped_count) = (offset + plain_count, skipped_count - plain_count);
+        if plain_count == CHUNK_BYTES {
+            continue;
+        }
+        skipped_count -= 1;
+        // The usual posting with a marker has a one-byte frequency, and one byte per position before the next marker.
+        let [marker, frequency] = read_array(bytes, offset);
+        let later_markers = marker_mask >> plain_count >> 2 | 1 << (CHUNK_BYTES - plain_count).saturating_sub(2);
+        if marker == FREQUENCY_MARKER && u32::from(frequency) <= later_markers.trailing_zeros() {
+            offset += 2 + usize::from(frequency);
+        } else {
+            let mut rest = &bytes[offset..];
+            read_positions(&mut rest, |_| {});
+            offset = bytes.len() - rest.len();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::postings::{PADDING_BYTES, PostingsEncoder};
+
+    #[test]
+    fn seek_finds_positions_of_any_posting_in_any_order() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        for _ in 0..200 {
+            let [repeat_probability, gap_probability] = [0; 2].map(|_| *[0.0, 0.03, 0.5].choose(rng).unwrap());
+            let generate_posting = |rng: &mut StdRng| -> Vec<u32> {
+                let frequency = *[2, 2, 3, 29, 30, 31, 127, 254, 255].choose(rng).unwrap();
+                let frequency = if rng.random_bool(repeat_probability) { frequency } else { 1 };
+                let advance_position = |position: &mut u32, _| {
+                    let deltas = if rng.random_bool(gap_probability) { [254, 255, 40_000] } else { [1, 2, 253] };
+                    *position += deltas.choose(rng).unwrap();
+                    Some(*position)
+                };
+                (0..frequency).scan(0, advance_position).collect()
+            };
+            let expected: Vec<_> = (0..rng.random_range(1..200)).map(|_| generate_posting(rng)).collect();
+            let (mut encoder, mut bytes) = (PostingsEncoder::default(), Vec::new());
+            for (ordinal, positions) in (0..).zip(&expected) {
+                write_positions(encoder.add_posting(ordinal, 1), positions.iter().copied());
+            }
+            encoder.finish_list(200, &mut bytes);
+            bytes.extend([*[0, FREQUENCY_MARKER].choose(rng).unwrap(); PADDING_BYTES]);
+            let postings = Postings::new(bytes.into(), 200);
+            let mut reader = PositionReader::new(&postings);
+            for index in (0..expected.len()).chain((0..100).map(|_| rng.random_range(0..expected.len()))) {
+                let mut positions = Vec::new();
+                read_positions(&mut reader.seek_posting(index), |position| positions.push(position));
+                assert_eq!(positions, expected[index]);
+            }
         }
     }
 }

@@ -1,11 +1,15 @@
 //! A batch of one term's postings, narrowed by probing the lists of the other terms.
 
 use super::TextSearcher;
+use super::phrase::PhraseMatcher;
 use super::term_query::TermQuery;
-use crate::postings::{BATCH_CAPACITY, Cursor, Hit, Postings};
+use crate::postings::{BATCH_CAPACITY, Cursor, Hits, PositionReader, Postings};
+use crate::prefetch::prefetch_element;
 
 /// The number of entries that one vectorized test covers.
 const GROUP_LENGTH: usize = 16;
+/// The cost of reading the positions of a posting, in postings.
+const POSITION_WORK: usize = 8;
 
 /// A term in one source.
 #[derive(Clone, Copy)]
@@ -19,6 +23,13 @@ pub struct Clause<'a> {
     pub later_match_count: u32,
 }
 
+impl Clause<'_> {
+    /// Returns the highest score that this clause and the later ones can add.
+    pub fn compute_max_bound(&self) -> f32 {
+        self.bound_unit * f32::from(self.postings.get_max_impact()) + self.later_bound
+    }
+}
+
 /// Entries that can still match and reach the threshold, with what the clauses so far contribute to each.
 pub struct Batch {
     length: usize,
@@ -26,7 +37,9 @@ pub struct Batch {
     bounds: [f32; BATCH_CAPACITY],
     match_counts: [u32; BATCH_CAPACITY],
     impacts: [u8; BATCH_CAPACITY],
-    hits: [Hit; BATCH_CAPACITY],
+    hits: Hits,
+    /// For a phrase: the posting index of each entry, clause by clause.
+    posting_indexes: Vec<u32>,
 }
 
 impl Batch {
@@ -37,7 +50,8 @@ impl Batch {
             bounds: [0.0; BATCH_CAPACITY],
             match_counts: [0; BATCH_CAPACITY],
             impacts: [0; BATCH_CAPACITY],
-            hits: [Hit::default(); BATCH_CAPACITY],
+            hits: Hits::new(),
+            posting_indexes: Vec::new(),
         }
     }
 
@@ -50,41 +64,104 @@ impl Batch {
         &self.bounds[..self.length]
     }
 
-    /// Advances `cursor`, which reads the list of `clauses[0]`, and keeps the entries that match and whose bound
-    /// reaches `threshold`. Returns the number of postings read and probed.
+    /// Advances `cursor`, which reads the list of `clauses[0]`, and keeps the visible entries that match and whose bound
+    /// reaches `threshold`. Without a threshold, no impact is read and the bounds are arbitrary. Returns the work done,
+    /// in postings.
     pub fn fill_from_cursor(
         &mut self,
         cursor: &mut Cursor,
+        query: &TermQuery,
         clauses: &[Clause],
-        minimum_match_count: u32,
-        threshold: f32,
+        visible_count: u32,
+        threshold: Option<f32>,
     ) -> usize {
         let lead = &clauses[0];
-        // The cast saturates. A lead that cannot reach the threshold even with the highest impact passes few postings.
-        let min_impact = ((threshold - lead.later_bound) / lead.bound_unit).ceil() as u8;
-        self.length = cursor.read_batch(min_impact, &mut self.ordinals, &mut self.impacts);
-        for (bound, &impact) in self.bounds[..self.length].iter_mut().zip(&self.impacts) {
-            *bound = lead.bound_unit * f32::from(impact);
+        if let Some(threshold) = threshold {
+            // The cast saturates. A lead that cannot reach the threshold with the highest impact passes few postings.
+            let min_impact = ((threshold - lead.later_bound) / lead.bound_unit).ceil() as u8;
+            self.length = cursor.read_batch(min_impact, &mut self.ordinals, &mut self.impacts);
+            for (bound, &impact) in self.bounds[..self.length].iter_mut().zip(&self.impacts) {
+                *bound = lead.bound_unit * f32::from(impact);
+            }
+        } else {
+            self.length = cursor.read_ordinals(&mut self.ordinals);
         }
-        self.match_counts[..self.length].fill(lead.multiplicity);
         let mut work = self.length;
+        if self.get_ordinals().last().is_some_and(|&ordinal| ordinal >= visible_count) {
+            self.length = self.get_ordinals().partition_point(|&ordinal| ordinal < visible_count);
+        }
+        let requires_all = lead.multiplicity + lead.later_match_count == query.minimum_match_count;
+        if !requires_all {
+            self.match_counts[..self.length].fill(lead.multiplicity);
+        }
         for clause in &clauses[1..] {
             work += self.length;
-            self.apply_clause(
-                clause,
-                minimum_match_count.saturating_sub(clause.later_match_count),
-                threshold - clause.later_bound,
-            );
+            clause.postings.find_postings(&self.ordinals[..self.length], &mut self.hits);
+            let min_bound = threshold.map(|threshold| threshold - clause.later_bound);
+            if requires_all {
+                self.retain_hits(clause, min_bound);
+            } else {
+                let min_match_count = query.minimum_match_count.saturating_sub(clause.later_match_count);
+                self.add_hits(clause, min_match_count, min_bound.unwrap_or(0.0));
+            }
+        }
+        if query.phrase_weight.is_some() && self.length > 0 {
+            work += self.length * clauses.len() * POSITION_WORK;
+            self.retain_phrases(query, clauses);
         }
         work
     }
 
-    fn apply_clause(&mut self, clause: &Clause, min_match_count: u32, min_bound: f32) {
-        let impacts = clause.postings.get_impacts();
-        let hits = clause.postings.find_postings(&self.ordinals[..self.length], &mut self.hits);
-        for hit in hits {
-            self.bounds[hit.probe_index as usize] += clause.bound_unit * f32::from(impacts[hit.posting_index as usize]);
-            self.match_counts[hit.probe_index as usize] += clause.multiplicity;
+    /// Applies the hits of a clause that every match contains.
+    fn retain_hits(&mut self, clause: &Clause, min_bound: Option<f32>) {
+        let (probe_indexes, posting_indexes) = (self.hits.get_probe_indexes(), self.hits.get_posting_indexes());
+        let mut length = 0;
+        // The terms of a phrase after the first add nothing to its bound.
+        if let Some(min_bound) = min_bound.filter(|_| clause.bound_unit > 0.0) {
+            let impacts = clause.postings.get_impacts();
+            posting_indexes.iter().for_each(|&index| prefetch_element(impacts, index as usize));
+            for (&probe_index, &posting_index) in probe_indexes.iter().zip(posting_indexes) {
+                let impact = f32::from(impacts[posting_index as usize]);
+                let bound = self.bounds[probe_index as usize] + clause.bound_unit * impact;
+                (self.ordinals[length], self.bounds[length]) = (self.ordinals[probe_index as usize], bound);
+                length += usize::from(bound >= min_bound);
+            }
+        } else {
+            for index in probe_indexes.iter().map(|&index| index as usize) {
+                (self.ordinals[length], self.bounds[length]) = (self.ordinals[index], self.bounds[index]);
+                length += 1;
+            }
+        }
+        self.length = length;
+    }
+
+    /// Keeps the entries in which the terms form the phrase.
+    fn retain_phrases(&mut self, query: &TermQuery, clauses: &[Clause]) {
+        self.posting_indexes.clear();
+        for clause in clauses {
+            clause.postings.find_postings(&self.ordinals[..self.length], &mut self.hits);
+            let reader = PositionReader::new(clause.postings);
+            self.hits.get_posting_indexes().iter().for_each(|&index| reader.prefetch_posting(index as usize));
+            self.posting_indexes.extend_from_slice(self.hits.get_posting_indexes());
+        }
+        let mut matcher = PhraseMatcher::new(&query.terms, clauses.iter().map(|clause| clause.postings));
+        let mut length = 0;
+        for index in 0..self.length {
+            let get_posting_index = |term_index| self.posting_indexes[term_index * self.length + index] as usize;
+            let is_match = matcher.count_occurrences(get_posting_index) > 0;
+            (self.ordinals[length], self.bounds[length]) = (self.ordinals[index], self.bounds[index]);
+            length += usize::from(is_match);
+        }
+        self.length = length;
+    }
+
+    /// Applies the hits of a clause that a match can lack.
+    fn add_hits(&mut self, clause: &Clause, min_match_count: u32, min_bound: f32) {
+        let (impacts, posting_indexes) = (clause.postings.get_impacts(), self.hits.get_posting_indexes());
+        posting_indexes.iter().for_each(|&index| prefetch_element(impacts, index as usize));
+        for (&probe_index, &posting_index) in self.hits.get_probe_indexes().iter().zip(posting_indexes) {
+            self.bounds[probe_index as usize] += clause.bound_unit * f32::from(impacts[posting_index as usize]);
+            self.match_counts[probe_index as usize] += clause.multiplicity;
         }
         // Few entries survive, so a vectorized test of a whole group comes first.
         let is_kept = |bound: f32, match_count: u32| (bound >= min_bound) & (match_count >= min_match_count);
@@ -131,8 +208,9 @@ impl<'a> TermQuery<'a> {
                 Some(_) => 0.0,
                 None => term.weight * multiplicity as f32,
             };
-            clauses.push(Clause { postings, bound_unit: weight * unit, multiplicity, later_bound, later_match_count });
-            later_bound += weight * unit * f32::from(postings.get_max_impact());
+            let clause = Clause { postings, bound_unit: weight * unit, multiplicity, later_bound, later_match_count };
+            clauses.push(clause);
+            later_bound = clause.compute_max_bound();
             later_match_count += multiplicity;
         }
         clauses.reverse();

@@ -5,7 +5,9 @@
 
 mod batch;
 mod budget;
+mod candidates;
 mod collector;
+mod phrase;
 mod prefix_query;
 mod query;
 mod scan;
@@ -14,6 +16,7 @@ mod term_query;
 mod top;
 mod transcoder;
 
+pub use candidates::Candidates;
 pub use collector::{EntryFilter, ScoredEntry};
 pub use query::TextQuery;
 pub use searcher::TextSearcher;

@@ -8,7 +8,7 @@ use freshdex_core::Result;
 use super::budget::Budget;
 use super::searcher::SourceView;
 use crate::TextSource;
-use crate::postings::Cursor;
+use crate::postings::WINDOW_BITS;
 
 /// If a segment has more terms with the prefix, the estimate assumes that all its entries match.
 const MAX_ESTIMATED_TERM_COUNT: usize = 256;
@@ -40,29 +40,28 @@ impl PrefixQuery {
         }
     }
 
-    /// Returns the bitmap of the visible matches in `view`, which is source `source_index`.
+    /// Returns the bitmap of the matches in `view`, which is source `source_index`. It covers all visible entries.
     pub fn get_matches(&self, source_index: usize, view: &SourceView, budget: &mut Budget) -> Result<&[u64]> {
         if let Some(bitmap) = self.matches[source_index].get() {
             return Ok(bitmap);
         }
-        let mut bitmap = vec![0; (view.visible_count as usize).div_ceil(64)];
-        let mut add_match = |ordinal: u32| {
-            if ordinal < view.visible_count {
-                bitmap[ordinal as usize / 64] |= 1 << (ordinal % 64);
-            }
-            budget.charge_work(1)
-        };
+        let entry_count = view.source.get_entry_count() as usize;
+        let mut bitmap = vec![0; entry_count.div_ceil(64)];
         match view.source {
             TextSource::Memtable(memtable) => {
                 let mut occurrences = Vec::new();
                 for (_, list) in memtable.list_terms(&self.prefix) {
                     memtable.read_occurrences(list, view.visible_count, &mut occurrences);
-                    occurrences.iter().try_for_each(|occurrence| add_match(occurrence.ordinal))?;
+                    for ordinal in occurrences.iter().map(|occurrence| occurrence.ordinal as usize) {
+                        bitmap[ordinal / 64] |= 1 << (ordinal % 64);
+                    }
+                    budget.charge_work(occurrences.len())?;
                 }
             }
             TextSource::Segment(segment) => {
                 for postings in segment.find_prefix_postings(&self.prefix) {
-                    Cursor::new(&postings).try_for_each(&mut add_match)?;
+                    postings.mark_ordinals(0..entry_count.div_ceil(1 << WINDOW_BITS), &mut bitmap);
+                    budget.charge_work(postings.get_posting_count())?;
                 }
             }
         }

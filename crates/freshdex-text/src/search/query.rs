@@ -1,4 +1,4 @@
-//! A prepared query and the three ways to evaluate it.
+//! A prepared query and the ways to evaluate it.
 
 use std::ops::ControlFlow;
 
@@ -7,10 +7,10 @@ use freshdex_core::{EntryId, Result, Version};
 use super::budget::Budget;
 use super::collector::Collector;
 use super::prefix_query::PrefixQuery;
-use super::scan::{Interruption, MatchWriter, list_set_bits};
+use super::scan::{Interruption, MatchWriter};
 use super::term_query::TermQuery;
 use super::top::TopSearch;
-use super::{EntryFilter, ScoredEntry, TextSearcher};
+use super::{Candidates, EntryFilter, ScoredEntry, TextSearcher};
 
 const CONSTANT_SCORE: f32 = 1.0;
 /// The work of [`TopSearch`] grows with the square of the number of leads, so a longer query scores all its matches.
@@ -59,9 +59,7 @@ impl TextQuery<'_> {
     }
 
     fn collect_top(&self, collector: &mut Collector, is_cancelled: &dyn Fn() -> bool) -> Result<()> {
-        if let Matcher::Terms(query) = &self.matcher
-            && query.count_leads() <= MAX_PRUNED_LEAD_COUNT
-        {
+        if let Some(query) = self.get_pruned_query() {
             return TopSearch::new(&self.searcher, query, collector, Budget::new(is_cancelled)).run_passes();
         }
         let has_constant_score = !matches!(self.matcher, Matcher::Terms(_));
@@ -92,20 +90,48 @@ impl TextQuery<'_> {
     }
 
     fn scan_sources(&self, writer: &mut MatchWriter) -> Result<(), Interruption> {
+        if let Matcher::Terms(query) = &self.matcher {
+            return query.scan_sources(&self.searcher, writer);
+        }
         for (source_index, view) in self.searcher.views.iter().enumerate() {
-            match &self.matcher {
-                Matcher::Terms(query) => query.scan_source(&self.searcher, source_index, writer)?,
-                Matcher::Prefix(query) => {
-                    list_set_bits(query.get_matches(source_index, view, &mut writer.budget)?)
-                        .try_for_each(|ordinal| writer.add_match(view, ordinal as u32, CONSTANT_SCORE))?;
-                }
-                Matcher::All => {
-                    (0..view.visible_count).try_for_each(|ordinal| writer.add_match(view, ordinal, CONSTANT_SCORE))?;
-                }
+            if let Matcher::Prefix(query) = &self.matcher {
+                let matches = query.get_matches(source_index, view, &mut writer.budget)?;
+                writer.add_bitmap(view, 0, matches, CONSTANT_SCORE)?;
+            } else {
+                (0..view.visible_count).try_for_each(|ordinal| writer.add_match(view, ordinal, CONSTANT_SCORE))?;
             }
             writer.flush_block(view)?;
         }
         Ok(())
+    }
+
+    /// Returns the query if its matches have score bounds that are worth pruning by.
+    fn get_pruned_query(&self) -> Option<&TermQuery<'_>> {
+        match &self.matcher {
+            Matcher::Terms(query) if query.count_leads() <= MAX_PRUNED_LEAD_COUNT => Some(query),
+            _ => None,
+        }
+    }
+
+    /// Returns the number of passes of [`Self::for_each_candidate`], or `None` if the query does not support it. A
+    /// single pass lists each match at most once.
+    pub fn count_candidate_passes(&self) -> Option<usize> {
+        self.get_pruned_query().map(TermQuery::count_leads)
+    }
+
+    /// Passes blocks of matches with bounds on their scores to `sink`, which returns a threshold that never decreases.
+    /// Every match whose score reaches the final threshold is passed with that score exactly once. Fails like
+    /// [`Self::search_top`].
+    ///
+    /// # Panics
+    /// If [`Self::count_candidate_passes`] returns `None`.
+    pub fn for_each_candidate(
+        &self,
+        is_cancelled: &dyn Fn() -> bool,
+        mut sink: impl FnMut(&Candidates) -> f32,
+    ) -> Result<()> {
+        let query = self.get_pruned_query().expect("count_candidate_passes has returned a count");
+        query.visit_candidates(&self.searcher, Budget::new(is_cancelled), &mut sink)
     }
 
     /// Returns the score of the entry with this version, or `None` if there is none or it does not match.

@@ -1,7 +1,8 @@
-//! Enumerates all matches of a term query in one source, in ascending order of ordinal.
+//! Enumerates all matches of a term query in ascending order of version.
 
 use std::ops::ControlFlow;
 
+use freshdex_core::bitmap::list_set_bits;
 use freshdex_core::{EntryId, Error};
 
 use super::TextSearcher;
@@ -9,15 +10,17 @@ use super::batch::Batch;
 use super::budget::Budget;
 use super::searcher::SourceView;
 use super::term_query::{TermQuery, score_term};
-use crate::postings::Cursor;
+use crate::postings::{Cursor, WINDOW_BITS};
 
 const BLOCK_LENGTH: usize = 256;
+/// The number of words of a bitmap that are converted to ordinals at a time.
+const CHUNK_WORD_COUNT: usize = 16;
 /// The number of ordinals whose accumulators a union holds at a time.
 const UNION_RANGE_LENGTH: usize = 4096;
 /// A union that scores requests the norms of a list this many postings ahead.
 const PREFETCH_DISTANCE: usize = 16;
-/// The cost of reading an entry or the positions of a posting, in postings.
-const MATCH_WORK: usize = 8;
+/// The cost of reading an entry, in postings.
+pub const MATCH_WORK: usize = 8;
 
 /// Why a scan ended early.
 pub enum Interruption {
@@ -41,29 +44,64 @@ pub struct MatchWriter<'a> {
     ordinals: Vec<u32>,
     scores: Vec<f32>,
     entries: Vec<EntryId>,
+    buffer: Vec<u32>,
 }
 
 impl<'a> MatchWriter<'a> {
     pub fn new(needs_scores: bool, budget: Budget<'a>, sink: &'a mut Sink<'a>) -> Self {
-        Self { budget, needs_scores, sink, ordinals: Vec::new(), scores: Vec::new(), entries: Vec::new() }
+        Self {
+            budget,
+            needs_scores,
+            sink,
+            ordinals: Vec::new(),
+            scores: Vec::new(),
+            entries: Vec::new(),
+            buffer: Vec::new(),
+        }
+    }
+
+    /// `ordinal` must be visible.
+    #[inline]
+    pub fn add_match(&mut self, view: &SourceView, ordinal: u32, score: f32) -> Result<(), Interruption> {
+        self.ordinals.push(ordinal);
+        if self.needs_scores {
+            self.scores.push(score);
+        }
+        self.flush_full_block(view)
+    }
+
+    /// Adds the visible matches in `words`, which are a bitmap of ordinals from `first_word` on. They all have `score`.
+    pub fn add_bitmap(
+        &mut self,
+        view: &SourceView,
+        first_word: u32,
+        words: &[u64],
+        score: f32,
+    ) -> Result<(), Interruption> {
+        for (first_word, words) in (first_word..).step_by(CHUNK_WORD_COUNT).zip(words.chunks(CHUNK_WORD_COUNT)) {
+            if words.iter().fold(0, |union, word| union | word) == 0 {
+                continue;
+            }
+            self.ordinals.extend_from_slice(list_set_bits(first_word, words, &mut self.buffer));
+            while self.ordinals.pop_if(|ordinal| *ordinal >= view.visible_count).is_some() {}
+            if self.needs_scores {
+                self.scores.resize(self.ordinals.len(), score);
+            }
+            self.flush_full_block(view)?;
+        }
+        Ok(())
     }
 
     #[inline]
-    pub fn add_match(&mut self, view: &SourceView, ordinal: u32, score: f32) -> Result<(), Interruption> {
-        if ordinal < view.visible_count {
-            view.source.prefetch_entry(ordinal);
-            self.ordinals.push(ordinal);
-            if self.needs_scores {
-                self.scores.push(score);
-            }
-        }
+    fn flush_full_block(&mut self, view: &SourceView) -> Result<(), Interruption> {
         if self.ordinals.len() < BLOCK_LENGTH { Ok(()) } else { self.flush_block(view) }
     }
 
     /// Passes the buffered matches, which are all in `view`, to the sink.
     pub fn flush_block(&mut self, view: &SourceView) -> Result<(), Interruption> {
         self.entries.clear();
-        self.entries.extend(self.ordinals.drain(..).map(|ordinal| view.source.get_entry(ordinal)));
+        view.source.read_entries(&self.ordinals, &mut self.entries);
+        self.ordinals.clear();
         if !self.entries.is_empty() && (self.sink)(&self.entries, &self.scores).is_break() {
             return Err(Interruption::StoppedBySink);
         }
@@ -72,30 +110,21 @@ impl<'a> MatchWriter<'a> {
     }
 }
 
-/// Yields the indexes of the set bits of `bitmap`.
-pub fn list_set_bits(bitmap: &[u64]) -> impl Iterator<Item = usize> {
-    bitmap.iter().enumerate().flat_map(|(word_index, &word)| {
-        let mut word = word;
-        std::iter::from_fn(move || {
-            let bit = (word != 0).then(|| word.trailing_zeros())?;
-            word &= word - 1;
-            Some(word_index * 64 + bit as usize)
-        })
-    })
-}
-
 impl TermQuery<'_> {
-    pub fn scan_source(
-        &self,
-        searcher: &TextSearcher,
-        source_index: usize,
-        writer: &mut MatchWriter,
-    ) -> Result<(), Interruption> {
-        match self.count_leads() {
-            0 => Ok(()),
-            1 => self.scan_lead(searcher, source_index, writer),
-            _ => self.scan_union(searcher, source_index, writer),
+    pub fn scan_sources(&self, searcher: &TextSearcher, writer: &mut MatchWriter) -> Result<(), Interruption> {
+        let mut batch = Batch::new();
+        for (source_index, view) in searcher.views.iter().enumerate() {
+            match self.count_leads() {
+                0 => {}
+                1 => self.scan_lead(searcher, source_index, &mut batch, writer)?,
+                _ if self.minimum_match_count == 1 && !writer.needs_scores => {
+                    self.mark_union(view, source_index, writer)?
+                }
+                _ => self.scan_union(searcher, source_index, writer)?,
+            }
+            writer.flush_block(view)?;
         }
+        Ok(())
     }
 
     /// For a query whose matches all contain the rarest term.
@@ -103,6 +132,7 @@ impl TermQuery<'_> {
         &self,
         searcher: &TextSearcher,
         source_index: usize,
+        batch: &mut Batch,
         writer: &mut MatchWriter,
     ) -> Result<(), Interruption> {
         let view = &searcher.views[source_index];
@@ -110,22 +140,36 @@ impl TermQuery<'_> {
         if !self.list_clauses(searcher, source_index, 0, &mut clauses) {
             return Ok(());
         }
-        let mut batch = Batch::new();
         let mut cursor = Cursor::new(clauses[0].postings);
         while !cursor.is_exhausted() {
-            let work = batch.fill_from_cursor(&mut cursor, &clauses, self.minimum_match_count, 0.0);
+            let work = batch.fill_from_cursor(&mut cursor, self, &clauses, view.visible_count, None);
             let ordinals = batch.get_ordinals();
-            writer.budget.charge_work(work + ordinals.len() * MATCH_WORK)?;
-            if !writer.needs_scores && self.phrase_weight.is_none() {
-                ordinals.iter().try_for_each(|&ordinal| writer.add_match(view, ordinal, 0.0))?;
-                continue;
+            writer.budget.charge_work(work)?;
+            if writer.needs_scores {
+                ordinals.iter().for_each(|&ordinal| view.source.prefetch_entry(ordinal));
+                let score_match = |&ordinal| self.score_ordinal(searcher, source_index, ordinal, 0);
+                writer
+                    .scores
+                    .extend(ordinals.iter().map(score_match).map(|score| score.expect("a batch holds matches")));
             }
-            ordinals.iter().for_each(|&ordinal| self.prefetch_ordinal(searcher, source_index, ordinal));
-            for &ordinal in ordinals {
-                if let Some(score) = self.score_ordinal(searcher, source_index, ordinal, 0) {
-                    writer.add_match(view, ordinal, score)?;
-                }
+            writer.ordinals.extend_from_slice(ordinals);
+            writer.flush_full_block(view)?;
+        }
+        Ok(())
+    }
+
+    /// Finds the entries with any term in a bitmap, one window of ordinals at a time.
+    fn mark_union(&self, view: &SourceView, source_index: usize, writer: &mut MatchWriter) -> Result<(), Interruption> {
+        let word_count = (view.source.get_entry_count() as usize).min(1 << WINDOW_BITS).div_ceil(64);
+        let mut bitmap = vec![0; word_count];
+        let window_count = (view.visible_count as usize).div_ceil(1 << WINDOW_BITS);
+        for window in 0..window_count {
+            for postings in self.terms.iter().filter_map(|term| self.get_postings(term, source_index)) {
+                postings.mark_ordinals(window..window + 1, &mut bitmap);
+                writer.budget.charge_work(1 + postings.get_posting_count() / window_count)?;
             }
+            writer.add_bitmap(view, ((window << WINDOW_BITS) / 64) as u32, &bitmap, 0.0)?;
+            bitmap.fill(0);
         }
         Ok(())
     }
@@ -149,7 +193,7 @@ impl TermQuery<'_> {
                 )
             })
             .collect();
-        let mut bitmap = [0u64; UNION_RANGE_LENGTH / 64];
+        let (mut bitmap, mut offsets) = ([0u64; UNION_RANGE_LENGTH / 64], Vec::new());
         let mut accumulators = vec![(0f64, 0u32); UNION_RANGE_LENGTH.min(view.source.get_entry_count() as usize)];
         while let Some(start) = cursors.iter_mut().filter_map(|(_, _, cursor, _)| Some(cursor.peek()?.1)).min() {
             let mut work = cursors.len();
@@ -170,10 +214,11 @@ impl TermQuery<'_> {
                 }
             }
             writer.budget.charge_work(work)?;
-            for offset in list_set_bits(&bitmap) {
-                let (score, match_count) = std::mem::take(&mut accumulators[offset]);
-                if match_count >= self.minimum_match_count {
-                    writer.add_match(view, start + offset as u32, score as f32)?;
+            for &offset in list_set_bits(0, &bitmap, &mut offsets) {
+                let (score, match_count) = std::mem::take(&mut accumulators[offset as usize]);
+                let ordinal = start + offset;
+                if match_count >= self.minimum_match_count && ordinal < view.visible_count {
+                    writer.add_match(view, ordinal, score as f32)?;
                 }
             }
             bitmap.fill(0);

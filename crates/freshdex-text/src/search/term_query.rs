@@ -3,8 +3,8 @@
 use smallvec::SmallVec;
 
 use super::TextSearcher;
+use super::phrase::PhraseMatcher;
 use crate::postings::Postings;
-use crate::postings::positions::read_positions;
 
 /// A distinct token of a query.
 pub struct Term {
@@ -76,17 +76,6 @@ impl<'a> TermQuery<'a> {
         Some(bound as f32)
     }
 
-    /// Requests what [`Self::score_ordinal`] reads beyond the lines that probes have loaded.
-    #[inline]
-    pub fn prefetch_ordinal(&self, searcher: &TextSearcher, source_index: usize, ordinal: u32) {
-        searcher.views[source_index].source.prefetch_entry(ordinal);
-        if self.phrase_weight.is_some() {
-            for postings in self.terms.iter().filter_map(|term| self.get_postings(term, source_index)) {
-                postings.find_posting(ordinal).inspect(|&index| postings.prefetch_positions(index));
-            }
-        }
-    }
-
     /// Returns the score of an entry, or `None` if it does not match or contains one of the terms before `first_term`.
     pub fn score_ordinal(
         &self,
@@ -120,23 +109,10 @@ impl<'a> TermQuery<'a> {
     fn count_phrases(&self, source_index: usize, ordinal: u32) -> Option<u32> {
         // A term without postings was removed from `terms`, which leaves no lead.
         self.count_leads().checked_sub(1)?;
-        // The positions at which the phrase can start, given the terms checked so far.
-        let mut starts = SmallVec::<[i64; 8]>::new();
-        for (term_index, term) in self.terms.iter().enumerate() {
-            let postings = self.get_postings(term, source_index)?;
-            let mut positions = SmallVec::<[i64; 8]>::new();
-            let mut encoded = postings.seek_positions(postings.find_posting(ordinal)?);
-            read_positions(&mut encoded, |position| positions.push(position.into()));
-            if term_index == 0 {
-                starts.extend(positions.iter().map(|position| position - i64::from(term.positions[0])));
-            }
-            let has_position = |position| positions.binary_search(&position).is_ok();
-            starts.retain(|start| term.positions.iter().all(|&offset| has_position(*start + i64::from(offset))));
-            if starts.is_empty() {
-                break;
-            }
-        }
-        Some(starts.len() as u32)
+        let find_posting = |term| self.get_postings(term, source_index)?.find_posting(ordinal);
+        let posting_indexes = self.terms.iter().map(find_posting).collect::<Option<SmallVec<[usize; 4]>>>()?;
+        let lists = self.terms.iter().filter_map(|term| self.get_postings(term, source_index));
+        Some(PhraseMatcher::new(&self.terms, lists).count_occurrences(|term_index| posting_indexes[term_index]))
     }
 }
 

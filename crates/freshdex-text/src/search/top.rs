@@ -107,21 +107,16 @@ impl<'a, 'c> TopSearch<'a, 'c> {
             if !self.query.list_clauses(self.searcher, source_index, lead, &mut self.clauses) {
                 continue;
             }
-            let Clause { postings, bound_unit, later_bound, .. } = self.clauses[0];
-            let max_bound = bound_unit * f32::from(postings.get_max_impact()) + later_bound;
-            let mut cursor = Cursor::new(postings);
+            let (mut cursor, max_bound) = (Cursor::new(self.clauses[0].postings), self.clauses[0].compute_max_bound());
             while !cursor.is_exhausted() && max_bound >= self.get_threshold() && !self.can_only_tie(lead, source_index)
             {
-                let work = batch.fill_from_cursor(
-                    &mut cursor,
-                    &self.clauses,
-                    self.query.minimum_match_count,
-                    self.get_threshold(),
-                );
+                let threshold = Some(self.get_threshold());
+                let work =
+                    batch.fill_from_cursor(&mut cursor, self.query, &self.clauses, view.visible_count, threshold);
                 self.budget.charge_work(work)?;
                 let mut threshold = self.get_threshold();
                 for (&ordinal, &bound) in batch.get_ordinals().iter().zip(batch.get_bounds()) {
-                    if bound >= threshold && ordinal < view.visible_count {
+                    if bound >= threshold {
                         self.add_candidate(Candidate { bound, source_index: source_index as u32, ordinal }, lead)?;
                         threshold = self.get_threshold();
                     }
@@ -183,7 +178,7 @@ impl<'a, 'c> TopSearch<'a, 'c> {
             let length = self.select_best(round_length).len();
             let round = self.pending.drain(self.pending.len() - length..);
             for candidate in round.as_slice() {
-                query.prefetch_ordinal(searcher, candidate.source_index as usize, candidate.ordinal);
+                searcher.views[candidate.source_index as usize].source.prefetch_entry(candidate.ordinal);
             }
             for Candidate { source_index, ordinal, .. } in round {
                 if let Some(score) = query.score_ordinal(searcher, source_index as usize, ordinal, lead) {

@@ -66,11 +66,13 @@ impl TextSegment {
 
     #[inline]
     pub(crate) fn get_entry(&self, ordinal: u32) -> EntryId {
-        let record: [u8; ENTRY_BYTES] = read_array(&self.bytes, ordinal as usize * ENTRY_BYTES);
-        EntryId {
-            version: u64::from_le_bytes(read_array(&record, 0)),
-            row_id: u32::from_le_bytes(read_array(&record, 8)),
-        }
+        decode_entry(&read_array(&self.bytes, ordinal as usize * ENTRY_BYTES))
+    }
+
+    pub(crate) fn read_entries(&self, ordinals: &[u32], entries: &mut Vec<EntryId>) {
+        ordinals.iter().for_each(|&ordinal| self.prefetch_entry(ordinal));
+        let records = self.bytes.as_chunks().0;
+        entries.extend(ordinals.iter().map(move |&ordinal| decode_entry(&records[ordinal as usize])));
     }
 
     #[inline]
@@ -145,4 +147,9 @@ impl TextSegment {
     fn read_postings(&self, offset: usize) -> Postings<'_> {
         Postings::new(Cow::Borrowed(&self.bytes[offset..]), self.footer.entry_count)
     }
+}
+
+#[inline(always)]
+fn decode_entry(record: &[u8; ENTRY_BYTES]) -> EntryId {
+    EntryId { version: u64::from_le_bytes(read_array(record, 0)), row_id: u32::from_le_bytes(read_array(record, 8)) }
 }

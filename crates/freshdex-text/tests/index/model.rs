@@ -125,11 +125,30 @@ pub fn assert_results(
 
     let mut ranked = expected.to_vec();
     ranked.sort_by(|left, right| right.score.total_cmp(&left.score));
+    if prepared.count_candidate_passes().is_some() {
+        assert_candidates(&prepared, &ranked, ranked.choose(rng).map_or(0.0, |scored| scored.score));
+    }
     for (limit, modulus) in [(0, 1), (1, 1), (10, 2), (3, 50), (300, 1), (usize::MAX, 3)] {
         let mut filter = |entry: EntryId, _: f32| entry.row_id.is_multiple_of(modulus);
         let top: Vec<_> = ranked.iter().copied().filter(|scored| filter(scored.entry, 0.0)).take(limit).collect();
         assert_eq!(prepared.search_top(limit, &mut filter, &|| false).unwrap(), top, "{query:?}, limit {limit}");
     }
+}
+
+/// Asserts that the candidates of `query` include each of the `ranked` matches from `threshold` on exactly once.
+fn assert_candidates(query: &TextQuery, ranked: &[ScoredEntry], threshold: f32) {
+    let mut listed = Vec::new();
+    let sink = |candidates: &Candidates| {
+        for (index, (&entry, &bound)) in candidates.entries.iter().zip(candidates.bounds).enumerate() {
+            let score = candidates.compute_score(index);
+            assert!(score.map_or(query.count_candidate_passes() > Some(1), |score| score <= bound));
+            listed.extend(score.filter(|&score| score >= threshold).map(|score| ScoredEntry { score, entry }));
+        }
+        threshold
+    };
+    query.for_each_candidate(&|| false, sink).unwrap();
+    listed.sort_by(|left, right| right.score.total_cmp(&left.score).then(left.entry.version.cmp(&right.entry.version)));
+    assert_eq!(listed, ranked[..ranked.partition_point(|scored| scored.score >= threshold)]);
 }
 
 /// Returns one of `vocabulary_size` words with a log-uniform distribution. Some are long or not ASCII.

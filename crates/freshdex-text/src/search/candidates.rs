@@ -1,0 +1,65 @@
+//! Lists matches with upper bounds on their scores, for a caller that ranks by more than the text score.
+//!
+//! A bound comes from impacts alone, so the caller discards most matches before any exact score is computed. The passes
+//! are those of the top-k search, but the threshold is the caller's.
+
+use freshdex_core::{EntryId, Result};
+
+use super::TextSearcher;
+use super::batch::Batch;
+use super::budget::Budget;
+use super::scan::MATCH_WORK;
+use super::term_query::TermQuery;
+use crate::postings::Cursor;
+
+/// A block of matches, dead entries included.
+pub struct Candidates<'a> {
+    pub entries: &'a [EntryId],
+    /// Parallel to `entries`. For a candidate with a score, at least that score.
+    pub bounds: &'a [f32],
+    ordinals: &'a [u32],
+    searcher: &'a TextSearcher<'a>,
+    query: &'a TermQuery<'a>,
+    source_index: usize,
+    lead: usize,
+}
+
+impl Candidates<'_> {
+    /// Returns the score of `entries[index]`, or `None` if an earlier pass was responsible for that entry.
+    pub fn compute_score(&self, index: usize) -> Option<f32> {
+        self.query.score_ordinal(self.searcher, self.source_index, self.ordinals[index], self.lead)
+    }
+}
+
+impl TermQuery<'_> {
+    /// See [`crate::TextQuery::for_each_candidate`].
+    pub fn visit_candidates(
+        &self,
+        searcher: &TextSearcher,
+        mut budget: Budget,
+        sink: &mut dyn FnMut(&Candidates) -> f32,
+    ) -> Result<()> {
+        let (mut batch, mut clauses, mut entries, mut threshold) = (Batch::new(), Vec::new(), Vec::new(), 0.0);
+        for lead in 0..self.count_leads() {
+            for (source_index, view) in searcher.views.iter().enumerate() {
+                if !self.list_clauses(searcher, source_index, lead, &mut clauses) {
+                    continue;
+                }
+                let mut cursor = Cursor::new(clauses[0].postings);
+                while !cursor.is_exhausted() && clauses[0].compute_max_bound() >= threshold {
+                    let work = batch.fill_from_cursor(&mut cursor, self, &clauses, view.visible_count, Some(threshold));
+                    let (ordinals, bounds) = (batch.get_ordinals(), batch.get_bounds());
+                    budget.charge_work(work + ordinals.len() * MATCH_WORK)?;
+                    if !ordinals.is_empty() {
+                        entries.clear();
+                        view.source.read_entries(ordinals, &mut entries);
+                        let (entries, query) = (&entries[..], self);
+                        threshold =
+                            sink(&Candidates { entries, bounds, ordinals, searcher, query, source_index, lead });
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
