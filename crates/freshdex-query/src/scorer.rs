@@ -44,7 +44,10 @@ impl<'a> Scorer<'a> {
         scorers.retain(|scorer| !matches!(scorer, Self::Constant(0.0)));
         let constants: Option<Vec<f32>> = scorers.iter().map(Self::get_constant).collect();
         match constants {
-            Some(constants) => Self::Constant(combine_scores(tie_breaker, constants.into_iter())),
+            Some(constants) => {
+                let sum = constants.into_iter().fold(ScoreCombination::default(), ScoreCombination::add_score);
+                Self::Constant(sum.compute_score(tie_breaker))
+            }
             None if scorers.len() == 1 => scorers.remove(0),
             None => Self::Combination { tie_breaker, scorers },
         }
@@ -85,9 +88,15 @@ impl<'a> Scorer<'a> {
 
     /// Writes the score of each of `row_ids` to the parallel element of `scores`.
     pub fn compute_scores(&self, row_ids: &[RowId], scores: &mut [f32]) {
+        self.compute_scores_from_text(row_ids, None, scores);
+    }
+
+    /// Like [`Self::compute_scores`]. `text_scores`, parallel to `row_ids`, replaces the scores of the only text clause.
+    pub fn compute_scores_from_text(&self, row_ids: &[RowId], text_scores: Option<&[f32]>, scores: &mut [f32]) {
         let slots = scores.iter_mut().zip(row_ids);
         match self {
             Self::Constant(score) => scores.fill(*score),
+            Self::Text(_) if let Some(text_scores) = text_scores => scores.copy_from_slice(text_scores),
             Self::Text(clause) => match clause.get_matches_for_probes(row_ids.len() as u64) {
                 Some(set) => slots.for_each(|(score, &row_id)| *score = set.get_score(row_id).unwrap_or(0.0)),
                 None => slots.for_each(|(score, &row_id)| *score = clause.get_score(row_id).unwrap_or(0.0)),
@@ -102,27 +111,48 @@ impl<'a> Scorer<'a> {
             Self::Optional { filter, scorer } => {
                 let mut matching_rows = row_ids.to_vec();
                 filter.retain_matches(&mut matching_rows);
-                let mut matching_scores = vec![0.0; matching_rows.len()];
-                scorer.compute_scores(&matching_rows, &mut matching_scores);
-                let mut matches = matching_rows.iter().zip(matching_scores).peekable();
-                for (score, row_id) in slots {
-                    *score = matches.next_if(|(matching_row, _)| *matching_row == row_id).map_or(0.0, |pair| pair.1);
+                // The matching rows are a subsequence, and repeated rows have one outcome.
+                let mut positions = Vec::with_capacity(matching_rows.len());
+                let mut remaining_rows = row_ids.iter().enumerate();
+                for matching_row in &matching_rows {
+                    positions.extend(remaining_rows.find(|(_, row_id)| *row_id == matching_row).map(|pair| pair.0));
                 }
+                let text_scores: Option<Vec<_>> =
+                    text_scores.map(|text_scores| positions.iter().map(|&position| text_scores[position]).collect());
+                let mut matching_scores = vec![0.0; matching_rows.len()];
+                scorer.compute_scores_from_text(&matching_rows, text_scores.as_deref(), &mut matching_scores);
+                scores.fill(0.0);
+                positions.into_iter().zip(matching_scores).for_each(|(position, score)| scores[position] = score);
             }
             Self::Boost { factor, scorer } => {
-                scorer.compute_scores(row_ids, scores);
+                scorer.compute_scores_from_text(row_ids, text_scores, scores);
                 scores.iter_mut().for_each(|score| *score *= factor);
             }
             Self::Combination { tie_breaker, scorers } => {
-                let row_count = row_ids.len();
-                let mut clause_scores = vec![0.0; row_count * scorers.len()];
-                for (scorer, output) in scorers.iter().zip(clause_scores.chunks_mut(row_count.max(1))) {
-                    scorer.compute_scores(row_ids, output);
+                let mut combinations = vec![ScoreCombination::default(); row_ids.len()];
+                for scorer in scorers {
+                    scorer.compute_scores_from_text(row_ids, text_scores, scores);
+                    combinations.iter_mut().zip(&*scores).for_each(|(sum, &score)| *sum = sum.add_score(score));
                 }
-                for (position, score) in scores.iter_mut().enumerate() {
-                    *score = combine_scores(*tie_breaker, clause_scores[position..].iter().step_by(row_count).copied());
-                }
+                scores.iter_mut().zip(combinations).for_each(|(score, sum)| *score = sum.compute_score(*tie_breaker));
             }
+        }
+    }
+
+    /// Returns an upper bound on the score, given one for each text clause in order; `None` if the score has other parts.
+    pub fn compute_bound<'s>(&'s self, get_clause_bound: &mut dyn FnMut(&'s Rc<TextClause<'a>>) -> f32) -> Option<f32> {
+        match self {
+            Self::Constant(score) => Some(*score),
+            Self::Text(clause) => Some(get_clause_bound(clause)),
+            Self::Optional { scorer, .. } => scorer.compute_bound(get_clause_bound),
+            Self::Boost { factor, scorer } if *factor > 0.0 => Some(scorer.compute_bound(get_clause_bound)? * factor),
+            Self::Combination { tie_breaker, scorers } => {
+                let add_bound = |sum: ScoreCombination, scorer: &'s Self| {
+                    Some(sum.add_score(scorer.compute_bound(get_clause_bound)?))
+                };
+                Some(scorers.iter().try_fold(ScoreCombination::default(), add_bound)?.compute_score(*tie_breaker))
+            }
+            Self::Boost { .. } | Self::Rows(_) | Self::Vector { .. } => None,
         }
     }
 
@@ -136,9 +166,21 @@ impl<'a> Scorer<'a> {
     }
 }
 
-/// See [`Scorer::Combination`].
-#[inline]
-pub(crate) fn combine_scores(tie_breaker: f32, scores: impl Iterator<Item = f32>) -> f32 {
-    let (best, sum) = scores.map(f64::from).fold((0.0_f64, 0.0), |(best, sum), score| (best.max(score), sum + score));
-    (best + f64::from(tie_breaker) * (sum - best)) as f32
+/// The state of a [`Scorer::Combination`] for one row.
+#[derive(Clone, Copy, Default)]
+struct ScoreCombination {
+    best: f64,
+    sum: f64,
+}
+
+impl ScoreCombination {
+    #[inline]
+    fn add_score(self, score: f32) -> Self {
+        Self { best: self.best.max(score.into()), sum: self.sum + f64::from(score) }
+    }
+
+    #[inline]
+    fn compute_score(self, tie_breaker: f32) -> f32 {
+        (self.best + f64::from(tie_breaker) * (self.sum - self.best)) as f32
+    }
 }

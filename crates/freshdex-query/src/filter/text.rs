@@ -114,12 +114,14 @@ impl<'a> TextClause<'a> {
         self.query.for_each_match(needs_scores, &is_cancelled, |entries: &[EntryId], scores: &[f32]| {
             row_ids.clear();
             live_scores.clear();
-            entries.iter().for_each(|entry| self.liveness.prefetch_row(entry.row_id));
-            for (index, &entry) in entries.iter().enumerate() {
-                if self.liveness.is_live(entry) {
+            if needs_scores {
+                entries.iter().for_each(|entry| self.liveness.prefetch_row(entry.row_id));
+                for (entry, &score) in entries.iter().zip(scores).filter(|(entry, _)| self.liveness.is_live(**entry)) {
                     row_ids.push(entry.row_id);
-                    live_scores.extend(scores.get(index));
+                    live_scores.push(score);
                 }
+            } else {
+                self.liveness.append_live_rows(entries, &mut row_ids);
             }
             visit(&row_ids, &live_scores)
         })

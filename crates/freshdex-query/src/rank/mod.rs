@@ -6,6 +6,7 @@ mod general;
 mod ordered_index;
 mod ranker;
 mod text_ranking;
+mod text_scan;
 mod text_top;
 pub(crate) mod top_buffer;
 

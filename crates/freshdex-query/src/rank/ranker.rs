@@ -53,6 +53,8 @@ pub(crate) struct Ranker<'a> {
     pub(super) text_ranking: Option<TextRanking<'a>>,
     search_after: Option<SortCells<'a>>,
     pub(super) hit_limit: usize,
+    /// Set by a plan that has counted the matches, up to one more than [`Self::get_count_limit`].
+    pub(super) match_count: Option<u64>,
     best: TopBuffer<Candidate<'a>>,
     max_score: Option<f32>,
     scores: Vec<f32>,
@@ -86,6 +88,7 @@ impl<'a> Ranker<'a> {
             text_ranking: is_sorted_by_score(request).then(|| TextRanking::from_scorer(scorer)).flatten(),
             search_after,
             hit_limit,
+            match_count: None,
             best: TopBuffer::new(hit_limit),
             max_score: None,
             scores: Vec::new(),
@@ -128,9 +131,15 @@ impl<'a> Ranker<'a> {
         self.best.get_threshold().map(|candidate| candidate.score)
     }
 
-    /// Returns the number of matches if a plan has finished and all of them are hits.
+    /// Returns up to how many matches the request counts, unless it counts none or its aggregations count them all.
+    pub(super) fn get_count_limit(&self) -> Option<u64> {
+        Some(self.request.count_limit).filter(|&limit| limit > 0 && self.request.aggregations.is_empty())
+    }
+
+    /// Returns the number of matches if a plan has finished, and has counted them or all of them are hits.
     pub fn get_complete_match_count(&self) -> Option<u64> {
-        (!self.is_full() && !self.has_search_after()).then(|| self.best.get_item_count() as u64)
+        let has_all_matches = !self.is_full() && !self.has_search_after();
+        self.match_count.or(has_all_matches.then(|| self.best.get_item_count() as u64))
     }
 
     /// `excludes_ties` states that a row that ties with the threshold's first sort value follows the threshold.

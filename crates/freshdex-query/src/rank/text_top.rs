@@ -3,7 +3,8 @@
 //! Each text clause lists its best entries that pass the filter, and their rows get their full score. If the best
 //! clause determines the order (`match`, `match_phrase`, `multi_match`; see `text_ranking`), a hit is among the top k
 //! of that clause, and one round suffices. For sums, further sort keys and `search_after`, the lists grow until no
-//! unlisted row can reach the last hit: Fagin's threshold algorithm.
+//! unlisted row can reach the last hit: Fagin's threshold algorithm. With a single text clause, `text_scan` is cheaper
+//! than further rounds.
 
 use std::rc::Rc;
 
@@ -12,12 +13,13 @@ use freshdex_core::search::SortTarget;
 use smallvec::SmallVec;
 
 use super::Ranker;
+use super::text_scan::TextScan;
 use crate::context::SearchContext;
 use crate::filter::Filter;
 use crate::filter::access::IndexPath;
 use crate::filter::entry::LiveMatchFilter;
 use crate::filter::text::TextClause;
-use crate::scorer::{Scorer, combine_scores};
+use crate::scorer::Scorer;
 
 /// Below this cost of enumerating the text matches, a filter's index paths are not worth estimating.
 const MIN_PLANNING_NANOS: u64 = 50_000;
@@ -48,7 +50,7 @@ pub(crate) fn rank_by_text_index<'a>(
         bounds.push((clause, 0.0));
         0.0
     };
-    if compute_score_bound(scorer, add_clause).is_none() || bounds.is_empty() {
+    if scorer.compute_bound(add_clause).is_none() || bounds.is_empty() {
         return Ok(false);
     }
     let is_scored = |branch: &Filter<'a>| bounds.iter().any(|(clause, _)| is_clause(branch, clause));
@@ -70,6 +72,14 @@ pub(crate) fn rank_by_text_index<'a>(
     }
 
     let needs_one_round = ranker.text_ranking.is_some() && !ranker.has_search_after();
+    if let [(clause, _)] = bounds[..]
+        && filter.get_conjuncts().iter().any(|conjunct| is_clause(conjunct, clause))
+    {
+        let residual = filter.remove_conjuncts(|conjunct| is_clause(conjunct, clause));
+        if (TextScan { context, clause, scorer, residual }).rank_matches(ranker, needs_one_round)? {
+            return Ok(true);
+        }
+    }
     let has_final_scores = matches!(scorer, Scorer::Text(_));
     let is_cancelled = || context.budget.check_deadline().is_err();
     let mut depth = if needs_one_round { ranker.hit_limit } else { ranker.hit_limit * DEPTH_FACTOR };
@@ -103,7 +113,7 @@ pub(crate) fn rank_by_text_index<'a>(
 
         let has_listed_all = bounds.iter().all(|&(_, bound)| bound == 0.0);
         let mut clause_bounds = bounds.iter().map(|&(_, bound)| bound);
-        let unlisted_bound = compute_score_bound(scorer, &mut |_| clause_bounds.next().unwrap_or_default());
+        let unlisted_bound = scorer.compute_bound(&mut |_| clause_bounds.next().unwrap_or_default());
         if has_listed_all && requires_text
             || needs_one_round && ranker.is_full()
             || ranker.find_last_score() > unlisted_bound
@@ -116,26 +126,6 @@ pub(crate) fn rank_by_text_index<'a>(
             return Ok(false);
         }
         depth *= DEPTH_FACTOR;
-    }
-}
-
-/// Returns an upper bound on the score, given one for each text clause in order; `None` if the score has other parts.
-fn compute_score_bound<'a>(
-    scorer: &'a Scorer<'a>,
-    get_clause_bound: &mut dyn FnMut(&'a Rc<TextClause<'a>>) -> f32,
-) -> Option<f32> {
-    match scorer {
-        Scorer::Constant(score) => Some(*score),
-        Scorer::Text(clause) => Some(get_clause_bound(clause)),
-        Scorer::Optional { scorer, .. } => compute_score_bound(scorer, get_clause_bound),
-        Scorer::Boost { factor, scorer } if *factor > 0.0 => {
-            Some(compute_score_bound(scorer, get_clause_bound)? * factor)
-        }
-        Scorer::Combination { tie_breaker, scorers } => {
-            let bounds = scorers.iter().map(|scorer| compute_score_bound(scorer, get_clause_bound));
-            Some(combine_scores(*tie_breaker, bounds.collect::<Option<Vec<_>>>()?.into_iter()))
-        }
-        Scorer::Boost { .. } | Scorer::Rows(_) | Scorer::Vector { .. } => None,
     }
 }
 
