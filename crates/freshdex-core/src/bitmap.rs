@@ -39,21 +39,26 @@ fn list_set_bits_with_avx512<'a>(first_word: u32, words: &[u64], buffer: &'a mut
     // SAFETY: the array has 64 bytes.
     let all_offsets = unsafe { _mm512_loadu_si512(all_offsets.as_ptr().cast()) };
     let (indexes, mut bit_count) = (&mut buffer[..], 0);
-    for (word_index, &word) in (first_word..).zip(words) {
-        let first_index = _mm512_set1_epi32((word_index * u64::BITS) as i32);
-        let (mut offsets, end) =
-            (_mm512_maskz_compress_epi8(word, all_offsets), bit_count + word.count_ones() as usize);
-        loop {
-            let lanes = _mm512_add_epi32(first_index, _mm512_cvtepu8_epi32(_mm512_castsi512_si128(offsets)));
-            // SAFETY: the slice has the vector's 64 bytes.
-            unsafe { _mm512_storeu_si512(indexes[bit_count..][..LANE_COUNT].as_mut_ptr().cast(), lanes) };
-            bit_count += LANE_COUNT;
-            if bit_count >= end {
-                break;
+    for (first_word, words) in (first_word..).step_by(64).zip(words.chunks(64)) {
+        let nonzero_words =
+            words.iter().enumerate().fold(0, |mask, (index, &word)| mask | u64::from(word != 0) << index);
+        for offset in iterate_word(0, nonzero_words) {
+            let (word_index, word) = (first_word + offset, words[offset as usize]);
+            let first_index = _mm512_set1_epi32((word_index * u64::BITS) as i32);
+            let (mut offsets, end) =
+                (_mm512_maskz_compress_epi8(word, all_offsets), bit_count + word.count_ones() as usize);
+            loop {
+                let lanes = _mm512_add_epi32(first_index, _mm512_cvtepu8_epi32(_mm512_castsi512_si128(offsets)));
+                // SAFETY: the slice has the vector's 64 bytes.
+                unsafe { _mm512_storeu_si512(indexes[bit_count..][..LANE_COUNT].as_mut_ptr().cast(), lanes) };
+                bit_count += LANE_COUNT;
+                if bit_count >= end {
+                    break;
+                }
+                offsets = _mm512_alignr_epi32::<4>(offsets, offsets);
             }
-            offsets = _mm512_alignr_epi32::<4>(offsets, offsets);
+            bit_count = end;
         }
-        bit_count = end;
     }
     &indexes[..bit_count]
 }

@@ -2,12 +2,14 @@
 
 use std::ops::ControlFlow;
 
+pub(crate) use freshdex_core::bitmap::iterate_word as iterate_mask;
+use freshdex_core::bitmap::list_set_bits;
 use freshdex_core::{Result, RowId};
 use freshdex_shard::{AttributeColumn, BLOCK_ROW_COUNT, Cell, SPAN_BLOCK_COUNT};
 
 use crate::Budget;
 use crate::filter::access::{BLOCK_NANOS, CELL_NANOS};
-use crate::simd::{list_rows, run_vectorized};
+use crate::simd::run_vectorized;
 
 /// Rows per block; a block's rows are the bits of one `u64` mask.
 pub(crate) const BLOCK_SIZE: u32 = BLOCK_ROW_COUNT as u32;
@@ -20,16 +22,6 @@ pub(crate) const BLOCK_READ_MIN_ROW_COUNT: u32 = 6;
 
 /// From this many rows per block on, a set's cells are copied from whole spans of a column and not gathered.
 const SPAN_READ_MIN_ROW_COUNT: usize = 2;
-
-/// Iterates over the rows of `block` whose bits are set in `mask`, ascending.
-#[inline]
-pub(crate) fn iterate_mask(block: u32, mut mask: u64) -> impl Iterator<Item = RowId> {
-    std::iter::from_fn(move || {
-        let row_id = (mask != 0).then(|| block * BLOCK_SIZE + mask.trailing_zeros());
-        mask &= mask.wrapping_sub(1);
-        row_id
-    })
-}
 
 /// Returns the bits of `mask` whose rows satisfy `predicate`.
 #[inline]
@@ -92,7 +84,7 @@ impl RowSet {
             Self::Dense { masks, .. } => {
                 let (mut batch, mut buffer) = (Vec::new(), Vec::new());
                 for (first_block, masks) in (0..).step_by(SPAN_BLOCK_COUNT).zip(masks.chunks(SPAN_BLOCK_COUNT)) {
-                    batch.extend_from_slice(list_rows(first_block, masks, &mut buffer));
+                    batch.extend_from_slice(list_set_bits(first_block, masks, &mut buffer));
                     let full_row_count = batch.len() - batch.len() % BATCH_ROW_COUNT;
                     batch[..full_row_count].chunks(BATCH_ROW_COUNT).try_for_each(&mut visit)?;
                     batch.drain(..full_row_count);
@@ -116,7 +108,7 @@ impl RowSet {
         {
             let mut row_ids = Vec::new();
             for (first_block, masks) in (0..).step_by(SPAN_BLOCK_COUNT).zip(masks.chunks(SPAN_BLOCK_COUNT)) {
-                let row_ids = list_rows(first_block, masks, &mut row_ids);
+                let row_ids = list_set_bits(first_block, masks, &mut row_ids);
                 cells.resize(cells.len().max(row_ids.len()), 0);
                 column.read_span_cells(first_block, masks, row_ids, &mut cells);
                 visit(row_ids, &cells[..row_ids.len()]);

@@ -75,9 +75,13 @@ pub fn search_shard_with_hint(
     } else if let Some(match_count) = known_match_count {
         result.match_count = match_count;
     } else if request.count_limit > 0 {
-        matches = access_plan.collect_matches_up_to(request.count_limit)?;
-        result.match_count =
-            matches.as_ref().map_or(request.count_limit.saturating_add(1), |rows| rows.get_row_count() as u64);
+        let match_count = if is_ranked {
+            access_plan.count_matches_up_to(request.count_limit)?
+        } else {
+            matches = access_plan.collect_matches_up_to(request.count_limit)?;
+            matches.as_ref().map(|rows| rows.get_row_count() as u64)
+        };
+        result.match_count = match_count.unwrap_or(request.count_limit.saturating_add(1));
     }
 
     if let Some(mut ranker) = ranker {

@@ -141,6 +141,22 @@ impl<'a> IndexPath<'a> {
         Some(Self { cost_nanos, candidate_count, source: CandidateSource::Attribute(ranges), residual })
     }
 
+    /// Returns the text clause whose matches are the candidates, if they are streamed from its index, each once.
+    pub fn get_streamed_clause(&self) -> Option<&TextClause<'a>> {
+        match &self.source {
+            CandidateSource::Text(clause) if !clause.prefers_materialization() => Some(clause),
+            _ => None,
+        }
+    }
+
+    /// Announces a visit that ends only after `row_limit` matches.
+    fn reserve_visit(&self, row_limit: u64) -> Result<()> {
+        match self.get_streamed_clause() {
+            Some(clause) if row_limit >= self.candidate_count => clause.reserve_full_scan(),
+            _ => Ok(()),
+        }
+    }
+
     /// Visits every match at least once, in no particular order.
     fn visit_matches(&self, budget: &Budget<'_>, visit: &mut RowVisitor<'_>) -> ControlFlow<()> {
         self.visit_candidates(budget, &mut |row_ids| {
@@ -210,11 +226,27 @@ impl<'a> AccessPlan<'a> {
         Ok(self.collect_matches_up_to(u64::MAX)?.expect("a shard has fewer than u64::MAX rows"))
     }
 
+    /// Returns the number of matches, or `None` as soon as there are more than `row_limit`.
+    pub fn count_matches_up_to(&self, row_limit: u64) -> Result<Option<u64>> {
+        let Some(path) = self.index_path.as_ref().filter(|path| path.get_streamed_clause().is_some()) else {
+            return Ok(self.collect_matches_up_to(row_limit)?.map(|rows| rows.get_row_count() as u64));
+        };
+        path.reserve_visit(row_limit)?;
+        let mut match_count = 0;
+        let flow = path.visit_matches(self.context.budget, &mut |row_ids| {
+            match_count += row_ids.len() as u64;
+            if match_count > row_limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        self.context.budget.check_never_exceeded()?;
+        Ok(flow.is_continue().then_some(match_count))
+    }
+
     /// Returns all matches, or `None` as soon as there are more than `row_limit`.
     pub fn collect_matches_up_to(&self, row_limit: u64) -> Result<Option<RowSet>> {
         let SearchContext { snapshot, budget, .. } = self.context;
         let mut builder = RowSetBuilder::new(snapshot.get_block_count());
         if let Some(path) = &self.index_path {
+            path.reserve_visit(row_limit)?;
             let flow = path.visit_matches(budget, &mut |row_ids| {
                 builder.insert_rows(row_ids.iter().copied());
                 if builder.exceeds_count(row_limit) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

@@ -16,6 +16,12 @@ const PROBE_NANOS: u64 = 700;
 /// Estimated cost of decoding one match and checking its liveness.
 const MATCH_NANOS: u64 = 12;
 
+/// Estimated cost of finding one match of an intersection, checking its liveness and reading one of its cells.
+const VISITED_MATCH_NANOS: u64 = 30;
+
+/// A scan that cannot cost more than this is not worth a sample.
+const MIN_SAMPLED_NANOS: u64 = 1_000_000;
+
 /// Answers per-row questions by probing the posting lists until the probes have cost as much as materializing all
 /// matches, and from the materialized set afterward. That is within twice the better choice, with no estimate of
 /// the number of questions.
@@ -56,6 +62,14 @@ impl<'a> TextClause<'a> {
             Some(matches) => matches.rows.get_row_count() as u64,
             None => self.query.estimate_match_count() * MATCH_NANOS,
         }
+    }
+
+    /// Announces a scan of all matches, so that one that exceeds the time slice fails before it has used the slice up.
+    pub fn reserve_full_scan(&self) -> Result<()> {
+        if self.query.estimate_match_count() * VISITED_MATCH_NANOS < MIN_SAMPLED_NANOS {
+            return Ok(());
+        }
+        self.context.budget.reserve_sampled_work(self.query.sample_match_count() * VISITED_MATCH_NANOS)
     }
 
     /// Returns the estimated cost of scoring `row_count` given rows.
@@ -110,8 +124,7 @@ impl<'a> TextClause<'a> {
         mut visit: impl FnMut(&[RowId], &[f32]) -> ControlFlow<()>,
     ) -> Result<()> {
         let (mut row_ids, mut live_scores) = (Vec::new(), Vec::new());
-        let is_cancelled = || self.context.budget.check_deadline().is_err();
-        self.query.for_each_match(needs_scores, &is_cancelled, |entries: &[EntryId], scores: &[f32]| {
+        self.stream_entries(needs_scores, |entries, scores| {
             row_ids.clear();
             live_scores.clear();
             if needs_scores {
@@ -125,6 +138,15 @@ impl<'a> TextClause<'a> {
             }
             visit(&row_ids, &live_scores)
         })
+    }
+
+    /// Like [`Self::stream_matches`], with the dead entries.
+    pub fn stream_entries(
+        &self,
+        needs_scores: bool,
+        visit: impl FnMut(&[EntryId], &[f32]) -> ControlFlow<()>,
+    ) -> Result<()> {
+        self.query.for_each_match(needs_scores, &|| self.context.budget.check_deadline().is_err(), visit)
     }
 
     fn probe_row(&self, row_id: RowId) -> Option<f32> {

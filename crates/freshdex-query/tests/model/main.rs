@@ -11,3 +11,4 @@ mod random;
 mod requests;
 mod scans;
 mod table;
+mod text_scans;

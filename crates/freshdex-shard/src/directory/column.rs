@@ -173,12 +173,22 @@ impl Column {
     /// Loads the newest bits of `row_ids`. Prefetches overlap three times as many cache misses as the loads alone.
     #[inline]
     pub fn load_rows(&self, row_ids: impl Iterator<Item = RowId> + Clone, output: &mut [u64]) {
+        const WINDOW_ROW_COUNT: usize = 256;
         let shift = u32::from(self.is_narrow());
-        row_ids.clone().for_each(|row_id| self.words.prefetch_word(row_id >> shift));
-        let pairs = output.iter_mut().zip(row_ids);
-        match self.is_narrow() {
-            true => pairs.for_each(|(bits, row_id)| *bits = get_half(self.words.load_word(row_id / 2), row_id)),
-            false => pairs.for_each(|(bits, row_id)| *bits = self.words.load_word(row_id)),
+        // Locating a word takes several times the instructions of loading it, so that is done once.
+        let mut words = [self.words.find_word(0); WINDOW_ROW_COUNT];
+        let mut later_rows = row_ids.clone();
+        for window in output.chunks_mut(WINDOW_ROW_COUNT) {
+            let mut row_count = 0;
+            for (word, row_id) in words.iter_mut().zip(&mut later_rows) {
+                *word = self.words.find_word(row_id >> shift);
+                prefetch_line(*word);
+                row_count += 1;
+            }
+            window.iter_mut().zip(&words[..row_count]).for_each(|(bits, word)| *bits = word.load(Ordering::Acquire));
+        }
+        if self.is_narrow() {
+            output.iter_mut().zip(row_ids).for_each(|(bits, row_id)| *bits = get_half(*bits, row_id));
         }
     }
 

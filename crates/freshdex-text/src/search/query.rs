@@ -41,6 +41,20 @@ impl TextQuery<'_> {
         })
     }
 
+    /// Returns the probable number of matching entries, or 0 if that is unknown. For an intersection or a phrase, this
+    /// evaluates one batch of postings.
+    pub fn sample_match_count(&self) -> u64 {
+        match &self.matcher {
+            Matcher::Terms(query) if query.count_leads() == 1 => {
+                let (posting_count, match_count) = query.sample_matches(&self.searcher);
+                self.estimate_match_count() * match_count / posting_count
+            }
+            Matcher::Terms(query) if query.minimum_match_count > 1 => 0,
+            Matcher::Prefix(_) => 0,
+            Matcher::Terms(_) | Matcher::All => self.estimate_match_count(),
+        }
+    }
+
     /// Returns the best `limit` matches that `filter` accepts, by descending score and then by ascending version.
     ///
     /// Fails with `DeadlineExceeded` if `is_cancelled`, which is polled about every 100 µs, returns true.

@@ -10,11 +10,11 @@ use super::batch::Batch;
 use super::budget::Budget;
 use super::searcher::SourceView;
 use super::term_query::{TermQuery, score_term};
-use crate::postings::{Cursor, WINDOW_BITS};
+use crate::postings::{BATCH_CAPACITY, Cursor, Postings, WINDOW_BITS};
 
 const BLOCK_LENGTH: usize = 256;
 /// The number of words of a bitmap that are converted to ordinals at a time.
-const CHUNK_WORD_COUNT: usize = 16;
+const CHUNK_WORD_COUNT: usize = 32;
 /// The number of ordinals whose accumulators a union holds at a time.
 const UNION_RANGE_LENGTH: usize = 4096;
 /// A union that scores requests the norms of a list this many postings ahead.
@@ -79,9 +79,6 @@ impl<'a> MatchWriter<'a> {
         score: f32,
     ) -> Result<(), Interruption> {
         for (first_word, words) in (first_word..).step_by(CHUNK_WORD_COUNT).zip(words.chunks(CHUNK_WORD_COUNT)) {
-            if words.iter().fold(0, |union, word| union | word) == 0 {
-                continue;
-            }
             self.ordinals.extend_from_slice(list_set_bits(first_word, words, &mut self.buffer));
             while self.ordinals.pop_if(|ordinal| *ordinal >= view.visible_count).is_some() {}
             if self.needs_scores {
@@ -125,6 +122,19 @@ impl TermQuery<'_> {
             writer.flush_block(view)?;
         }
         Ok(())
+    }
+
+    /// For a query with one lead: returns the number of its postings in a sample, and of the matches among them.
+    pub fn sample_matches(&self, searcher: &TextSearcher) -> (u64, u64) {
+        let count_postings = |index: &usize| self.get_postings(&self.terms[0], *index).map(Postings::get_posting_count);
+        let (mut batch, mut clauses) = (Batch::new(), Vec::new());
+        let largest_index = (0..searcher.views.len()).max_by_key(count_postings);
+        let Some(index) = largest_index.filter(|&index| self.list_clauses(searcher, index, 0, &mut clauses)) else {
+            return (1, 0);
+        };
+        let postings = clauses[0].postings;
+        batch.fill_from_cursor(&mut Cursor::new(postings), self, &clauses, searcher.views[index].visible_count, None);
+        (postings.get_posting_count().min(BATCH_CAPACITY) as u64, batch.get_ordinals().len() as u64)
     }
 
     /// For a query whose matches all contain the rarest term.

@@ -115,6 +115,7 @@ pub fn assert_results(
     assert_eq!(list_matches(&prepared, false), (entries.clone(), Vec::new()), "{query:?}");
     assert_eq!(list_matches(&prepared, true), (entries, scores), "{query:?}");
     assert!(prepared.estimate_match_count() >= expected.len() as u64, "{query:?}");
+    assert!(prepared.sample_match_count() <= prepared.estimate_match_count(), "{query:?}");
 
     for _ in 0..20 {
         let matching_version = expected.choose(rng).filter(|_| rng.random()).map(|scored| scored.entry.version);
