@@ -8,10 +8,8 @@ use bytes::Bytes;
 use freshdex_core::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::policy::{POLICY, Policy};
 use crate::segment::{Epoch, LogPosition, SEAL_BYTES, SegmentBuilder, decode_segment};
 use crate::store::{PutOutcome, Store};
-use crate::writer::MAX_SEGMENTS_IN_FLIGHT;
 
 /// A standby that was in sync needs few segments. A longer log is read with more requests at a time.
 const INITIAL_READ_COUNT: u64 = 32;
@@ -41,9 +39,6 @@ pub async fn seal_and_replay(
 }
 
 async fn seal_epoch(store: &Store, directory: &str, start: LogPosition) -> Result<Vec<(LogPosition, Bytes)>> {
-    if *POLICY == Policy::Repeated {
-        return seal_repeated_epoch(store, directory, start).await;
-    }
     let get_position = |sequence| LogPosition { sequence, ..start };
     let mut replay = EpochReplay { directory, next_position: start, records: Vec::new() };
 
@@ -73,31 +68,6 @@ async fn seal_epoch(store: &Store, directory: &str, start: LogPosition) -> Resul
         }
         window = (window * 8).min(MAX_SEAL_WINDOW);
     }
-}
-
-/// Any stored object makes all earlier segments durable, so one seal does not end the epoch. The writer never passes
-/// its last stored object by more than [`MAX_SEGMENTS_IN_FLIGHT`], so that many consecutive seals do.
-async fn seal_repeated_epoch(store: &Store, directory: &str, start: LogPosition) -> Result<Vec<(LogPosition, Bytes)>> {
-    let (mut records, mut next_position) = (Vec::new(), start);
-    let mut objects = stream::iter(start.sequence..)
-        .map(|sequence| LogPosition { sequence, ..start })
-        .map(|position| async move { (position, create_seal(store, directory, position).await) })
-        .buffered(MAX_SEGMENTS_IN_FLIGHT);
-    while let Some((position, object)) = objects.next().await {
-        let path = position.to_path(directory);
-        let segments = decode_segment(&path, position, &object)?;
-        let missing_count = (position.sequence + 1 - next_position.sequence) as usize;
-        if segments.is_empty() && missing_count == MAX_SEGMENTS_IN_FLIGHT {
-            break;
-        }
-        for segment in &segments[segments.len().saturating_sub(missing_count)..] {
-            records.extend(
-                decode_segment(&path, next_position, segment)?.into_iter().map(|record| (next_position, record)),
-            );
-            next_position.sequence += 1;
-        }
-    }
-    Ok(records)
 }
 
 /// Returns the object that occupies `position` afterward: a seal, or a segment that its owner created first.

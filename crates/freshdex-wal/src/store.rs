@@ -18,7 +18,6 @@ use object_store::path::Path;
 use object_store::{Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 
 use crate::envelope::Record;
-use crate::policy::{POLICY, Policy};
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -223,9 +222,6 @@ impl Store {
 
     /// A request is hedged at 1.8 times the median PUT latency: 90 ms when latency is uniform in 20-80 ms.
     fn get_hedge_delay(&self, size_bytes: usize) -> Duration {
-        if *POLICY == Policy::Unhedged {
-            return MAX_BULK_HEDGE_DELAY;
-        }
         let median = Duration::from_micros(self.median_put_micros.load(Relaxed));
         median.mul_f64(1.8).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
             + Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND)

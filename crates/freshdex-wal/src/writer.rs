@@ -4,18 +4,16 @@
 //! Invariant: a position is durable only when it and every earlier sequence of the epoch hold our own segments.
 
 use std::collections::VecDeque;
-use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use freshdex_runtime::Time;
 
-use crate::policy::{POLICY, Policy};
-use crate::segment::{Epoch, LogPosition, SEAL_BYTES, SegmentBuilder};
+use crate::segment::{Epoch, LogPosition, SegmentBuilder};
 use crate::store::{PutOutcome, Store};
 
 /// The most segments between the durable prefix and the open segment.
-pub(crate) const MAX_SEGMENTS_IN_FLIGHT: usize = 64;
+const MAX_SEGMENTS_IN_FLIGHT: usize = 64;
 
 /// A segment of this size is uploaded before its interval ends.
 const TARGET_SEGMENT_BYTES: usize = 2 << 20;
@@ -43,8 +41,6 @@ pub struct WalWriter {
     next_upload_time: Time,
     /// The start time of each upload after the durable prefix; `None` once it has finished.
     uploads: VecDeque<Option<Time>>,
-    /// With [`Policy::Repeated`], the segment of each element of `uploads`.
-    repeated_segments: VecDeque<Bytes>,
 }
 
 /// A closed segment.
@@ -63,13 +59,7 @@ pub enum UploadOutcome {
 
 impl SegmentUpload {
     pub async fn upload_segment(self, store: &Store) -> UploadOutcome {
-        let put_copy = || store.put_object_if(&self.path, self.content.clone(), None);
-        let outcome = match *POLICY {
-            // The copy that loses the store's condition reads the object back, while the other may still answer.
-            Policy::Duplicated => futures::future::select(pin!(put_copy()), pin!(put_copy())).await.factor_first().0,
-            _ => put_copy().await,
-        };
-        match outcome {
+        match store.put_object_if(&self.path, self.content, None).await {
             PutOutcome::Written(_) => UploadOutcome::Stored,
             PutOutcome::Conflict(_) => UploadOutcome::Fenced,
         }
@@ -88,7 +78,6 @@ impl WalWriter {
             upload_deadline: None,
             next_upload_time: Time::ZERO,
             uploads: VecDeque::new(),
-            repeated_segments: VecDeque::new(),
         }
     }
 
@@ -126,27 +115,11 @@ impl WalWriter {
         let capacity_bytes = (self.open_segment.get_size_bytes() * 3 / 2).min(TARGET_SEGMENT_BYTES);
         let segment =
             std::mem::replace(&mut self.open_segment, SegmentBuilder::new(self.open_position, capacity_bytes));
-        let mut content = segment.finish_segment();
-        if *POLICY == Policy::Repeated {
-            self.repeated_segments.push_back(content);
-            let size_bytes: usize = self.repeated_segments.iter().map(|segment| segment.len() + 4).sum();
-            let mut object = SegmentBuilder::new(position, size_bytes + SEAL_BYTES);
-            for segment in &self.repeated_segments {
-                object.append_record(|buffer| buffer.extend_from_slice(segment));
-            }
-            content = object.finish_segment();
-        }
-        Some(SegmentUpload { position, path: position.to_path(&self.directory), content })
+        Some(SegmentUpload { position, path: position.to_path(&self.directory), content: segment.finish_segment() })
     }
 
     /// Records that the upload of `position` ended with [`UploadOutcome::Stored`].
     pub fn complete_upload(&mut self, position: LogPosition) {
-        if *POLICY == Policy::Repeated {
-            let covered_count = (position.sequence + 1).saturating_sub(self.get_durable_end().sequence) as usize;
-            self.uploads.drain(..covered_count);
-            self.repeated_segments.drain(..covered_count);
-            return;
-        }
         let index = position.sequence - self.get_durable_end().sequence;
         self.uploads[index as usize] = None;
         while self.uploads.pop_front_if(|start_time| start_time.is_none()).is_some() {}
