@@ -8,6 +8,7 @@
 //! and `disk` (storage).
 
 mod config;
+mod connection;
 mod disk;
 mod faults;
 mod multipart;

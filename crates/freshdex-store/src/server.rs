@@ -27,6 +27,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::{Notify, watch};
 use tokio::task::{JoinHandle, JoinSet, spawn_blocking};
 
+use crate::connection::configure_connection;
 use crate::disk::Disk;
 use crate::faults::{Fault, sleep_precisely_until};
 use crate::s3::{Backend, EffectGate};
@@ -127,10 +128,9 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
                 continue;
             }
         };
-        let _ = stream.set_nodelay(true);
         let server = server.clone();
         let service = service_fn(move |request| server.clone().route_request(request, peer_address));
-        connections.spawn(http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+        connections.spawn(http1::Builder::new().serve_connection(TokioIo::new(configure_connection(stream)), service));
     }
 }
 
