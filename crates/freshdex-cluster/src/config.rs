@@ -8,6 +8,10 @@ use freshdex_shard::ShardOptions;
 pub struct NodeConfig {
     /// The time between a shard's WAL segments. `None` derives it from the shard count.
     pub wal_interval: Option<Duration>,
+    /// Sends each WAL segment twice. With 1% of slow PUTs, that halves the acknowledgement p99. It is off because it
+    /// doubles the WAL's PUTs and leaves a healthy store's p99 as it is; turn it on for a store with a long latency
+    /// tail. See `journal/wal-policy.md`.
+    pub duplicates_wal_puts: bool,
     /// A shard's memtables are frozen at this size, and writes slow down at six times this size.
     pub freeze_bytes: u64,
     /// A shard's memtables are frozen at this age, which also bounds WAL replay.
@@ -28,6 +32,7 @@ impl Default for NodeConfig {
     fn default() -> Self {
         Self {
             wal_interval: None,
+            duplicates_wal_puts: false,
             freeze_bytes: 64 << 20,
             freeze_interval: Duration::from_secs(10),
             max_merge_backlog_bytes: 3 << 30,

@@ -37,10 +37,10 @@ pub struct RunSummary {
 
 /// Runs the random scenario of `seed`.
 pub fn run_seed(seed: u64) -> Result<RunSummary> {
-    run_simulation(seed, run_scenario)
+    run_simulation(seed, |random| run_scenario(random, seed % 8 == 7))
 }
 
-async fn run_scenario(random: Random) -> Result<RunSummary> {
+async fn run_scenario(random: Random, duplicates_wal_puts: bool) -> Result<RunSummary> {
     let (start_time, node_count) = (Instant::now(), random.choose_element(&[1, 2, 2, 3, 3, 3, 4, 5]));
     let (shard_count, standby_count) = (random.draw_value(1..=4), random.draw_value(0..node_count.min(3)) as u32);
     let config = NodeConfig {
@@ -49,6 +49,7 @@ async fn run_scenario(random: Random) -> Result<RunSummary> {
         max_merge_backlog_bytes: random.choose_element(&[BACKLOG_BYTES, 1 << 30, 1 << 30]),
         max_pending_write_bytes: random.choose_element(&[4 << 10, 64 << 20, 64 << 20]),
         write_timeout: Duration::from_secs(random.choose_element(&[3, 10])),
+        duplicates_wal_puts,
         ..create_node_config()
     };
     let duration = random.draw_duration(if random.draw_bool(0.1) { 12_000..24_000 } else { 2000..9000 });

@@ -4,7 +4,8 @@
 //! the future. A conditional PUT that reports a conflict may have been beaten by our own earlier attempt, so the
 //! object is read back and compared. Callers therefore make the content of each conditional PUT unique.
 
-use std::future::Future;
+use std::future::{Future, ready};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
@@ -12,7 +13,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshdex_core::Result;
-use freshdex_runtime::{Runtime, Time};
+use freshdex_runtime::{Executor, Runtime, Time};
+use futures::channel::oneshot;
+use futures::future::{Either, select};
+use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
@@ -143,19 +147,57 @@ impl Store {
 
     /// Returns `None` if the store reports a conflict.
     async fn send_put(&self, path: &str, content: &Bytes, mode: PutMode) -> Option<UpdateVersion> {
-        let (endpoint, location) = (&self.endpoints[self.route_path(path)], Path::from(path));
-        let attempt = || async {
-            self.counters.put_requests.fetch_add(1, Relaxed);
-            self.counters.put_bytes.fetch_add(content.len() as u64, Relaxed);
-            match endpoint.put_opts(&location, content.clone().into(), mode.clone().into()).await {
-                Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(None),
-                result => Ok(Some(result?.into())),
-            }
-        };
+        let attempt = || self.attempt_put(path, content.clone(), mode.clone());
         let start_time = self.runtime.get_time();
         let version = self.run_hedged(path, self.get_hedge_delay(content.len()), attempt).await;
         self.record_put_latency(self.runtime.get_elapsed(start_time));
         version
+    }
+
+    async fn attempt_put(
+        &self,
+        path: &str,
+        content: Bytes,
+        mode: PutMode,
+    ) -> object_store::Result<Option<UpdateVersion>> {
+        self.counters.put_requests.fetch_add(1, Relaxed);
+        self.counters.put_bytes.fetch_add(content.len() as u64, Relaxed);
+        match self.endpoints[self.route_path(path)].put_opts(&Path::from(path), content.into(), mode.into()).await {
+            Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(None),
+            result => Ok(Some(result?.into())),
+        }
+    }
+
+    /// Like [`Self::put_object_if`] for an absent object, but sends two PUTs at once and ends with the faster one.
+    pub(crate) async fn create_object_twice(&self, path: &str, content: Bytes) -> PutOutcome<Bytes> {
+        let send_copy = || {
+            let (store, path, content) = (self.clone(), path.to_owned(), content.clone());
+            let put = async move { store.attempt_put(&path, content, PutMode::Create).await.ok().flatten() };
+            let (sender, receiver) = oneshot::channel();
+            // A task of its own lets the slower copy finish, because cancelling a request closes its connection.
+            self.runtime.spawn_task(Executor::Control, put.map(|version| drop(sender.send(version))).boxed());
+            receiver.map(|version| version.ok().flatten())
+        };
+        let mut copies = FuturesUnordered::from_iter([send_copy(), send_copy()]);
+        let start_time = self.runtime.get_time();
+        let first_answer = self.runtime.run_with_timeout(self.get_hedge_delay(content.len()), copies.next()).await;
+        // The refused copy can answer before the one that created the object.
+        let check_object = async {
+            match self.get_object(path, content.len()).await {
+                Some(current) if current.value == content => PutOutcome::Written(current.version),
+                _ => self.put_object_if(path, content.clone(), None).await,
+            }
+        };
+        let mut versions =
+            stream::iter(first_answer.flatten()).chain(copies).filter_map(ready).chain(stream::pending());
+        match select(versions.next(), pin!(check_object)).await {
+            Either::Left((version, _)) => {
+                self.record_answer();
+                self.record_put_latency(self.runtime.get_elapsed(start_time));
+                PutOutcome::Written(version.expect("the stream of versions does not end"))
+            }
+            Either::Right((outcome, _)) => outcome,
+        }
     }
 
     /// Reads and decodes a record.
@@ -207,7 +249,7 @@ impl Store {
             for chunk in own_paths.chunks(1000) {
                 let attempt = || async {
                     let locations: Vec<_> = chunk.iter().map(|path| Ok(Path::from(path.as_str()))).collect();
-                    let mut results = endpoint.delete_stream(futures::stream::iter(locations).boxed());
+                    let mut results = endpoint.delete_stream(stream::iter(locations).boxed());
                     while let Some(result) = results.next().await {
                         if !matches!(result, Err(StoreError::NotFound { .. })) {
                             result?;
@@ -255,7 +297,7 @@ impl Store {
                     });
                 match finished {
                     Some((_, Ok(value))) => {
-                        self.counters.last_answer_micros.store(self.runtime.get_time().as_micros() as u64, Relaxed);
+                        self.record_answer();
                         return Poll::Ready(value);
                     }
                     Some((index, Err(error))) => {
@@ -279,6 +321,10 @@ impl Store {
             }
         })
         .await
+    }
+
+    fn record_answer(&self) {
+        self.counters.last_answer_micros.store(self.runtime.get_time().as_micros() as u64, Relaxed);
     }
 
     fn report_failure(&self, path: &str, error: &StoreError) {

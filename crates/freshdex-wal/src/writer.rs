@@ -33,6 +33,7 @@ pub enum Urgency {
 pub struct WalWriter {
     directory: String,
     interval: Duration,
+    duplicates_puts: bool,
     open_position: LogPosition,
     open_segment: SegmentBuilder,
     /// When the open segment is uploaded; `None` while it is empty.
@@ -48,6 +49,7 @@ pub struct SegmentUpload {
     pub position: LogPosition,
     path: String,
     content: Bytes,
+    is_duplicated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,7 +61,11 @@ pub enum UploadOutcome {
 
 impl SegmentUpload {
     pub async fn upload_segment(self, store: &Store) -> UploadOutcome {
-        match store.put_object_if(&self.path, self.content, None).await {
+        let outcome = match self.is_duplicated {
+            true => store.create_object_twice(&self.path, self.content).await,
+            false => store.put_object_if(&self.path, self.content, None).await,
+        };
+        match outcome {
             PutOutcome::Written(_) => UploadOutcome::Stored,
             PutOutcome::Conflict(_) => UploadOutcome::Fenced,
         }
@@ -73,12 +79,18 @@ impl WalWriter {
         Self {
             directory,
             interval,
+            duplicates_puts: false,
             open_position,
             open_segment: SegmentBuilder::new(open_position, 0),
             upload_deadline: None,
             next_upload_time: Time::ZERO,
             uploads: VecDeque::new(),
         }
+    }
+
+    /// Sets whether each segment is sent twice at once. The stored log is the same either way.
+    pub fn with_duplicate_puts(self, duplicates_puts: bool) -> Self {
+        Self { duplicates_puts, ..self }
     }
 
     /// Appends the record that `encode_record` adds to the buffer, and returns its segment's position.
@@ -115,7 +127,12 @@ impl WalWriter {
         let capacity_bytes = (self.open_segment.get_size_bytes() * 3 / 2).min(TARGET_SEGMENT_BYTES);
         let segment =
             std::mem::replace(&mut self.open_segment, SegmentBuilder::new(self.open_position, capacity_bytes));
-        Some(SegmentUpload { position, path: position.to_path(&self.directory), content: segment.finish_segment() })
+        Some(SegmentUpload {
+            position,
+            path: position.to_path(&self.directory),
+            content: segment.finish_segment(),
+            is_duplicated: self.duplicates_puts,
+        })
     }
 
     /// Records that the upload of `position` ended with [`UploadOutcome::Stored`].

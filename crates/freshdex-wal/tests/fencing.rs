@@ -92,6 +92,21 @@ async fn upload_recognizes_its_own_earlier_attempt() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn duplicated_upload_is_stored_once_and_fenced_by_a_seal() {
+    let store = create_store();
+    let create_writer = || WalWriter::new("wal".into(), 1, INTERVAL).with_duplicate_puts(true);
+    // In the second attempt, the store refuses both copies.
+    for _attempt in 0..2 {
+        let segment = close_segments(&mut create_writer(), &["a"]).remove(0);
+        assert_eq!(segment.upload_segment(&store).await, UploadOutcome::Stored);
+    }
+    assert_eq!(replay_log(&store, 2).await, ["a"]);
+    let segment = close_segments(&mut create_writer(), &["a", "b"]).remove(1);
+    assert_eq!(segment.upload_segment(&store).await, UploadOutcome::Fenced);
+    assert_eq!(replay_log(&store, 3).await, ["a"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn replay_reports_corrupt_segment() {
     let store = create_store();
     close_segments(&mut WalWriter::new("wal".into(), 1, INTERVAL), &["record"]).remove(0).upload_segment(&store).await;

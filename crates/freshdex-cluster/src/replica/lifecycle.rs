@@ -143,8 +143,9 @@ impl Replica {
         context.observe_clock(engine.history.get_last_timestamp().to_micros());
         self.spent_epoch = epoch;
         let interval = context.shared.config.get_wal_interval(self.index.definition.get_shard_count());
-        let participant =
-            ShardParticipant::new(context, key, WalWriter::new(key.to_wal_directory(), epoch, interval), prepares);
+        let wal = WalWriter::new(key.to_wal_directory(), epoch, interval)
+            .with_duplicate_puts(context.shared.config.duplicates_wal_puts);
+        let participant = ShardParticipant::new(context, key, wal, prepares);
         let maintenance = maintain_table(events.clone(), engine.table.clone(), manifest);
         let maintenance = context.shared.runtime.spawn(Executor::Transfer, maintenance);
         let mut owner = Box::new(Owner::new(context, participant, events, maintenance));

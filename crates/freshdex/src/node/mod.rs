@@ -61,6 +61,10 @@ pub struct NodeArgs {
     #[arg(long, env = "FRESHDEX_WAL_INTERVAL", value_name = "DURATION", value_parser = humantime::parse_duration)]
     wal_interval: Option<Duration>,
 
+    /// Send each WAL PUT twice, which hides a store's slow requests from acknowledgements and doubles the WAL's cost
+    #[arg(long, env = "FRESHDEX_DUPLICATE_WAL_PUTS")]
+    duplicate_wal_puts: bool,
+
     /// Flush a shard's memtables at this size. A shard holds up to twelve times as much while flushes are slow
     #[arg(long, env = "FRESHDEX_MEMTABLE_MIB", value_name = "MIB", value_parser = value_parser!(u32).range(1..=1024))]
     #[arg(default_value_t = (NodeConfig::default().freeze_bytes >> 20) as u32)]
@@ -120,6 +124,7 @@ impl NodeArgs {
     fn to_config(&self) -> NodeConfig {
         NodeConfig {
             wal_interval: self.wal_interval,
+            duplicates_wal_puts: self.duplicate_wal_puts,
             freeze_bytes: u64::from(self.memtable_mib) << 20,
             freeze_interval: self.flush_interval,
             max_merge_backlog_bytes: u64::from(self.max_merge_backlog_mib) << 20,
