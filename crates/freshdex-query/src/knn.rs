@@ -67,7 +67,7 @@ impl KnnSearch<'_, '_> {
             exact_nanos += access_plan.estimate_cost_nanos() as f64;
         }
         if context.chooses_index(index_nanos < exact_nanos)
-            && let Some(neighbors) = self.search_index(filter, exact_nanos)?
+            && let Some(neighbors) = self.search_index(filter, selectivity, exact_nanos)?
         {
             return Ok(neighbors);
         }
@@ -75,11 +75,12 @@ impl KnnSearch<'_, '_> {
     }
 
     /// Returns `None` once the rejected entries have cost `limit_nanos`.
-    fn search_index(&self, filter: &Filter<'_>, limit_nanos: f64) -> Result<Option<Vec<Neighbor>>> {
+    fn search_index(&self, filter: &Filter<'_>, selectivity: f64, limit_nanos: f64) -> Result<Option<Vec<Neighbor>>> {
         let query = VectorQuery {
             vector: self.vector,
             neighbor_count: self.neighbor_count,
             expected_result_count: self.expected_result_count,
+            selectivity: selectivity as f32,
             max_version: self.context.snapshot.get_version(),
         };
         let rejected_count = Cell::new(0);

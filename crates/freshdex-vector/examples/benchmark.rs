@@ -253,6 +253,7 @@ fn main() {
         let ground_truth = compute_ground_truth(&dataset, &arguments, filter);
         let search_shards = |query_index: usize| {
             let query = VectorQuery {
+                selectivity: filter.selectivity,
                 vector: dataset.get_vector(arguments.rows + query_index),
                 neighbor_count: arguments.neighbors,
                 expected_result_count: arguments.neighbors.div_ceil(arguments.shards),

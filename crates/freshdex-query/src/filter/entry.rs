@@ -36,7 +36,7 @@ impl freshdex_text::EntryFilter for LiveMatchFilter<'_> {
     }
 }
 
-/// Counts the entries that `filter` rejects.
+/// Counts the entries that `filter` rejects, and screens rows by their attributes, which exist for dead rows too.
 pub(crate) struct CountingFilter<'a> {
     pub filter: LiveMatchFilter<'a>,
     pub rejected_count: &'a Cell<u32>,
@@ -51,5 +51,15 @@ impl freshdex_vector::EntryFilter for CountingFilter<'_> {
 
     fn prefetch_candidate(&self, entry: EntryId) {
         self.filter.prefetch_row(entry.row_id);
+    }
+
+    fn screen_rows(&mut self, row_ids: &mut Vec<RowId>) {
+        let row_count = row_ids.len();
+        for conjunct in self.filter.filter.get_conjuncts() {
+            if let Filter::Attribute(filter) = conjunct {
+                filter.retain_matches(row_ids);
+            }
+        }
+        self.rejected_count.set(self.rejected_count.get() + (row_count - row_ids.len()) as u32);
     }
 }

@@ -9,6 +9,8 @@ use super::{LANE_COUNT, Lanes, define_kernel};
 pub const EXCLUDED: f32 = f32::INFINITY;
 
 const MAX_BISECTION_STEPS: usize = 24;
+/// The number of keys below the threshold in a sample.
+const SAMPLED_KEY_COUNT: usize = 64;
 
 /// Returns `value` as a finite key. Overflow and NaN come from huge components and must not exclude an entry.
 #[inline(always)]
@@ -83,30 +85,45 @@ fn convert_order(key: f32) -> i64 {
     i64::from(bits ^ ((bits >> 31) as u32 >> 1) as i32)
 }
 
+/// Returns a key at or below `limit` that at least `count` keys do not exceed, and except for ties at most a quarter
+/// more. Returns `None` if `limit` already has no more keys than that.
+fn find_threshold(keys: &[Lanes], count: usize, limit: f32) -> Option<f32> {
+    let max_count = count.saturating_add(count / 4);
+    if count_at_most(keys, limit) <= max_count {
+        return None;
+    }
+    let (mut lower, mut upper) = find_key_range(keys, limit);
+    for _ in 0..MAX_BISECTION_STEPS {
+        let middle = lower * 0.5 + upper * 0.5;
+        let middle_count = count_at_most(keys, middle);
+        *(if middle_count < count { &mut lower } else { &mut upper }) = middle;
+        if (count..=max_count).contains(&middle_count) {
+            break;
+        }
+    }
+    Some(upper)
+}
+
 /// Replaces `taken` with the smallest keys that are at most `limit` and their indexes, in ascending order, and
 /// excludes them from `keys`. Takes at least `count` keys if they exist, and except for ties at most a quarter more.
 pub fn take_smallest(keys: &mut [Lanes], count: usize, limit: f32, taken: &mut Vec<(f32, u32)>) {
+    let limit = clamp_key(limit);
     taken.clear();
-    let max_count = count.saturating_add(count / 4);
-    let mut upper = clamp_key(limit);
-    match count_at_most(keys, upper) {
-        0 => return,
-        available_count if available_count > max_count => {
-            let mut lower;
-            (lower, upper) = find_key_range(keys, upper);
-            for _ in 0..MAX_BISECTION_STEPS {
-                let middle = lower * 0.5 + upper * 0.5;
-                let middle_count = count_at_most(keys, middle);
-                *(if middle_count < count { &mut lower } else { &mut upper }) = middle;
-                if (count..=max_count).contains(&middle_count) {
-                    break;
-                }
-            }
-        }
-        _ => {}
-    }
-    take_at_most(keys, upper, taken);
+    take_at_most(keys, find_threshold(keys, count, limit).unwrap_or(limit), taken);
     taken.sort_unstable_by_key(|(key, index)| convert_order(*key) << 32 | i64::from(*index));
+}
+
+/// Like [`take_smallest`], but `taken` is in the order of the indexes, and a large `count` is met only approximately,
+/// from a sample. Returns false if no key at or below `limit` remains.
+pub fn take_small_keys(keys: &mut [Lanes], count: usize, limit: f32, taken: &mut Vec<(f32, u32)>) -> bool {
+    let limit = clamp_key(limit);
+    let threshold = match count / SAMPLED_KEY_COUNT {
+        0 | 1 => find_threshold(keys, count, limit),
+        stride => find_threshold(&Vec::from_iter(keys.iter().copied().step_by(stride)), SAMPLED_KEY_COUNT, limit),
+    };
+    taken.clear();
+    take_at_most(keys, threshold.unwrap_or(limit), taken);
+    threshold.is_some()
 }
 
 #[cfg(test)]
@@ -133,6 +150,23 @@ mod tests {
                 selected.extend_from_slice(&taken);
             }
         });
+        let mut expected: Vec<(f32, u32)> = values.iter().copied().zip(0..).filter(|(key, _)| *key <= 0.5).collect();
+        expected.sort_by(|left, right| left.0.total_cmp(&right.0));
+        assert_eq!(selected, expected);
+    }
+
+    #[test]
+    fn sampled_selection_returns_each_key_below_the_limit_once_in_ascending_batches() {
+        let values = generate_values(2, 400 * LANE_COUNT);
+        let mut keys = vec![Lanes::ZERO; 400];
+        flatten_lanes_mut(&mut keys).copy_from_slice(&values);
+        let (mut selected, mut taken, mut has_more) = (Vec::new(), Vec::new(), true);
+        while has_more {
+            has_more = take_small_keys(&mut keys, 300, 0.5, &mut taken);
+            assert!(taken.len() < 900 && taken.is_sorted_by_key(|(_, index)| index));
+            taken.sort_by(|left, right| left.0.total_cmp(&right.0));
+            selected.extend_from_slice(&taken);
+        }
         let mut expected: Vec<(f32, u32)> = values.iter().copied().zip(0..).filter(|(key, _)| *key <= 0.5).collect();
         expected.sort_by(|left, right| left.0.total_cmp(&right.0));
         assert_eq!(selected, expected);

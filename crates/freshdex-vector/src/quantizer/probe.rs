@@ -76,6 +76,7 @@ pub struct ProbeSequence<'a> {
     first_cells: Vec<u32>,
     expanded_cell_count: usize,
     probed_cell_count: usize,
+    min_round_cell_count: usize,
     reference_key: f32,
     reference_squared_distance: f32,
     relative_point: Vec<f32>,
@@ -101,6 +102,7 @@ impl<'a> ProbeSequence<'a> {
             first_cells: Vec::with_capacity(256),
             expanded_cell_count: 0,
             probed_cell_count: 0,
+            min_round_cell_count: FIRST_ROUND_CELL_COUNT,
             reference_key: 0.0,
             reference_squared_distance: 0.0,
             relative_point: Vec::new(),
@@ -108,10 +110,15 @@ impl<'a> ProbeSequence<'a> {
         }
     }
 
+    /// Makes the first rounds `factor` times as large.
+    pub fn with_round_factor(self, factor: f32) -> Self {
+        Self { min_round_cell_count: (FIRST_ROUND_CELL_COUNT as f32 * factor.max(1.0)) as usize, ..self }
+    }
+
     /// Replaces `probes` with the cells of the next round, half as many as before it, or with none at the end.
     pub fn take_cells(&mut self, probes: &mut Vec<CellProbe>) {
         let first_rank = self.probed_cell_count;
-        let count = (first_rank / 2).max(FIRST_ROUND_CELL_COUNT);
+        let count = (first_rank / 2).max(self.min_round_cell_count);
         let factor = if self.quantizer.subspace.is_some() { SUBSPACE_EXPANSION_FACTOR } else { EXPANSION_FACTOR };
         self.expand_groups((first_rank + count) * factor);
         take_smallest(&mut self.cell_keys, count, f32::MAX, &mut self.taken);

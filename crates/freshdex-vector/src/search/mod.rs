@@ -1,22 +1,24 @@
 //! Approximate nearest-neighbor search over a source list.
 //!
 //! A search proceeds in rounds. Each round scans the next cells and gives every entry a *key*, a probable lower bound
-//! of its distance. Entries are then filtered and scored exactly in key order, while their key is below the k-th
-//! distance. Invariant: until k entries are accepted, no entry is skipped and probing continues, so a search returns
+//! of its distance. Entries with small keys are then filtered in storage order, and the accepted ones are scored
+//! exactly in key order, while their key is below the k-th distance.
+//!
+//! Invariant: until k entries are accepted, no entry is skipped and probing continues, so a search returns
 //! k neighbors whenever they exist. After that, the quantizer's calibration decides how far to probe.
 
 mod cost;
 mod reranker;
 mod scanner;
 
-use freshdex_core::{EntryId, Error, Result, Version};
+use freshdex_core::{EntryId, Error, Result, RowId, Version};
 
 pub use self::cost::{estimate_exact_cost_ns, estimate_search_cost_ns};
-use self::reranker::Reranker;
+use self::reranker::{MAX_BATCH_SIZE, Reranker};
 use self::scanner::Scanner;
 use crate::kernels::flatten_lanes;
 use crate::kernels::scan::LookupTables;
-use crate::kernels::select::{clamp_key, take_smallest};
+use crate::kernels::select::{clamp_key, take_small_keys};
 use crate::quantizer::{CellProbe, ProbeSequence, TransformedQuery};
 use crate::{ExactScorer, Quantizer, VectorSource, VectorStore};
 
@@ -36,6 +38,9 @@ pub trait EntryFilter {
 
     /// Called for a batch of entries before their `accept_candidate` calls, so that cache misses can overlap.
     fn prefetch_candidate(&self, _entry: EntryId) {}
+
+    /// May remove rows whose entries would all be rejected, keeping the order. Called first, if most are rejected.
+    fn screen_rows(&mut self, _row_ids: &mut Vec<RowId>) {}
 }
 
 impl<F: FnMut(EntryId) -> bool> EntryFilter for F {
@@ -52,6 +57,8 @@ pub struct VectorQuery<'a> {
     /// How many of these neighbors are expected in the result of all shards. A smaller value saves work, and
     /// lowers the recall of the neighbors beyond twice this count.
     pub expected_result_count: usize,
+    /// An estimate of the fraction of the entries that the filter accepts, which sizes the first steps.
+    pub selectivity: f32,
     /// Entries with a higher version are skipped.
     pub max_version: Version,
 }
@@ -91,6 +98,7 @@ pub fn search(
         probed_cell_count: 0,
         taken: Vec::with_capacity(64),
         candidates: Vec::with_capacity(32),
+        accepted: Vec::with_capacity(32),
     };
     for group in groups.iter().filter(|_| query.neighbor_count > 0) {
         search.search_group(group)?;
@@ -116,6 +124,13 @@ fn group_by_quantizer(sources: &[VectorSource]) -> Vec<Vec<&VectorSource>> {
     groups
 }
 
+#[derive(Clone, Copy)]
+struct Candidate {
+    key: f32,
+    entry: EntryId,
+    probe_rank: u32,
+}
+
 struct Search<'a, F> {
     query: &'a VectorQuery<'a>,
     /// In all groups.
@@ -125,7 +140,8 @@ struct Search<'a, F> {
     /// In all groups so far.
     probed_cell_count: u32,
     taken: Vec<(f32, u32)>,
-    candidates: Vec<(EntryId, u32)>,
+    candidates: Vec<Candidate>,
+    accepted: Vec<Candidate>,
 }
 
 impl<F: EntryFilter> Search<'_, F> {
@@ -135,8 +151,11 @@ impl<F: EntryFilter> Search<'_, F> {
         let max_probe_count = (MAX_SCAN_ENTRY_COUNT * quantizer.get_cell_count()).div_ceil(count_entries(sources));
         let query = TransformedQuery::new(quantizer, self.query.vector);
         let distance_factor = query.distance_factor;
-        let mut scanner = Scanner::new(sources, LookupTables::new(flatten_lanes(&query.vector)));
-        let mut sequence = ProbeSequence::new(quantizer, query);
+        let lookup_tables = LookupTables::new(flatten_lanes(&query.vector));
+        let mut scanner = Scanner::new(sources, lookup_tables, 3 * self.estimate_candidate_count());
+        // A first round with few accepted entries gives a loose limit, and the next rounds then test too many.
+        let round_factor = self.reranker.get_rejection_factor().sqrt();
+        let mut sequence = ProbeSequence::new(quantizer, query).with_round_factor(round_factor);
         let first_rank = self.probed_cell_count;
         let mut pending_probes: Vec<CellProbe> = Vec::with_capacity(64);
         loop {
@@ -179,31 +198,52 @@ impl<F: EntryFilter> Search<'_, F> {
         quantizer.compute_gap_limit(neighbor_rank / self.entry_count as f32)
     }
 
-    /// Reranks the entries of the last scan in key order, until their keys exceed the k-th distance.
+    /// Filters the entries of the last scan in growing bands of keys, until the keys exceed the k-th distance.
     fn rerank_keys(
         &mut self,
         scanner: &mut Scanner,
         distance_factor: f32,
         get_rank: impl Fn(usize) -> u32,
     ) -> Result<()> {
-        let mut take_count = MIN_CANDIDATE_COUNT.max(self.reranker.get_batch_size());
+        let mut take_count = self.estimate_candidate_count();
         loop {
-            take_smallest(&mut scanner.keys, take_count, self.get_key_limit(distance_factor), &mut self.taken);
-            let mut pending = &self.taken[..];
-            loop {
+            let key_limit = self.get_key_limit(distance_factor);
+            let has_more = take_small_keys(&mut scanner.keys, take_count, key_limit, &mut self.taken);
+            (self.check_budget)()?;
+            self.accepted.clear();
+            for keys in self.taken.chunks(MAX_BATCH_SIZE) {
+                scanner.resolve_entries(keys, &get_rank, &mut self.candidates);
+                self.reranker.filter_candidates(&mut self.candidates);
+                self.accepted.extend_from_slice(&self.candidates);
                 (self.check_budget)()?;
-                let key_limit = self.get_key_limit(distance_factor);
-                let batch_size =
-                    pending.partition_point(|(key, _)| *key <= key_limit).min(self.reranker.get_batch_size());
-                let Some(batch) = pending.split_off(..batch_size).filter(|batch| !batch.is_empty()) else { break };
-                scanner.resolve_entries(batch.iter().map(|(_, key_index)| *key_index), &mut self.candidates);
-                self.candidates.iter_mut().for_each(|(_, probe)| *probe = get_rank(*probe as usize));
-                self.reranker.rerank_candidates(&mut self.candidates)?;
             }
-            if self.taken.len() < take_count || !pending.is_empty() {
+            if !self.score_accepted(distance_factor)? || !has_more {
                 return Ok(());
             }
-            take_count *= 2;
+            take_count = (take_count * 2).min(MAX_SCAN_ENTRY_COUNT);
+        }
+    }
+
+    /// Returns how many entries probably yield a batch of accepted ones.
+    fn estimate_candidate_count(&self) -> usize {
+        let count = (self.reranker.get_batch_size() as f32 * self.reranker.get_rejection_factor()) as usize;
+        (count + count / 2).clamp(MIN_CANDIDATE_COUNT, MAX_SCAN_ENTRY_COUNT)
+    }
+
+    /// Scores the accepted entries in key order. Returns false if it stopped at a key above the k-th distance.
+    fn score_accepted(&mut self, distance_factor: f32) -> Result<bool> {
+        self.accepted.sort_unstable_by(|left, right| left.key.total_cmp(&right.key));
+        let mut pending = &self.accepted[..];
+        loop {
+            let key_limit = self.get_key_limit(distance_factor);
+            let competitive_count = pending.partition_point(|candidate| candidate.key <= key_limit);
+            let (batch, remainder) = pending.split_at(competitive_count.min(self.reranker.get_batch_size()));
+            if batch.is_empty() {
+                return Ok(remainder.is_empty());
+            }
+            self.reranker.score_candidates(batch)?;
+            (self.check_budget)()?;
+            pending = remainder;
         }
     }
 }

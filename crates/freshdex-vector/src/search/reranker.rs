@@ -3,9 +3,9 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 
-use freshdex_core::{EntryId, Error, Result, Version};
+use freshdex_core::{EntryId, Error, Result, RowId, Version};
 
-use super::{EntryFilter, Neighbor, VectorQuery};
+use super::{Candidate, EntryFilter, Neighbor, VectorQuery};
 use crate::store::visit_vectors;
 use crate::{ExactScorer, VectorStore};
 
@@ -60,7 +60,9 @@ impl TopEntries {
 /// A shard rarely holds more than this multiple of its expected share of a result.
 const RESULT_COUNT_FACTOR: usize = 2;
 const MIN_BATCH_SIZE: usize = 8;
-const MAX_BATCH_SIZE: usize = 256;
+pub const MAX_BATCH_SIZE: usize = 256;
+const MIN_SELECTIVITY: f32 = 1e-3;
+const MIN_SCREENED_REJECTION_FACTOR: f32 = 2.0;
 
 pub struct Reranker<'a, F> {
     scorer: ExactScorer,
@@ -73,6 +75,7 @@ pub struct Reranker<'a, F> {
     leading_neighbors: TopEntries,
     tested_count: usize,
     accepted_count: usize,
+    screened_rows: Vec<RowId>,
     accepted_entries: Vec<EntryId>,
 }
 
@@ -88,8 +91,10 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
             leading_neighbors: TopEntries::new(
                 query.expected_result_count.max(1).saturating_mul(RESULT_COUNT_FACTOR).min(query.neighbor_count),
             ),
-            tested_count: 0,
-            accepted_count: 0,
+            // One accepted entry at the estimated selectivity, until the filter shows its own.
+            tested_count: query.selectivity.clamp(MIN_SELECTIVITY, 1.0).recip() as usize,
+            accepted_count: 1,
+            screened_rows: Vec::new(),
             accepted_entries: Vec::with_capacity(32),
         }
     }
@@ -100,16 +105,14 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
         self.leading_neighbors.heap.peek().filter(|_| is_full).map(|worst| worst.distance)
     }
 
-    /// Returns how many candidates to rerank before the distance limit is read again: enough for the missing
-    /// neighbors at the filter's acceptance rate so far.
+    /// Returns how many accepted candidates to score before the distance limit is read again.
     pub fn get_batch_size(&self) -> usize {
-        let missing_count = (self.neighbors.capacity - self.neighbors.heap.len()).clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE);
-        ((missing_count as f32 * self.get_rejection_factor()) as usize).min(MAX_BATCH_SIZE)
+        (self.neighbors.capacity - self.neighbors.heap.len()).clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE)
     }
 
     /// Returns the number of entries that the filter tested per entry that it accepted.
     pub fn get_rejection_factor(&self) -> f32 {
-        (self.tested_count + 1) as f32 / (self.accepted_count + 1) as f32
+        self.tested_count as f32 / self.accepted_count as f32
     }
 
     /// Returns the number of current neighbors whose probe rank is at least `min_rank`.
@@ -117,20 +120,33 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
         self.neighbors.heap.iter().filter(|neighbor| neighbor.probe_rank >= min_rank).count()
     }
 
-    /// Filters and scores `candidates`, each given with its probe rank, and removes the rejected ones.
-    pub fn rerank_candidates(&mut self, candidates: &mut Vec<(EntryId, u32)>) -> Result<()> {
+    /// Removes the rejected ones from `candidates`.
+    pub fn filter_candidates(&mut self, candidates: &mut Vec<Candidate>) {
+        // Screening adds a round of cache misses, and saves those of the entries that it removes.
+        let is_screened = self.get_rejection_factor() >= MIN_SCREENED_REJECTION_FACTOR;
         self.tested_count += candidates.len();
-        candidates.retain(|(entry, _)| entry.version <= self.max_version);
-        candidates.iter().for_each(|(entry, _)| self.filter.prefetch_candidate(*entry));
-        candidates.retain(|(entry, _)| self.filter.accept_candidate(*entry));
+        candidates.retain(|candidate| candidate.entry.version <= self.max_version);
+        if is_screened {
+            self.screened_rows.clear();
+            self.screened_rows.extend(candidates.iter().map(|candidate| candidate.entry.row_id));
+            self.filter.screen_rows(&mut self.screened_rows);
+            let mut row_ids = self.screened_rows.iter().peekable();
+            candidates.retain(|candidate| row_ids.next_if_eq(&&candidate.entry.row_id).is_some());
+        }
+        candidates.iter().for_each(|candidate| self.filter.prefetch_candidate(candidate.entry));
+        candidates.retain(|candidate| self.filter.accept_candidate(candidate.entry));
         self.accepted_count += candidates.len();
+    }
+
+    /// Scores `candidates`, which the filter has accepted.
+    pub fn score_candidates(&mut self, candidates: &[Candidate]) -> Result<()> {
         self.accepted_entries.clear();
-        self.accepted_entries.extend(candidates.iter().map(|(entry, _)| *entry));
+        self.accepted_entries.extend(candidates.iter().map(|candidate| candidate.entry));
 
         let mut scored_count = 0;
         visit_vectors(self.vectors, self.dimension, &self.accepted_entries, |index, vector| {
             scored_count += 1;
-            let (entry, probe_rank) = candidates[index];
+            let Candidate { entry, probe_rank, .. } = candidates[index];
             let ranked = RankedEntry { distance: self.scorer.compute_distance(vector), entry, probe_rank };
             self.neighbors.insert_entry(ranked);
             self.leading_neighbors.insert_entry(ranked);

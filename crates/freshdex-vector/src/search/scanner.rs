@@ -7,8 +7,8 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use foldhash::fast::FixedState;
-use freshdex_core::EntryId;
 
+use super::Candidate;
 use crate::kernels::factors::unpack_scale;
 use crate::kernels::scan::{LookupTables, RangeScan};
 use crate::kernels::select::clamp_key;
@@ -39,14 +39,15 @@ pub struct Scanner<'a> {
     /// Grows while it is gathered, as each memtable node adds its successor.
     record_origins: Vec<Origin>,
     gathered_blocks: Vec<Lanes>,
-    candidate_origins: Vec<Origin>,
-    /// Pairs of source index and ordinal.
-    resolved_entries: HashSet<(u32, u32), FixedState>,
+    /// With their keys.
+    candidate_origins: Vec<(f32, Origin)>,
+    /// The source index in the high half, and the ordinal.
+    resolved_entries: HashSet<u64, FixedState>,
 }
 
 impl<'a> Scanner<'a> {
     /// `sources` share one quantizer.
-    pub fn new(sources: &'a [&'a VectorSource], lookup_tables: LookupTables) -> Self {
+    pub fn new(sources: &'a [&'a VectorSource], lookup_tables: LookupTables, expected_candidate_count: usize) -> Self {
         Self {
             sources,
             lookup_tables,
@@ -57,7 +58,7 @@ impl<'a> Scanner<'a> {
             record_origins: Vec::with_capacity(256),
             gathered_blocks: Vec::new(),
             candidate_origins: Vec::with_capacity(32),
-            resolved_entries: HashSet::with_capacity_and_hasher(64, FixedState::default()),
+            resolved_entries: HashSet::with_capacity_and_hasher(expected_candidate_count, FixedState::default()),
         }
     }
 
@@ -84,34 +85,48 @@ impl<'a> Scanner<'a> {
         }
     }
 
-    /// Replaces `candidates` with the entries of the keys at `key_indexes`, except those that an earlier call returned
-    /// through their other record. Each comes with the index of its probe.
-    pub fn resolve_entries(&mut self, key_indexes: impl Iterator<Item = u32>, candidates: &mut Vec<(EntryId, u32)>) {
-        let mut origins = std::mem::take(&mut self.candidate_origins);
-        origins.clear();
-        origins.extend(key_indexes.map(|key_index| self.get_origin(key_index)));
+    /// Replaces `candidates` with the entries of `keys`, which ascend by index, except those that an earlier call
+    /// returned through their other record. `get_rank` converts the index of a probe to its rank.
+    pub fn resolve_entries(
+        &mut self,
+        keys: &[(f32, u32)],
+        get_rank: impl Fn(usize) -> u32,
+        candidates: &mut Vec<Candidate>,
+    ) {
+        self.locate_keys(keys);
         let get_source = |origin: &Origin| self.sources[origin.source_index as usize];
-        origins.iter().for_each(|origin| get_source(origin).prefetch_ordinal(origin.position));
-        origins
-            .iter()
-            .for_each(|origin| get_source(origin).prefetch_entry(get_source(origin).get_ordinal(origin.position)));
+        let origins = &mut self.candidate_origins;
+        origins.iter().for_each(|(_, origin)| get_source(origin).prefetch_ordinal(origin.position));
+        self.resolved_entries.reserve(origins.len());
+        origins.retain_mut(|(_, origin)| {
+            // The position holds the ordinal from here on.
+            origin.position = get_source(origin).get_ordinal(origin.position);
+            get_source(origin).prefetch_entry(origin.position);
+            self.resolved_entries.insert(u64::from(origin.source_index) << 32 | u64::from(origin.position))
+        });
         candidates.clear();
-        for origin in &origins {
-            let ordinal = get_source(origin).get_ordinal(origin.position);
-            if self.resolved_entries.insert((origin.source_index, ordinal)) {
-                candidates.push((get_source(origin).get_entry(ordinal), origin.probe_index));
-            }
-        }
-        self.candidate_origins = origins;
+        candidates.extend(origins.iter().map(|(key, origin)| Candidate {
+            key: *key,
+            entry: get_source(origin).get_entry(origin.position),
+            probe_rank: get_rank(origin.probe_index as usize),
+        }));
     }
 
-    fn get_origin(&self, key_index: u32) -> Origin {
-        if let Some(record_index) = key_index.checked_sub(self.block_key_count) {
-            return self.record_origins[record_index as usize];
-        }
-        let range_count = self.range_origins.partition_point(|(first_key_index, _)| *first_key_index <= key_index);
-        let (first_key_index, origin) = self.range_origins[range_count - 1];
-        Origin { position: origin.position + key_index - first_key_index, ..origin }
+    /// Replaces `candidate_origins` with those of `keys`, which ascend by index.
+    fn locate_keys(&mut self, keys: &[(f32, u32)]) {
+        let first_index = keys.first().map_or(0, |(_, key_index)| *key_index);
+        let mut range_count = self.range_origins.partition_point(|(start, _)| *start <= first_index);
+        self.candidate_origins.clear();
+        self.candidate_origins.extend(keys.iter().map(|&(key, key_index)| {
+            if let Some(record_index) = key_index.checked_sub(self.block_key_count) {
+                return (key, self.record_origins[record_index as usize]);
+            }
+            while self.range_origins.get(range_count).is_some_and(|(start, _)| *start <= key_index) {
+                range_count += 1;
+            }
+            let (start, origin) = self.range_origins[range_count - 1];
+            (key, Origin { position: origin.position + key_index - start, ..origin })
+        }));
     }
 
     fn locate_records(&mut self, probes: &[CellProbe]) {

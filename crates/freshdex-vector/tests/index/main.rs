@@ -38,7 +38,13 @@ fn build_tiers(dataset: &Dataset, quantizer: &Arc<Quantizer>, row_count: usize) 
 }
 
 fn create_query(vector: &[f32], neighbor_count: usize) -> VectorQuery<'_> {
-    VectorQuery { vector, neighbor_count, expected_result_count: neighbor_count, max_version: u64::MAX }
+    VectorQuery {
+        vector,
+        neighbor_count,
+        expected_result_count: neighbor_count,
+        selectivity: 1.0,
+        max_version: u64::MAX,
+    }
 }
 
 fn search_rows(
