@@ -24,7 +24,7 @@ use crate::vector_scan::score_rows;
 const UNPLANNED_COST_RATIO: f64 = 10.0;
 
 /// Estimated cost of an index entry that the filter rejects, with its share of scanning and selection.
-const REJECTION_NANOS: f64 = 200.0;
+const REJECTION_NANOS: f64 = 70.0;
 
 /// Estimated work of the index search between two of its budget checks.
 const RERANK_BATCH_NANOS: u64 = 20_000;

@@ -150,6 +150,11 @@ impl Centroids {
         self.group_points.append_distances(point, distances);
     }
 
+    /// Prefetches the addresses that [`Self::prefetch_group`] needs.
+    pub fn prefetch_group_header(&self, group_index: usize) {
+        prefetch_slice(&self.groups[group_index..=group_index]);
+    }
+
     pub fn prefetch_group(&self, group_index: usize) {
         let group = &self.groups[group_index];
         prefetch_slice(&group.centroid);

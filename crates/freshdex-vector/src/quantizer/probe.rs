@@ -14,6 +14,7 @@ const EXPANSION_FACTOR: usize = 16;
 /// The same for centroids in a subspace, which cost less.
 const SUBSPACE_EXPANSION_FACTOR: usize = 32;
 const MIN_EXPANDED_GROUP_COUNT: usize = 8;
+const PREFETCHED_GROUP_COUNT: usize = 3;
 /// A key is the estimated distance minus this many standard deviations of its error.
 const ERROR_MARGIN: f32 = 1.8;
 
@@ -177,10 +178,11 @@ impl<'a> ProbeSequence<'a> {
         while self.expanded_cell_count < cell_count {
             let group_count = (cell_count - self.expanded_cell_count).div_ceil(mean_group_size);
             take_smallest(&mut self.group_keys, group_count, f32::MAX, &mut self.taken);
-            for (index, &(_, group_index)) in self.taken.iter().enumerate() {
-                if let Some(&(_, next_group_index)) = self.taken.get(index + 1) {
-                    centroids.prefetch_group(next_group_index as usize);
-                }
+            self.taken.iter().for_each(|&(_, group_index)| centroids.prefetch_group_header(group_index as usize));
+            let mut later_groups = self.taken.iter().map(|&(_, group_index)| group_index as usize);
+            later_groups.by_ref().take(PREFETCHED_GROUP_COUNT).for_each(|later| centroids.prefetch_group(later));
+            for &(_, group_index) in &self.taken {
+                later_groups.next().inspect(|&later| centroids.prefetch_group(later));
                 let (group_index, start) = (group_index as usize, self.cell_keys.len());
                 let cells = centroids.get_cell_range(group_index);
                 centroids.append_cell_distances(

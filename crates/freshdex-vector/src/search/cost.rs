@@ -1,17 +1,17 @@
 //! Cost estimates with which a planner chooses between approximate and exact search.
 //!
-//! The constants are fitted to the `benchmark` example. Only the ratio of the two estimates matters.
+//! The constants are fitted to the `query_benchmark` example of `freshdex-query`. Only the ratio of the two estimates matters.
 
 use super::{count_entries, group_by_quantizer};
 use crate::VectorSource;
 
-const SEARCH_SETUP_NS: f64 = 15_000.0;
+const SEARCH_SETUP_NS: f64 = 25_000.0;
 /// A search for the 10 nearest of `n` entries scans this many times `sqrt(n)` records.
 const SCANNED_RECORD_FACTOR: f64 = 18.0;
 /// The scanned records grow with this power of the rank of the k-th neighbor.
 const SCAN_GROWTH_EXPONENT: f64 = 0.45;
-const SCAN_NS_PER_WORD: f64 = 0.8;
-const FILTER_NS_PER_ENTRY: f64 = 100.0;
+const SCAN_NS_PER_WORD: f64 = 0.4;
+const FILTER_NS_PER_ENTRY: f64 = 35.0;
 const EXACT_NS_PER_ROW: f64 = 60.0;
 const EXACT_NS_PER_COMPONENT: f64 = 0.4;
 /// The number of entries that are filtered and reranked per returned neighbor, without a filter.

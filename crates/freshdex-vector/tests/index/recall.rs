@@ -1,8 +1,10 @@
 //! Recall across distributions, filters and states of the quantizer, and the retraining rule.
 
 use freshdex_core::schema::VectorSpace;
+use freshdex_core::{EntryId, RowId};
 use freshdex_vector::{
-    MIN_TRAINING_ROW_COUNT, VectorQuery, VectorSource, estimate_exact_cost_ns, estimate_search_cost_ns,
+    EntryFilter, MIN_TRAINING_ROW_COUNT, VectorQuery, VectorSource, estimate_exact_cost_ns, estimate_search_cost_ns,
+    search,
 };
 
 use crate::dataset::{Dataset, Distribution, compute_recall, open_segment};
@@ -70,6 +72,36 @@ fn recall_holds_with_selective_and_correlated_filters() {
             < estimate_search_cost_ns(&sources, 10, selectivity)
     };
     assert!(is_exact_cheaper(0.001) && !is_exact_cheaper(1.0));
+}
+
+/// Accepts one row in 100, and screens out most of the others.
+struct ScreeningFilter;
+
+impl EntryFilter for ScreeningFilter {
+    fn accept_candidate(&mut self, entry: EntryId) -> bool {
+        entry.row_id.is_multiple_of(100)
+    }
+
+    fn screen_rows(&mut self, row_ids: &mut Vec<RowId>) {
+        row_ids.retain(|row_id| row_id.is_multiple_of(20));
+    }
+}
+
+#[test]
+fn screening_changes_no_result_and_recall_holds_for_any_selectivity_estimate() {
+    let dataset = generate_dataset(VectorSpace::L2, Distribution::REFERENCE, ROW_COUNT + QUERY_COUNT);
+    let sources = build_tiers(&dataset, &dataset.train_quantizer(0..ROW_COUNT), ROW_COUNT);
+    for selectivity in [0.0, 0.01, 0.3] {
+        let mut recall = 0.0;
+        for query_row in ROW_COUNT..ROW_COUNT + QUERY_COUNT {
+            let query = VectorQuery { selectivity, ..create_query(dataset.get_vector(query_row), 10) };
+            let actual = search(&sources, &query, ScreeningFilter, &dataset, &|| Ok(())).unwrap();
+            assert_eq!(actual, search_rows(&dataset, &sources, &query, |row| row % 100 == 0));
+            let expected = dataset.search_exactly(query.vector, 10, (0..ROW_COUNT).step_by(100));
+            recall += compute_recall(&actual, &expected) / QUERY_COUNT as f64;
+        }
+        assert!(recall >= 0.95, "recall {recall} with selectivity {selectivity}");
+    }
 }
 
 #[test]
