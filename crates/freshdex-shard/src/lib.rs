@@ -34,6 +34,6 @@ pub use manifest::{TableEdit, TableManifest};
 pub use merge::{Job, MergeGoal};
 pub use options::{FileLimits, ShardOptions};
 pub use ordered::{IndexEntry, IndexKey};
-pub use read::{AttributeIndex, IndexRanges, IndexScan, RowReader, Snapshot, TextIndex, VectorIndex};
+pub use read::{AttributeIndex, IndexRanges, IndexScan, Row, RowReader, Snapshot, TextIndex, VectorIndex};
 pub use shard::{Shard, ShardOpener, ShardStatistics};
 pub use write::ShardWriter;

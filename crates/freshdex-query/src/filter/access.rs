@@ -107,11 +107,11 @@ impl<'a> IndexPath<'a> {
             .filter(|second| second.attribute.dictionary.is_none());
         let seek_limit = (estimate_scan_nanos(snapshot, filter) / SCAN_NANOS_PER_SEEK).max(4) as usize;
         let first_values = first.list_index_values(seek_limit);
-        // A keyword's key is its hash, and too many numbers are read as one range.
-        let decides_first = match first.attribute.dictionary {
-            Some(_) if first_values.is_none() => return None,
-            Some(dictionary) => !dictionary.may_have_hash_collision(),
-            None => first_values.is_some() || first.intervals.len() == 1,
+        let decides_first = match first_values {
+            Some(_) => first.has_exact_index_values(),
+            None if first.attribute.dictionary.is_some() => return None,
+            // Too many numbers are read as one range.
+            None => first.intervals.len() == 1,
         };
         let mut decided_conjuncts = [decides_first.then_some(first), None];
         let mut second_intervals = vec![(i64::MIN, i64::MAX)];
@@ -124,11 +124,8 @@ impl<'a> IndexPath<'a> {
                 decided_conjuncts[1] = Some(second);
             }
         }
-        let residual = filter.remove_conjuncts(|conjunct| match conjunct {
-            Filter::Attribute(other) => {
-                decided_conjuncts.iter().flatten().any(|&decided| std::ptr::eq(&**other, decided))
-            }
-            _ => false,
+        let residual = filter.remove_attribute_conjuncts(|conjunct| {
+            decided_conjuncts.iter().flatten().any(|&decided| std::ptr::eq(conjunct, decided))
         });
         let list_ranges = |value| second_intervals.iter().map(move |&(lower, upper)| ([value, lower], [value, upper]));
         let key_ranges: Vec<_> = match first_values {

@@ -225,6 +225,11 @@ impl<'a> AttributeFilter<'a> {
         self.intervals.first().zip(self.intervals.last()).map_or((0, -1), |(first, last)| (first.0, last.1))
     }
 
+    /// Returns whether every row that an index lists under [`Self::list_index_values`] matches. A keyword's key is its hash.
+    pub fn has_exact_index_values(&self) -> bool {
+        self.attribute.dictionary.is_none_or(|dictionary| !dictionary.may_have_hash_collision())
+    }
+
     /// Returns the matching values as index key components, unless there are more than `value_limit`.
     pub fn list_index_values(&self, value_limit: usize) -> Option<SmallVec<[i64; 2]>> {
         let cells = self.intervals.iter().flat_map(|&(lower, upper)| lower..=upper);

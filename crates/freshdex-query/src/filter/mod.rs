@@ -107,6 +107,11 @@ impl<'a> Filter<'a> {
         Self::from_conjuncts(self.get_conjuncts().iter().filter(|conjunct| !is_removed(conjunct)).cloned())
     }
 
+    /// Like [`Self::remove_conjuncts`], for the conjuncts that constrain one attribute.
+    pub fn remove_attribute_conjuncts(&self, is_removed: impl Fn(&AttributeFilter<'a>) -> bool) -> Self {
+        self.remove_conjuncts(|conjunct| matches!(conjunct, Self::Attribute(filter) if is_removed(filter)))
+    }
+
     /// Returns the text clauses at all levels.
     pub fn list_text_clauses(&self) -> Vec<&TextClause<'a>> {
         match self {

@@ -21,8 +21,8 @@ const ORDERED_ENTRY_NANOS: u64 = 60;
 /// Entries that are read, beyond four per hit, before other access paths are estimated.
 const UNPLANNED_ENTRY_COUNT: u64 = 256;
 
-/// The most entries whose rows are checked together.
-const MAX_BATCH_ENTRY_COUNT: usize = 64;
+/// The entries between two checks of the cost so far.
+const CHARGED_ENTRY_COUNT: u64 = 16;
 
 /// Ranks the matches of `filter`. Returns false, with `ranker` empty, if no index fits or if so few entries match
 /// that the scan has cost as much as the general plan will.
@@ -37,7 +37,7 @@ pub(crate) fn rank_by_ordered_index<'a>(
     let find_cursor_values = |index: AttributeIndex<'a>| match *index.get_fields() {
         [first_field, second_field] if second_field == sort_attribute.field_id => {
             let mut conjuncts = filter.list_attribute_conjuncts(first_field);
-            Some((index, conjuncts.find_map(|conjunct| conjunct.list_index_values(MAX_CURSOR_COUNT))?))
+            conjuncts.find_map(|conjunct| Some((index, Some(conjunct), conjunct.list_index_values(MAX_CURSOR_COUNT)?)))
         }
         _ => None,
     };
@@ -47,9 +47,13 @@ pub(crate) fn rank_by_ordered_index<'a>(
     let find_sorted_index = || {
         // A row with several values sorts by one that need not be in the scanned range.
         let mut indexes = context.snapshot.list_attribute_indexes().filter(|_| !has_multiple_cells);
-        indexes.find(|index| index.get_fields() == [sort_attribute.field_id]).map(|index| (index, SmallVec::new()))
+        indexes
+            .find(|index| index.get_fields() == [sort_attribute.field_id])
+            .map(|index| (index, None, SmallVec::new()))
     };
-    let Some((index, mut first_values)) = indexes.find_map(find_cursor_values).or_else(find_sorted_index) else {
+    let Some((index, first_conjunct, mut first_values)) =
+        indexes.find_map(find_cursor_values).or_else(find_sorted_index)
+    else {
         return Ok(false);
     };
     first_values.sort_unstable();
@@ -67,9 +71,16 @@ pub(crate) fn rank_by_ordered_index<'a>(
         None => {}
     }
 
+    // The key ranges decide these conjuncts.
+    let residual = filter.remove_attribute_conjuncts(|conjunct| {
+        let is_sort_range = conjunct.attribute.field_id == sort_attribute.field_id && conjunct.intervals.len() == 1;
+        is_sort_range && !has_multiple_cells
+            || first_conjunct.is_some_and(|first| std::ptr::eq(first, conjunct) && first.has_exact_index_values())
+    });
     let mut scan = OrderedScan {
         context,
         filter,
+        residual,
         index,
         offered_rows: (first_values.len() > 1).then(foldhash::HashSet::default),
         entry_count: 0,
@@ -103,6 +114,8 @@ pub(crate) fn rank_by_ordered_index<'a>(
 struct OrderedScan<'a> {
     context: SearchContext<'a>,
     filter: &'a Filter<'a>,
+    /// What the row of a live entry must still satisfy.
+    residual: Filter<'a>,
     index: AttributeIndex<'a>,
     /// With several cursors, a row with several values of the first field is found repeatedly.
     offered_rows: Option<foldhash::HashSet<RowId>>,
@@ -125,38 +138,33 @@ impl OrderedScan<'_> {
         let [lower, upper] = [cells.0, cells.1].map(|cell| first_value.map_or([cell, 0], |value| [value, cell]));
         let sort_component = usize::from(first_value.is_some());
         let mut entries = self.index.scan_range(lower, upper, is_descending);
-        let mut batch = Vec::with_capacity(MAX_BATCH_ENTRY_COUNT);
         let mut accepted_count = 0;
         loop {
-            let missing_hit_count = ranker.hit_limit.saturating_sub(accepted_count);
-            // A long scan has a selective filter, and takes larger batches.
-            let batch_entry_count =
-                (missing_hit_count + 2).max(self.entry_count as usize / 8).clamp(4, MAX_BATCH_ENTRY_COUNT);
-            let threshold = ranker.get_threshold_number().filter(|_| has_sort_values);
-            let is_competitive = |cell| {
-                threshold.is_none_or(|threshold| if is_descending { cell >= threshold } else { cell <= threshold })
-            };
-            batch.clear();
-            let batch_entries =
-                entries.by_ref().take(batch_entry_count).take_while(|entry| is_competitive(entry.key[sort_component]));
-            batch.extend(
-                batch_entries.map(|entry| entry.entry.row_id).inspect(|&row_id| self.filter.prefetch_row(row_id)),
-            );
-            for &row_id in &batch {
-                if self.filter.matches_row(row_id) && self.offered_rows.as_mut().is_none_or(|rows| rows.insert(row_id))
+            for _ in 0..CHARGED_ENTRY_COUNT {
+                let Some(entry) = entries.read_entry(|row_id| self.residual.prefetch_row(row_id)) else {
+                    return Ok(true);
+                };
+                let (row_id, number) = (entry.entry.row_id, has_sort_values.then_some(entry.key[sort_component]));
+                let follows_threshold =
+                    |(number, threshold)| if is_descending { number < threshold } else { number > threshold };
+                if number.zip(ranker.get_threshold_number()).is_some_and(follows_threshold) {
+                    return Ok(true);
+                }
+                if self.residual.matches_row(row_id)
+                    && self.offered_rows.as_mut().is_none_or(|rows| rows.insert(row_id))
                 {
-                    accepted_count += usize::from(ranker.offer_row(row_id, 0.0, None));
+                    accepted_count += usize::from(match number {
+                        Some(number) => ranker.offer_row_with_number(row_id, number),
+                        None => ranker.offer_row(row_id, 0.0, None),
+                    });
                     if yields_final_order && accepted_count >= ranker.hit_limit {
                         return Ok(true);
                     }
                 }
             }
-            if batch.len() < batch_entry_count {
-                return Ok(true);
-            }
             // The only cursor of a single-field index has to find every hit, so its rate so far predicts its length.
             let length_factor = if first_value.is_none() { ranker.hit_limit / (accepted_count + 1) } else { 1 };
-            if !self.charge_entries(batch.len() as u64, length_factor.max(1) as u64)? {
+            if !self.charge_entries(CHARGED_ENTRY_COUNT, length_factor.max(1) as u64)? {
                 return Ok(false);
             }
         }

@@ -195,6 +195,12 @@ impl<'a> Ranker<'a> {
         !self.best.get_threshold().is_none_or(is_competitive) || self.insert_row(row_id, score, tie_rank, first_cell)
     }
 
+    /// Like [`Self::offer_row`] without a score, for a row whose first sort value is known to be `number`.
+    #[inline]
+    pub(super) fn offer_row_with_number(&mut self, row_id: RowId, number: i64) -> bool {
+        self.insert_row(row_id, 0.0, None, Some(SortCell::Number(number)))
+    }
+
     fn insert_row(
         &mut self,
         row_id: RowId,

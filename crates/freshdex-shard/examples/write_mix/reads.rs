@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::ops::ControlFlow;
 
-use freshdex_shard::{Snapshot, hash_keyword};
+use freshdex_shard::{RowReader, Snapshot, hash_keyword};
 
 use crate::get_thread_cpu_time;
 use crate::workload::Workload;
@@ -22,10 +22,12 @@ pub fn measure_reads(snapshot: &Snapshot, workload: &mut Workload) {
     let embedding = snapshot.get_schema().find_member("embedding");
     measure_read("get by key, without the vector", &key_names, |key| {
         let Some(row_id) = snapshot.find_row(key) else { return 0 };
-        snapshot.prefetch_rows(&[row_id]);
-        let (row, mut member_count) = (snapshot.read_row(row_id).expect("the row exists"), 0);
-        row.visit_members(|member_id| Some(member_id) != embedding, true, |_, _| member_count += 1)
-            .expect("the row is intact");
+        let (reader, mut member_count) = (RowReader::new(snapshot, |member_id| Some(member_id) != embedding, true), 0);
+        let outcome = reader.visit_rows(&[row_id], |row| {
+            member_count = row.members.len();
+            Ok(())
+        });
+        outcome.expect("the row is readable");
         member_count
     });
     for name in ["price", "updated_at"] {

@@ -7,7 +7,7 @@ use super::{
     AttributeColumn, BLOCK_ROW_COUNT, CommitPoint, Directory, KeywordDictionary, KeywordId, SPAN_BLOCK_COUNT, Stamp,
     get_block, get_first_change_after, hash_key, list_candidate_blocks,
 };
-use crate::layout::{AttributeId, ColumnId, DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, Layout, STATE_COLUMN};
+use crate::layout::{AttributeId, ColumnId, FamilyId, KEY_COLUMN, Layout, STATE_COLUMN};
 use crate::memory::{ThinBytes, list_bits};
 
 /// Undo chains up to this length are walked without consulting the commit point's cache.
@@ -245,25 +245,6 @@ impl<'a> DirectoryView<'a> {
     /// Prefetches all cells, the keys and the keywords of `row_ids`.
     pub fn prefetch_rows(&self, row_ids: impl Iterator<Item = RowId> + Clone) {
         row_ids.clone().for_each(|row_id| self.prefetch_row(row_id));
-        self.prefetch_strings(row_ids);
-    }
-
-    /// Like [`Self::prefetch_rows`], without the stamps of indexes and vectors, which are a third of the cells.
-    pub fn prefetch_documents(&self, row_ids: &[RowId]) {
-        let layout = self.get_layout();
-        let column_ids = [KEY_COLUMN, STATE_COLUMN, DOCUMENT_VERSION_COLUMN]
-            .into_iter()
-            .chain(layout.attributes.iter().map(|attribute| attribute.cell_column))
-            .chain(layout.list_groups().map(|group| layout.families[group].stamp_column));
-        for column in column_ids.map(|column_id| &self.directory.columns[column_id]) {
-            row_ids.iter().for_each(|&row_id| column.prefetch_bits(row_id));
-        }
-        row_ids.iter().for_each(|&row_id| self.directory.block_changes.prefetch_word(get_block(row_id)));
-        self.prefetch_strings(row_ids.iter().copied());
-    }
-
-    /// Prefetches the keys and the keywords of `row_ids`, in two dependent stages.
-    fn prefetch_strings(&self, row_ids: impl Iterator<Item = RowId> + Clone) {
         let visit_keywords = |visit: fn(&KeywordDictionary<'a>, KeywordId)| {
             for attribute in (0..self.get_layout().attributes.len()).map(|id| self.get_attribute(id)) {
                 let Some(dictionary) = attribute.get_dictionary() else { continue };

@@ -22,8 +22,10 @@ const MAX_MERGED_ENTRY_COUNT: usize = 1 << 16;
 struct Arrays {
     /// From the largest to the smallest.
     segments: Vec<Arc<OrderedSegment>>,
-    /// The key, row id and version of each unsorted entry.
-    tail: Box<[[AtomicI64; 4]]>,
+    /// The first key component of each unsorted entry. Every search reads all of them from the writer's cache.
+    tail_keys: Box<[AtomicI64]>,
+    /// The second key component, the row id and the version of each unsorted entry.
+    tail: Box<[[AtomicI64; 3]]>,
     /// Publishes the tail's entries.
     tail_length: AtomicU32,
 }
@@ -31,15 +33,16 @@ struct Arrays {
 impl Arrays {
     fn read_tail(&self, lower: IndexKey, upper: IndexKey) -> Vec<PackedEntry> {
         let keys = widen_key(lower)..=widen_key(upper);
-        let mut entries: Vec<_> = (self.tail[..self.tail_length.load(Ordering::Acquire) as usize].iter())
-            .map(|words| words.each_ref().map(|word| word.load(Ordering::Relaxed)))
-            .map(|[first, second, row_id, version]| PackedEntry {
-                key: [first, second],
-                row_id: row_id as RowId,
-                version: version as Version,
-            })
-            .filter(|entry| keys.contains(&entry.get_wide_key()))
-            .collect();
+        let first_keys = self.tail_keys[..self.tail_length.load(Ordering::Acquire) as usize].iter();
+        let mut entries = Vec::new();
+        for (first, words) in first_keys.map(|word| word.load(Ordering::Relaxed)).zip(&self.tail) {
+            // One unsigned comparison, whose branch is predictable.
+            if first.wrapping_sub(lower[0]) as u64 <= upper[0].wrapping_sub(lower[0]) as u64 {
+                let [second, row_id, version] = words.each_ref().map(|word| word.load(Ordering::Relaxed));
+                let entry = PackedEntry { key: [first, second], row_id: row_id as RowId, version: version as Version };
+                entries.extend(keys.contains(&entry.get_wide_key()).then_some(entry));
+            }
+        }
         entries.sort_unstable();
         entries
     }
@@ -84,7 +87,8 @@ impl OrderedMemtableWriter {
             self.merge_tail();
         }
         let length = self.arrays.tail_length.load(Ordering::Relaxed);
-        let values = [key[0], key[1], i64::from(entry.row_id), entry.version as i64];
+        self.arrays.tail_keys[length as usize].store(key[0], Ordering::Relaxed);
+        let values = [key[1], i64::from(entry.row_id), entry.version as i64];
         for (word, value) in self.arrays.tail[length as usize].iter().zip(values) {
             word.store(value, Ordering::Relaxed);
         }
@@ -107,7 +111,8 @@ impl OrderedMemtableWriter {
             segments.push(Arc::new(OrderedSegment::Memory(entries)));
         }
         let tail = (0..TAIL_ENTRY_COUNT).map(|_| Default::default()).collect();
-        self.arrays = Arc::new(Arrays { segments, tail, tail_length: AtomicU32::new(0) });
+        let tail_keys = (0..TAIL_ENTRY_COUNT).map(|_| AtomicI64::new(0)).collect();
+        self.arrays = Arc::new(Arrays { segments, tail_keys, tail, tail_length: AtomicU32::new(0) });
         self.memtable.arrays.store(self.arrays.clone());
     }
 }

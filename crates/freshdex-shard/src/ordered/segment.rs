@@ -10,6 +10,7 @@ use freshdex_core::{EntryId, Error, Result, RowId, Version};
 use itertools::Itertools;
 
 use crate::file_store::FileTrailer;
+use crate::memory::prefetch_line;
 use crate::packed_table::{PackedTable, write_packed_table};
 
 const TRAILER: FileTrailer = FileTrailer { format_version: 1, magic: *b"FDXO" };
@@ -104,6 +105,15 @@ impl OrderedSegment {
             Self::File(table) => read_id(table, ordinal),
             Self::Memory(entries) => entries[ordinal].get_id(),
         }
+    }
+
+    /// Prefetches the entries of `ordinals`, of which a cache line holds at least two.
+    #[inline]
+    pub fn prefetch_entries(&self, ordinals: Range<usize>) {
+        ordinals.step_by(2).for_each(|ordinal| match self {
+            Self::File(table) => table.prefetch_row(ordinal),
+            Self::Memory(entries) => prefetch_line(entries.as_ptr().wrapping_add(ordinal)),
+        });
     }
 
     /// Appends [`Self::get_id`] of each of `ordinals`.

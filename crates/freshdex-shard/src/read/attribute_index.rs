@@ -11,7 +11,7 @@ use crate::ordered::{OrderedSegment, OrderedSource, PackedEntry, RangeSearch, fi
 use crate::{IndexEntry, IndexKey, Liveness};
 
 /// The number of liveness checks whose cache misses overlap.
-const PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_DISTANCE: usize = 24;
 
 /// The number of binary searches whose cache misses overlap.
 const SEARCH_WINDOW_COUNT: usize = 32;
@@ -71,6 +71,13 @@ impl<'a> AttributeIndex<'a> {
             segments.iter().map(|segment| RangeSearch::new(segment, lower, upper)).collect();
         find_range_side(&mut searches, is_descending);
         let ranges: SmallVec<[_; 16]> = searches.into_iter().map(|search| search.get_ordinals()).collect();
+        // Each segment is expected to supply its share of the first entries.
+        let total_entry_count: usize = segments.iter().map(|segment| segment.get_entry_count()).sum();
+        for (segment, Range { start, end }) in segments.iter().zip(ranges.iter().cloned()) {
+            let count =
+                (2 + 2 * PREFETCH_DISTANCE * segment.get_entry_count() / total_entry_count.max(1)).min(end - start);
+            segment.prefetch_entries(if is_descending { end - count..end } else { start..start + count });
+        }
         let mut cursors = Vec::with_capacity(segments.len());
         for (segment, ordinals) in segments.into_iter().zip(ranges).filter(|(_, ordinals)| !ordinals.is_empty()) {
             let head = segment.get_entry(if is_descending { ordinals.end - 1 } else { ordinals.start });
@@ -161,18 +168,17 @@ impl IndexScan<'_> {
         }
         Some(entry)
     }
-}
 
-impl Iterator for IndexScan<'_> {
-    type Item = IndexEntry;
-
-    fn next(&mut self) -> Option<IndexEntry> {
+    /// Like `next`. `prefetch_row` is called some entries earlier, when the row's liveness is prefetched.
+    #[inline]
+    pub fn read_entry(&mut self, prefetch_row: impl Fn(RowId)) -> Option<IndexEntry> {
         loop {
             if self.candidates.is_empty() {
                 while self.candidates.len() < PREFETCH_DISTANCE
                     && let Some(entry) = self.pop_entry()
                 {
                     self.liveness.prefetch_row(entry.row_id);
+                    prefetch_row(entry.row_id);
                     self.candidates.push(entry);
                 }
                 self.candidates.reverse();
@@ -184,5 +190,13 @@ impl Iterator for IndexScan<'_> {
             let live_version = self.liveness.get_entry(candidate.row_id).map(|entry| entry.version);
             self.last_dead_row = Some((candidate.row_id, live_version));
         }
+    }
+}
+
+impl Iterator for IndexScan<'_> {
+    type Item = IndexEntry;
+
+    fn next(&mut self) -> Option<IndexEntry> {
+        self.read_entry(|_| {})
     }
 }

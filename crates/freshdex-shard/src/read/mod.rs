@@ -3,17 +3,17 @@
 mod attribute_index;
 mod detach;
 mod row;
+mod row_reader;
 
 use std::sync::Arc;
 
 use freshdex_core::{EntryId, FieldId, IndexDefinition, RowId, Schema, Version};
 use freshdex_text::TextSource;
 use freshdex_vector::{VectorSource, VectorStore};
-use smallvec::SmallVec;
 
 pub use attribute_index::{AttributeIndex, IndexRanges, IndexScan};
-pub use row::RowReader;
-pub(crate) use row::{SourceMember, get_member_order, is_mirrored, read_group};
+pub(crate) use row::{SourceMember, get_member_order, is_mirrored, read_group, read_mirror};
+pub use row_reader::{Row, RowReader};
 
 use crate::directory::{CommitPoint, DirectoryView};
 use crate::layout::{FamilyId, FamilyKind, FieldTarget, Layout};
@@ -113,24 +113,6 @@ impl Snapshot {
     /// Returns `None` if the row does not exist.
     pub fn get_key(&self, row_id: RowId) -> Option<&str> {
         self.get_view().get_key(row_id).filter(|_| self.contains_row(row_id))
-    }
-
-    /// Overlaps the cache misses of reading the keys and the members of `row_ids`, vectors excepted.
-    pub fn prefetch_rows(&self, row_ids: &[RowId]) {
-        let view = self.get_view();
-        view.prefetch_documents(row_ids);
-        let mut lookups: SmallVec<[_; 64]> = SmallVec::new();
-        for group in self.get_layout().list_groups() {
-            let (liveness, sources) = (view.get_liveness(group), &self.sources.get_family(group).stored);
-            lookups.extend(row_ids.iter().filter_map(|&row_id| Some((sources, liveness.get_entry(row_id)?.version))));
-        }
-        let prefetch_payload = |payload: Option<&[u8]>| prefetch_bytes(payload.unwrap_or_default());
-        StoredSources::locate_in_families(&lookups, |&lookup| lookup, prefetch_payload);
-    }
-
-    /// Returns `None` if the row does not exist.
-    pub fn read_row(&self, row_id: RowId) -> Option<RowReader<'_>> {
-        self.contains_row(row_id).then(|| RowReader::new(self.get_schema(), self.get_view(), &self.sources, row_id))
     }
 
     /// Returns `None` unless the field is an attribute.

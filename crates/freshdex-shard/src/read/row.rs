@@ -1,18 +1,17 @@
-//! Reassembles the source members of a row.
+//! Where the source members of a row are stored.
 //!
 //! A member is either in the payload of its group or *mirrored*: its source value equals the single value of one of
 //! its fields, and is read from that field's column or vector family.
 
 use bumpalo::Bump;
-use freshdex_core::operation::{MemberDecoder, MemberName, SourceValue};
+use freshdex_core::operation::{MemberName, SourceValue};
 use freshdex_core::schema::{FieldKind, MemberId};
-use freshdex_core::{Error, Result, RowId, Schema, Version};
-use smallvec::SmallVec;
+use freshdex_core::{EntryId, Error, Result, RowId, Schema};
 
-use crate::KeywordId;
 use crate::directory::DirectoryView;
-use crate::layout::{DOCUMENT_VERSION_COLUMN, FamilyId, FieldTarget, STATE_COLUMN, UNMAPPED_FAMILY};
+use crate::layout::{FamilyId, FieldTarget};
 use crate::sources::SourceLists;
+use crate::{AttributeColumn, Cell, KeywordDictionary, KeywordId, MISSING_CELL, MULTIPLE_CELL};
 
 pub(crate) type SourceMember<'a> = (MemberName<'a>, SourceValue<'a>);
 
@@ -48,110 +47,89 @@ pub(crate) fn read_group<'a>(
     arena: &'a Bump,
 ) -> Result<&'a [u8]> {
     let Some(entry) = view.get_liveness(family_id).get_entry(row_id) else { return Ok(&[]) };
-    sources.get_family(family_id).stored.read_payload(entry.version, arena).ok_or_else(|| {
-        Error::internal(format!("family {} lacks the live {entry:?}", view.get_layout().families[family_id].name))
-    })
+    let payload = sources.get_family(family_id).stored.read_payload(entry.version, arena);
+    payload.ok_or_else(|| report_missing_entry(view, family_id, entry))
 }
 
-/// One existing row of a snapshot.
+#[cold]
+pub(super) fn report_missing_entry(view: DirectoryView<'_>, family_id: FamilyId, entry: EntryId) -> Error {
+    Error::internal(format!("family {} lacks the live {entry:?}", view.get_layout().families[family_id].name))
+}
+
+/// Where the value of a member is if its group's payload lacks it.
 #[derive(Clone, Copy)]
-pub struct RowReader<'a> {
-    schema: &'a Schema,
-    view: DirectoryView<'a>,
-    sources: &'a SourceLists,
-    row_id: RowId,
+pub(crate) enum Mirror<'a> {
+    Integer(AttributeColumn<'a>),
+    Boolean(AttributeColumn<'a>),
+    Keyword(AttributeColumn<'a>, KeywordDictionary<'a>),
+    Vector(FamilyId),
 }
 
-impl<'a> RowReader<'a> {
-    pub(crate) fn new(schema: &'a Schema, view: DirectoryView<'a>, sources: &'a SourceLists, row_id: RowId) -> Self {
-        Self { schema, view, sources, row_id }
-    }
-
-    pub fn get_key(&self) -> &'a str {
-        self.view.get_key(self.row_id).unwrap_or_default()
-    }
-
-    /// Returns `_version`.
-    pub fn get_document_version(&self) -> u64 {
-        self.view.read_bits(DOCUMENT_VERSION_COLUMN, self.row_id)
-    }
-
-    /// Returns `_seq_no`.
-    pub fn get_sequence_number(&self) -> Version {
-        self.view.read_stamp(STATE_COLUMN, self.row_id).get_version()
-    }
-
-    /// Visits the selected mapped members in schema order, then the unmapped ones by name. A group is read only if
-    /// one of its members is selected.
-    pub fn visit_members(
-        &self,
-        is_selected: impl Fn(MemberId) -> bool,
-        includes_unmapped: bool,
-        mut visit: impl FnMut(MemberName<'_>, SourceValue<'_>),
-    ) -> Result<()> {
-        let (layout, arena) = (self.view.get_layout(), &Bump::new());
-        let mut decoders: SmallVec<[_; 4]> = SmallVec::new();
-        for member_id in (0..layout.members.len() as MemberId).filter(|&member_id| is_selected(member_id)) {
-            let group = layout.get_member(member_id).group;
-            if !decoders.iter().any(|(decoded_group, _)| *decoded_group == group) {
-                match self.read_group(group, arena)? {
-                    [] => {}
-                    payload => decoders.push((group, MemberDecoder::new(payload).peekable())),
-                }
-            }
-            let name = MemberName::Mapped(member_id);
-            let mut stored_value = None;
-            if let Some((_, decoder)) = decoders.iter_mut().find(|(decoded_group, _)| *decoded_group == group) {
-                let is_later = |member: &Result<SourceMember>| {
-                    member.as_ref().is_ok_and(|(stored_name, _)| get_member_order(*stored_name).0 > member_id)
-                };
-                while let Some((stored_name, value)) = decoder.next_if(|member| !is_later(member)).transpose()? {
-                    stored_value = (stored_name == name).then_some(value);
-                }
-            }
-            if let Some(value) =
-                stored_value.map_or_else(|| self.read_mirror(member_id, arena), |value| Ok(Some(value)))?
-            {
-                visit(name, value);
-            }
-        }
-        if includes_unmapped {
-            for member in MemberDecoder::new(self.read_group(UNMAPPED_FAMILY, arena)?) {
-                member.map(|(name, value)| visit(name, value))?;
-            }
-        }
-        Ok(())
-    }
-
-    fn read_group<'b>(&self, family_id: FamilyId, arena: &'b Bump) -> Result<&'b [u8]>
-    where
-        'a: 'b,
-    {
-        read_group(self.view, self.sources, family_id, self.row_id, arena)
-    }
-
-    /// Returns the value of a member that is not in its group's payload.
-    pub(crate) fn read_mirror<'b>(&self, member_id: MemberId, arena: &'b Bump) -> Result<Option<SourceValue<'b>>>
-    where
-        'a: 'b,
-    {
-        let layout = self.view.get_layout();
-        let Some(field_id) = layout.get_member(member_id).mirror_field else { return Ok(None) };
-        Ok(match layout.get_field(field_id).target {
+impl<'a> Mirror<'a> {
+    pub fn find(schema: &Schema, view: DirectoryView<'a>, member_id: MemberId) -> Option<Self> {
+        let layout = view.get_layout();
+        let field_id = layout.get_member(member_id).mirror_field?;
+        match layout.get_field(field_id).target {
             FieldTarget::Attribute(attribute_id) => {
-                let column = self.view.get_attribute(attribute_id);
-                column.get_values(self.row_id).first().and_then(|&value| match column.get_dictionary() {
-                    Some(dictionary) => dictionary.get_value(value as KeywordId).map(SourceValue::String),
-                    None if self.schema.get_field(field_id).kind == FieldKind::Boolean => {
-                        Some(SourceValue::Json(if value == 0 { "false" } else { "true" }))
-                    }
-                    None => Some(SourceValue::Integer(value)),
+                let column = view.get_attribute(attribute_id);
+                Some(match column.get_dictionary() {
+                    Some(dictionary) => Self::Keyword(column, dictionary),
+                    None if schema.get_field(field_id).kind == FieldKind::Boolean => Self::Boolean(column),
+                    None => Self::Integer(column),
                 })
             }
-            FieldTarget::Vector { vectors, .. } => {
-                Some(self.read_group(vectors, arena)?).filter(|vector| !vector.is_empty()).map(SourceValue::Vector)
-            }
+            FieldTarget::Vector { vectors, .. } => Some(Self::Vector(vectors)),
             FieldTarget::None | FieldTarget::Text { .. } => None,
+        }
+    }
+
+    #[inline]
+    pub fn get_column(&self) -> Option<&AttributeColumn<'a>> {
+        match self {
+            Self::Integer(column) | Self::Boolean(column) | Self::Keyword(column, _) => Some(column),
+            Self::Vector(_) => None,
+        }
+    }
+
+    /// Returns the value of a row. `cell` is the row's cell of [`Self::get_column`], if there is a column.
+    #[inline]
+    pub fn read_value(
+        &self,
+        (view, sources): (DirectoryView<'_>, &'a SourceLists),
+        row_id: RowId,
+        cell: Cell,
+        arena: &'a Bump,
+    ) -> Result<Option<SourceValue<'a>>> {
+        let get_value = |column: &AttributeColumn<'_>| match cell {
+            MISSING_CELL => None,
+            MULTIPLE_CELL => column.get_values(row_id).first().copied(),
+            value => Some(value),
+        };
+        Ok(match self {
+            Self::Integer(column) => get_value(column).map(SourceValue::Integer),
+            Self::Boolean(column) => {
+                get_value(column).map(|value| SourceValue::Json(if value == 0 { "false" } else { "true" }))
+            }
+            Self::Keyword(column, dictionary) => {
+                get_value(column).and_then(|id| dictionary.get_value(id as KeywordId)).map(SourceValue::String)
+            }
+            Self::Vector(family_id) => {
+                let vector = read_group(view, sources, *family_id, row_id, arena)?;
+                (!vector.is_empty()).then_some(SourceValue::Vector(vector))
+            }
         })
     }
+}
+
+/// Returns the value of a member that is not in its group's payload.
+pub(crate) fn read_mirror<'a>(
+    schema: &Schema,
+    (view, sources): (DirectoryView<'a>, &'a SourceLists),
+    row_id: RowId,
+    member_id: MemberId,
+    arena: &'a Bump,
+) -> Result<Option<SourceValue<'a>>> {
+    let Some(mirror) = Mirror::find(schema, view, member_id) else { return Ok(None) };
+    let cell = mirror.get_column().map_or(MISSING_CELL, |column| column.get_cell(row_id));
+    mirror.read_value((view, sources), row_id, cell, arena)
 }

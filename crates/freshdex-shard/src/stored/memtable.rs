@@ -67,6 +67,11 @@ impl StoredMemtable {
     }
 
     #[inline]
+    pub fn prefetch_bucket(&self, version: Version) {
+        self.buckets.prefetch_word(self.get_bucket_index(version));
+    }
+
+    #[inline]
     pub fn read_bucket(&self, version: Version) -> Range<u32> {
         let bucket = self.buckets.load_word(self.get_bucket_index(version));
         let start = (bucket >> 32) as u32;

@@ -87,8 +87,9 @@ impl StoredSource {
 
     #[inline]
     fn prefetch_bucket(&self, version: Version) {
-        if let Self::Segment(segment) = self {
-            segment.prefetch_bucket(version);
+        match self {
+            Self::Memtable(memtable) => memtable.prefetch_bucket(version),
+            Self::Segment(segment) => segment.prefetch_bucket(version),
         }
     }
 
@@ -137,6 +138,12 @@ impl StoredSources {
         self.sources[..self.first_versions.partition_point(|&first_version| first_version <= version)].last()
     }
 
+    /// Prefetches the first cache line that a lookup of `version` reads.
+    #[inline]
+    pub fn prefetch_lookup(&self, version: Version) {
+        self.find_source(version).inspect(|source| source.prefetch_bucket(version));
+    }
+
     /// Returns the payload as stored, or `None` if a flush or a merge has dropped the entry.
     #[inline]
     pub fn find_payload(&self, version: Version) -> Option<&[u8]> {
@@ -152,15 +159,20 @@ impl StoredSources {
     }
 
     /// Calls `visit` with the result of [`Self::find_payload`] for each entry, in order. Reads no payload.
-    pub fn locate_payloads<'a>(&'a self, entries: &[EntryId], visit: impl FnMut(Option<&'a [u8]>)) {
-        Self::locate_in_families(entries, |entry| (self, entry.version), visit);
+    pub fn locate_payloads<'a>(&'a self, entries: &[EntryId], mut visit: impl FnMut(Option<&'a [u8]>)) {
+        Self::locate_in_families(
+            entries,
+            |entry| (self, entry.version),
+            |location| visit(location.map(|(_, payload)| payload)),
+        );
     }
 
-    /// Like [`Self::locate_payloads`], with `get_lookup` naming the family and the version of each item.
+    /// Like [`Self::locate_payloads`], with `get_lookup` naming the family and the version of each item. `visit` also
+    /// gets the source that decodes the payload.
     pub fn locate_in_families<'a, T>(
         items: &[T],
         get_lookup: impl Fn(&T) -> (&'a Self, Version),
-        mut visit: impl FnMut(Option<&'a [u8]>),
+        mut visit: impl FnMut(Option<(&'a StoredSource, &'a [u8])>),
     ) {
         for window in items.chunks(LOOKUP_WINDOW_COUNT) {
             let mut lookups = [const { (None, 0..0) }; LOOKUP_WINDOW_COUNT];
@@ -171,7 +183,7 @@ impl StoredSources {
                 *bucket = source.map_or(0..0, |source| source.read_bucket(version));
             }
             for ((_, version), (source, bucket)) in window.iter().map(&get_lookup).zip(lookups) {
-                visit(source.and_then(|source| source.search_bucket(bucket, version)));
+                visit(source.and_then(|source| Some((source, source.search_bucket(bucket, version)?))));
             }
         }
     }

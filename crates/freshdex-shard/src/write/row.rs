@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use super::Memtables;
 use crate::directory::{AttributeColumn, DirectoryWriter, Stamp};
 use crate::layout::{AttributeId, FamilyId, FamilyKind, FieldTarget, Layout, ROWS_FAMILY, TEXT_FAMILY};
-use crate::read::{RowReader, SourceMember, get_member_order, is_mirrored, read_group};
+use crate::read::{SourceMember, get_member_order, is_mirrored, read_group, read_mirror};
 use crate::sources::SourceLists;
 use crate::{Cell, KeywordId, MISSING_CELL, MULTIPLE_CELL, encode_float};
 
@@ -205,8 +205,8 @@ impl RowWriter {
                 extract_field_values(schema, member_id, value, |id, value| {
                     change.values.extend((id == field_id).then_some((id, value)));
                 })?;
-            } else if let Some(value) = RowReader::new(schema, view, context.sources, change.entry.row_id)
-                .read_mirror(member_id, change.arena)?
+            } else if let Some(value) =
+                read_mirror(schema, (view, context.sources), change.entry.row_id, member_id, change.arena)?
             {
                 extract_field_values(schema, member_id, value, |id, value| {
                     change.values.extend((id == field_id).then(|| (id, convert_to_owned(value))));

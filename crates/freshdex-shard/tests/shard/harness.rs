@@ -9,7 +9,7 @@ use freshdex_core::operation::{Condition, MemberName, OperationKind, OperationRe
 use freshdex_core::value::write_source_json;
 use freshdex_core::{IndexDefinition, RowId, Timestamp};
 use freshdex_shard::{
-    Job, MemoryFileStore, MergeGoal, Shard, ShardOptions, ShardWriter, Snapshot, TableEdit, TableManifest,
+    Job, MemoryFileStore, MergeGoal, RowReader, Shard, ShardOptions, ShardWriter, Snapshot, TableEdit, TableManifest,
 };
 use serde_json::{Value, json};
 
@@ -165,11 +165,15 @@ impl TestShard {
 }
 
 pub fn read_source(snapshot: &Snapshot, row_id: RowId) -> Value {
-    let mut source = serde_json::Map::new();
-    let result = snapshot.read_row(row_id).unwrap().visit_members(
-        |_| true,
-        true,
-        |name, value| {
+    read_row(snapshot, row_id).1.source
+}
+
+/// Returns the key and the content of an existing row.
+fn read_row(snapshot: &Snapshot, row_id: RowId) -> (String, Row) {
+    let mut result = None;
+    let outcome = RowReader::new(snapshot, |_| true, true).visit_rows(&[row_id], |row| {
+        let mut source = serde_json::Map::new();
+        for &(name, value) in row.members {
             let name = match name {
                 MemberName::Mapped(member_id) => &snapshot.get_schema().members[usize::from(member_id)].name,
                 MemberName::Unmapped(name) => name,
@@ -177,10 +181,13 @@ pub fn read_source(snapshot: &Snapshot, row_id: RowId) -> Value {
             let mut json = Vec::new();
             write_source_json(&mut json, value);
             assert!(source.insert(name.to_owned(), serde_json::from_slice(&json).unwrap()).is_none(), "{name}");
-        },
-    );
-    result.unwrap();
-    source.into()
+        }
+        let (document_version, sequence_number) = (row.document_version, row.sequence_number);
+        result = Some((row.key.to_owned(), Row { row_id, document_version, sequence_number, source: source.into() }));
+        Ok(())
+    });
+    outcome.unwrap();
+    result.unwrap()
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -197,12 +204,11 @@ pub fn read_rows(snapshot: &Snapshot) -> BTreeMap<String, Row> {
     for row_id in 0..snapshot.get_block_count() * 64 {
         let is_in_mask = snapshot.get_existing_rows(row_id / 64) >> (row_id % 64) & 1 == 1;
         assert_eq!(is_in_mask, snapshot.contains_row(row_id));
-        let Some(reader) = snapshot.read_row(row_id) else { continue };
-        snapshot.prefetch_rows(&[row_id]);
-        assert_eq!(snapshot.find_row(reader.get_key()), Some(row_id));
-        let (document_version, sequence_number) = (reader.get_document_version(), reader.get_sequence_number());
-        let row = Row { row_id, document_version, sequence_number, source: read_source(snapshot, row_id) };
-        rows.insert(reader.get_key().to_owned(), row);
+        if is_in_mask {
+            let (key, row) = read_row(snapshot, row_id);
+            assert_eq!(snapshot.find_row(&key), Some(row_id));
+            rows.insert(key, row);
+        }
     }
     assert_eq!(rows.len(), snapshot.get_row_count() as usize);
     rows
