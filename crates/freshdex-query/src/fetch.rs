@@ -8,8 +8,11 @@ use freshdex_core::{Result, RowId};
 use freshdex_shard::{RowReader, Snapshot};
 use smallvec::SmallVec;
 
-/// The initial capacity of a source buffer, which holds a typical listing without growing.
+/// The initial capacity of the source buffer per row, which holds a typical listing.
 const SOURCE_CAPACITY_BYTES: usize = 1024;
+
+/// Beyond this many rows, the source buffer grows as needed.
+const MAX_RESERVED_ROW_COUNT: usize = 32;
 
 /// Returns the documents of `row_ids`, which a search at the snapshot's timestamp has returned.
 pub fn fetch_documents(snapshot: &Snapshot, row_ids: &[RowId], source_filter: &SourceFilter) -> Result<Vec<Document>> {
@@ -19,11 +22,12 @@ pub fn fetch_documents(snapshot: &Snapshot, row_ids: &[RowId], source_filter: &S
     let names = snapshot.get_schema().members.iter().map(|member| member.name.as_str());
     let members: SmallVec<[_; 16]> = names.map(|name| (name, source_filter.select_member(name))).collect();
     let is_selected = |member_id| members[usize::from(member_id)].1 != MemberSelection::Excluded;
-    let (mut documents, mut size_bytes) = (Vec::with_capacity(row_ids.len()), 0);
+    let reserved_row_count = if source_filter.is_disabled { 0 } else { row_ids.len().min(MAX_RESERVED_ROW_COUNT) };
+    // All sources share one allocation.
+    let mut json = Vec::with_capacity(reserved_row_count * SOURCE_CAPACITY_BYTES);
+    let (mut documents, mut end_offsets) = (Vec::with_capacity(row_ids.len()), SmallVec::<[usize; 32]>::new());
     RowReader::new(snapshot, is_selected, !source_filter.is_disabled).visit_rows(row_ids, |row| {
-        let mut source_json = Bytes::new();
         if !source_filter.is_disabled {
-            let mut json = Vec::with_capacity(SOURCE_CAPACITY_BYTES);
             json.push(b'{');
             for &(member_name, value) in row.members {
                 let (name, selection) = match member_name {
@@ -33,13 +37,21 @@ pub fn fetch_documents(snapshot: &Snapshot, row_ids: &[RowId], source_filter: &S
                 source_filter.write_member(&mut json, name, selection, value)?;
             }
             json.push(b'}');
-            source_json = json.into();
         }
-        size_bytes += source_json.len();
+        end_offsets.push(json.len());
         let (document_version, sequence_number) = (row.document_version, row.sequence_number);
-        documents.push(Document { key: row.key.to_owned(), document_version, sequence_number, source_json });
-        source_filter.check_size(size_bytes)
+        documents.push(Document {
+            key: row.key.to_owned(),
+            document_version,
+            sequence_number,
+            source_json: Bytes::new(),
+        });
+        source_filter.check_size(json.len())
     })?;
+    let (json, mut start_offset) = (Bytes::from(json), 0);
+    for (document, end_offset) in documents.iter_mut().zip(end_offsets) {
+        document.source_json = json.slice(std::mem::replace(&mut start_offset, end_offset)..end_offset);
+    }
     Ok(documents)
 }
 

@@ -10,8 +10,10 @@ use smallvec::SmallVec;
 use crate::ordered::{OrderedSegment, OrderedSource, PackedEntry, RangeSearch, find_range_side, find_ranges};
 use crate::{IndexEntry, IndexKey, Liveness};
 
-/// The number of liveness checks whose cache misses overlap.
-const PREFETCH_DISTANCE: usize = 24;
+/// The liveness checks of a scan whose cache misses overlap: at first enough for a page of hits, then few, because the
+/// scan is probably about to end, and more as it goes on.
+const MAX_WINDOW_ENTRY_COUNT: usize = 24;
+const MIN_WINDOW_ENTRY_COUNT: usize = 6;
 
 /// The number of binary searches whose cache misses overlap.
 const SEARCH_WINDOW_COUNT: usize = 32;
@@ -75,7 +77,7 @@ impl<'a> AttributeIndex<'a> {
         let total_entry_count: usize = segments.iter().map(|segment| segment.get_entry_count()).sum();
         for (segment, Range { start, end }) in segments.iter().zip(ranges.iter().cloned()) {
             let count =
-                (2 + 2 * PREFETCH_DISTANCE * segment.get_entry_count() / total_entry_count.max(1)).min(end - start);
+                (2 + MAX_WINDOW_ENTRY_COUNT * segment.get_entry_count() / total_entry_count.max(1)).min(end - start);
             segment.prefetch_entries(if is_descending { end - count..end } else { start..start + count });
         }
         let mut cursors = Vec::with_capacity(segments.len());
@@ -85,8 +87,16 @@ impl<'a> AttributeIndex<'a> {
                 cursors.push(Cursor { segment, ordinals, head });
             }
         }
-        let (keys, candidates) = (lower..=upper, Vec::with_capacity(PREFETCH_DISTANCE));
-        IndexScan { liveness: self.liveness, keys, is_descending, cursors, candidates, last_dead_row: None }
+        let (keys, candidates) = (lower..=upper, Vec::with_capacity(MAX_WINDOW_ENTRY_COUNT));
+        IndexScan {
+            liveness: self.liveness,
+            keys,
+            is_descending,
+            cursors,
+            candidates,
+            window_count: 0,
+            last_dead_row: None,
+        }
     }
 }
 
@@ -142,6 +152,8 @@ pub struct IndexScan<'a> {
     cursors: Vec<Cursor>,
     /// The next entries, last first, whose liveness is being prefetched.
     candidates: Vec<PackedEntry>,
+    /// How often `candidates` was filled.
+    window_count: usize,
     /// The row of the last dead entry, and its live version. A hot row leaves long sequences of dead entries, which
     /// the cursors skip without a liveness check.
     last_dead_row: Option<(RowId, Option<Version>)>,
@@ -174,7 +186,12 @@ impl IndexScan<'_> {
     pub fn read_entry(&mut self, prefetch_row: impl Fn(RowId)) -> Option<IndexEntry> {
         loop {
             if self.candidates.is_empty() {
-                while self.candidates.len() < PREFETCH_DISTANCE
+                let entry_count = match self.window_count {
+                    0 => MAX_WINDOW_ENTRY_COUNT,
+                    count => (MIN_WINDOW_ENTRY_COUNT + count - 1).min(MAX_WINDOW_ENTRY_COUNT),
+                };
+                self.window_count += 1;
+                while self.candidates.len() < entry_count
                     && let Some(entry) = self.pop_entry()
                 {
                     self.liveness.prefetch_row(entry.row_id);
