@@ -11,7 +11,7 @@ pub struct FileLimits {
     pub max_base_file_count: usize,
     /// No merge combines files whose live content exceeds this size.
     pub max_file_bytes: u64,
-    /// A base file is rewritten when this fraction of the bytes of all base files is dead.
+    /// A base file is rewritten when the dead bytes of all base files exceed this fraction of the family's bytes.
     pub max_dead_fraction: f64,
 }
 

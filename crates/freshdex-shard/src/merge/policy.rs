@@ -129,7 +129,9 @@ impl Policy<'_> {
         // A running merge is about to reclaim the dead bytes of the reserved files.
         let dead_bytes: u64 =
             self.files[base.clone()].iter().filter(|file| !file.is_reserved).map(|file| file.dead_bytes).sum();
-        let total_bytes = dead_bytes + self.sum_live_bytes(base.clone());
+        // While the runs are far larger than the base, a rewrite of the base would free little of the family's bytes.
+        let run_bytes: u64 = self.files[base.end..].iter().map(|file| file.live_bytes + file.dead_bytes).sum();
+        let total_bytes = dead_bytes + self.sum_live_bytes(base.clone()) + run_bytes;
         if dead_bytes as f64 <= total_bytes as f64 * self.limits.max_dead_fraction {
             return None;
         }
