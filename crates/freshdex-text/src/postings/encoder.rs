@@ -1,8 +1,11 @@
 //! Encodes one term's postings.
 
 use super::layout::{BLOCK_LENGTH, Header, Layout, PADDING_BYTES, WINDOW_BITS};
-use super::positions::{copy_positions, read_positions};
-use super::{Cursor, ImpactScale, Postings};
+use super::positions::{read_positions, read_single_position};
+use super::{BATCH_CAPACITY, Cursor, ImpactScale, Postings};
+
+/// Stands for the ordinal of an entry that a merge drops.
+pub const DROPPED_ORDINAL: u32 = u32::MAX;
 
 /// Collects the postings of one term at a time, in ascending order of ordinal.
 #[derive(Default)]
@@ -13,6 +16,7 @@ pub struct PostingsEncoder {
     position_offsets: Vec<u32>,
     positions: Vec<u8>,
     bucket_starts: Vec<u32>,
+    batch: Option<Box<[u32; BATCH_CAPACITY]>>,
 }
 
 impl PostingsEncoder {
@@ -34,22 +38,22 @@ impl PostingsEncoder {
         (&mut self.ordinals, &mut self.impacts)
     }
 
-    /// Adds the `postings` that `map_ordinal` keeps, with their impacts. Returns the sum of their frequencies.
-    ///
-    /// Which postings are kept is unpredictable, so each is written and the lengths advance conditionally.
-    pub fn copy_postings(&mut self, postings: &Postings, map_ordinal: impl Fn(u32) -> (bool, u32)) -> u64 {
-        let mut input = postings.get_positions();
+    /// Adds the `postings` that `map_ordinals` does not replace by [`DROPPED_ORDINAL`], with their impacts. Returns the
+    /// sum of their frequencies.
+    pub fn copy_postings(&mut self, postings: &Postings, map_ordinals: impl Fn(&mut [u32])) -> u64 {
+        let (mut input, mut input_impacts) = (postings.get_positions(), postings.get_impacts());
         let (mut length, mut positions_length, mut token_count) = (self.ordinals.len(), self.positions.len(), 0);
         self.resize_buffers(length + postings.get_posting_count(), positions_length + input.len());
-        let (ordinals, impacts) = (&mut self.ordinals[..], &mut self.impacts[..]);
-        let (position_offsets, positions) = (&mut self.position_offsets[..], &mut self.positions[..]);
-        for (ordinal, &impact) in Cursor::new(postings).zip(postings.get_impacts()) {
-            let (is_kept, ordinal) = map_ordinal(ordinal);
-            (ordinals[length], impacts[length], position_offsets[length]) = (ordinal, impact, positions_length as u32);
-            let (frequency, size_bytes) = copy_positions(&mut input, &mut positions[positions_length..]);
-            length += usize::from(is_kept);
-            positions_length += usize::from(is_kept) * size_bytes;
-            token_count += u64::from(is_kept) * u64::from(frequency);
+        let batch = &mut **self.batch.get_or_insert_with(|| Box::new([0; BATCH_CAPACITY]));
+        let mut cursor = Cursor::new(postings);
+        while let count @ 1.. = cursor.read_ordinals(batch) {
+            let ordinals = &mut batch[..count];
+            map_ordinals(ordinals);
+            let offsets = &mut self.position_offsets[length..];
+            token_count +=
+                copy_kept_positions(ordinals, &mut input, offsets, &mut self.positions, &mut positions_length);
+            let impacts = input_impacts.split_off(..count).expect("each posting has an impact");
+            length += copy_kept_ordinals(ordinals, impacts, &mut self.ordinals[length..], &mut self.impacts[length..]);
         }
         self.resize_buffers(length, positions_length);
         token_count
@@ -136,6 +140,49 @@ impl PostingsEncoder {
             }
         }
     }
+}
+
+/// Returns the number of kept postings. Which are kept is unpredictable, so each is written and the length advances
+/// conditionally.
+#[inline(never)]
+fn copy_kept_ordinals(ordinals: &[u32], impacts: &[u8], kept_ordinals: &mut [u32], kept_impacts: &mut [u8]) -> usize {
+    let mut length = 0;
+    for (&ordinal, &impact) in ordinals.iter().zip(impacts) {
+        (kept_ordinals[length], kept_impacts[length]) = (ordinal, impact);
+        length += usize::from(ordinal != DROPPED_ORDINAL);
+    }
+    length
+}
+
+/// Like [`copy_kept_ordinals`], from `input` to `output` at `output_length`. Returns the sum of the kept frequencies.
+#[inline(never)]
+fn copy_kept_positions(
+    ordinals: &[u32],
+    input: &mut &[u8],
+    offsets: &mut [u32],
+    output: &mut [u8],
+    output_length: &mut usize,
+) -> u64 {
+    let (mut remaining_input, mut offset, mut length, mut repeat_count) = (*input, *output_length, 0, 0);
+    for &ordinal in ordinals {
+        let is_kept = ordinal != DROPPED_ORDINAL;
+        offsets[length] = offset as u32;
+        length += usize::from(is_kept);
+        if let Some(position) = read_single_position(remaining_input) {
+            (output[offset], remaining_input) = (position as u8, &remaining_input[1..]);
+            offset += usize::from(is_kept);
+        } else {
+            let mut remainder = remaining_input;
+            let frequency = read_positions(&mut remainder, |_| {});
+            let size_bytes = remaining_input.len() - remainder.len();
+            output[offset..][..size_bytes].copy_from_slice(&remaining_input[..size_bytes]);
+            remaining_input = remainder;
+            offset += usize::from(is_kept) * size_bytes;
+            repeat_count += u64::from(is_kept) * u64::from(frequency - 1);
+        }
+    }
+    (*input, *output_length) = (remaining_input, offset);
+    length as u64 + repeat_count
 }
 
 fn find_max_impact(impacts: &[u8]) -> u8 {

@@ -15,7 +15,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 pub use cursor::{BATCH_CAPACITY, Cursor};
-pub use encoder::PostingsEncoder;
+pub use encoder::{DROPPED_ORDINAL, PostingsEncoder};
 pub use impact::ImpactScale;
 use layout::{Header, Layout};
 pub use layout::{PADDING_BYTES, WINDOW_BITS};

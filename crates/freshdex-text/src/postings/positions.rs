@@ -53,24 +53,6 @@ pub fn read_positions(bytes: &mut &[u8], mut sink: impl FnMut(u32)) -> u32 {
     frequency
 }
 
-/// Copies the posting at the start of `bytes` to `output`, advances `bytes`, and returns the frequency and the size.
-#[inline(always)]
-pub fn copy_positions(bytes: &mut &[u8], output: &mut [u8]) -> (u32, usize) {
-    match **bytes {
-        [delta @ ..LARGE_DELTA_MARKER, ref rest @ ..] => {
-            (output[0], *bytes) = (delta, rest);
-            (1, 1)
-        }
-        _ => {
-            let input = *bytes;
-            let frequency = read_positions(bytes, |_| {});
-            let size_bytes = input.len() - bytes.len();
-            output[..size_bytes].copy_from_slice(&input[..size_bytes]);
-            (frequency, size_bytes)
-        }
-    }
-}
-
 /// Returns the position of the posting at the start of `bytes`, if it has only one and that takes one byte.
 #[inline(always)]
 pub fn read_single_position(bytes: &[u8]) -> Option<u32> {

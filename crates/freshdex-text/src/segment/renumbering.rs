@@ -1,5 +1,7 @@
 //! Maps the ordinals of a merge input to those of the output, in 2 bits per entry so that the map stays in cache.
 
+use crate::postings::DROPPED_ORDINAL;
+
 /// 32 consecutive input ordinals.
 struct Group {
     kept_mask: u32,
@@ -21,6 +23,29 @@ impl Renumbering {
             group
         });
         Self { groups: groups.collect() }
+    }
+
+    /// Replaces each ordinal by its output ordinal or by [`DROPPED_ORDINAL`]. The loop has no branch to mispredict,
+    /// so its cache misses overlap.
+    pub fn map_ordinals(&self, ordinals: &mut [u32]) {
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("popcnt") && is_x86_feature_detected!("bmi2") {
+            #[target_feature(enable = "popcnt,bmi2")]
+            fn map_with_popcnt(renumbering: &Renumbering, ordinals: &mut [u32]) {
+                renumbering.map_each_ordinal(ordinals);
+            }
+            // SAFETY: the CPU supports both features.
+            return unsafe { map_with_popcnt(self, ordinals) };
+        }
+        self.map_each_ordinal(ordinals);
+    }
+
+    #[inline(always)]
+    fn map_each_ordinal(&self, ordinals: &mut [u32]) {
+        for ordinal in ordinals {
+            let (is_kept, output_ordinal) = self.map_ordinal(*ordinal);
+            *ordinal = std::hint::select_unpredictable(is_kept, output_ordinal, DROPPED_ORDINAL);
+        }
     }
 
     /// Returns whether the entry is kept, and if so its output ordinal.

@@ -141,7 +141,7 @@ impl<'a> SegmentWriter<'a> {
             InputList::Segment { postings, impact_scale } => {
                 let start = self.encoder.get_posting_count();
                 self.statistics.token_count +=
-                    self.encoder.copy_postings(&postings, |ordinal| renumbering.map_ordinal(ordinal));
+                    self.encoder.copy_postings(&postings, |ordinals| renumbering.map_ordinals(ordinals));
                 if impact_scale != self.impact_scale {
                     self.encoder.rescale_impacts(start, self.impact_scale, &self.norms);
                 }
