@@ -13,7 +13,7 @@ use super::Filter;
 use super::text::TextClause;
 use crate::Budget;
 use crate::context::SearchContext;
-use crate::row_set::{RowSet, RowSetBuilder, ScoredRows};
+use crate::row_set::{BLOCK_READ_MIN_ROW_COUNT, RowSet, RowSetBuilder, ScoredRows};
 use crate::span::{SpanMasks, list_spans};
 
 /// Estimated cost of evaluating one leaf of a filter for one block.
@@ -146,14 +146,6 @@ impl<'a> IndexPath<'a> {
         }
     }
 
-    /// Announces a visit that ends only after `row_limit` matches.
-    fn reserve_visit(&self, row_limit: u64) -> Result<()> {
-        match self.get_streamed_clause() {
-            Some(clause) if row_limit >= self.candidate_count => clause.reserve_full_scan(),
-            _ => Ok(()),
-        }
-    }
-
     /// Visits every match at least once, in no particular order.
     fn visit_matches(&self, budget: &Budget<'_>, visit: &mut RowVisitor<'_>) -> ControlFlow<()> {
         self.visit_candidates(budget, &mut |row_ids| {
@@ -223,12 +215,27 @@ impl<'a> AccessPlan<'a> {
         Ok(self.collect_matches_up_to(u64::MAX)?.expect("a shard has fewer than u64::MAX rows"))
     }
 
+    /// Returns the index path for a visit that ends only after `row_limit` matches, or `None` for a scan.
+    fn choose_path(&self, row_limit: u64) -> Result<Option<&IndexPath<'a>>> {
+        if let Some(path) = self.index_path.as_ref().filter(|path| row_limit >= path.candidate_count)
+            && let Some(clause) = path.get_streamed_clause()
+            && clause.reserve_full_scan()?
+                >= u64::from(self.context.snapshot.get_block_count() * BLOCK_READ_MIN_ROW_COUNT)
+            && !path.residual.is_all()
+        {
+            // With so many matches, comparing whole blocks is cheaper than reading a cell for each.
+            clause.materialize_matches();
+            return Ok(None);
+        }
+        Ok(self.index_path.as_ref())
+    }
+
     /// Returns the number of matches, or `None` as soon as there are more than `row_limit`.
     pub fn count_matches_up_to(&self, row_limit: u64) -> Result<Option<u64>> {
-        let Some(path) = self.index_path.as_ref().filter(|path| path.get_streamed_clause().is_some()) else {
-            return Ok(self.collect_matches_up_to(row_limit)?.map(|rows| rows.get_row_count() as u64));
+        let path = self.choose_path(row_limit)?;
+        let Some(path) = path.filter(|path| path.get_streamed_clause().is_some()) else {
+            return Ok(self.collect_from_path(path, row_limit)?.map(|rows| rows.get_row_count() as u64));
         };
-        path.reserve_visit(row_limit)?;
         let mut match_count = 0;
         let flow = path.visit_matches(self.context.budget, &mut |row_ids| {
             match_count += row_ids.len() as u64;
@@ -240,10 +247,13 @@ impl<'a> AccessPlan<'a> {
 
     /// Returns all matches, or `None` as soon as there are more than `row_limit`.
     pub fn collect_matches_up_to(&self, row_limit: u64) -> Result<Option<RowSet>> {
+        self.collect_from_path(self.choose_path(row_limit)?, row_limit)
+    }
+
+    fn collect_from_path(&self, path: Option<&IndexPath<'a>>, row_limit: u64) -> Result<Option<RowSet>> {
         let SearchContext { snapshot, budget, .. } = self.context;
         let mut builder = RowSetBuilder::new(snapshot.get_block_count());
-        if let Some(path) = &self.index_path {
-            path.reserve_visit(row_limit)?;
+        if let Some(path) = path {
             let flow = path.visit_matches(budget, &mut |row_ids| {
                 builder.insert_rows(row_ids.iter().copied());
                 if builder.exceeds_count(row_limit) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }

@@ -8,7 +8,7 @@ use freshdex_shard::Liveness;
 use freshdex_text::TextQuery;
 
 use crate::context::SearchContext;
-use crate::row_set::ScoredRows;
+use crate::row_set::{RowSetBuilder, ScoredRows};
 
 /// Estimated cost of looking up one row in the posting lists.
 const PROBE_NANOS: u64 = 700;
@@ -65,11 +65,13 @@ impl<'a> TextClause<'a> {
     }
 
     /// Announces a scan of all matches, so that one that exceeds the time slice fails before it has used the slice up.
-    pub fn reserve_full_scan(&self) -> Result<()> {
+    /// Returns the probable number of matches, or 0 if they are certainly few.
+    pub fn reserve_full_scan(&self) -> Result<u64> {
         if self.query.estimate_match_count() * VISITED_MATCH_NANOS < MIN_SAMPLED_NANOS {
-            return Ok(());
+            return Ok(0);
         }
-        self.context.budget.reserve_sampled_work(self.query.sample_match_count() * VISITED_MATCH_NANOS)
+        let match_count = self.query.sample_match_count();
+        self.context.budget.reserve_sampled_work(match_count * VISITED_MATCH_NANOS).map(|()| match_count)
     }
 
     /// Returns the estimated cost of scoring `row_count` given rows.
@@ -106,14 +108,23 @@ impl<'a> TextClause<'a> {
     /// Returns all live matches; an arbitrary subset once the budget is exceeded.
     pub fn materialize_matches(&self) -> &ScoredRows {
         self.matches.get_or_init(|| {
+            let block_count = self.context.snapshot.get_block_count();
+            // The budget retains the only possible error of a stream.
+            if !self.needs_scores.get() {
+                let mut builder = RowSetBuilder::new(block_count);
+                let _ = self.stream_matches(false, |row_ids, _| {
+                    builder.insert_rows(row_ids.iter().copied());
+                    ControlFlow::Continue(())
+                });
+                return builder.build_set().into();
+            }
             let (mut all_row_ids, mut all_scores) = (Vec::new(), Vec::new());
-            // The budget retains the only possible error.
-            let _ = self.stream_matches(self.needs_scores.get(), |row_ids, scores| {
+            let _ = self.stream_matches(true, |row_ids, scores| {
                 all_row_ids.extend_from_slice(row_ids);
                 all_scores.extend_from_slice(scores);
                 ControlFlow::Continue(())
             });
-            ScoredRows::new(self.context.snapshot.get_block_count(), &all_row_ids, &all_scores)
+            ScoredRows::new(block_count, &all_row_ids, &all_scores)
         })
     }
 

@@ -7,11 +7,11 @@ use freshdex_core::operation::OperationKind;
 use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::search::{SearchRequest, SortKey, SortTarget};
 use freshdex_core::value::Scalar;
-use freshdex_query::{Budget, merge_results, search_shard};
+use freshdex_query::{Budget, PlanHint, merge_results, search_shard};
 use rand::Rng;
-use serde_json::json;
+use serde_json::{Value, json};
 
-use crate::check::{ShardView, check_search};
+use crate::check::{ShardView, check_search, run_search};
 use crate::generate::{Generator, build_range, build_request, build_sort_key, build_terms, get_field_id};
 use crate::harness::{Harness, Role};
 use crate::table::Write;
@@ -89,15 +89,36 @@ fn ranking_and_counting_of_many_text_matches_equal_model() {
 }
 
 #[test]
-fn count_fails_at_once_only_if_it_must_visit_more_matches_than_fit_the_time_slice() {
+fn count_of_dense_matches_equals_model_and_fails_at_once_only_if_they_exceed_the_time_slice() {
     const LARGE_ROW_COUNT: u32 = 70_000;
     let mut harness = Harness::new(7, LARGE_ROW_COUNT);
     let create_write = |index: u32| {
-        let document = json!({"title": if index.is_multiple_of(2) { "red shoe" } else { "red lamp" }});
+        let document =
+            json!({"title": if index.is_multiple_of(2) { "red shoe" } else { "red lamp" }, "stock": index % 5});
         Write { kind: OperationKind::Index, key: format!("key-{index}"), document }
     };
     harness.apply_writes(&(0..LARGE_ROW_COUNT).map(create_write).collect::<Vec<_>>());
-    let snapshot = harness.get_view(Role::Owner).snapshot;
+    let has_no_lamp = |write: &Write| !write.document.to_string().contains("lamp");
+    let write_rows = |harness: &mut Harness, step| {
+        let generate = |key_index| generate_write(&mut harness.generator, key_index);
+        let writes: Vec<_> = (0..LARGE_ROW_COUNT).step_by(step).map(generate).filter(has_no_lamp).collect();
+        harness.apply_writes(&writes);
+    };
+    write_rows(&mut harness, 101);
+    let view = harness.get_view(Role::Owner);
+    write_rows(&mut harness, 89);
+    let (must, filter) = (vec![build_title_match(&["red", "shoe"], 2)], vec![build_range("stock", 1, 3)]);
+    let query = Query::Bool(BoolQuery { must, filter, ..Default::default() });
+    let is_match = |source: &Value| {
+        let title = source["title"].as_str().unwrap();
+        title.contains("red") && title.contains("shoe") && (1..=3).contains(&source["stock"].as_i64().unwrap())
+    };
+    assert_eq!(
+        run_search(std::slice::from_ref(&view), &build_request(query, 0), PlanHint::Cheapest).match_count,
+        view.table.rows.values().filter(|row| is_match(&row.source)).count() as u64
+    );
+
+    let snapshot = view.snapshot;
     let count_matches = |words: [&str; 2], count_limit| {
         let request = SearchRequest { count_limit, ..build_request(build_title_match(&words, 2), 0) };
         let budget = Budget::unlimited().with_time_slice(Duration::from_micros(500));
