@@ -44,6 +44,12 @@ impl ListState {
         Self { end: bits as u32, size_class: (bits >> 32) as u8 }
     }
 
+    /// Returns a number that grows with the logarithm of the list's length, up to a limit.
+    #[inline]
+    pub fn get_size_class(self) -> u8 {
+        self.size_class
+    }
+
     #[inline]
     pub fn to_bits(self) -> u64 {
         u64::from(self.size_class) << 32 | u64::from(self.end)

@@ -1,11 +1,12 @@
 //! Resolves tokens to posting lists and weights.
 
 use freshdex_core::Version;
+use smallvec::{SmallVec, smallvec};
 
 use super::prefix_query::PrefixQuery;
 use super::query::{Matcher, TextQuery};
 use super::term_query::{Term, TermQuery};
-use super::transcoder::Transcoder;
+use super::transcoder::{ListUsage, Transcoder};
 use crate::encoding::hash_term;
 use crate::postings::{ImpactScale, Postings};
 use crate::{Bm25, FieldStatistics, TextSource};
@@ -59,19 +60,22 @@ impl<'a> TextSearcher<'a> {
 
     /// Returns the number of entries that contain `token`, counted as in [`Self::get_statistics`].
     pub fn get_document_frequency(&self, token: &str) -> u64 {
-        count_postings(&self.find_lists(&[token], false))
+        self.find_lists(&[token], ListUsage::default()).1[0]
     }
 
     /// Matches entries with at least `minimum_match_count` of `tokens`. A repeated token counts and scores repeatedly.
     pub fn prepare_match(&self, tokens: &[impl AsRef<str>], minimum_match_count: u32) -> TextQuery<'a> {
-        let (terms, lists) = self.resolve_terms(tokens.iter().map(|token| (0, token.as_ref())), false);
+        let usage =
+            ListUsage { needs_positions: false, requires_all_terms: minimum_match_count as usize >= tokens.len() };
+        let (terms, lists) = self.resolve_terms(tokens.iter().map(|token| (0, token.as_ref())), usage);
         self.build_query(Matcher::Terms(TermQuery::new_match(terms, lists, minimum_match_count)))
     }
 
     /// Matches entries that have `tokens` at the given relative positions.
     pub fn prepare_phrase(&self, tokens: &[(u32, impl AsRef<str>)]) -> TextQuery<'a> {
+        let usage = ListUsage { needs_positions: true, requires_all_terms: true };
         let (terms, lists) =
-            self.resolve_terms(tokens.iter().map(|(position, token)| (*position, token.as_ref())), true);
+            self.resolve_terms(tokens.iter().map(|(position, token)| (*position, token.as_ref())), usage);
         self.build_query(Matcher::Terms(TermQuery::new_phrase(terms, lists)))
     }
 
@@ -93,15 +97,16 @@ impl<'a> TextSearcher<'a> {
     fn resolve_terms<'t>(
         &self,
         tokens: impl Iterator<Item = (u32, &'t str)>,
-        needs_positions: bool,
+        usage: ListUsage,
     ) -> (Vec<Term>, Vec<Option<Postings<'a>>>) {
-        let mut tokens: Vec<_> = tokens.collect();
+        let mut tokens: SmallVec<[_; 4]> = tokens.collect();
         tokens.sort_unstable_by_key(|&(position, token)| (token, position));
         let groups = tokens.chunk_by(|left, right| left.1 == right.1);
-        let lists = self.find_lists(&groups.clone().map(|group| group[0].1).collect::<Vec<_>>(), needs_positions);
+        let distinct_tokens: SmallVec<[_; 4]> = groups.clone().map(|group| group[0].1).collect();
+        let (lists, document_frequencies) = self.find_lists(&distinct_tokens, usage);
         let terms = groups.enumerate().map(|(index, group)| {
             let first_list = index * self.views.len();
-            let document_frequency = count_postings(&lists[first_list..][..self.views.len()]);
+            let document_frequency = document_frequencies[index];
             Term {
                 positions: group.iter().map(|&(position, _)| position).collect(),
                 weight: self.bm25.compute_weight(document_frequency),
@@ -112,10 +117,11 @@ impl<'a> TextSearcher<'a> {
         (terms.collect(), lists)
     }
 
-    /// Returns the list of each token in each source, token by token. The lookups proceed in stages, so that the cache
-    /// misses of each stage overlap.
-    fn find_lists(&self, tokens: &[&str], needs_positions: bool) -> Vec<Option<Postings<'a>>> {
-        let terms: Vec<_> = tokens.iter().map(|token| (token.as_bytes(), hash_term(token.as_bytes()))).collect();
+    /// Returns the list of each token in each source, token by token, and each token's document frequency. The lookups
+    /// proceed in stages, so that the cache misses of each stage overlap.
+    fn find_lists(&self, tokens: &[&str], usage: ListUsage) -> (Vec<Option<Postings<'a>>>, SmallVec<[u64; 4]>) {
+        let terms: SmallVec<[_; 4]> =
+            tokens.iter().map(|token| (token.as_bytes(), hash_term(token.as_bytes()))).collect();
         let lookups = terms.iter().flat_map(|&(term, hash)| self.views.iter().map(move |view| (term, hash, view)));
         lookups.clone().for_each(|(term, hash, view)| match view.source {
             TextSource::Memtable(memtable) => memtable.prefetch_term(term),
@@ -126,16 +132,23 @@ impl<'a> TextSearcher<'a> {
                 segment.prefetch_record(hash);
             }
         });
-        let mut transcoder = Transcoder::new(needs_positions);
         let mut lists = Vec::with_capacity(terms.len() * self.views.len());
         lists.extend(lookups.map(|(term, hash, view)| match view.source {
-            TextSource::Memtable(memtable) => transcoder.encode_list(memtable, memtable.find_list(term)?, view),
+            TextSource::Memtable(_) => None,
             TextSource::Segment(segment) => segment.find_postings(term, hash).inspect(Postings::prefetch_start),
         }));
-        lists
+        let mut document_frequencies: SmallVec<[u64; 4]> = smallvec![0; terms.len()];
+        for (sum, term_lists) in document_frequencies.iter_mut().zip(lists.chunks(self.views.len().max(1))) {
+            *sum = term_lists.iter().flatten().map(|postings| postings.get_posting_count() as u64).sum();
+        }
+        let mut transcoder = Transcoder::new(usage);
+        for (source_index, view) in self.views.iter().enumerate() {
+            let TextSource::Memtable(memtable) = view.source else { continue };
+            transcoder.encode_lists(memtable, view, terms.iter().map(|term| term.0), |index, frequency, postings| {
+                document_frequencies[index] += frequency as u64;
+                lists[index * self.views.len() + source_index] = postings;
+            });
+        }
+        (lists, document_frequencies)
     }
-}
-
-fn count_postings(lists: &[Option<Postings<'_>>]) -> u64 {
-    lists.iter().flatten().map(|postings| postings.get_posting_count() as u64).sum()
 }
