@@ -61,6 +61,13 @@ impl TextSource {
         }
     }
 
+    #[inline]
+    pub(crate) fn prefetch_entries(&self, ordinals: &[u32]) {
+        if let Self::Segment(segment) = self {
+            ordinals.iter().for_each(|&ordinal| segment.prefetch_entry(ordinal));
+        }
+    }
+
     /// Returns the statistics of the first `entry_count` entries of a memtable, or of a whole segment.
     pub(crate) fn get_statistics(&self, entry_count: u32) -> FieldStatistics {
         match self {

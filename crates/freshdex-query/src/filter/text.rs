@@ -16,11 +16,16 @@ const PROBE_NANOS: u64 = 700;
 /// Estimated cost of decoding one match and checking its liveness.
 const MATCH_NANOS: u64 = 12;
 
-/// Estimated cost of finding one match of an intersection, checking its liveness and reading one of its cells.
-const VISITED_MATCH_NANOS: u64 = 30;
+/// Estimated cost of finding one match of an intersection, checking its liveness and reading one of its cells, if each
+/// step misses the cache.
+const SPARSE_MATCH_NANOS: u64 = 45;
+
+/// The same for matches that share cache lines, and the cost per row of streaming those lines.
+const DENSE_MATCH_NANOS: u64 = 12;
+const STREAMED_ROW_NANOS: u64 = 3;
 
 /// A scan that cannot cost more than this is not worth a sample.
-const MIN_SAMPLED_NANOS: u64 = 1_000_000;
+const MIN_SAMPLED_NANOS: u64 = 1_500_000;
 
 /// Answers per-row questions by probing the posting lists until the probes have cost as much as materializing all
 /// matches, and from the materialized set afterward. That is within twice the better choice, with no estimate of
@@ -67,11 +72,13 @@ impl<'a> TextClause<'a> {
     /// Announces a scan of all matches, so that one that exceeds the time slice fails before it has used the slice up.
     /// Returns the probable number of matches, or 0 if they are certainly few.
     pub fn reserve_full_scan(&self) -> Result<u64> {
-        if self.query.estimate_match_count() * VISITED_MATCH_NANOS < MIN_SAMPLED_NANOS {
+        if self.query.estimate_match_count() * SPARSE_MATCH_NANOS < MIN_SAMPLED_NANOS {
             return Ok(0);
         }
         let match_count = self.query.sample_match_count();
-        self.context.budget.reserve_sampled_work(match_count * VISITED_MATCH_NANOS).map(|()| match_count)
+        let streaming_nanos = u64::from(self.context.snapshot.get_row_count()) * STREAMED_ROW_NANOS;
+        let work_nanos = (match_count * SPARSE_MATCH_NANOS).min(match_count * DENSE_MATCH_NANOS + streaming_nanos);
+        self.context.budget.reserve_sampled_work(work_nanos).map(|()| match_count)
     }
 
     /// Returns the estimated cost of scoring `row_count` given rows.

@@ -52,6 +52,7 @@ impl TermQuery<'_> {
                     budget.charge_work(work + ordinals.len() * MATCH_WORK)?;
                     if !ordinals.is_empty() {
                         entries.clear();
+                        view.source.prefetch_entries(ordinals);
                         view.source.read_entries(ordinals, &mut entries);
                         let (entries, query) = (&entries[..], self);
                         threshold =

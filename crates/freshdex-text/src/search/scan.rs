@@ -63,6 +63,7 @@ impl<'a> MatchWriter<'a> {
     /// `ordinal` must be visible.
     #[inline]
     pub fn add_match(&mut self, view: &SourceView, ordinal: u32, score: f32) -> Result<(), Interruption> {
+        view.source.prefetch_entry(ordinal);
         self.ordinals.push(ordinal);
         if self.needs_scores {
             self.scores.push(score);
@@ -79,12 +80,14 @@ impl<'a> MatchWriter<'a> {
         score: f32,
     ) -> Result<(), Interruption> {
         for (first_word, words) in (first_word..).step_by(CHUNK_WORD_COUNT).zip(words.chunks(CHUNK_WORD_COUNT)) {
-            self.ordinals.extend_from_slice(list_set_bits(first_word, words, &mut self.buffer));
+            self.flush_full_block(view)?;
+            let ordinals = list_set_bits(first_word, words, &mut self.buffer);
+            view.source.prefetch_entries(ordinals);
+            self.ordinals.extend_from_slice(ordinals);
             while self.ordinals.pop_if(|ordinal| *ordinal >= view.visible_count).is_some() {}
             if self.needs_scores {
                 self.scores.resize(self.ordinals.len(), score);
             }
-            self.flush_full_block(view)?;
         }
         Ok(())
     }
@@ -155,15 +158,16 @@ impl TermQuery<'_> {
             let work = batch.fill_from_cursor(&mut cursor, self, &clauses, view.visible_count, None);
             let ordinals = batch.get_ordinals();
             writer.budget.charge_work(work)?;
+            // A block waits for one batch, during which its entries arrive.
+            writer.flush_full_block(view)?;
+            view.source.prefetch_entries(ordinals);
             if writer.needs_scores {
-                ordinals.iter().for_each(|&ordinal| view.source.prefetch_entry(ordinal));
                 let score_match = |&ordinal| self.score_ordinal(searcher, source_index, ordinal, 0);
                 writer
                     .scores
                     .extend(ordinals.iter().map(score_match).map(|score| score.expect("a batch holds matches")));
             }
             writer.ordinals.extend_from_slice(ordinals);
-            writer.flush_full_block(view)?;
         }
         Ok(())
     }

@@ -70,7 +70,6 @@ impl TextSegment {
     }
 
     pub(crate) fn read_entries(&self, ordinals: &[u32], entries: &mut Vec<EntryId>) {
-        ordinals.iter().for_each(|&ordinal| self.prefetch_entry(ordinal));
         let records = self.bytes.as_chunks().0;
         entries.extend(ordinals.iter().map(move |&ordinal| decode_entry(&records[ordinal as usize])));
     }
