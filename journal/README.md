@@ -58,5 +58,5 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [load-generator](load-generator.md) | A load generator that is not the bottleneck |
 | [benchmark-answer-checks](benchmark-answer-checks.md) | Checking answers during a benchmark |
 | [store-backend](store-backend.md) | The disk backend of the local S3 service |
-| [threads](threads.md) | Scheduling, the allocator and the shard count of one node |
+| [threads](threads.md) | Scheduling, HTTP threads, shedding reads, the allocator and the shard count of one node |
 | [wal-policy](wal-policy.md) | The WAL interval and hedging, against latency and PUT cost |

@@ -71,6 +71,24 @@ CPU time of a one-thread server, kernel included, over loopback, in two runs:
   samples, and no function in user space has more than 2.2%. So 100,000 single writes a second need about 2 cores for
   HTTP, and replacing hyper could recover at most two fifths of that. io_uring was not tried.
 
+## Replacing hyper
+
+The figures above have few connections and warm caches. With 4,000 connections a node spent 26 µs per single write in the user
+space of its HTTP threads, 8 of them on searches. hyper keeps an 8 KiB read buffer per connection, and builds two header maps
+and a body channel per request. `protocol/` reads into a stack buffer and keeps slices of the head. With the scheduler of
+[threads.md](threads.md) that took the 26 µs to 21 (one profile each). **I had expected 12:** the misses of the allocator, the
+futures and the shared counters remain. The price is 400 lines of framing code with its own tests.
+
+The reference workload did not gain, and a get went only from 45 to 42 µs (one run each). Samples of the HTTP threads:
+
+| µs | Waking this thread and the client | TCP and other kernel time | Parsing, responses and allocation | On the shards |
+|---|---|---|---|---|
+| Per reference write with its searches | 1.9 | 1.3 | 2.8, of which the bulk's parsing and response about 0.9 | 7 |
+| Per get, at 20,000 a second | 13 | 9 | 11 | 9 |
+
+So bulk parsing is at its roofline, and the largest item is the wake-up of an idle virtual CPU for nearly every request. Fewer
+threads would save wake-ups at the cost of the tail. io_uring was not tried: it removes neither TCP's work nor the wake-ups.
+
 ## Isolation and bounds
 
 These follow from reasoning and have functional tests; their effect on tail latency was not measured.
@@ -79,8 +97,7 @@ These follow from reasoning and have functional tests; their effect on tail late
   Reference bulks are below that size and never change threads.
 - A body reserves its declared length before it is read. A refused body is read and discarded: closing the socket would
   turn a definite 429 into an unknown outcome for a client that is still sending.
-- hyper drops a request's future when the client disconnects, which would abandon a commit. `half_close` prevents that
-  without a task per write.
+- A connection is not read while its request runs, so a client that disconnects cannot abandon a commit.
 - Two mistakes were found in review. Action lines and `upsert` values were parsed into a tree before any size check, so a
   100 MiB line could take more than a gigabyte. And nearly every gzip body went to the workers, where a small search
   waited behind large bulks; a small body now takes its first 128 KiB step inline.

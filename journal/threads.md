@@ -63,8 +63,76 @@ One 20 s phase each. Before the flush change, 4 shards looked better: they held 
 
 Every search but a get runs once per shard, and costs 30-45% more with 4. The default stays 2.
 
+## One document per request
+The `single` profile took 6.5 cores at 100,000 writes/s and missed the service levels. "Local" below is 4 cores of a machine
+that other work shared, 200,000 or 500,000 rows and 40,000 writes/s, in CPU µs per write with its searches. Equal runs
+differ by 10% there. Each of about 8,000 connections is idle for 80 ms, so the profile consists of cache misses and has no
+dominant function.
+
+| Change | Local alternating runs, before → after | Choice |
+|---|---|---|
+| One scheduler per thread, with framing on `httparse` (not separated) | 67.5, 59.5 → 57.2, 59.5 µs; search p99 10 → 26-29 ms | Kept, with the next row |
+| Acknowledgements run after new requests, in slices of 0.3 ms | Search p99 26-29 → 5 ms (two runs each, not alternating) | Kept |
+| The control loop collects groups of writes on its timer | 57.5, 63.3, 62.0 → 49.7, 52.5, 54.7 µs; the control thread 10 → 5 µs | Kept |
+| The descriptor table grows at start | Write p99 in the first second 404, 533 → 99 ms (one run after) | Kept |
+| A busy thread sleeps 0.5 ms between passes | 47.5, 52.8, 50.7 → 49.7, 52.5, 54.7 µs; 1 ms is no better | Removed |
+| Prefetching a task's 3.8 KB of state before its poll | 52.4, 52.2, 56.8 → 49.7, 52.5, 54.7 µs | Within the noise; not kept |
+| A per-thread LIFO cache of small blocks in front of mimalloc | 49.4, 56.0, 59.0 → 49.7, 52.5, 54.7 µs; reference workload 21.3 → 20.7 (means of four) | Within the noise, and `unsafe`; not kept |
+
+- **Plain FIFO order was a wrong guess.** A slow PUT makes several segments durable at once, and their acknowledgements take a
+  thread many milliseconds. Tokio had hidden that, because wake-ups from other threads wait in a queue of lower priority.
+- **Saving the HTTP threads' wake-ups was another.** The expensive ones were those of the control loop, which was woken 8,000
+  to 10,000 times a second. Collecting on a timer adds about 1 ms to the median write.
+- **The generator's stalls of 100 to 460 ms** came when it needed more connections. In a process with threads, each doubling of
+  the descriptor table waits for an RCU grace period and blocks every `socket` call. That explanation was not traced, only
+  tested by the change.
+
+All changes together, on 8 cores of an idle machine with 2M rows. The versions alternate, and both use the new load generator.
+
+| | `9dd1f8a` | With these changes |
+|---|---|---|
+| `single`, 100,000 writes/s, 60 s: busy cores | 6.64, 6.47, 6.41 | 5.25, 5.44, 5.42 |
+| Write p99 of the worse window, ms | **120**, 99, 99 | 93, 95, 95 |
+| Search p99 of the worst class and window, ms | 13.6, 9.5, 9.9 | 5.7, 6.1, 6.6 |
+| Reference, 150,000 writes/s, 14 s: µs per write | 23.2, 22.9, 22.8 | 22.7, 23.1, 22.5 |
+| Search p99 of the worst class, ms | 6.0, 5.4, 5.6 | 4.2, 4.5, 4.7 |
+
+Of the remaining 54 µs, 19 are the HTTP threads' kernel time: TCP, which over loopback includes the client's receive path, and
+wake-ups. They use 22 in user space, of which the shards' searches are 8.
+
+A connection cannot move to an idle thread, but that did not show in the tail: `search-heavy` on 4 local cores had a p99 of 2.1,
+1.6 and 1.6 ms against 3.7, 2.9 and 1.8. In a cluster, a reply from another node now changes threads once more. Two local nodes
+without standbys used 39.2, 37.1 and 39.0 µs per write against 37.0, 37.0 and 34.7 at `982efbb`, and their search p99 was 0.7 ms
+higher. That difference includes the new lanes between nodes.
+
+## Shedding reads
+Short reads run on the thread that receives them, so they never reached the bound of the query pools. At three times the
+sustainable rate their p99 was 30 s. The first three rows are one local run each on 2 cores, with 10,000 writes/s and 45,000
+searches/s offered.
+
+| Design | Write p50 / p99, ms | Finding |
+|---|---|---|
+| None | 492 / 1,122 | |
+| Refuse a read whose task has waited 10 ms, on Tokio's scheduler (`6d47f79`) | 268 / 606 | New tasks probably overtake those in its overflow queue, which stays long |
+| Admit 10 ms of reads per pass of a FIFO scheduler | 111 / 150 | Kept |
+
+Both designs starved reads when writes were the overload: 100 to 700 searches/s were served beside 250,000 offered writes/s. A
+pass now admits reads for a quarter of the previous pass's duration if that is more. Only the unit test's model checks that.
+
+On the 8 idle cores, with 50,000 writes/s and 120,000 searches/s offered for 10 s:
+
+| | `9dd1f8a` | With shedding |
+|---|---|---|
+| Searches answered per second (4 times the keyword class) | 42,700, 49,100, 48,100 | 41,800, 38,800, 36,300 |
+| Write p50 / p99, ms | 198 / 350, 178 / 324, 183 / 344 | 113 / 155, 115 / 147, 116 / 153 |
+
+So shedding keeps about 80% of the throughput, because a 429 still costs its TCP work. Before, a search waited the generator's
+whole timeout for a connection. In a local run at twice the sustainable rate, a separate client got its answer or its 429 after
+19 ms (median; at most 46 ms). Four stops of the process for 100 to 300 ms at 40% utilization caused no refusal.
+
 ## Open
 - Isolated 30 s windows have a write p99 of 103-123 ms at rates that otherwise give 93 ms. The disk that the store shares with
   the cache is a suspect; that was not tested.
-- Searches wait for the request threads without a limit. At three times the sustainable rate their p99 is 30 s.
-- One document per request costs 58 µs, mostly on the request threads and with no dominant function.
+- A gateway sheds only for its own threads. With two nodes, part of the queue is on the other node, and refusals reached their full
+  rate after 6 s instead of 2.
+- A closed-loop client that saturates a node with more than 20 ms of reads per thread gets 429s too.
