@@ -98,7 +98,7 @@ All changes together, on 8 cores of an idle machine with 2M rows. The versions a
 | Search p99 of the worst class, ms | 6.0, 5.4, 5.6 | 4.2, 4.5, 4.7 |
 
 Of the remaining 54 µs, 19 are the HTTP threads' kernel time: TCP, which over loopback includes the client's receive path, and
-wake-ups. They use 22 in user space, of which the shards' searches are 8.
+wake-ups. They use 22 in user space, of which the shards' searches are 9.
 
 A connection cannot move to an idle thread, but that did not show in the tail: `search-heavy` on 4 local cores had a p99 of 2.1,
 1.6 and 1.6 ms against 3.7, 2.9 and 1.8. In a cluster, a reply from another node now changes threads once more. Two local nodes
@@ -116,7 +116,7 @@ searches/s offered.
 | Refuse a read whose task has waited 10 ms, on Tokio's scheduler (`6d47f79`) | 268 / 606 | New tasks probably overtake those in its overflow queue, which stays long |
 | Admit 10 ms of reads per pass of a FIFO scheduler | 111 / 150 | Kept |
 
-Both designs starved reads when writes were the overload: 100 to 700 searches/s were served beside 250,000 offered writes/s. A
+Both designs starved reads when writes were the overload: mostly 100 to 700 searches/s were served beside 250,000 offered writes/s. A
 pass now admits reads for a quarter of the previous pass's duration if that is more. Only the unit test's model checks that.
 
 On the 8 idle cores, with 50,000 writes/s and 120,000 searches/s offered for 10 s:
@@ -134,5 +134,5 @@ whole timeout for a connection. In a local run at twice the sustainable rate, a 
 - Isolated 30 s windows have a write p99 of 103-123 ms at rates that otherwise give 93 ms. The disk that the store shares with
   the cache is a suspect; that was not tested.
 - A gateway sheds only for its own threads. With two nodes, part of the queue is on the other node, and refusals reached their full
-  rate after 6 s instead of 2.
+  rate after 6 s instead of 2 (one run).
 - A closed-loop client that saturates a node with more than 20 ms of reads per thread gets 429s too.
