@@ -192,6 +192,10 @@ fn advance_searches<const SIDE: usize>(searches: &mut [RangeSearch<'_>]) {
             search.ordinals[SIDE] += select_unpredictable(is_before, half, 0);
             search.choice_count -= half;
             is_searching = true;
+            // Unlike the next round's load, a prefetch does not hold up the other searches.
+            if let OrderedSegment::File(table) = search.segment {
+                table.prefetch_row((search.ordinals[SIDE] + search.choice_count / 2).saturating_sub(1));
+            }
         }
     }
 }
@@ -204,4 +208,33 @@ pub fn write_ordered_segment(
     let to_row = |PackedEntry { key, row_id, version }| [key[0], key[1], i64::from(row_id), version as i64];
     write_packed_table(arrays.clone().flatten().map(to_row), arrays.kmerge().map(to_row), output)?;
     TRAILER.write_trailer(output)
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::iproduct;
+
+    use super::*;
+
+    #[test]
+    fn searches_equal_partition_points_in_files_and_in_memory() {
+        for (entry_count, repeat_count) in iproduct!([0, 1, 31, 32, 33, 1000], [1, 31, 32, 200]) {
+            let create_entry =
+                |row_id: RowId| PackedEntry { key: [2 * i64::from(row_id / repeat_count), 0], row_id, version: 1 };
+            let entries: Vec<_> = (0..entry_count).map(create_entry).collect();
+            let mut content = Vec::new();
+            write_ordered_segment(std::iter::once(entries.iter().copied()), &mut content).unwrap();
+            let segments = [OrderedSegment::open(content.into()).unwrap(), OrderedSegment::Memory(entries.clone())];
+            let lowers = -1..=2 * i64::from(entry_count / repeat_count) + 1;
+            for (segment, lower, width) in iproduct!(&segments, lowers, [0, 1, 70, 900]) {
+                let start = entries.partition_point(|entry| entry.get_wide_key() < widen_key([lower, 0]));
+                let end = entries.partition_point(|entry| entry.get_wide_key() <= widen_key([lower + width, 0]));
+                let searches = &mut [RangeSearch::new(segment, [lower, 0], [lower + width, 0])];
+                find_ranges(searches);
+                assert_eq!(searches[0].get_ordinals(), start..end);
+                find_range_side(searches, true);
+                assert_eq!(searches[0].get_ordinals(), 0..end);
+            }
+        }
+    }
 }
