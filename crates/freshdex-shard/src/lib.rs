@@ -26,7 +26,7 @@ mod timeline;
 mod write;
 
 pub use directory::{
-    AttributeColumn, BLOCK_ROW_COUNT, Cell, CellValues, KeywordDictionary, KeywordId, Liveness, MISSING_CELL,
+    AttributeColumn, BLOCK_ROW_COUNT, Cell, CellValues, KeyRange, KeywordDictionary, KeywordId, Liveness, MISSING_CELL,
     MULTIPLE_CELL, SPAN_BLOCK_COUNT, decode_float, encode_float, hash_keyword,
 };
 pub use file_store::{FileReference, FileStore, MemoryFileStore};

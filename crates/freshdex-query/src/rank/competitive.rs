@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use freshdex_core::RowId;
 use freshdex_core::search::SortKey;
-use freshdex_shard::{Cell, MISSING_CELL, MULTIPLE_CELL};
+use freshdex_shard::{Cell, KeyRange, MISSING_CELL, MULTIPLE_CELL};
 
 use super::Ranker;
 use super::ranker::{SortCell, SortSource};
@@ -23,7 +23,7 @@ pub(super) struct CompetitiveRange<'a> {
     pub excludes_last: bool,
 }
 
-impl<'a> CompetitiveRange<'a> {
+impl CompetitiveRange<'_> {
     #[inline]
     fn contains_value(&self, value: Option<SortCell<'_>>) -> bool {
         let compare = |bound| compare_by_key(&self.sort_key, value, bound, |left, right| left.cmp(&right));
@@ -45,10 +45,11 @@ impl<'a> CompetitiveRange<'a> {
         }
     }
 
-    /// Returns a lower and an upper bound, inclusive, of the range's strings. `None` is unbounded.
-    fn get_strings(&self) -> [Option<&'a str>; 2] {
+    /// Returns a range that contains the range's strings.
+    fn get_keys(&self) -> KeyRange {
         let get_string = |bound| if let Some(Some(SortCell::String(string))) = bound { Some(string) } else { None };
-        if self.sort_key.is_descending { [self.last, self.first] } else { [self.first, self.last] }.map(get_string)
+        let (first, last) = (get_string(self.first), get_string(self.last));
+        if self.sort_key.is_descending { KeyRange::new(last, first) } else { KeyRange::new(first, last) }
     }
 
     /// Returns a test of keyword cells that remembers the ids outside the range, which only narrows.
@@ -89,7 +90,7 @@ impl Ranker<'_> {
     pub(super) fn retain_competitive_keys(&self, row_ids: &mut Vec<RowId>) {
         let range = self.get_competitive_range(false);
         if matches!(self.sources[0], SortSource::Key) && !range.is_unbounded() {
-            self.snapshot.retain_by_key(row_ids, |key| range.contains_value(Some(SortCell::String(key))));
+            self.snapshot.retain_in_key_range(row_ids, &range.get_keys());
         }
     }
 
@@ -101,7 +102,7 @@ impl Ranker<'_> {
             _ if range.is_unbounded() => return,
             SortSource::Score => return,
             SortSource::Key => {
-                return self.snapshot.skip_blocks_outside_key_range(first_block, masks, range.get_strings());
+                return self.snapshot.retain_span_in_key_range(first_block, masks, &range.get_keys());
             }
             SortSource::Attribute(attribute) => attribute,
         };

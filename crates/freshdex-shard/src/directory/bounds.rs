@@ -5,7 +5,6 @@
 //! last change and that version, and in later ones for as long as the block does not change. A reader with a newer
 //! snapshot summarizes the changed blocks again; one with an older snapshot does not skip them.
 
-use std::cmp::Ordering;
 use std::sync::OnceLock;
 
 use freshdex_core::{RowId, Version};
@@ -13,7 +12,8 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::{
-    AttributeColumn, BLOCK_ROW_COUNT, DirectoryView, MISSING_CELL, MULTIPLE_CELL, SPAN_BLOCK_COUNT, collect_bits,
+    AttributeColumn, BLOCK_ROW_COUNT, DirectoryView, KeyRange, MISSING_CELL, MULTIPLE_CELL, SPAN_BLOCK_COUNT,
+    collect_bits,
 };
 use crate::layout::KEY_COLUMN;
 use crate::memory::list_bits;
@@ -108,22 +108,17 @@ impl AttributeColumn<'_> {
 }
 
 impl DirectoryView<'_> {
-    /// Like [`AttributeColumn::skip_blocks_outside_range`], for keys. `None` is unbounded.
-    pub fn skip_blocks_outside_key_range(
-        &self,
-        first_block: u32,
-        masks: &mut [u64],
-        [lower, upper]: [Option<&str>; 2],
-    ) {
+    /// Like [`AttributeColumn::skip_blocks_outside_range`], for keys.
+    pub(super) fn skip_blocks_outside_key_range(&self, first_block: u32, masks: &mut [u64], range: &KeyRange) {
         let select_blocks = |bounds: &[Bounds], valid_blocks: u64| {
             let mut blocks = valid_blocks & collect_bits(bounds, |&bounds| bounds != EMPTY_BOUNDS);
-            for (side, limit, excluded_order) in [(0, upper, Ordering::Greater), (1, lower, Ordering::Less)] {
-                let Some(limit) = limit else { continue };
-                let get_row = |offset: u32| bounds[offset as usize][side] as RowId;
+            for is_upper in [true, false].into_iter().filter(|&is_upper| range.has_bound(is_upper)) {
+                // The lowest key is compared with the upper bound, and the highest with the lower one.
+                let get_row = |offset: u32| bounds[offset as usize][usize::from(!is_upper)] as RowId;
                 list_bits(blocks).for_each(|offset| self.prefetch_cell(KEY_COLUMN, get_row(offset)));
                 list_bits(blocks).for_each(|offset| self.prefetch_key(get_row(offset)));
                 for offset in list_bits(blocks) {
-                    let is_excluded = self.get_key(get_row(offset)).is_some_and(|key| key.cmp(limit) == excluded_order);
+                    let is_excluded = range.is_beyond_bound(is_upper, self.get_key_words(get_row(offset)));
                     blocks ^= u64::from(is_excluded) << offset;
                 }
             }

@@ -12,6 +12,7 @@ mod bounds;
 mod column;
 mod dictionary;
 mod kernels;
+mod key_range;
 mod loader;
 mod record;
 mod undo;
@@ -29,6 +30,7 @@ pub use column::{
     BLOCK_ROW_COUNT, Cell, MISSING_CELL, MULTIPLE_CELL, SPAN_BLOCK_COUNT, Stamp, decode_float, encode_float,
 };
 pub use dictionary::{KeywordDictionary, KeywordId, hash_keyword};
+pub use key_range::KeyRange;
 pub use loader::{DirectoryLoader, StoredRecords};
 pub use record::write_row_record;
 pub use view::{DirectoryView, Liveness};

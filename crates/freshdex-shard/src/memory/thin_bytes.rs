@@ -67,6 +67,19 @@ impl ThinBytes {
         }
     }
 
+    /// Returns the content, padded with zero bytes to whole words.
+    ///
+    /// # Safety
+    /// As for [`Self::read_bytes`].
+    #[inline]
+    pub unsafe fn read_words<'a>(address: u64) -> &'a [u64] {
+        // SAFETY: the allocation is alive, and consists of whole initialized words.
+        unsafe {
+            let word_count = Self::read_bytes(address).len().div_ceil(size_of::<u64>());
+            std::slice::from_raw_parts(split_address(address).0, word_count)
+        }
+    }
+
     /// # Safety
     /// As for [`Self::read_bytes`], and the content is UTF-8.
     #[inline]

@@ -21,7 +21,7 @@ use crate::memory::prefetch_bytes;
 use crate::shard::ShardContext;
 use crate::sources::SourceLists;
 use crate::stored::StoredSources;
-use crate::{AttributeColumn, BLOCK_ROW_COUNT, Liveness};
+use crate::{AttributeColumn, BLOCK_ROW_COUNT, KeyRange, Liveness};
 
 /// The rows and indexes of a shard after one batch. It stays valid for as long as it is held, but meanwhile the
 /// writer cannot free anything that later batches overwrite.
@@ -97,17 +97,15 @@ impl Snapshot {
         self.get_view().retain_existing_rows(first_block, masks);
     }
 
-    /// Removes the rows whose keys fail `predicate` from `row_ids`, which all exist.
-    pub fn retain_by_key(&self, row_ids: &mut Vec<RowId>, mut predicate: impl FnMut(&str) -> bool) {
-        let view = self.get_view();
-        row_ids.iter().for_each(|&row_id| view.prefetch_key(row_id));
-        row_ids.retain(|&row_id| view.get_key(row_id).is_some_and(&mut predicate));
+    /// Removes nearly all rows whose keys lie outside `range`, and no others.
+    pub fn retain_in_key_range(&self, row_ids: &mut Vec<RowId>, range: &KeyRange) {
+        self.get_view().retain_in_key_range(row_ids, range);
     }
 
-    /// Clears the masks of blocks whose keys all lie outside the inclusive `bounds`, of which `None` is unbounded. The
-    /// first call for a block reads its keys.
-    pub fn skip_blocks_outside_key_range(&self, first_block: u32, masks: &mut [u64], bounds: [Option<&str>; 2]) {
-        self.get_view().skip_blocks_outside_key_range(first_block, masks, bounds);
+    /// Like [`Self::retain_in_key_range`], for the span `masks`. After the first call, it skips most blocks whose keys all
+    /// lie on one side of `range`.
+    pub fn retain_span_in_key_range(&self, first_block: u32, masks: &mut [u64], range: &KeyRange) {
+        self.get_view().retain_span_in_key_range(first_block, masks, range);
     }
 
     /// Returns `None` if the row does not exist.
