@@ -5,7 +5,6 @@
 //! object is read back and compared. Callers therefore make the content of each conditional PUT unique.
 
 use std::future::{Future, ready};
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
@@ -15,8 +14,7 @@ use bytes::Bytes;
 use freshdex_core::Result;
 use freshdex_runtime::{Executor, Runtime, Time};
 use futures::channel::oneshot;
-use futures::future::{Either, select};
-use futures::stream::{self, FuturesUnordered};
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
@@ -168,36 +166,36 @@ impl Store {
         }
     }
 
-    /// Like [`Self::put_object_if`] for an absent object, but sends two PUTs at once and ends with the faster one.
+    /// Like [`Self::put_object_if`] for an absent object, but starts with two PUTs at once, of which one may be slow.
     pub(crate) async fn create_object_twice(&self, path: &str, content: Bytes) -> PutOutcome<Bytes> {
         let send_copy = || {
-            let (store, path, content) = (self.clone(), path.to_owned(), content.clone());
-            let put = async move { store.attempt_put(&path, content, PutMode::Create).await.ok().flatten() };
             let (sender, receiver) = oneshot::channel();
             // A task of its own lets the slower copy finish, because cancelling a request closes its connection.
-            self.runtime.spawn_task(Executor::Control, put.map(|version| drop(sender.send(version))).boxed());
-            receiver.map(|version| version.ok().flatten())
+            let put = self.clone().put_copy(path.to_owned(), content.clone(), sender);
+            self.runtime.spawn_task(Executor::Control, put.map(drop).boxed());
+            receiver
         };
-        let mut copies = FuturesUnordered::from_iter([send_copy(), send_copy()]);
-        let start_time = self.runtime.get_time();
-        let first_answer = self.runtime.run_with_timeout(self.get_hedge_delay(content.len()), copies.next()).await;
-        // The refused copy can answer before the one that created the object.
-        let check_object = async {
-            match self.get_object(path, content.len()).await {
-                Some(current) if current.value == content => PutOutcome::Written(current.version),
-                _ => self.put_object_if(path, content.clone(), None).await,
-            }
-        };
-        let mut versions =
-            stream::iter(first_answer.flatten()).chain(copies).filter_map(ready).chain(stream::pending());
-        match select(versions.next(), pin!(check_object)).await {
-            Either::Left((version, _)) => {
-                self.record_answer();
-                self.record_put_latency(self.runtime.get_elapsed(start_time));
-                PutOutcome::Written(version.expect("the stream of versions does not end"))
-            }
-            Either::Right((outcome, _)) => outcome,
+        let mut versions = FuturesUnordered::from_iter([send_copy(), send_copy()]).filter_map(|sent| ready(sent.ok()));
+        let timeout = 2 * self.get_hedge_delay(content.len());
+        match self.runtime.run_with_timeout(timeout, versions.next()).await.flatten() {
+            Some(version) => PutOutcome::Written(version),
+            None => self.put_object_if(path, content, None).await,
         }
+    }
+
+    /// Tries once to create an object, and sends its version if it then holds `content`.
+    async fn put_copy(self, path: String, content: Bytes, sender: oneshot::Sender<UpdateVersion>) -> Option<()> {
+        let start_time = self.runtime.get_time();
+        let mut version = self.attempt_put(&path, content.clone(), PutMode::Create).await.ok()?;
+        self.record_answer();
+        self.record_put_latency(self.runtime.get_elapsed(start_time));
+        // The copy that created the object can be the slow one.
+        if version.is_none() && !sender.is_canceled() {
+            let read = self.get_object(&path, content.len());
+            let current = self.runtime.run_with_timeout(self.get_hedge_delay(content.len()), read).await??;
+            version = (current.value == content).then_some(current.version);
+        }
+        sender.send(version?).ok()
     }
 
     /// Reads and decodes a record.
@@ -249,7 +247,7 @@ impl Store {
             for chunk in own_paths.chunks(1000) {
                 let attempt = || async {
                     let locations: Vec<_> = chunk.iter().map(|path| Ok(Path::from(path.as_str()))).collect();
-                    let mut results = endpoint.delete_stream(stream::iter(locations).boxed());
+                    let mut results = endpoint.delete_stream(futures::stream::iter(locations).boxed());
                     while let Some(result) = results.next().await {
                         if !matches!(result, Err(StoreError::NotFound { .. })) {
                             result?;
