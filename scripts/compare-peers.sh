@@ -24,6 +24,7 @@ Usage: scripts/compare-peers.sh [OPTION VALUE]...
   --freshdex-rate N    first write rate tried on Freshdex        [100000]
   --peer-rate N        first write rate tried on a peer          [8000]
   --bisections N       trials between the last pass and failure  [3]
+  --warmup-seconds N   length of the run before the first trial  [90]
   --trial-seconds N    measured length of a trial                [30]
   --final-seconds N    measured length of the confirming run     [180]
   --freshdex-limits X  "service-levels", or "peers" for the looser limits of the peers  [service-levels]
@@ -38,7 +39,8 @@ declare -A options=(
     [systems]="freshdex,opensearch-no-vectors,postgresql,postgresql-no-vectors"
     [server-cpus]=0-7 [client-cpus]=8-13 [store-cpus]=14-17 [memory-gib]=16
     [rows]=2000000 [profile]=reference [seed]=$RANDOM [freshdex-rate]=100000 [peer-rate]=8000
-    [bisections]=3 [trial-seconds]=30 [final-seconds]=180 [freshdex-limits]=service-levels [port]=12000
+    [bisections]=3 [warmup-seconds]=90 [trial-seconds]=30 [final-seconds]=180 [freshdex-limits]=service-levels
+    [port]=12000
 )
 readonly MAX_FINAL_ATTEMPTS=4
 
@@ -178,8 +180,8 @@ run_trial() {
 # find_sustained_rate FIRST_RATE: doubles or halves the rate, bisects, and confirms the result in a long run.
 find_sustained_rate() {
     local rate=$1 passed=0 failed=0 index
-    # The result is ignored: this run warms the caches and the JIT compiler.
-    run_trial "$((rate / 2))" "${options[trial-seconds]}" || true
+    # The result is ignored: this run warms the caches and the JIT compiler, which takes OpenSearch over a minute.
+    run_trial "$((rate / 2))" "${options[warmup-seconds]}" || true
     while ((passed == 0 || failed == 0)); do
         ((rate > $1 / 32)) || return 1
         if run_trial "$rate" "${options[trial-seconds]}"; then

@@ -186,28 +186,42 @@ fn encode_search(search: &Search) -> (String, Vec<String>) {
             conditions.push(format!("{} {operator} {}::bigint", field.get_name(), bind_parameter(value.to_string())));
         }
     }
-    let (score, order, vector_join) = match &search.matcher {
-        Matcher::All => ("NULL".to_owned(), "key".to_owned(), ""),
+    let (conditions, size) = (conditions.join(" AND "), search.size);
+    let join_matches = |subquery: String| format!("({subquery}) AS matches JOIN ({JOINED_TABLES}) USING (key)");
+    // A subquery parses its parameter once. A bare cast in a generic plan would parse it for every row.
+    let mut bind_distance =
+        |vector| format!("(embedding <-> (SELECT {}::vector))", bind_parameter(format_vector(vector)));
+    let (tables, score, order) = match &search.matcher {
+        Matcher::All => (JOINED_TABLES.to_owned(), "NULL".to_owned(), "key".to_owned()),
         Matcher::Words { words, requires_all, .. } => {
             let terms = format_words(words.iter().copied()).replace(' ', if *requires_all { "&" } else { "|" });
-            let terms = format!("{}::tsquery", bind_parameter(terms));
-            conditions.push(format!("terms @@ {terms}"));
-            (format!("ts_rank(terms, {terms})"), "score DESC".to_owned(), "")
+            let terms = format!("(SELECT {}::tsquery)", bind_parameter(terms));
+            // Matches are ranked before the join, which then ends at the limit. `OFFSET 0` keeps that order of steps.
+            let tables = join_matches(format!(
+                "SELECT key, ts_rank(terms, {terms}) AS rank FROM texts WHERE terms @@ {terms} \
+                 ORDER BY rank DESC OFFSET 0"
+            ));
+            (tables, "rank".to_owned(), "rank DESC".to_owned())
         }
-        Matcher::Knn(vector) | Matcher::ExactVector(vector) => {
-            let distance = format!("(embedding <-> {}::vector)", bind_parameter(format_vector(vector)));
+        Matcher::Knn(vector) => {
             // Only an order by the bare distance can use the HNSW index.
-            let order = if matches!(search.matcher, Matcher::Knn(_)) { &distance } else { "score DESC" };
-            (format!("1 / (1 + {distance} ^ 2)"), order.to_owned(), "JOIN vectors USING (key)")
+            let distance = bind_distance(vector);
+            (format!("{JOINED_TABLES} JOIN vectors USING (key)"), format!("1 / (1 + {distance} ^ 2)"), distance)
+        }
+        Matcher::ExactVector(vector) => {
+            let tables = join_matches(format!(
+                "SELECT key, 1 / (1 + {} ^ 2) AS rank FROM attributes JOIN vectors USING (key) WHERE {conditions} \
+                 ORDER BY rank DESC LIMIT {size}",
+                bind_distance(vector)
+            ));
+            (tables, "rank".to_owned(), "rank DESC".to_owned())
         }
     };
     let order = search.sort.map_or(order, |sort| {
         format!("attributes.{} {}", sort.field.get_name(), if sort.is_descending { "DESC" } else { "ASC" })
     });
-    let (conditions, size) = (conditions.join(" AND "), search.size);
     let sql = format!(
-        "SELECT {HIT_COLUMNS}, ({score})::float8 AS score FROM {JOINED_TABLES} {vector_join} \
-         WHERE {conditions} ORDER BY {order} LIMIT {size}"
+        "SELECT {HIT_COLUMNS}, ({score})::float8 AS score FROM {tables} WHERE {conditions} ORDER BY {order} LIMIT {size}"
     );
     (sql, parameters)
 }

@@ -38,7 +38,8 @@ pub fn build_index_definition(args: &BenchArgs, workload: &Workload) -> Value {
         properties["embedding"] = json!({"type": "knn_vector", "dimension": dimension, "space_type": "l2"});
         settings["index.knn"] = json!(true);
     }
-    if workload.index_sort {
+    // OpenSearch sorts every small segment, which slows its writes and does not speed up these filters.
+    if workload.index_sort && args.system != System::Opensearch {
         settings["index.sort.field"] = json!(["category", "price"]);
     }
     for (name, count) in [("number_of_shards", args.shards), ("number_of_replicas", args.replicas)] {
