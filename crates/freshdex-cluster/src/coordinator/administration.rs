@@ -138,7 +138,7 @@ impl Coordinator {
             standbys: list_names(standbys),
             recovering_standbys: list_names(recovering_standbys),
             read_timestamp: progress.publication.read_timestamp,
-            tiers: progress.shards[key.shard_id as usize].tiers,
+            tiers: progress.shards[key.shard_id as usize].tiers.unwrap_or_default(),
         }
     }
 }

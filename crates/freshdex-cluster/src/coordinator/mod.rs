@@ -171,7 +171,7 @@ impl Coordinator {
         ShardCondition {
             is_owner_active: shard.is_owner_active(placement),
             has_been_active: placement.epoch > 1 || shard.is_owner_active(placement),
-            size_bytes: shard.tiers.run_bytes + shard.tiers.base_bytes,
+            size_bytes: shard.tiers.map(|tiers| tiers.run_bytes + tiers.base_bytes),
             serving_replicas: shard.list_serving_replicas(progress.publication.read_timestamp).collect(),
             // An owner that has not reported to this coordinator yet is not replaced for that.
             open_replicas: (placement.list_replicas())

@@ -32,7 +32,7 @@ pub(super) struct ShardProgress {
     active_epoch: Epoch,
     settled_through: Timestamp,
     highest_stamp: Timestamp,
-    pub tiers: TierStatistics,
+    pub tiers: Option<TierStatistics>,
 }
 
 #[derive(Default)]
@@ -65,7 +65,7 @@ impl ShardProgress {
             self.active_epoch = epoch;
             self.settled_through = self.settled_through.max(settled_through);
             self.highest_stamp = self.highest_stamp.max(highest_stamp);
-            self.tiers = tiers.unwrap_or(self.tiers);
+            self.tiers = tiers.or(self.tiers);
         }
     }
 

@@ -97,6 +97,22 @@ impl ShardFiles {
         Ok(())
     }
 
+    /// Fails, and frees this shard's part of the cache, unless the missing ones of `files` fit with an eighth to spare.
+    /// A download that filled the cache would stop the flushes of the node's other shards.
+    pub(super) async fn check_cache_space(&self, shared: &Shared, files: &[FileReference]) -> Result<()> {
+        let cached_names = self.cache.list_cached_files();
+        let missing_files = files.iter().filter(|file| !cached_names.contains(&file.name));
+        let required_bytes = missing_files.map(|file| file.size_bytes).sum::<u64>() * 9 / 8;
+        let free_bytes = shared.cache.get_free_bytes();
+        if required_bytes <= free_bytes {
+            return Ok(());
+        }
+        self.remove_cached_files(cached_names).await;
+        Err(Error::internal(format!(
+            "the cache directory has {free_bytes} free bytes, and the shard needs {required_bytes}"
+        )))
+    }
+
     /// Makes the cache hold a verified copy of each file.
     pub(super) async fn fetch_files(
         &self,

@@ -74,6 +74,7 @@ impl CachedManifest {
             let new_files: Vec<_> =
                 manifest.table.list_files().filter(|file| !verified_files.contains(*file)).cloned().collect();
             let new_bytes: u64 = new_files.iter().map(|file| file.size_bytes).sum();
+            files.check_cache_space(shared, &new_files).await?;
             let result = files.fetch_files(shared, new_files.clone(), &limit).await;
             if result.is_ok() {
                 // The rounds must shrink, or the owner writes files faster than they arrive.

@@ -20,8 +20,8 @@ pub(super) struct ShardCondition {
     pub is_owner_active: bool,
     /// The shard is not new.
     pub has_been_active: bool,
-    /// The size of its files, or 0 if no owner has reported it.
-    pub size_bytes: u64,
+    /// The size of its files, once an owner has reported it to this coordinator.
+    pub size_bytes: Option<u64>,
     pub serving_replicas: Vec<NodeId>,
     /// The replicas that have loaded the shard, whether or not they are caught up.
     pub open_replicas: Vec<NodeId>,
@@ -116,7 +116,7 @@ impl Planner<'_> {
         for replica in self.list_staying_replicas(placement) {
             self.replica_loads.add_load(index_id, replica, amount);
             if !condition.open_replicas.contains(&replica) {
-                *self.reserved_bytes.entry(replica).or_default() += amount * condition.size_bytes as i64;
+                *self.reserved_bytes.entry(replica).or_default() += amount * condition.size_bytes.unwrap_or(0) as i64;
             }
         }
     }
@@ -125,7 +125,8 @@ impl Planner<'_> {
     /// also stop the flushes of the node's other shards.
     fn has_cache_space(&self, condition: &ShardCondition, node_id: NodeId) -> bool {
         let reserved_bytes = self.reserved_bytes.get(&node_id).map_or(0, |bytes| *bytes as u64);
-        (self.input.get_free_cache_bytes)(node_id).saturating_sub(reserved_bytes) >= condition.size_bytes * 5 / 4
+        let free_bytes = (self.input.get_free_cache_bytes)(node_id).saturating_sub(reserved_bytes);
+        condition.size_bytes.map_or(!condition.has_been_active, |size_bytes| free_bytes >= size_bytes * 5 / 4)
     }
 
     fn is_departing(&self, placement: &Placement, node_id: NodeId) -> bool {
@@ -153,12 +154,13 @@ impl Planner<'_> {
     }
 
     /// Returns the least loaded usable node without a replica; among equals, the next one after the owner. Only a shard
-    /// without any replica to wait for goes to a node that lacks the space, which stale files may occupy.
+    /// without an owner goes to a node that is not known to have the space, which stale files may occupy.
     fn choose_new_node(&self, shape: &IndexShape, condition: &ShardCondition, placement: &Placement) -> Option<NodeId> {
         if self.input.has_silent_member {
             return None;
         }
-        let ignores_space = placement.owner.is_none() && self.input.recent_loss_count == 0;
+        let ignores_space =
+            placement.owner.is_none() && (self.input.recent_loss_count == 0 || condition.size_bytes.is_none());
         let candidates = self.input.usable_nodes.iter().copied().filter(|&node_id| {
             !placement.has_replica(node_id) && (ignores_space || self.has_cache_space(condition, node_id))
         });

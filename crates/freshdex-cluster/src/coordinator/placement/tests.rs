@@ -23,7 +23,7 @@ fn converge_placement(
     let get_condition = |_, placement: &Placement| ShardCondition {
         is_owner_active: true,
         has_been_active: true,
-        size_bytes: 0,
+        size_bytes: Some(0),
         serving_replicas: placement.list_replicas().collect(),
         open_replicas: placement.list_replicas().collect(),
     };
@@ -75,7 +75,7 @@ fn lost_standbys_wait_for_a_replacement_node() {
 
 #[test]
 fn lost_standbys_are_rebuilt_only_where_they_fit() {
-    let count_new_replicas = |free_bytes: u64| {
+    let count_new_replicas = |size_bytes, free_bytes: u64| {
         let mut state = create_state(2);
         converge_placement(&mut state, 0..1, 0);
         state.members.insert(NodeId(1), Member { id: NodeId(1), name: String::new(), address: String::new() });
@@ -87,7 +87,8 @@ fn lost_standbys_are_rebuilt_only_where_they_fit() {
             clock_micros: 0,
             get_free_cache_bytes: &|_| free_bytes,
             get_condition: &|_, _| ShardCondition {
-                size_bytes: 100,
+                size_bytes,
+                has_been_active: true,
                 open_replicas: vec![NodeId(0)],
                 ..Default::default()
             },
@@ -95,7 +96,8 @@ fn lost_standbys_are_rebuilt_only_where_they_fit() {
         (0..3).for_each(|_| update_placement(&mut state, &input));
         state.list_placements().filter(|(_, shard)| shard.has_replica(NodeId(1))).count()
     };
-    assert_eq!([124, 125, 224, 225].map(count_new_replicas), [0, 1, 1, 2]);
+    assert_eq!([124, 125, 224, 225].map(|free_bytes| count_new_replicas(Some(100), free_bytes)), [0, 1, 1, 2]);
+    assert_eq!(count_new_replicas(None, u64::MAX), 0);
 }
 
 #[test]
