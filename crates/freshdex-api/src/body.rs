@@ -19,7 +19,7 @@ use crate::protocol::{Connection, RequestHead};
 
 /// Parsing this many bytes of the reference mix takes about 0.1 ms; see `journal/request-parsing.md`.
 const MAX_INLINE_BYTES: usize = 128 << 10;
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+pub const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The memory of one body, which may not exceed `size_limit_bytes`.
 pub struct BodyReservation {

@@ -18,6 +18,7 @@ use tokio::time::{MissedTickBehavior, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::admission::ReadAdmission;
+use crate::body::DISCARD_TIMEOUT;
 use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::protocol::{Connection, Stream};
@@ -125,13 +126,17 @@ impl Worker {
                 Some(Err(error)) => Err(error),
                 Some(Ok(None)) | None => return,
             };
-            let is_last = result.is_err() || self.server.is_draining.load(Relaxed);
+            let has_unread_input = result.is_err() || !connection.is_body_finished();
+            let is_last = has_unread_input || self.server.is_draining.load(Relaxed);
             let response = result.unwrap_or_else(|error| error.to_response());
-            let send = pin!(connection.send_response(response, is_last));
-            if !matches!(self.wait_for_client(send, &Cell::new(false)).await, Some(Ok(true))) {
-                return;
+            match self.wait_for_client(pin!(connection.send_response(response, is_last)), &Cell::new(false)).await {
+                Some(Ok(true)) => {}
+                Some(Ok(false)) if has_unread_input => break,
+                _ => return,
             }
         }
+        // Closing with unread input resets the connection, and a client that is still sending would miss the refusal.
+        self.wait_for_client(pin!(timeout(DISCARD_TIMEOUT, connection.discard_input())), &self.is_closing).await;
     }
 
     /// Fails only if the head is malformed.

@@ -151,6 +151,14 @@ impl Connection {
         while !self.awaits_continue && matches!(self.read_available_part().await, Ok(Some(_))) {}
     }
 
+    /// Consumes the input until the client closes the connection.
+    pub async fn discard_input(&mut self) {
+        self.input = BytesMut::new();
+        while self.receive_input().await.is_ok() {
+            self.input.clear();
+        }
+    }
+
     async fn read_available_part(&mut self) -> io::Result<Option<Bytes>> {
         loop {
             match self.state {

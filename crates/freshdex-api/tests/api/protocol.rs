@@ -123,6 +123,22 @@ async fn head_above_limit_gets_431() {
 }
 
 #[tokio::test]
+async fn refusal_that_ends_connection_reaches_client_that_is_still_sending() {
+    let server = TestServer::start().await;
+    // More than the socket buffers hold.
+    let padding = "x".repeat(32 << 20);
+    let length = format!("Content-Length: {}\r\n\r\n", padding.len());
+    for (start, status) in [
+        ("GET / HTTP/1.1\r\nName: ".to_owned(), 431),
+        (format!("POST /shop/_unknown HTTP/1.1\r\nExpect: 100-continue\r\n{length}"), 400),
+        (format!("{BULK_HEAD}Content-Length: 0\r\n{length}"), 400),
+        (format!("{BULK_HEAD}Transfer-Encoding: chunked\r\n\r\n"), 400),
+    ] {
+        assert_eq!(exchange_text(&server, &format!("{start}{padding}")).await, [status], "{start}");
+    }
+}
+
+#[tokio::test]
 async fn body_is_requested_with_100_continue() {
     let server = TestServer::start().await;
     let head = format!("{BULK_HEAD}Expect: 100-continue\r\nContent-Length: {}\r\n\r\n", BULK.len());
