@@ -126,7 +126,9 @@ impl Planner<'_> {
     fn has_cache_space(&self, condition: &ShardCondition, node_id: NodeId) -> bool {
         let reserved_bytes = self.reserved_bytes.get(&node_id).map_or(0, |bytes| *bytes as u64);
         let free_bytes = (self.input.get_free_cache_bytes)(node_id).saturating_sub(reserved_bytes);
-        condition.size_bytes.map_or(!condition.has_been_active, |size_bytes| free_bytes >= size_bytes * 5 / 4)
+        // An owner that cannot open the shard never reports its size, and only a standby can replace that owner.
+        let is_size_pending = condition.has_been_active && !condition.open_replicas.is_empty();
+        condition.size_bytes.map_or(!is_size_pending, |size_bytes| free_bytes >= size_bytes * 5 / 4)
     }
 
     fn is_departing(&self, placement: &Placement, node_id: NodeId) -> bool {

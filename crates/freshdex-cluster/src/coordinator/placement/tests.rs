@@ -75,7 +75,7 @@ fn lost_standbys_wait_for_a_replacement_node() {
 
 #[test]
 fn lost_standbys_are_rebuilt_only_where_they_fit() {
-    let count_new_replicas = |size_bytes, free_bytes: u64| {
+    let count_new_replicas = |size_bytes, free_bytes: u64, is_owner_open: bool| {
         let mut state = create_state(2);
         converge_placement(&mut state, 0..1, 0);
         state.members.insert(NodeId(1), Member { id: NodeId(1), name: String::new(), address: String::new() });
@@ -89,15 +89,16 @@ fn lost_standbys_are_rebuilt_only_where_they_fit() {
             get_condition: &|_, _| ShardCondition {
                 size_bytes,
                 has_been_active: true,
-                open_replicas: vec![NodeId(0)],
+                open_replicas: Vec::from_iter(is_owner_open.then_some(NodeId(0))),
                 ..Default::default()
             },
         };
         (0..3).for_each(|_| update_placement(&mut state, &input));
         state.list_placements().filter(|(_, shard)| shard.has_replica(NodeId(1))).count()
     };
-    assert_eq!([124, 125, 224, 225].map(|free_bytes| count_new_replicas(Some(100), free_bytes)), [0, 1, 1, 2]);
-    assert_eq!(count_new_replicas(None, u64::MAX), 0);
+    assert_eq!([124, 125, 224, 225].map(|free_bytes| count_new_replicas(Some(100), free_bytes, true)), [0, 1, 1, 2]);
+    assert_eq!(count_new_replicas(None, u64::MAX, true), 0);
+    assert_eq!(count_new_replicas(None, u64::MAX, false), 2);
 }
 
 #[test]
