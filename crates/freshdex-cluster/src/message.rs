@@ -258,12 +258,21 @@ pub(crate) struct NodeCondition {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ReplicaReport {
     pub key: ShardKey,
-    pub is_open: bool,
+    pub state: ReplicaState,
     /// The replica has applied everything up to it. `None` while the replica opens.
     pub applied: Option<Watermark>,
     /// From 0 (no delay) to 1 (refuse writes).
     pub pressure: f32,
     pub owner: Option<OwnerReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ReplicaState {
+    Opening,
+    /// It waits before it tries to open again.
+    Failed,
+    /// It has loaded the shard, whether or not it is caught up.
+    Open,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

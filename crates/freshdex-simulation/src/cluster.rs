@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -130,6 +131,11 @@ impl Cluster {
     /// Gives the next process on `machine` an empty cache.
     pub fn clear_cache(&self, machine: usize) {
         self.machines.lock().entry(machine).or_default().cache = Arc::default();
+    }
+
+    /// Makes the cache of `machine` report no free space, or unlimited space again.
+    pub fn set_cache_full(&self, machine: usize, is_full: bool) {
+        self.machines.lock().entry(machine).or_default().cache.is_full.store(is_full, Ordering::Relaxed);
     }
 
     /// Truncates or changes some cached files of a machine whose node is stopped.

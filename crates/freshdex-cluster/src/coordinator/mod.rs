@@ -23,7 +23,7 @@ use self::membership::Membership;
 use self::placement::{PlacementInput, ShardCondition};
 use self::progress::IndexProgress;
 use crate::control::{Context, HEARTBEAT_INTERVAL};
-use crate::message::{ControlMessage, OwnerReport, Publication, Report, Routing, ViewTimestamps};
+use crate::message::{ControlMessage, OwnerReport, Publication, ReplicaState, Report, Routing, ViewTimestamps};
 use crate::read::view::{LeasedView, View};
 use crate::state::{ClusterState, NodeId, Placement, ShardKey};
 
@@ -175,7 +175,16 @@ impl Coordinator {
             serving_replicas: shard.list_serving_replicas(progress.publication.read_timestamp).collect(),
             // An owner that has not reported to this coordinator yet is not replaced for that.
             open_replicas: (placement.list_replicas())
-                .filter(|replica| shard.is_open.get(replica).copied().unwrap_or(placement.owner == Some(*replica)))
+                .filter(|replica| {
+                    shard
+                        .states
+                        .get(replica)
+                        .map_or(placement.owner == Some(*replica), |state| *state == ReplicaState::Open)
+                })
+                .collect(),
+            failed_replicas: placement
+                .list_replicas()
+                .filter(|replica| shard.states.get(replica) == Some(&ReplicaState::Failed))
                 .collect(),
         }
     }

@@ -11,7 +11,7 @@ use freshdex_core::service::TierStatistics;
 use freshdex_runtime::Time;
 use freshdex_wal::Epoch;
 
-use crate::message::{IndexPublication, OwnerReport, ReplicaReport};
+use crate::message::{IndexPublication, OwnerReport, ReplicaReport, ReplicaState};
 use crate::state::{NodeId, Placement};
 
 /// A replica that needs longer to reach another replica's watermark stops holding back the read timestamp.
@@ -26,8 +26,8 @@ pub(super) struct IndexProgress {
 #[derive(Default)]
 pub(super) struct ShardProgress {
     replicas: BTreeMap<NodeId, ReplicaProgress>,
-    /// The replicas that have reported that they are still opening, or that they are open.
-    pub is_open: BTreeMap<NodeId, bool>,
+    /// As last reported.
+    pub states: BTreeMap<NodeId, ReplicaState>,
     /// The newest epoch whose owner accepts prepares.
     active_epoch: Epoch,
     settled_through: Timestamp,
@@ -50,7 +50,7 @@ impl ShardProgress {
         if !placement.has_replica(from) {
             return;
         }
-        self.is_open.insert(from, report.is_open);
+        self.states.insert(from, report.state);
         match report.applied {
             None => drop(self.replicas.remove(&from)),
             Some(watermark) if watermark.epoch == placement.epoch => {
@@ -83,7 +83,7 @@ impl ShardProgress {
     /// Returns the lowest watermark of the replicas that are in sync.
     fn update_replicas(&mut self, now: Time, placement: &Placement) -> Option<Timestamp> {
         self.replicas.retain(|node_id, _| placement.has_replica(*node_id));
-        self.is_open.retain(|node_id, _| placement.has_replica(*node_id));
+        self.states.retain(|node_id, _| placement.has_replica(*node_id));
         let best = self.replicas.values().map(|replica| replica.applied_through).max()?;
         for replica in self.replicas.values_mut() {
             let (target, since) = *replica.target.get_or_insert((best, now));

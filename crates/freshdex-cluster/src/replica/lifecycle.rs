@@ -19,7 +19,7 @@ use super::stream::StreamReceiver;
 use super::{EventSender, ReplicaEvent};
 use crate::commit::participant::ShardParticipant;
 use crate::control::Context;
-use crate::message::{OwnerReport, ReplicaReport, Replication};
+use crate::message::{OwnerReport, ReplicaReport, ReplicaState, Replication};
 use crate::metrics::Counter;
 use crate::state::{Placement, ShardKey};
 use crate::table::maintenance::{follow_manifests, maintain_table};
@@ -252,7 +252,12 @@ impl Replica {
             _ => None,
         };
         let (applied, pressure) = engine.map_or((None, 0.0), |engine| (engine.applied, engine.get_pressure()));
-        ReplicaReport { key: self.events.key, is_open: engine.is_some(), applied, pressure, owner }
+        let state = match (engine, &self.role) {
+            (Some(_), _) => ReplicaState::Open,
+            (None, Role::Waiting(retry_time)) if *retry_time > Time::ZERO => ReplicaState::Failed,
+            (None, _) => ReplicaState::Opening,
+        };
+        ReplicaReport { key: self.events.key, state, applied, pressure, owner }
     }
 
     pub(super) fn get_store_wait_start(&self) -> Option<Time> {

@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use freshdex_shard::{FileStore, MemoryFileStore};
@@ -182,23 +183,27 @@ impl Drop for DiskFileWriter {
 
 /// Files in memory, for simulations.
 #[derive(Default)]
-pub struct MemoryCache(Mutex<BTreeMap<String, Arc<MemoryFileStore>>>);
+pub struct MemoryCache {
+    directories: Mutex<BTreeMap<String, Arc<MemoryFileStore>>>,
+    /// Reports no free space. Writes still succeed.
+    pub is_full: AtomicBool,
+}
 
 impl Cache for MemoryCache {
     fn open_directory(&self, name: &str) -> io::Result<Arc<dyn CacheDirectory>> {
-        Ok(self.0.lock().entry(name.to_owned()).or_default().clone())
+        Ok(self.directories.lock().entry(name.to_owned()).or_default().clone())
     }
 
     fn list_directories(&self) -> Vec<String> {
-        self.0.lock().keys().cloned().collect()
+        self.directories.lock().keys().cloned().collect()
     }
 
     fn remove_directory(&self, name: &str) {
-        self.0.lock().remove(name);
+        self.directories.lock().remove(name);
     }
 
     fn get_free_bytes(&self) -> u64 {
-        u64::MAX
+        if self.is_full.load(Relaxed) { 0 } else { u64::MAX }
     }
 }
 

@@ -142,3 +142,27 @@ fn joining_node_gets_its_share_and_fails_no_request() {
         Ok(())
     });
 }
+
+#[test]
+fn node_without_cache_space_loses_its_shards_until_it_has_space() {
+    run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
+        let (cluster, machine) = (&fixture.workload.cluster, fixture.other_machines[0]);
+        let count_replicas = async || {
+            sleep(10 * SECOND).await;
+            let shards = cluster.wait_until_green().await?.shards;
+            let replicas = shards.iter().flat_map(|shard| shard.owner.iter().chain(&shard.standbys));
+            anyhow::Ok(replicas.filter(|name| **name == machine.to_string()).count())
+        };
+        // After these writes are flushed, every shard has files.
+        fixture.send_writes(&fixture.owner, SECOND).await;
+        ensure!(count_replicas().await? == 2);
+        cluster.kill_node(machine);
+        cluster.clear_cache(machine);
+        cluster.set_cache_full(machine, true);
+        cluster.start_node(machine);
+        ensure!(count_replicas().await? == 0, "the node has replicas without the space for them");
+        cluster.set_cache_full(machine, false);
+        ensure!(count_replicas().await? == 2, "the node did not get its share back");
+        Ok(())
+    });
+}

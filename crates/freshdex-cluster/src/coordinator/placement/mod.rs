@@ -25,6 +25,8 @@ pub(super) struct ShardCondition {
     pub serving_replicas: Vec<NodeId>,
     /// The replicas that have loaded the shard, whether or not they are caught up.
     pub open_replicas: Vec<NodeId>,
+    /// The replicas whose last attempt to open has failed.
+    pub failed_replicas: Vec<NodeId>,
 }
 
 pub(super) struct PlacementInput<'a> {
@@ -127,8 +129,8 @@ impl Planner<'_> {
         let reserved_bytes = self.reserved_bytes.get(&node_id).map_or(0, |bytes| *bytes as u64);
         let free_bytes = (self.input.get_free_cache_bytes)(node_id).saturating_sub(reserved_bytes);
         // An owner that cannot open the shard never reports its size, and only a standby can replace that owner.
-        let is_size_pending = condition.has_been_active && !condition.open_replicas.is_empty();
-        condition.size_bytes.map_or(!is_size_pending, |size_bytes| free_bytes >= size_bytes * 5 / 4)
+        let is_size_due = condition.has_been_active && condition.failed_replicas.is_empty();
+        condition.size_bytes.map_or(!is_size_due, |size_bytes| free_bytes >= size_bytes * 5 / 4)
     }
 
     fn is_departing(&self, placement: &Placement, node_id: NodeId) -> bool {
@@ -204,6 +206,9 @@ impl Planner<'_> {
 
     fn adjust_standbys(&self, shape: &IndexShape, condition: &ShardCondition, placement: &mut Placement) {
         let Some(owner) = placement.owner else { return };
+        placement.standbys.retain(|standby| {
+            !condition.failed_replicas.contains(standby) || self.has_cache_space(condition, *standby)
+        });
         let node_count = self.input.usable_nodes.len() + self.input.recent_loss_count;
         let fair_share = (shape.shard_count * shape.replica_count).div_ceil(node_count.max(1)) as i64;
         while let staying_count = self.list_staying_replicas(placement).len()

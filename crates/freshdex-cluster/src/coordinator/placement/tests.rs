@@ -26,6 +26,7 @@ fn converge_placement(
         size_bytes: Some(0),
         serving_replicas: placement.list_replicas().collect(),
         open_replicas: placement.list_replicas().collect(),
+        failed_replicas: Vec::new(),
     };
     let input = PlacementInput {
         usable_nodes: state.members.keys().copied().filter(|node_id| !state.draining.contains(node_id)).collect(),
@@ -90,6 +91,7 @@ fn lost_standbys_are_rebuilt_only_where_they_fit() {
                 size_bytes,
                 has_been_active: true,
                 open_replicas: Vec::from_iter(is_owner_open.then_some(NodeId(0))),
+                failed_replicas: Vec::from_iter((!is_owner_open).then_some(NodeId(0))),
                 ..Default::default()
             },
         };
