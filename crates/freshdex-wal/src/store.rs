@@ -176,7 +176,7 @@ impl Store {
             receiver
         };
         let mut versions = FuturesUnordered::from_iter([send_copy(), send_copy()]).filter_map(|sent| ready(sent.ok()));
-        let timeout = 2 * self.get_hedge_delay(content.len());
+        let timeout = self.get_hedge_delay(content.len());
         match self.runtime.run_with_timeout(timeout, versions.next()).await.flatten() {
             Some(version) => PutOutcome::Written(version),
             None => self.put_object_if(path, content, None).await,
