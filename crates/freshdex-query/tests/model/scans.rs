@@ -104,9 +104,11 @@ fn sorts_equal_model_when_newer_and_older_snapshots_alternate_on_the_block_bound
             let mut write = generate_write(&mut harness.generator, key_index);
             // New extremes, in blocks whose bounds exclude them so far.
             match write_index {
-                // The highest key, whose successor is in the same block.
-                0 => (write.kind, write.key) = (OperationKind::Delete, format!("key-{}", 1000 - round)),
-                1..8 => write.kind = OperationKind::Delete,
+                // The highest key, whose successor is in the same block and does not change when the delete expires.
+                0 if round % 2 == 1 => {
+                    (write.kind, write.key) = (OperationKind::Delete, format!("key-{}", 999 - round / 2))
+                }
+                0..8 => write.kind = OperationKind::Delete,
                 8..12 => write.key = format!("{}{round}-{write_index}", ["a", "z"][write_index as usize % 2]),
                 12..16 => write.document["price"] = json!((2000 + round) * (write_index % 2 * 2 - 1)),
                 16 => write.document["price"] = json!([-3000 - round, 3000 + round]),
