@@ -114,3 +114,66 @@ At the time of the table above. [workload-shapes.md](workload-shapes.md) continu
 - Sorting a whole table by a keyword or `_id` costs about 20 ns a row, because keyword ids have no order.
 - `exact_vector` gathers by row id: 83 ns a row, against 25 ns for reading 512 bytes at the measured 20 GB/s.
 - `terms` counts are exact, so with several shards each sends all of its distinct values, up to 1,048,576.
+
+## Attribute queries at 2M rows in a node
+Seven attribute features cost more than half of OpenSearch's CPU time. The suspects were restarts after the time slice,
+random directory reads and counting. The profiles showed no sign of restarts. They showed per-row instructions, whole
+column scans, and for the prefix 43% in index searches, each done twice, and 19% in the dictionary scan.
+
+CPU time per query in µs with the requests and the write load of `compare_queries.py`, on a VM that other work loaded.
+Identical runs differed by up to 1.3x. The first and last columns are the ranges of three local alternating runs, of
+`982efbb` and `0670450`, between which HTTP also became cheaper. The steps are single runs.
+
+| Feature | Before | Step 1 | Step 2 | Step 3 | After |
+|---|---|---|---|---|---|
+| `prefix` of a keyword | 1,827-2,218 | 639 | 489 | | 486-519 |
+| `must_not` | 676-906 | 525 | 267 | | 253-319 |
+| brand, by date | 734-922 | 719 | 351 | | 396-496 |
+| all rows, by price | 1,098-1,221 | 330 | 250 | | 323-350 |
+| `terms` aggregation of a category | 1,753-1,967 | 1,540 | 847 | 878 | 740-793 |
+| `range` aggregation of a category | 1,678-1,819 | 1,598 | 1,193 | 908 | 736-738 |
+| `histogram` of a category | 1,750-1,852 | 1,706 | 1,375 | 892 | 777-848 |
+| `stats` of a category | 1,570-1,646 | 1,765 | 1,031 | 782 | 659-735 |
+| `terms` aggregation of all rows | 6,571, once | 19,153 | 6,896 | 4,524 | |
+| all rows, by `_id` | 72,600-75,700 | 3,481 | | | 839-958 |
+
+1. Index searches run once, in lockstep across values, and the dictionary's signatures are scanned by the column kernel
+   (the prefix). [Block bounds](attribute-indexes.md#block-bounds) (the sorts of all rows). The key range decides a keyword
+   conjunct, and cells and stamps are gathered in batches (the others).
+2. A prefetch pass before each gather, and a shorter way to locate a word of an `AtomicArray`.
+3. Dense match sets copy their cells span by span with AVX-512 compression, and aggregations work on flat batches in
+   vectorized loops.
+
+With 2M random 32-byte keys, in single runs, the first page by `_id` went from 75 ms to 1.5 ms. A later page has no block to
+skip. It took 91 ms at first, 62 ms with word-wise comparisons in place of `memcmp`, and 19 ms once each block's addresses were
+read as a slice, without a list of row ids.
+
+### What failed
+- **Gathers without prefetches** (step 1). The guess was that a loop without branches overlaps its own misses. It made
+  the aggregation of all rows three times slower and gained almost nothing elsewhere. Locating a word in the segmented
+  array took about 28 instructions, so few loads were in flight. In a micro-benchmark over 16 MB, a random load cost 8.7 ns
+  from a segmented array, 5.3 ns from a flat one and 3.3 ns from a flat one after a prefetch pass. Finding the segment with
+  `lzcnt` did not help (9.7 ns), and through a conversion to `f64` it was worse (15 ns).
+- **Fence keys**; see [attribute-indexes.md](attribute-indexes.md#fence-keys-not-kept).
+
+### The reference filter search
+Two shards of 1M rows without vectors, 40,000 writes/s, 3,000 filter searches/s. Three local alternating runs gave 115, 125
+and 112 µs before and 94, 110 and 100 µs after, with 20 hits fetched. Gets went from 10-12 to 11-13 µs. The changes were not
+timed separately; the figures are from one profile on each side.
+
+| Change | Before, µs | After, µs |
+|---|---|---|
+| A fetch runs in stages and locates each payload once | 47 in the shard's readers | 34 |
+| The ordered scan trusts its keys for the category and the price, and prefetches the stock with the stamp | 12, and part of 7 in an unnamed `Vec::extend` | 11 |
+| One allocation for all sources; shorter later windows of the scan | Not profiled | |
+
+The roofline of 17-20 µs is still five times away. Two thirds of the fetch's samples and three quarters of the scan's are on
+prefetch instructions, at about 50 ns each. That points to address translation in this VM, which exposes no counters to
+confirm it. A hit lies on about 20 pages, one per column and payload step, so only a layout that keeps a row's cells
+together would remove the cost. It would make every scan read whole rows.
+
+### Remaining gaps
+- An aggregation of a large category reads two whole columns. The index on category and price holds the prices, but its
+  entries need a random liveness check each.
+- A later page of a sort by `_id` reads every key if keys are unrelated to the order of insertion.
+- An aggregation always moves to the query pool. Thread switches are 12% of its profile.
