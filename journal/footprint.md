@@ -77,3 +77,31 @@ The gains are estimates.
 - A smaller text index. A posting is 4 bytes that searches read with SIMD without decoding; only its position byte is cold.
 - A dictionary for the first component of ordered entries, 18 bytes per row.
 - Any reduction of the heap.
+
+## Resident memory at the full peak
+
+A node with two shards of 7.5M rows held 24.6 GiB. One shard's notes alone grow to about 1.8 GB, because the load generator's price patches
+carry 249 bytes and only its other writes 43. `write_mix` now sends the same lengths, and has no `--note-bytes`.
+
+| Change | Effect per shard of 7.5M rows |
+|---|---|
+| Row records are mapped only while a merge or an open reads them | Mapped bytes are about 0.5 GiB below the files' size. The pages stay in the page cache, from which the kernel can evict them without delaying a query |
+| A merge holds only the files of its family | A long merge used to keep every file that was replaced while it ran, on the disk and mapped. Not measured by itself |
+| A key's length is in its address, so `listing-12345678` takes 16 bytes instead of 32 | 16 bytes per row by the allocator's size classes; not measured by itself |
+
+One node with one shard at 31,250 reference writes/s, cache on tmpfs, sampled every second from 120 to 415 s after the load. One local
+run each; the second has the first two changes and the new merge rules. In MiB, mean / max:
+
+| | Anonymous | Mapped files | Resident | Cache directory |
+|---|---|---|---|---|
+| Before | 2,864 / 3,402 | 9,390 / 10,105 | 12,255 / 13,376 | 9,256 / 10,089 |
+| After | 2,474 / 2,617 | 8,669 / 9,613 | 11,144 / 12,067 | 9,166 / 10,123 |
+
+The first run retrained its quantizer and the second did not, which probably explains part of the anonymous memory.
+
+With all changes, one node that owns two such shards took 62,500 writes/s and 1,000 searches/s for 15 minutes. Its resident memory peaked at
+**23.3 GiB** and averaged 22.3 GiB in the last 5 minutes, of which 4.1 GiB were anonymous. The cache directory peaked at 21.9 GB, and the
+largest file was 998 MiB. The notes were still growing slowly, and a node of a cluster also has peer buffers, so the margin is small.
+
+A purge delay of 10 s instead of 60 s lowered the anonymous peak after a load of 2M rows from 2.0 to 1.5 GiB, but hardly the steady
+value. It stays at 60 s.

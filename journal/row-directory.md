@@ -68,4 +68,48 @@ Reference mix at 62,500 writes per simulated second, allocator purging off, sing
 
 At 1M rows, a price patch costs 0.9-1.1 µs to apply and 2.1-2.5 µs in total, and a description patch 3.7 µs to apply.
 The directory takes about 170 bytes per row. During the initial load, single batches took up to 77 ms; the cause was not
-isolated. Open is single-threaded and far from its roofline: splitting it by row range is the next step.
+isolated.
+
+## Opening on several threads
+
+Opening took 13 to 15 s of one thread at 7.5M rows, and a failover to a replica that is not open waits for it.
+
+The old code replayed each record through the writer's staging. `directory/loader.rs` stores whole blocks straight into the
+columns, and threads take ranges of 4,096 rows. They look keywords up without a lock, as readers do. The key table, new keywords and
+reference counts change under one lock, once per range. The cluster runs the ranges as jobs of the injected runtime, so the
+simulation stays deterministic. The jobs also left the idle scheduling class, where a loaded node gave them what remained.
+
+| One table of 7.5M rows on tmpfs, shared VM, one run each | Seconds |
+|---|---|
+| Before | 15.0 |
+| Blocks instead of staging, and a key table of its final size; one thread | 12.2 |
+| Four threads | 4.3, of which 1.4 map the files in 4 KiB pages and locate the records |
+
+`scripts/measure-restart.sh` times a node on 8 cores of an idle machine, from its start until it counts 7.5M rows. Three alternating
+runs took 10.8, 10.0 and 9.9 s at `982efbb`, and **3.8, 3.5 and 3.5 s** afterward. With 100,000 rows it takes 2.2 s on the shared VM,
+most of it for the election.
+
+**Wrong guess:** that the staging was the cost. A fifth to a third of the samples is the kernel zeroing the directory's pages, and most
+of the remainder waits for memory. The gain is nearly all from the threads. Keywords that are unique per row are still inserted serially.
+
+## A second pass over apply, flush and merge
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| Integers and lone stored members bypass coercion and group rewriting (`write/direct.rs`) | apply, µs per price patch, 1M rows, simultaneous local runs | 1.47, 1.33 | 1.29 |
+| Row records are built in row order, with inlined varints | flush, the same runs | 0.91, 0.84 | 0.75 |
+| A merge maps and copies postings in batches, in three loops | a text segment of 650 MB, s, three alternating local runs | 1.59, 1.37, 1.35 | 1.43, 1.05, 1.30 |
+
+On 8 cores of an idle machine, in three alternating runs of 50 s, `attributes` with 4 shards at 200,000 writes/s went from 6.4, 6.1 and
+6.0 µs a patch at `982efbb` to 5.7, 5.8 and 5.7. That includes a new HTTP layer. **On the reference mix, apply did not improve:** it is
+about 3.7 µs a write in both versions.
+
+Its profile is flat. The largest items are prefetch instructions that stall, in the row directory (15% of the apply threads' samples) and in
+the text memtable (6%). The probable cause is page walks under nested paging: a price patch touches 13 cache lines in as many arrays.
+Interleaving the columns that no query scans would save two of them, and was not built.
+
+Two attempts failed:
+
+- Only 42% of the allocator's arenas were in huge pages. `MIMALLOC_ALLOW_THP=2`, which purges 2 MiB at a time, did not raise that, and
+  CPU per write was the same: 18.7 and 19.4 µs against 19.8, in simultaneous runs.
+- Mapping a posting list's ordinals in a separate loop, without batches, gained nothing.
