@@ -64,7 +64,8 @@ fn replaced_owner_does_not_refuse_batch_of_later_epoch() {
 
 #[test]
 fn returning_owner_does_not_log_prepare_of_its_earlier_epoch() {
-    run_directed(SEED_COUNT, Topology { node_count: 3, shard_count: 3, standby_count: 2 }, async |fixture| {
+    // Only about one seed in four fails without the rule.
+    run_directed(8 * SEED_COUNT, Topology { node_count: 3, shard_count: 3, standby_count: 2 }, async |fixture| {
         let (cluster, owner) = (&fixture.workload.cluster, fixture.list_other_owners().await?[0].0);
         let machines = cluster.list_machines();
         cluster.network.add_selective_fault(&machines, &[owner], Some("Prepare"), LinkFault::Hold, 4 * SECOND);
