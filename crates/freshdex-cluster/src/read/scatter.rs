@@ -66,8 +66,12 @@ impl Shared {
         }
     }
 
-    async fn retry_read<T, F: Future<Output = Result<T>>>(&self, attempt: impl Fn() -> F) -> Result<T> {
-        self.retry_while_unavailable(|| self.read_window.run_read(&self.runtime, attempt())).await
+    async fn retry_read<T, F: Future<Output = Result<T>>>(
+        &self,
+        shard_count: u32,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        self.retry_while_unavailable(|| self.read_window.run_read(&self.runtime, shard_count, attempt())).await
     }
 
     /// Covers the shards with few nodes, this one first, so that a search needs few messages.
@@ -184,7 +188,7 @@ impl Shared {
                 .await?;
             self.read_documents(&plan, &groups, |keys| ShardRead::Get { keys, filter: filter.clone() }).await
         };
-        let documents = self.retry_read(attempt).await?;
+        let documents = self.retry_read(groups.len() as u32, attempt).await?;
         Ok(restore_order(shard_ids.into_iter(), documents).collect())
     }
 
@@ -194,7 +198,7 @@ impl Shared {
         request: SearchRequest,
     ) -> Result<SearchResponse> {
         let (request, start_time) = (Arc::new(request), self.runtime.get_time());
-        self.retry_read(|| self.attempt_search(index, &request, start_time)).await
+        self.retry_read(index.definition.get_shard_count(), || self.attempt_search(index, &request, start_time)).await
     }
 
     async fn attempt_search(

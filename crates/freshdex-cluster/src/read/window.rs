@@ -5,6 +5,7 @@
 //! wait at the gateway instead, before they take a read timestamp. As in CoDel, a queue that drains is tolerated and
 //! a standing one is not.
 
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -13,7 +14,10 @@ use freshdex_runtime::{Runtime, Time};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-const WINDOW_READ_COUNT: usize = 512;
+/// A read takes one permit per shard, within [`PERMITS_PER_READ`]. The window thereby holds 512 reads up to 8 shards,
+/// and fewer beyond, where each read sends more messages.
+const PERMIT_COUNT: usize = 4096;
+const PERMITS_PER_READ: RangeInclusive<u32> = 8..=64;
 
 /// A read leaves the window after this long, so that expensive ones cannot keep cheap ones out.
 const MAX_OCCUPANCY: Duration = Duration::from_secs(1);
@@ -32,11 +36,18 @@ pub(crate) struct ReadWindow {
 
 impl ReadWindow {
     pub(crate) fn new() -> Self {
-        Self { permits: Semaphore::new(WINDOW_READ_COUNT), congestion: Mutex::default() }
+        Self { permits: Semaphore::new(PERMIT_COUNT), congestion: Mutex::default() }
     }
 
-    pub(super) async fn run_read<T>(&self, runtime: &Runtime, read: impl Future<Output = Result<T>>) -> Result<T> {
-        let permit = self.acquire_permit(runtime).await?;
+    pub(super) async fn run_read<T>(
+        &self,
+        runtime: &Runtime,
+        shard_count: u32,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let permit = self
+            .acquire_permits(runtime, shard_count.clamp(*PERMITS_PER_READ.start(), *PERMITS_PER_READ.end()))
+            .await?;
         let mut read = pin!(read);
         if let Some(result) = runtime.run_with_timeout(MAX_OCCUPANCY, &mut read).await {
             return result;
@@ -45,8 +56,8 @@ impl ReadWindow {
         read.await
     }
 
-    async fn acquire_permit(&self, runtime: &Runtime) -> Result<SemaphorePermit<'_>> {
-        if let Ok(permit) = self.permits.try_acquire() {
+    async fn acquire_permits(&self, runtime: &Runtime, count: u32) -> Result<SemaphorePermit<'_>> {
+        if let Ok(permit) = self.permits.try_acquire_many(count) {
             return Ok(permit);
         }
         let now = runtime.get_time();
@@ -56,10 +67,9 @@ impl ReadWindow {
             congestion.insert((ongoing.map_or(now, |(start_time, _)| start_time), now)).0
         };
         let timeout = (start_time + STANDING_QUEUE_PERIOD).saturating_sub(now).max(MAX_STANDING_DELAY);
-        let permit = runtime.run_with_timeout(timeout, self.permits.acquire()).await.and_then(|permit| permit.ok());
-        permit.ok_or_else(|| {
-            Error::overloaded(format!("the node has its limit of {WINDOW_READ_COUNT} reads that wait for other nodes"))
-        })
+        let permit =
+            runtime.run_with_timeout(timeout, self.permits.acquire_many(count)).await.and_then(|permit| permit.ok());
+        permit.ok_or_else(|| Error::overloaded("the node has its limit of reads that wait for other nodes"))
     }
 }
 
@@ -78,7 +88,7 @@ mod tests {
         let send_read = |index: u32| async move {
             runtime.sleep(Duration::from_secs(1) * index / rate).await;
             let start_time = runtime.get_time();
-            let result = window.run_read(runtime, serve_read().map(Ok)).await;
+            let result = window.run_read(runtime, 1, serve_read().map(Ok)).await;
             result.inspect_err(|error| assert_eq!(error.kind, ErrorKind::Overloaded)).ok()?;
             Some(runtime.get_elapsed(start_time))
         };
