@@ -38,6 +38,8 @@ impl Message {
             Body::Control(ControlMessage::Report(_) | ControlMessage::Publication(_) | ControlMessage::State(_)) => {
                 Lane::Coordination
             }
+            // A congested link must not look broken, or its traffic would be relayed and congest the coordinator.
+            Body::Control(ControlMessage::Ping | ControlMessage::Pong) => Lane::Coordination,
             Body::Control(ControlMessage::Replication(_)) => Lane::Replication,
             Body::Control(_) => Lane::Write,
             Body::Call(_, lane) => lane,
@@ -48,7 +50,7 @@ impl Message {
 /// A class of messages with its own connections, so that a backlog or a lost packet in one does not delay the others.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Lane {
-    /// The small messages to and from the coordinator, which every acknowledgement and every query waits for.
+    /// Pings, and the small messages to and from the coordinator, which every acknowledgement and query waits for.
     Coordination,
     Write,
     /// A standby that catches up keeps a whole stream window queued.
