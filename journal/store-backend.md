@@ -60,7 +60,23 @@ Tokio's timer rounds up to a millisecond. Sleeping the last 2 ms on a blocking t
 | Tokio timer | 51.5, 51.7, 51.9 ms | 52.6, 61.3, 53.9 ms |
 | timer, then a thread (**chosen**) | 50.8, 51.1, 51.1 ms | 51.3, 52.4, 53.2 ms |
 
+## Delayed ACKs and BBR
+About one WAL PUT in 20,000 took 100-130 ms although the store's timers and fsyncs were on time. `ss -ti` showed client sockets with
+unsent data, an open window and nothing in flight, for up to 84 ms. This kernel's congestion control is BBR, which paces
+packets by its bandwidth estimate. The store delayed each last ACK until its reply or for 40 ms, so the estimate on loopback
+was about 70 Mbit/s. The store now sets `TCP_QUICKACK` after every read. The injected latency is unchanged.
+
+Local alternating runs of `store_load`, 800 PUT/s for 12 s, with an injected 20-30 ms and the data in memory:
+
+| ACKs | p99.9, ms | Maximum, ms |
+|---|---|---|
+| Delayed | 63.8, 56.4, 41.5 | 74, 74, 81 |
+| At once (**chosen**) | 32.9, 34.8, 37.2 | 37, 39, 51 |
+
+Polling `ss` found 10,305 sockets that had waited for 10 ms or more in 30 s before, and none in 10 s after. A node that uses
+BBR could meet the same with another store; its S3 client has no option for the congestion control.
+
 ## What remains
 At the target load the store uses 1.8-2.1 cores, 85% of it in the kernel. A profile of the first version showed page cache
 writes (23%), futex wake-ups (15%), `fdatasync` (15%) and sockets (16%), and no hashing. `O_DIRECT` would remove the first,
-but would send every GET to the disk; it was not tried. The slowest PUT of a run is 120-150 ms; the cause was not found.
+but would send every GET to the disk; it was not tried.

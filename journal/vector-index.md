@@ -119,6 +119,38 @@ The scan looks up `f32` tables with `vpermps`, so the query is not quantized. Po
 fewer instructions, but were not built, since the scan waits for memory. Kernels use no fused multiply-add and a fixed
 order of additions; tests assert that AVX-512, AVX2 and portable code return the same bits. Only AVX-512 was timed.
 
+## Selective filters
+
+At a 1% filter the scan was only 15% of the profile. The rest handled rejected entries: sorting their keys (11%), removing
+second records with a growing hash set (10%), a binary search for each key's origin, and reading liveness beside the filter's
+cell. Commit `b003403` takes a band of keys in storage order, with a threshold from a sample, tests the attributes of 256
+entries at a time before their liveness, and sorts only the accepted ones. The first rounds probe `sqrt(1 / selectivity)`
+times as many cells, so that fewer entries are tested against a loose limit.
+
+`query_benchmark --rows 1000000`, mean µs of three local alternating runs on a busy machine. The new binary also has the
+faster column scan, which alone explains the rows from 0.1% down, where the search is exact.
+
+| Filter | Before | After | Recall@10 of 60 queries, before and after |
+|---|---|---|---|
+| 90% | 85, 79, 89 | 93, 95, 95 | 0.97, 0.97 |
+| 30% | 131, 109, 124 | 108, 100, 127 | 0.97, 0.97 |
+| 10% | 223, 165, 199 | 172, 144, 186 | 0.96, 0.97 |
+| 3% | 435, 320, 383 | 330, 240, 305 | 0.97, 0.98 |
+| 1% | 943, 661, 830 | 557, 441, 558 | 0.97, 0.98 |
+| 0.1% | 817, 621, 796 | 524, 361, 545 | 1, 1 |
+| 0.01% | 637, 529, 607 | 396, 286, 422 | 1, 1 |
+| Another row's category | 2,433, 2,437, 2,711 | 1,938, 1,565, 1,755 | 0.98, 0.96 |
+
+The 90% row is worse in these runs. Two longer pairs gave 111 and 121 before, 130 and 106 after, with the same profile.
+With five binaries running side by side twice, the 1% filter took 681 and 722 µs before, 681 and 575 with bands alone, and 410
+and 423 with the larger rounds too. Exponents of 0.35 and 0.7 instead of 0.5 were slower, but the cores differed by as much as 30%.
+
+**In a node**, the reference query costs 4-5 times as much as one shard's search in the benchmark, which has warm caches. Of 447 µs
+in one profile, the scan took 85, gathering from runs and memtables 46, choosing cells 55, key selection 25 and reranking about 55.
+Over half of `take_cells` was a dependent miss on each centroid group's header, so the headers are now prefetched together.
+In a second profile, choosing cells without the distance kernels took 12 µs instead of 35, while the scan took the same time.
+The query's total did not change measurably: 344 and 346 µs in the two runs of `measure-shapes.sh`. What remains waits for memory.
+
 ## Retraining
 
 A quantizer is trained at 4,096 rows, and again after growth by 3x or shrinkage by 8x. So a bulk load trains seven times

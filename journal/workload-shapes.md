@@ -55,12 +55,27 @@ An exact search whose estimate is three times its time slice now moves to the ne
 Nothing needed a fix: the lowest recall of any stage was 0.988 with seed 1 and 0.991 with seed 2. With under a fifth of the rows rotated, the
 quantizer is not retrained, and recall was 0.99 or more for rotated queries. Their cost was not measured.
 
+## Second measurement
+Single runs of the script at 2M rows, as multiples of the same run's reference search. The second had a quieter machine, and
+includes the work in [vector-index](vector-index.md), [attribute-indexes](attribute-indexes.md) and [keyword-index](keyword-index.md).
+
+| Shape | First | Second |
+|---|---|---|
+| `facets` | 14x | 7.8x |
+| `knn-0.1%` | 5.7x | 4.0x |
+| `sorted` | 5.5x | 3.4x |
+| `knn-1%` | 5.2x | 3.6x |
+| `count` | 4.8x | 3.6x |
+| `knn-0.01%` | 3.6x | 2.4x |
+| `any-attribute` | 3.6x | 2.7x |
+
+`burst` stalled for 30 s in the second run, which looked like a defect after idling. The kernel's log shows that another
+process had taken 123 GB and was killed in the second in which the node resumed. A rerun cost the same as the reference.
+
+Two whole-table operations were slower than in the first measurement, in one run each: a sort by a keyword took 9.7 ms
+instead of 5.8-6.6, and exact vector search 102 ms instead of 87. Whether that is noise was not examined.
+
 ## Remaining gaps (not built)
-- Counts, facets and field sorts visit every match of a common term: p99 of 8 to 20 ms on one shard of 2M rows.
-  Paired means were 630 and 540 µs before and 750 and 890 after for `keyword_count`, from few samples of a heavy tail. The profile
-  is spread over the liveness check (19%), posting decoding (12%), undoing newer writes (9%) and the filter's cells (11%).
-- A selective range on a number without an index costs one column scan. Block minima and maxima would avoid it, at a cost
-  to every patch.
-- A whole-table sort by `_id` still follows one pointer per row.
-- A filter query costs several times more in a node than in the micro-benchmark. Its profile is flat: the largest entries
-  are the allocator's free lists and the prefetches of a fetch, which touches one cache line per column and row.
+- Counts, facets and field sorts visit every match of a common term.
+- A selective range on a number without an index costs one column scan, which is nearly all of `knn-0.01%`. Block minima
+  and maxima do not help when the values are unrelated to the row order.
