@@ -54,14 +54,14 @@ smoothed round trip of 15 s and UDP receive-buffer drops in the tunnel.
 - **Hedging made it permanent.** Every 8 MiB chunk was sent four times and restarted twice a second. Large requests now have two attempts
   and a doubling delay. That alone was not enough: the stalls remained.
 - **The merge pause test showed the source.** Write p99 fell to 190-390 ms while merges were paused, and writes stopped within 10 s of
-  resuming. Three merges and a flush could have 16 chunks in flight per shard, and a standby 12. The limit is now two per kind of job.
+  resuming. Three merges and a flush could have 16 chunks in flight per shard, and a standby 12. The limit became two per kind of job, and later three.
   With it, 4 and 16 nodes held their rates for 3 minutes without a refusal, and 32 nodes loaded 240M rows. The 8 nodes held the peak for
   225 s and then stalled again, around two machines that were removed and rejoined repeatedly.
 
 A congestion controller that shrinks the limit when WAL PUTs slow down would adapt to faster and slower networks. It was not built.
 
 A standby keeps its memtables until it has downloaded the next manifest's files, so a large merge pushed it over the threshold of
-three memtables and throttled all writers. The threshold is six now. Installing a manifest family by family would remove the coupling.
+three memtables and throttled all writers. The threshold is six now; [cluster-stability](cluster-stability.md) removes the coupling.
 
 ## 100 nodes
 
@@ -78,13 +78,4 @@ Creating a second index moved the owners of the first, because new owners were p
 The first load of 240M rows stopped at 101M, when the link to one of 24 store processes collapsed as described under 5. With the transfer
 limit it took 433 s. At 1,000,000 writes/s the cluster then removed nodes 169 times in 3 minutes, and each removal pauses all writes.
 
-## Open
-
-- **Heartbeats share a connection with prepares and replication**, so an overloaded node looks dead, and its removal adds load. A lane of
-  their own, or a timeout that grows with the observed delay, is the next thing to try.
-- **A standby that is open but not caught up reopens during its takeover**, and keeps reporting that it is open. When the former owner
-  returned a second later with everything in memory, it was not preferred, and the shard took no writes for 33 s.
-- **Nodes do not report free disk space**, so placement can choose one that has none.
-- **Short searches are not shed.** They run on the request threads, so under overload they queue without a bound on their age. In the
-  last 8-node run, search latency stayed at 5 to 10 s for six minutes after one node was frozen for 10 s.
-- **Opening a replica uses one thread**: 15 to 20 s at 7.5M rows.
+At this point 8 nodes did not recover from a failure at the peak. [cluster-stability](cluster-stability.md) continues from here.
