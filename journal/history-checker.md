@@ -26,3 +26,21 @@ the public API. `docs/history-checker.md` has the method and the figures.
   silent over the same interval. The tests passed afterward with the same timeouts.
 - With a small `--max-merge-backlog-mib`, writes were refused for 44 s after merges resumed. The overload test passed
   regardless, since it asserts no latency; its duration gave it away.
+
+## After the HTTP threads, lanes and prefetching
+
+| Commit | Run | Result |
+|---|---|---|
+| `4e33f35` | Seed 6101, 4 nodes for 4 min with `--duplicate-wal-puts` and background load | 78 faults, 111,417 operations, no violation |
+| `8485d08` | Seed 2029, 4 nodes for 30 min with background load | 585 faults, 892,781 operations, no violation |
+| `8485d08` | The failover scenario, 5 repetitions | 134,118 operations, no violation |
+
+- In the failover scenario, a kill of a node other than the coordinator delayed writes by 1.33 s the first time and by
+  2.07-2.26 s afterward, where `0b60211` had 1.23-1.34 s. The 0.8 s equal the longer failure timeout after a paused node
+  has returned, which precedes each later kill. No run isolated that cause.
+- The checker's groups have 16 rows and its client sends only plain requests, so it reaches neither the block scans nor
+  the corners of the HTTP framing. Two throwaway scripts did. One compared 17,375 random searches (sorts, paging, phrases,
+  counts and aggregations on up to 40,000 rows, across flushes, merges and restarts) with a model on `0670450` and
+  `4e33f35`, and found no difference. The other sent raw requests over TCP and TLS, and found that a client that was still
+  sending got a connection reset instead of a 431, or instead of a refusal after `Expect: 100-continue`. The node now
+  reads such input for up to 5 s before it closes.

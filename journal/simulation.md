@@ -73,9 +73,17 @@ While a node joins, the slowest write takes 453 ms and the slowest search 6 ms (
 | `85ab359`, with `directory/record.rs` of `ca4ed94` so that it compiles | the first 70,000 | 1 (seed 11620, above) |
 | `4389142`, with every fix | 23,000 from 100,000 on | 0 |
 | `e8c2776` | the first 100,000, on 28 cores in 4 minutes | 0 |
+| `4e33f35` | 4,000 from 700,000 on | 0 |
+| `721ff88` | 15,000 from 710,000 on | 0 |
+| `8485d08` | 100,000 from 800,000 on, on 8 cores in 11 minutes | 0 |
 
 No seed has a search that needs a second phase; `freshdex bench` checks those.
 
 The first run of `scripts/seeded-defects/run.sh` was stopped on an overloaded machine, after it had caught 11 of the 28 defects (the five directed ones and
 the six of the acknowledgement, seal, tombstone, handover, batch and former owner). The other 17 were caught by applying
 their patches one by one on earlier commits.
+
+On `4e33f35` the script caught 27 of 28 and missed `prepare-for-any-epoch`. The schedule still reached its state, but
+with the defect only 56 of 200 seeds fail, and none of the 8 that the test ran did. A change of timing or placement
+redraws the seeds, so 8 of them miss on about one commit in 14. The test now runs 64, and the script catches all 28 on
+`8485d08`. The failure rates of the other directed tests under their defects were not measured.
