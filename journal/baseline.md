@@ -29,3 +29,25 @@ Both runs hold the rate and neither holds the latency service levels.
 The one failure was a real fault of the design: a keyword query was preempted for longer than its 15 ms time slice, which was
 measured on the wall clock, so it was restarted in the low-priority pool and starved there until its deadline. The slice is CPU
 time now.
+
+## `8485d08` against the baseline
+
+One node on 8 cores of an idle machine, 2M rows, 150,000 writes/s + 9,000 searches/s for 180 s. The versions alternate, each run has
+a new seed, and both use the store and the load generator of `8485d08`. The tag builds only without `--locked`.
+
+| | `baseline` | `8485d08` |
+|---|---|---|
+| Busy cores | 4.87, 4.85, 4.81 | 3.35, 3.34, 3.38 |
+| Write p99 of the worst window, ms | 148, 166, 117 | 92, 92, 92 |
+| Windows above 100 ms | 10 of 18 | 0 of 18 |
+| CPU per write without the shards' query time, µs | 20.6, 20.3, 20.3 | 14.4, 14.3, 14.7 |
+| Shard CPU per get / filter / keyword / knn, medians, µs | 15 / 170 / 155 / 784 | 12 / 115 / 114 / 515 |
+| Bytes written per byte ingested | 3.1, 3.1, 3.1 | 3.6, 3.5, 3.6 |
+| Anonymous memory, GiB | 1.6, 1.6, 1.6 | 2.3, 2.4, 2.3 |
+
+That is 1.44 times the writes per busy core, for 16% more bytes written and 0.7 GiB more memory.
+
+Short phases overstate the sustainable rate, or machines of one type differ; these runs do not separate the two. On a second
+machine, 20 s phases held the service levels at 350,000 writes/s (p99 92 ms), and a `knn` search cost 310-405 µs. On the idle one,
+45 s at 300,000 missed them (103 ms), as did one 180 s run of three at 250,000 (105 ms in one window). The generator's own p99
+delay was at most 1 ms on the second machine and 1.6-3.5 ms on the idle one.
