@@ -12,7 +12,7 @@ import sys
 WIDTH, HEIGHT = 720, 360
 LEFT, RIGHT, TOP, BOTTOM = 60, 560, 20, 310
 RATE_STEP = 50_000
-LATENCY_TICKS_MS = (2, 5, 10, 20, 50, 100, 200, 400)
+LATENCY_TICKS_MS = (1, 2, 5, 10, 20, 50, 100, 200, 400)
 COLORS = ("#0969da", "#bc4c00", "#1a7f37", "#8250df")
 # Column, label and service level in ms.
 METRICS = (("write_p99_ms", "write", 100), ("search_p99_ms", "search", 20))
