@@ -44,7 +44,7 @@ With the buffer limits alone, the code of [full-peak](full-peak.md) still collap
 
 | Symptom | Cause | Change |
 |---|---|---|
-| Four nodes removed during the load, and more under the workload | Reports shared a connection with prepares and the stream | Four lanes. A wrong removal also raises the timeout to 1.8 s for a minute, which makes a real failure in that minute cost 0.8 s more |
+| Four removals during the load, and more under the workload | Reports shared a connection with prepares and the stream | Four lanes. A wrong removal also raises the timeout to 1.8 s for a minute, which makes a real failure in that minute cost 0.8 s more |
 | 429 for the first 30 s after a forced merge | A standby held its memtables while it downloaded the merge | It downloads during the upload, before the manifest. Installing family by family was rejected: the owner deletes runs that a mixed manifest would need |
 | Full disks after an election | The new coordinator did not know which nodes had just left, and copied their shards | Every node derives the losses from the states that it adopts. Placement checks free space |
 
@@ -52,12 +52,15 @@ The next run held the peak for 180 s without a refusal, and the one after it sur
 
 | Symptom | Cause | Change |
 |---|---|---|
-| After a node's loss, searches took 5-20 s for three minutes | Its two neighbors served both of their shards for every search: 4.1 cores against 2. Reads then waited until their snapshots expired, and started again | A shard's only replica is spared its other shards. Gateways have a window of reads, and shed a standing queue. Next run: 1.7 and 2.2 cores, and a keyword p99 of 217 ms in the 30 s of the loss |
+| After a node's loss, searches took 5-20 s for three minutes | Its two neighbors served both of their shards for every search: 4.1 cores against 2. Reads then waited until their snapshots expired, and started again | A shard's only replica is spared its other shards. Gateways have a window of reads, and shed a standing queue. Two runs later: 1.7 and 2.2 cores, and a keyword p99 of 217 ms in the 30 s of the loss |
 | A node frozen for 10 s needed 32 s to own a shard again | The owner dropped its stream at the next flush, so the node reopened | The stream is kept for 30 s, up to 512 MiB: 8 s. Opening itself fell from 13-20 s to 3-7 s ([row-directory](row-directory.md)) |
 | An empty machine needed 144-158 s | It downloaded both shards at once, and opened a manifest that the download had made old | One large shard at a time, and further rounds until little is new: 58 s to the first shard and 108 s to both |
 | Two nodes owned two shards, and two none | No single handover between neighbors evened them out | A search for a chain of handovers |
 | A takeover replayed 6 s of WAL in 3.5 s | The standby lagged, and 32 GETs ran at a time | 128 after the first 32. The case did not recur, so the gain is not measured |
 | Single writes failed for minutes after a power loss | The load generator's idle connections to that machine looked open | It drops them after one fails |
+
+The run directly after the read window was added was worse than the one before it: a freeze delayed searches by 2-3 s, and the coordinator's power
+loss stopped everything for 6 s because of the lagging standby above. The next one, with the final buffer sizes, absorbed a freeze and the power loss of another node.
 
 **The first version of the space check was wrong.** A new coordinator took a size that no owner had reported yet for zero. With 6 of the 8
 nodes running, it gave two of them a third shard, their disks filled, and all writes stopped. An unknown size now waits for the report, a
