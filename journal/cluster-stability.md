@@ -89,8 +89,10 @@ showed a gain.** They stay because each bounds an amplification that the code ha
   dispatch intervals, or decisions that travel with the next prepare, would trade latency for packets.
 - **One slow node delays every write.** Nothing moves shards away from a node that is slow but keeps reporting. A VM with 92% of its CPU time
   stolen was never removed, and the cluster acknowledged almost nothing. The coordinator could compare each owner's watermark lag with the others'.
-- **Recovery at the peak depends on the neighbors' headroom.** In the last run a freeze left one VM saturated. Two standbys fell behind and reopened
-  three times each, and the cluster refused about 5% of the writes for four minutes. An earlier run absorbed the same freeze in 5 s.
+- **An overloaded owner can stay overloaded.** In the last failure run, the neighbor of a frozen node took over a second shard and was saturated. The
+  standbys of both its shards fell behind and reopened three times each, so it also served all their searches, and no handover was possible. About 5% of
+  the writes were refused for four minutes, until that node was drained. An earlier run absorbed the same freeze in 5 s. Nothing slows writes or searches
+  so that a standby can catch up; that is the next thing to build. Whether the node's CPU or its tunnel was the limit was not recorded.
 - **Eight shards miss the write service level even on loopback**: 103-237 ms per window at 20,000 writes/s on one 8-core VM, and 100-199 ms with
   a 5 ms WAL interval at 1,100 PUT/s. The model's floor is 89 ms. Repeated segments would lower that by 5 ms, and exceed the byte budget
   ([wal-policy](wal-policy.md)).
