@@ -140,6 +140,16 @@ impl Harness {
         Replica { shard, writer, applied_position: position, oldest_position: position }
     }
 
+    /// Applies one batch with a generated write for each key.
+    pub fn write_keys(
+        &mut self,
+        key_indexes: impl Iterator<Item = u32>,
+        generate_write: fn(&mut Generator, u32) -> Write,
+    ) {
+        let writes: Vec<_> = key_indexes.map(|key_index| generate_write(&mut self.generator, key_index)).collect();
+        self.apply_writes(&writes);
+    }
+
     pub fn apply_writes(&mut self, writes: &[Write]) {
         let timestamp = self.get_next_timestamp();
         let mut operations = Vec::new();

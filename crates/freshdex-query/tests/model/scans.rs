@@ -45,16 +45,11 @@ fn create_view() -> (Harness, ShardView) {
     let mut definition = IndexDefinition::clone(&DEFINITION);
     definition.schema.sort_fields.clear();
     let mut harness = Harness::with_definition(Arc::new(definition), 3, ROW_COUNT);
-    let write_rows = |harness: &mut Harness, step| {
-        let generate = |key_index| generate_write(&mut harness.generator, key_index);
-        let writes: Vec<_> = (0..ROW_COUNT).step_by(step).map(generate).collect();
-        harness.apply_writes(&writes);
-    };
-    write_rows(&mut harness, 1);
+    harness.write_keys((0..ROW_COUNT).step_by(1), generate_write);
     harness.flush_memtables();
-    write_rows(&mut harness, 7);
+    harness.write_keys((0..ROW_COUNT).step_by(7), generate_write);
     let view = harness.get_view(Role::Owner);
-    write_rows(&mut harness, 29);
+    harness.write_keys((0..ROW_COUNT).step_by(29), generate_write);
     (harness, view)
 }
 

@@ -30,20 +30,15 @@ fn generate_write(generator: &mut Generator, key_index: u32) -> Write {
 /// Returns a view with a base, a run and a memtable, in which every 13th row changed after the snapshot.
 fn create_view() -> (Harness, ShardView) {
     let mut harness = Harness::new(7, ROW_COUNT);
-    let write_rows = |harness: &mut Harness, step| {
-        let generate = |key_index| generate_write(&mut harness.generator, key_index);
-        let writes: Vec<_> = (0..ROW_COUNT).step_by(step).map(generate).collect();
-        harness.apply_writes(&writes);
-    };
-    write_rows(&mut harness, 1);
+    harness.write_keys((0..ROW_COUNT).step_by(1), generate_write);
     harness.flush_memtables();
     harness.merge_into_base();
-    write_rows(&mut harness, 5);
+    harness.write_keys((0..ROW_COUNT).step_by(5), generate_write);
     harness.flush_memtables();
     // The memtable holds two entries of each of these rows.
-    (0..2).for_each(|_| write_rows(&mut harness, 11));
+    (0..2).for_each(|_| harness.write_keys((0..ROW_COUNT).step_by(11), generate_write));
     let view = harness.get_view(Role::Owner);
-    write_rows(&mut harness, 13);
+    harness.write_keys((0..ROW_COUNT).step_by(13), generate_write);
     (harness, view)
 }
 
