@@ -24,7 +24,7 @@ const SNAPSHOT_RETENTION: Duration = Duration::from_secs(2);
 const MAX_SOURCE_COUNT: f32 = 1500.0;
 
 /// Writes slow down from this many full memtables, and are refused at twice as many. A standby keeps its memtables
-/// until it has downloaded the next manifest's files, which can include a large merge.
+/// until it has downloaded the next manifest's files, which include a large merge if prefetching it timed out.
 const MEMTABLES_WITHOUT_PRESSURE: u64 = 6;
 
 const PRESSURE_WARNING_INTERVAL: Duration = Duration::from_secs(10);
