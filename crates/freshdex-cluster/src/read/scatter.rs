@@ -1,7 +1,8 @@
 //! The gateway's side of a read: chooses replicas, sends one request per node and phase, and retries as a whole.
 
+use std::cell::LazyCell;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -94,7 +95,10 @@ impl Shared {
         remaining.rotate_left(first_local);
         // A shard's only replica takes part in every search, so it is spared the shards that have another. The
         // neighbors of a lost node would otherwise get twice their load.
-        let is_sole_replica = |node_id: NodeId| routes.iter().any(|replicas| replicas[..] == [node_id]);
+        let sole_replicas = LazyCell::new(|| {
+            routes.iter().filter(|replicas| replicas.len() == 1).map(|replicas| replicas[0]).collect::<BTreeSet<_>>()
+        });
+        let is_sole_replica = |node_id: NodeId| sole_replicas.contains(&node_id);
         let (mut assignments, mut salt) = (Vec::new(), None);
         while let Some(&shard_id) = remaining.first() {
             let replicas = &routes[shard_id as usize];
