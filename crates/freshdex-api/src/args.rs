@@ -67,6 +67,12 @@ pub struct ApiArgs {
     #[arg(long, env = "FRESHDEX_BODY_TIMEOUT", value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[arg(default_value = "60s")]
     pub body_timeout: Duration,
+
+    /// After SIGTERM, accept connections for at least this long while /_freshdex/ready answers 503. Set it to the time
+    /// that a load balancer needs to remove the node
+    #[arg(long, env = "FRESHDEX_SHUTDOWN_DELAY", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(default_value = "0s")]
+    pub shutdown_delay: Duration,
 }
 
 /// The default of each option, whatever the environment variables are.

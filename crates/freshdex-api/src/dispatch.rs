@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use freshdex_core::json::{JsonValue, decode_text};
@@ -32,6 +33,8 @@ pub struct Api {
     pub body_reader: BodyReader,
     /// Separate from the budget of bodies, so that slow readers cannot block writes.
     pub response_budget: Arc<MemoryBudget>,
+    /// Fails the readiness endpoint. Other requests are still served.
+    pub is_stopping: AtomicBool,
     access_policy: AccessPolicy,
     max_bulk_bytes: u64,
 }
@@ -43,6 +46,7 @@ impl Api {
             metrics: Metrics::new(),
             body_reader: BodyReader::new(args),
             response_budget: MemoryBudget::new("responses", args.max_in_flight_mib),
+            is_stopping: AtomicBool::new(false),
             access_policy: AccessPolicy::new(args, listen_address)?,
             max_bulk_bytes: u64::from(args.max_body_mib) << 20,
         })

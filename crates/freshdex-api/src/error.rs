@@ -34,6 +34,10 @@ impl ApiError {
         Self::new(StatusCode::BAD_REQUEST, "parse_exception", "request body is required")
     }
 
+    pub(crate) fn node_stopping() -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "node_closed_exception", "the node is stopping; use another node")
+    }
+
     /// Converts `error`, and gives an invalid request the type `error_type`.
     pub(crate) fn with_type(error_type: &'static str, error: Error) -> Self {
         match error.kind {

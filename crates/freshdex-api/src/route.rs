@@ -46,6 +46,7 @@ pub enum Endpoint {
     CloseExport,
     GetInfo,
     GetHealth,
+    GetReadiness,
     CatIndices,
     CatShards,
     GetShards,
@@ -129,6 +130,7 @@ fn match_segments<'a>(method: &str, segments: &[&'a str]) -> Option<(Endpoint, O
         ("GET", _, ["_cat", "indices"]) => CatIndices,
         ("GET", _, ["_cat", "shards"]) => CatShards,
         ("GET", None, ["metrics"]) => GetMetrics,
+        ("GET", None, ["_freshdex", "ready"]) => GetReadiness,
         ("GET", None, ["_freshdex", "shards"]) => GetShards,
         ("GET", None, ["_freshdex", "stats"]) => GetStatistics,
         ("POST", None, ["_freshdex", "merges", "pause"]) => SetMergesPaused(true),
@@ -153,8 +155,8 @@ impl Endpoint {
             Bulk | WriteDocument(_) => Role::Write,
             CreateIndex | DeleteIndex | UpdateSettings | Flush | ForceMerge | SetMergesPaused(_) => Role::Admin,
             GetDocument | GetSource | MultiGet | Search | MultiSearch | Count | GetIndex | GetMapping | GetSettings
-            | Refresh | GetInfo | GetHealth | CatIndices | CatShards | GetShards | GetStatistics | GetMetrics
-            | OpenExport | ReadExportPage | CloseExport | GetAsset(_) => Role::Read,
+            | Refresh | GetInfo | GetHealth | GetReadiness | CatIndices | CatShards | GetShards | GetStatistics
+            | GetMetrics | OpenExport | ReadExportPage | CloseExport | GetAsset(_) => Role::Read,
         }
     }
 
@@ -186,7 +188,7 @@ impl Endpoint {
             GetHealth => &[&["wait_for_status", "wait_for_nodes"], ADMIN_HINTS],
             CatIndices | CatShards => &[&["format", "v", "h", "bytes"], ADMIN_HINTS],
             OpenExport | ReadExportPage | CloseExport => &[],
-            GetInfo | GetShards | GetStatistics | GetMetrics | SetMergesPaused(_) | GetAsset(_) => &[],
+            GetInfo | GetReadiness | GetShards | GetStatistics | GetMetrics | SetMergesPaused(_) | GetAsset(_) => &[],
         }
     }
 }

@@ -1,27 +1,35 @@
 //! Accepts connections, bounds their number, assigns each to an HTTP thread, and drains them at shutdown.
+//!
+//! Invariant: a shutdown leaves no request with an unknown outcome. A client cannot tell whether a request was applied
+//! if its connection is closed without a response, so a new connection is refused before it is established, and an
+//! established one ends with a response that has `Connection: close` (`journal/shutdown.md`).
 
 use std::io;
-use std::num::NonZeroUsize;
-use std::pin::pin;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use freshdex_core::service::Service;
 use freshdex_runtime::spawn_http_thread;
-use futures::FutureExt;
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::ApiArgs;
 use crate::dispatch::Api;
 use crate::worker::{Command, Server, run_worker};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// How long idle connections stay open after shutdown begins, so that a request in transit still gets its response.
-const IDLE_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// How long the listener stays open for the TCP handshakes in progress. It exceeds a client's round trip.
+const HANDSHAKE_PERIOD: Duration = Duration::from_millis(250);
+/// At shutdown, idle connections are closed after this long without a request on any connection.
+const QUIET_PERIOD: Duration = Duration::from_secs(1);
+/// Limits the wait for [`QUIET_PERIOD`].
+const QUIET_TIMEOUT: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+const ABSENT_INTERFACE_INDEX: NonZeroU32 = NonZeroU32::new(i32::MAX as u32).unwrap();
 
 /// Dropping it ends the thread.
 struct WorkerHandle {
@@ -30,14 +38,17 @@ struct WorkerHandle {
     connection_counter: Arc<()>,
 }
 
-/// Serves the REST API on `thread_count` new threads until `shutdown` completes. Then stops accepting, answers with
-/// `Connection: close`, and returns when the requests in flight are finished.
+/// Serves the REST API on `thread_count` new threads.
+///
+/// When `stop_signal` completes, the readiness endpoint fails and `handover` starts. After that and `--shutdown-delay`,
+/// refuses new connections, and returns when the established ones have ended.
 pub async fn serve(
     listener: TcpListener,
     service: Arc<dyn Service>,
     args: &ApiArgs,
     thread_count: NonZeroUsize,
-    shutdown: impl Future<Output = ()>,
+    stop_signal: impl Future<Output = ()>,
+    handover: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let listen_address = listener.local_addr()?;
     args.validate(listen_address)?;
@@ -46,31 +57,53 @@ pub async fn serve(
         tls_acceptor: args.load_tls_acceptor()?,
         idle_timeout: args.idle_timeout,
         is_draining: AtomicBool::new(false),
+        has_recent_request: AtomicBool::new(false),
     });
     let workers = (0..thread_count.get()).map(|_| start_worker(server.clone())).collect::<io::Result<Vec<_>>>()?;
     let connection_permits = Arc::new(Semaphore::new(args.max_connections as usize));
-    let mut shutdown = pin!(shutdown);
-    loop {
-        tokio::select! {
-            biased;
-            () = &mut shutdown => break,
-            connection = accept_connection(&listener, &connection_permits) => assign_connection(&workers, connection),
+    let start_shutdown = async {
+        stop_signal.await;
+        server.api.is_stopping.store(true, Relaxed);
+        tokio::join!(handover, sleep(args.shutdown_delay));
+        if let Err(error) = refuse_new_connections(&listener) {
+            tracing::warn!(%error, "cannot refuse new HTTP connections; closing the listener may reset some");
         }
-    }
-    server.is_draining.store(true, Ordering::Relaxed);
-    // Closing the listener resets the connections in its backlog, so they are served too.
-    while let Some(connection) =
-        tokio::task::unconstrained(accept_connection(&listener, &connection_permits)).now_or_never()
-    {
-        assign_connection(&workers, connection);
+        server.is_draining.store(true, Relaxed);
+        sleep(HANDSHAKE_PERIOD).await;
+    };
+    let accept_connections = async {
+        loop {
+            assign_connection(&workers, accept_connection(&listener, &connection_permits).await);
+        }
+    };
+    tokio::select! {
+        biased;
+        () = accept_connections => {}
+        () = start_shutdown => {}
     }
     drop(listener);
-    _ = timeout(IDLE_GRACE_PERIOD, connection_permits.acquire_many(args.max_connections)).await;
+
+    // Each response ends one connection, so a client uses up its pool before it finds that the node has stopped.
+    let wait_until_closed = || connection_permits.acquire_many(args.max_connections);
+    let quiet_deadline = Instant::now() + QUIET_TIMEOUT;
+    while timeout(QUIET_PERIOD, wait_until_closed()).await.is_err()
+        && server.has_recent_request.swap(false, Relaxed)
+        && Instant::now() < quiet_deadline
+    {}
     workers.iter().for_each(|worker| drop(worker.commands.send(Command::CloseIdleConnections)));
-    if timeout(DRAIN_TIMEOUT, connection_permits.acquire_many(args.max_connections)).await.is_err() {
+    if timeout(DRAIN_TIMEOUT, wait_until_closed()).await.is_err() {
         tracing::warn!(timeout = ?DRAIN_TIMEOUT, "HTTP connections are still open after the drain timeout");
     }
     Ok(())
+}
+
+/// Makes `connect` fail with `ECONNREFUSED`, while the backlog and the handshakes in progress can still be accepted.
+/// Closing the listener would reset those, after their clients may have sent a request.
+///
+/// No SYN matches a listener that is bound to an absent interface. Linux 5.7 and later allow that without privileges.
+fn refuse_new_connections(listener: &TcpListener) -> io::Result<()> {
+    // On Linux this sets `SO_BINDTOIFINDEX`, which applies to IPv6 too.
+    SockRef::from(listener).bind_device_by_index_v4(Some(ABSENT_INTERFACE_INDEX))
 }
 
 fn start_worker(server: Arc<Server>) -> io::Result<WorkerHandle> {
@@ -86,7 +119,7 @@ async fn accept_connection(listener: &TcpListener, permits: &Arc<Semaphore>) -> 
             Ok((socket, _)) => return (socket, permit),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                sleep(ACCEPT_RETRY_DELAY).await;
             }
         }
     }
@@ -98,5 +131,24 @@ fn assign_connection(workers: &[WorkerHandle], (socket, permit): (TcpStream, Own
     if let (Some(worker), Ok(socket)) = (worker, socket.into_std()) {
         let connection_counter = worker.connection_counter.clone();
         drop(worker.commands.send(Command::ServeSocket { socket, permit, connection_counter }));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn listener_refuses_new_connection_and_keeps_its_backlog() -> io::Result<()> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        let mut client = TcpStream::connect(listener.local_addr()?).await?;
+        refuse_new_connections(&listener)?;
+        let error = TcpStream::connect(listener.local_addr()?).await.unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
+        client.write_u8(7).await?;
+        assert_eq!(listener.accept().await?.0.read_u8().await?, 7);
+        Ok(())
     }
 }

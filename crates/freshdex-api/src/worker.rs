@@ -26,6 +26,8 @@ use crate::response::Response;
 use crate::scheduler::Scheduler;
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Replaces [`DISCARD_TIMEOUT`] at shutdown, which a client that does not watch its idle connections delays by that much.
+const SHUTDOWN_DISCARD_TIMEOUT: Duration = Duration::from_millis(500);
 /// Connections have no timers. All of them are woken this many times per idle timeout instead.
 const IDLE_CHECKS_PER_TIMEOUT: u32 = 16;
 
@@ -36,15 +38,14 @@ pub struct Server {
     pub idle_timeout: Duration,
     /// Responses carry `Connection: close`.
     pub is_draining: AtomicBool,
+    /// Set by each request that arrives while `is_draining` is set.
+    pub has_recent_request: AtomicBool,
 }
 
 pub enum Command {
     /// The thread drops the permit and the counter's reference when the connection ends.
-    ServeSocket {
-        socket: std::net::TcpStream,
-        permit: OwnedSemaphorePermit,
-        connection_counter: Arc<()>,
-    },
+    ServeSocket { socket: std::net::TcpStream, permit: OwnedSemaphorePermit, connection_counter: Arc<()> },
+    /// Each connection that waits for a request gets a 503 and is closed.
     CloseIdleConnections,
 }
 
@@ -124,6 +125,8 @@ impl Worker {
             let result = match head {
                 Some(Ok(Some(head_bytes))) => self.serve_request(connection, &head_bytes).await,
                 Some(Err(error)) => Err(error),
+                // A request may be in transit. Its client takes this for the response, and can send it elsewhere.
+                None if self.is_closing.get() => Err(ApiError::node_stopping()),
                 Some(Ok(None)) | None => return,
             };
             let has_unread_input = result.is_err() || !connection.is_body_finished();
@@ -136,11 +139,15 @@ impl Worker {
             }
         }
         // Closing with unread input resets the connection, and a client that is still sending would miss the refusal.
-        self.wait_for_client(pin!(timeout(DISCARD_TIMEOUT, connection.discard_input())), &self.is_closing).await;
+        let discard_timeout = if self.is_closing.get() { SHUTDOWN_DISCARD_TIMEOUT } else { DISCARD_TIMEOUT };
+        self.wait_for_client(pin!(timeout(discard_timeout, connection.discard_input())), &Cell::new(false)).await;
     }
 
     /// Fails only if the head is malformed.
     async fn serve_request(&self, connection: &mut Connection, head_bytes: &[u8]) -> Result<Response, ApiError> {
+        if self.server.is_draining.load(Relaxed) {
+            self.server.has_recent_request.store(true, Relaxed);
+        }
         let head = connection.start_request(head_bytes)?;
         Ok(self.server.api.handle_request(&head, connection, &self.admission).await)
     }

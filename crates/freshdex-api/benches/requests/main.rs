@@ -95,7 +95,9 @@ fn measure_server(
             });
             let (service, shutdown) =
                 (Arc::new(NullService::new(index.clone())), async { _ = shutdown_receiver.await });
-            runtime.block_on(serve(listener, service, &ApiArgs::default(), NonZeroUsize::MIN, shutdown)).unwrap();
+            runtime
+                .block_on(serve(listener, service, &ApiArgs::default(), NonZeroUsize::MIN, shutdown, async {}))
+                .unwrap();
             client.join().unwrap()
         });
         (get_process_cpu_time() - start_time - client_cpu_time).as_nanos() as f64 / request_count as f64

@@ -1,6 +1,7 @@
 //! The state of the cluster and of this node.
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshdex_core::Error;
@@ -69,6 +70,18 @@ pub async fn get_health(request: &Request<'_>) -> Result<Response, ApiError> {
         }
         sleep(HEALTH_POLL_INTERVAL).await;
     }
+}
+
+/// Tells a load balancer whether to send requests to this node. Shard health is the same through every node, so it
+/// does not count.
+pub async fn get_readiness(request: &Request<'_>) -> Result<Response, ApiError> {
+    if request.api.is_stopping.load(Relaxed) {
+        return Err(ApiError::node_stopping());
+    }
+    if fetch_status(request).await?.nodes.is_empty() {
+        return Err(Error::unavailable("the node has not joined the cluster, or reaches no coordinator").into());
+    }
+    Ok(create_json_response(&json!({"ready": true})))
 }
 
 async fn fetch_status(request: &Request<'_>) -> freshdex_core::Result<ClusterStatus> {

@@ -112,18 +112,33 @@ async fn write_runs_to_completion_after_client_disconnects() {
 }
 
 #[tokio::test]
-async fn shutdown_closes_idle_connection_and_finishes_request_in_flight() {
+async fn shutdown_closes_idle_connection_with_503_and_finishes_request_in_flight() {
     let mut server = TestServer::start().await;
     let service = server.service.clone();
     let pause = service.pause_lock.write().await;
-    let idle_socket = server.open_socket().await;
+    let idle_sockets = [send_text(&server, "").await, send_text(&server, BULK_HEAD).await];
     let write = tokio::spawn(send_on_stream(server.open_socket().await, "DELETE /shop/_doc/a", &[], Bytes::new()));
     service.write_started.notified().await;
     server.shutdown_sender = None;
-    assert_eq!(read_until_closed(idle_socket).await, "");
+    for socket in idle_sockets {
+        let response = read_until_closed(socket).await;
+        assert!(response.starts_with("HTTP/1.1 503") && response.contains("connection: close"), "{response}");
+    }
     assert!(!server.task.is_finished());
     drop(pause);
     let response = write.await.unwrap();
     assert_eq!((response.status, response.headers["connection"].to_str().unwrap()), (200, "close"));
     server.task.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn readiness_fails_during_shutdown_delay_while_new_connections_are_served() {
+    let args = ApiArgs { shutdown_delay: Duration::from_hours(1), ..ApiArgs::default() };
+    let mut server = TestServer::start_with(args).await;
+    server.send_request("GET /_freshdex/ready", "").await.expect_json(200);
+    server.shutdown_sender = None;
+    while server.send_request("GET /_freshdex/ready", "").await.status == 200 {}
+    server.send_request("GET /_freshdex/ready", "").await.assert_error(503, "stopping");
+    let response = server.send_request("POST /shop/_bulk", BULK).await;
+    assert_eq!((response.status, response.headers["connection"].to_str().unwrap()), (200, "keep-alive"));
 }

@@ -78,7 +78,7 @@ impl TestServer {
         let (shutdown_sender, shutdown_receiver) = oneshot::channel();
         let served = service.clone();
         let (thread_count, shutdown) = (NonZeroUsize::new(2).unwrap(), async { _ = shutdown_receiver.await });
-        let task = tokio::spawn(async move { serve(listener, served, &args, thread_count, shutdown).await });
+        let task = tokio::spawn(async move { serve(listener, served, &args, thread_count, shutdown, async {}).await });
         Self { address, service, shutdown_sender: Some(shutdown_sender), task }
     }
 

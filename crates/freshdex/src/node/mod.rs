@@ -186,17 +186,20 @@ async fn run_node(args: NodeArgs, threads: &Threads, core_count: NonZeroUsize) -
     let node = Node::start(args.to_config(), resources);
     control.spawn(network.accept_connections(peer_listener, node.clone()));
 
-    let shutdown = async {
-        stop_signal.await;
+    let handover = async {
         tracing::info!("draining");
-        let Ok(second_signal) = listen_for_stop_signal() else { return };
-        tokio::select! {
-            () = node.drain_node() => tracing::info!("drained"),
-            () = tokio::time::sleep(args.drain_timeout) => tracing::warn!("stopping before the drain has finished"),
-            () = second_signal => std::process::exit(1),
+        if let Ok(second_signal) = listen_for_stop_signal() {
+            tokio::spawn(async {
+                second_signal.await;
+                std::process::exit(1)
+            });
+        }
+        match tokio::time::timeout(args.drain_timeout, node.drain_node()).await {
+            Ok(()) => tracing::info!("drained"),
+            Err(_) => tracing::warn!("stopping before the drain has finished"),
         }
     };
-    freshdex_api::serve(http_listener, node.clone(), &args.api, core_count, shutdown).await
+    freshdex_api::serve(http_listener, node.clone(), &args.api, core_count, stop_signal, handover).await
 }
 
 fn bind_listener(option: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {

@@ -1,9 +1,13 @@
-//! Planned changes of the set of nodes fail no request through the nodes that keep running.
+//! Planned changes of the set of nodes fail no request that was sent.
+
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use freshdex_check::cluster::{Cluster, Signal};
 use freshdex_check::wait_until;
 use freshdex_check::workload::Workload;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::fixture::*;
 
@@ -66,4 +70,46 @@ async fn rolling_restart_fails_no_request_through_the_other_nodes() -> Result<()
         assert_eq!(failure_counts, expected_counts, "node {node}: {}", workload.read_report(ToString::to_string));
     }
     check_history(workload).await
+}
+
+/// Sends a write on `socket`, and returns what arrives until the node closes the connection.
+async fn send_last_write(socket: &mut TcpStream, id: usize) -> Result<String> {
+    let (headers, body) = ("Host: localhost\r\nContent-Type: application/json", r#"{"round":1}"#);
+    let request = format!("PUT /items/_doc/{id} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    socket.write_all(request.as_bytes()).await?;
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await?;
+    Ok(response)
+}
+
+/// The client never checks a pooled connection, as if each request were in transit when the node closes it.
+#[tokio::test]
+async fn stopping_node_answers_request_on_every_pooled_connection() -> Result<()> {
+    const POOL_SIZE: usize = 60;
+    const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
+    let (_directory, options) = create_options(2, &[])?;
+    let mut cluster = Cluster::start(options).await?;
+    let [stopping_client, other_client] = [0, 1].map(|node| cluster.get_clients()[node].clone());
+    create_index(&other_client).await?;
+    cluster.wait_until_green(TIMEOUT).await?;
+    let address = stopping_client.get_url().trim_start_matches("http://");
+    let mut pool = futures::future::try_join_all((0..POOL_SIZE).map(|_| TcpStream::connect(address))).await?;
+    let mut unused_socket = TcpStream::connect(address).await?;
+
+    cluster.signal_node(0, Signal::TERM)?;
+    while TcpStream::connect(address).await.is_ok() {
+        tokio::time::sleep(REQUEST_INTERVAL).await;
+    }
+    for (id, socket) in pool.iter_mut().enumerate() {
+        tokio::time::sleep(REQUEST_INTERVAL).await;
+        let response = send_last_write(socket, id).await?;
+        assert!(response.starts_with("HTTP/1.1 201"), "request {id}: {response:?}");
+    }
+    unused_socket.readable().await?;
+    let response = send_last_write(&mut unused_socket, POOL_SIZE).await?;
+    assert!(response.starts_with("HTTP/1.1 503"), "{response:?}");
+    cluster.wait_for_drain(0, TIMEOUT).await?;
+    assert_eq!(count_documents(&other_client, 1).await?, POOL_SIZE);
+    other_client.get_json("/_freshdex/ready").await?;
+    Ok(())
 }
