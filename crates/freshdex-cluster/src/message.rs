@@ -90,7 +90,7 @@ pub(crate) enum ControlMessage {
         not_before: Timestamp,
         batch: Batch,
     },
-    /// Gateway to owner.
+    /// Gateway to owner, for an abort or for a batch whose participants do not share their votes.
     Decision {
         key: ShardKey,
         batch_id: BatchId,

@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 
 use super::inbox::InboxCollector;
 use super::tally::{QuestionSet, Tally};
+use super::votes::are_votes_shared;
 use crate::control::Context;
 use crate::message::{Batch, BatchId, ControlMessage, Outcome, Participant, Payload, Verdict};
 use crate::metrics::Counter;
@@ -132,7 +133,12 @@ impl Gateway {
             let Some(batch) = index.batches.get_mut(&batch_id.sequence) else { continue };
             let outcome =
                 batch.tally.record_verdict(key.shard_id, &verdict).filter(|_| batch.commit_timestamp.is_none());
-            if let Some(outcome) = outcome.filter(|_| batch.results.len() > 1) {
+            // The participants derive a commit from shared votes, but only the gateway hears of a refused prepare.
+            let needs_announcement = |outcome: &Outcome| match outcome {
+                Outcome::Committed(_) => !are_votes_shared(&batch.tally.participants),
+                Outcome::Aborted => batch.tally.participants.len() > 1,
+            };
+            if let Some(outcome) = outcome.filter(needs_announcement) {
                 for participant in batch.tally.participants.iter() {
                     let key = ShardKey { shard_id: participant.shard_id, ..key };
                     context.send_to_owner(key, ControlMessage::Decision { key, batch_id, outcome });

@@ -9,3 +9,4 @@ pub(crate) mod inbox;
 pub(crate) mod participant;
 pub(crate) mod record;
 mod tally;
+mod votes;

@@ -18,17 +18,16 @@ use freshdex_wal::{Epoch, LogPosition, SegmentUpload, Urgency, WalWriter};
 
 use super::record::{LogRecord, ReplayedPrepare};
 use super::tally::{QuestionSet, Tally};
+use super::votes::{EarlyVotes, VoteSet};
 use crate::control::{Context, HEARTBEAT_INTERVAL};
-use crate::message::{
-    Batch, BatchId, CommittedBatch, ControlMessage, Outcome, Participant, Payload, Question, Verdict, Watermark,
-};
+use crate::message::{Batch, BatchId, CommittedBatch, Outcome, Participant, Payload, Question, Verdict, Watermark};
 use crate::replica::history::History;
 use crate::state::ShardKey;
 
 /// A prepare that took longer to arrive is refused, which bounds how long refusals are remembered.
 const MAX_PREPARE_AGE: Duration = Duration::from_secs(5);
 
-/// How long an owner waits for the gateway's decision before it asks the other participants.
+/// How long an owner waits for the votes or the gateway's decision before it asks the other participants.
 const RESOLUTION_DELAY: Duration = Duration::from_millis(300);
 const RESOLUTION_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -60,6 +59,7 @@ pub(crate) struct ShardParticipant {
     logged_outcomes: VecDeque<(LogPosition, Timestamp)>,
     /// Batches that this epoch has promised not to log, with the questions' `not_before`.
     refusals: BTreeMap<BatchId, Timestamp>,
+    early_votes: EarlyVotes,
     voted_through: Timestamp,
     highest_stamp: Timestamp,
     /// `None` until every replayed prepare is decided.
@@ -81,6 +81,7 @@ impl ShardParticipant {
             committed: BTreeMap::new(),
             logged_outcomes: VecDeque::new(),
             refusals: BTreeMap::new(),
+            early_votes: EarlyVotes::default(),
             voted_through: highest_stamp,
             highest_stamp,
             watermark: None,
@@ -156,7 +157,11 @@ impl ShardParticipant {
         }
         let record = LogRecord::Prepare { stamp, batch: batch.clone() };
         let position = self.wal.append_record(context.now, Urgency::Immediate, |buffer| record.encode_record(buffer));
-        self.insert_prepare(stamp, position, batch, context.now + RESOLUTION_DELAY);
+        let early_votes = self.early_votes.take_votes(batch.id);
+        let prepare = self.insert_prepare(stamp, position, batch, context.now + RESOLUTION_DELAY);
+        for (from, voter_stamp) in early_votes {
+            prepare.tally.record_verdict(from, &Verdict::Prepared(voter_stamp));
+        }
         self.highest_stamp = stamp;
         context.schedule_report(STAMP_REPORT_DELAY);
         true
@@ -182,22 +187,21 @@ impl ShardParticipant {
     pub(crate) fn complete_upload(&mut self, context: &mut Context, position: LogPosition) {
         self.wal.complete_upload(position);
         let durable_end = self.wal.get_durable_end();
-        let mut votes: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut votes = VoteSet::default();
         while let Some((&stamp, prepare)) =
             self.pending.range_mut((Bound::Excluded(self.voted_through), Bound::Unbounded)).next()
             && prepare.position < durable_end
         {
             self.voted_through = stamp;
-            let (batch_id, vote) = (prepare.batch_id, Verdict::Prepared(stamp));
-            prepare.is_outcome_durable |= prepare.tally.participants.len() == 1;
-            match prepare.tally.record_verdict(self.key.shard_id, &vote) {
-                Some(outcome) => self.decide_prepare(context, stamp, outcome),
-                None => votes.entry(batch_id.gateway).or_default().push((batch_id, vote)),
+            match prepare.tally.participants.len() {
+                1 => prepare.is_outcome_durable = true,
+                _ => votes.add_vote(prepare.batch_id, stamp, &prepare.tally.participants),
+            }
+            if let Some(outcome) = prepare.tally.record_verdict(self.key.shard_id, &Verdict::Prepared(stamp)) {
+                self.decide_prepare(context, stamp, outcome);
             }
         }
-        for (gateway, answers) in votes {
-            context.send_message(gateway, ControlMessage::Answers { key: self.key, asking_shard: None, answers });
-        }
+        votes.send_votes(context, self.key);
         while let Some((_, stamp)) = self.logged_outcomes.pop_front_if(|(position, _)| *position < durable_end) {
             self.pending.entry(stamp).and_modify(|prepare| prepare.is_outcome_durable = true);
             self.remove_if_finished(stamp);
@@ -211,9 +215,14 @@ impl ShardParticipant {
         batch_id: BatchId,
         verdict: &Verdict,
     ) {
-        if let Some(&stamp) = self.stamps.get(&batch_id)
-            && let Some(outcome) =
-                self.pending.get_mut(&stamp).and_then(|prepare| prepare.tally.record_verdict(from, verdict))
+        let Some(&stamp) = self.stamps.get(&batch_id) else {
+            if let Verdict::Prepared(voter_stamp) = *verdict {
+                self.early_votes.insert_vote(batch_id, from, voter_stamp);
+            }
+            return;
+        };
+        if let Some(outcome) =
+            self.pending.get_mut(&stamp).and_then(|prepare| prepare.tally.record_verdict(from, verdict))
         {
             self.decide_prepare(context, stamp, outcome);
         }
@@ -311,5 +320,6 @@ impl ShardParticipant {
         questions.send_questions(context, self.key.index_id, Some(self.key.shard_id));
         let oldest_acceptable = context.read_clock_timestamp().saturating_sub(MAX_PREPARE_AGE * 2);
         self.refusals.retain(|_, not_before| *not_before >= oldest_acceptable);
+        self.early_votes.remove_votes_before(oldest_acceptable);
     }
 }
