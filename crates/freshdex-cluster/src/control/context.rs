@@ -90,7 +90,7 @@ impl Context {
         self.publications.get(&index_id).copied().unwrap_or_default()
     }
 
-    /// Returns the least time between two reports or publications, which bounds the coordinator's message rate.
+    /// Returns the least mean time between two reports or publications, which bounds the coordinator's message rate.
     pub(crate) fn get_progress_interval(&self) -> Duration {
         match self.state.members.len() {
             0..=4 => Duration::ZERO,

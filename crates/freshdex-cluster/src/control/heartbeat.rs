@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshdex_runtime::{Executor, TaskHandle, Time};
 
-use crate::control::Context;
+use crate::control::{Context, Pacer};
 use crate::coordinator::LEASE_PATH;
 use crate::message::{ControlMessage, NodeCondition, Publication, Report};
 use crate::replica::ReplicaSet;
@@ -22,7 +22,7 @@ const STORE_SILENCE_LIMIT: Duration = Duration::from_millis(500);
 pub(super) struct Heartbeat {
     pub(super) is_draining: bool,
     report_count: u64,
-    last_report_time: Time,
+    report_pacer: Pacer,
     last_statistics_time: Time,
     last_publication_time: Time,
     /// Runs, since the given time, until the store answers again.
@@ -51,7 +51,7 @@ impl Heartbeat {
     }
 
     pub(super) fn poll_heartbeat(&mut self, context: &mut Context, replicas: &mut ReplicaSet) {
-        let report_time = context.report_time.max(self.last_report_time + context.get_progress_interval());
+        let report_time = context.report_time.max(self.report_pacer.get_earliest_time());
         if context.state.revision == 0 || !context.is_due(report_time) {
             return;
         }
@@ -62,7 +62,7 @@ impl Heartbeat {
             self.check_store(context, replicas.get_store_wait_start());
         }
         self.report_count += 1;
-        self.last_report_time = context.now;
+        self.report_pacer.record_message(context.now, context.get_progress_interval());
         context.report_time = context.now + HEARTBEAT_INTERVAL;
         let report = Report {
             member: context.shared.member.clone(),

@@ -5,6 +5,7 @@
 
 mod context;
 mod heartbeat;
+mod pacer;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 pub(crate) use self::context::Context;
 pub(crate) use self::heartbeat::HEARTBEAT_INTERVAL;
 use self::heartbeat::Heartbeat;
+pub(crate) use self::pacer::Pacer;
 use crate::commit::gateway::Gateway;
 use crate::coordinator::{Candidate, LeaseEvent};
 use crate::message::{Administration, ControlMessage, Reply};

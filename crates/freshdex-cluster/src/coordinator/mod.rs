@@ -22,12 +22,15 @@ use self::losses::Losses;
 use self::membership::Membership;
 use self::placement::{PlacementInput, ShardCondition};
 use self::progress::IndexProgress;
-use crate::control::{Context, HEARTBEAT_INTERVAL};
+use crate::control::{Context, HEARTBEAT_INTERVAL, Pacer};
 use crate::message::{ControlMessage, OwnerReport, Publication, ReplicaState, Report, Routing, ViewTimestamps};
 use crate::read::view::{LeasedView, View};
 use crate::state::{ClusterState, NodeId, Placement, ShardKey};
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(40);
+
+/// The time between updates that cannot advance a read timestamp, in clusters that pace their progress messages.
+const DEFERRED_UPDATE_INTERVAL: Duration = Duration::from_millis(8);
 
 /// A coordinator that took over a released lease does not release it for isolation this soon, so that nodes which
 /// are all cut off from each other do not pass it around forever.
@@ -45,6 +48,8 @@ pub(crate) struct Coordinator {
     progress: BTreeMap<IndexId, IndexProgress>,
     routing: Arc<Routing>,
     has_new_reports: bool,
+    can_advance_read_timestamp: bool,
+    update_pacer: Pacer,
     last_update_time: Time,
     last_planning_time: Time,
     publication: Arc<Publication>,
@@ -73,6 +78,8 @@ impl Coordinator {
             progress: state.indexes.iter().map(|(id, index)| (*id, IndexProgress::new(index.shards.len()))).collect(),
             routing: Arc::new(Routing { revision: (state.term, 0), replicas: BTreeMap::new() }),
             has_new_reports: true,
+            can_advance_read_timestamp: false,
+            update_pacer: Pacer::default(),
             last_update_time: Time::ZERO,
             last_planning_time: Time::ZERO,
             publication: Arc::new(Publication { term: 0, lease_renewal: 0, clock_micros: 0, indexes: BTreeMap::new() }),
@@ -139,6 +146,7 @@ impl Coordinator {
             else {
                 continue;
             };
+            self.can_advance_read_timestamp |= progress.can_advance_read_timestamp(from, replica);
             // A standby relays its owner's watermark, which can be ahead of the standby's own clock.
             context.observe_clock(replica.applied.map_or(0, |watermark| watermark.timestamp.to_micros()));
             let placement = &mut index.shards[shard_id as usize];
@@ -158,8 +166,13 @@ impl Coordinator {
             self.index_collector.poll_collector(context, &self.durable.state);
             self.has_new_reports = true;
         }
-        if self.has_new_reports && context.is_due(self.last_update_time + context.get_progress_interval()) {
-            (self.has_new_reports, self.last_update_time) = (false, context.now);
+        let interval = context.get_progress_interval();
+        let is_deferred = !self.can_advance_read_timestamp && !interval.is_zero();
+        let update_time = self.last_update_time + if is_deferred { DEFERRED_UPDATE_INTERVAL } else { Duration::ZERO };
+        if self.has_new_reports && context.is_due(update_time.max(self.update_pacer.get_earliest_time())) {
+            (self.has_new_reports, self.can_advance_read_timestamp, self.last_update_time) =
+                (false, false, context.now);
+            self.update_pacer.record_message(context.now, interval);
             self.update_view(context);
             self.send_publication(context);
             self.send_deferred_replies();

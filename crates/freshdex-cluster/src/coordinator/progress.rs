@@ -110,6 +110,14 @@ impl IndexProgress {
         Self { shards: (0..shard_count).map(|_| ShardProgress::default()).collect(), ..Self::default() }
     }
 
+    /// Returns whether `report` moves a replica past the read timestamp, which may have been waiting for it.
+    pub(super) fn can_advance_read_timestamp(&self, from: NodeId, report: &ReplicaReport) -> bool {
+        let replica = self.shards[report.key.shard_id as usize].replicas.get(&from);
+        let read_timestamp = self.publication.read_timestamp;
+        replica.is_none_or(|replica| replica.applied_through <= read_timestamp)
+            && report.applied.is_some_and(|watermark| watermark.timestamp > read_timestamp)
+    }
+
     /// Recomputes the publication. The read timestamp never decreases and never exceeds `limit`.
     pub(super) fn update_publication(&mut self, now: Time, placements: &[Placement], limit: Timestamp) {
         let mut next =
