@@ -42,6 +42,8 @@ pub enum Pool {
     Query,
     /// Flushes that have fallen behind, and the opening of replicas. Unlike the pools below, it never runs in the idle scheduling class.
     UrgentFlush,
+    /// Drops values that are expensive to free, such as memtables and memory maps, for the control loop.
+    Deallocation,
     /// Flushes, and the file work that recovery waits for.
     Flush,
     /// Runs the queries that exceeded their time slice.
@@ -100,6 +102,11 @@ impl Runtime {
                 Err(oneshot::Canceled) => std::future::pending().await,
             }
         }
+    }
+
+    /// Drops `value` on [`Pool::Deallocation`].
+    pub fn drop_in_background(&self, value: impl Send + 'static) {
+        self.spawn_job(Pool::Deallocation, Box::new(move || drop(value)));
     }
 
     /// Returns `None` if `future` is still pending after `timeout`.

@@ -40,6 +40,7 @@ impl Threads {
             ("apply", core_count, 0),
             ("query", half_count, 4),
             ("urgent-flush", half_count, 4),
+            ("deallocation", 1, 4),
             ("flush", core_count.max(2), 5),
             ("scan", half_count, 10),
             ("merge", half_count.max(2), 10),

@@ -154,10 +154,9 @@ impl Shard {
 
     /// Lets the shard forget its states before `timestamp`. Existing snapshots stay valid.
     ///
-    /// This call usually frees the memtables and unmaps the files that a handover replaced.
-    pub fn release_snapshots_before(&self, timestamp: Timestamp) {
-        let obsolete_lists = self.timeline.lock().release_before(timestamp);
-        drop(obsolete_lists);
+    /// Returns the sources that a handover replaced, if any. Dropping them usually frees memtables and unmaps files.
+    pub fn release_snapshots_before(&self, timestamp: Timestamp) -> Option<impl Send + use<>> {
+        Some(self.timeline.lock().release_before(timestamp)).filter(|lists| !lists.is_empty())
     }
 
     /// Plans the flush of all frozen memtables. Returns `None` if there are none, or while another flush is alive.

@@ -115,10 +115,16 @@ impl Engine {
     /// Releases what no query, standby or question needs any more, and refreshes the statistics.
     pub(super) fn perform_housekeeping(&mut self, context: &mut Context, stream_needed_after: Timestamp) {
         let publication = context.get_publication(self.events.key.index_id);
-        self.table.shard.release_snapshots_before(publication.read_timestamp.saturating_sub(SNAPSHOT_RETENTION));
+        let oldest_snapshot = publication.read_timestamp.saturating_sub(SNAPSHOT_RETENTION);
+        let sources = self.table.shard.release_snapshots_before(oldest_snapshot);
         self.table.signals.lock().settled_through = publication.settled_through;
         self.history.forget_outcomes(context.now, publication.settled_through);
-        self.history.truncate_stream(self.table.get_manifest().table.get_flushed_timestamp(), stream_needed_after);
+        let flushed_timestamp = self.table.get_manifest().table.get_flushed_timestamp();
+        let batches = self.history.truncate_stream(flushed_timestamp, stream_needed_after);
+        // Freeing these takes up to tens of milliseconds, for which the control loop would delay every write.
+        if sources.is_some() || !batches.is_empty() {
+            context.shared.runtime.drop_in_background((sources, batches));
+        }
         self.statistics = self.table.shard.get_statistics(context.read_clock_timestamp());
         if self.get_pressure() > 0.0 && context.now >= self.next_warning_time {
             self.next_warning_time = context.now + PRESSURE_WARNING_INTERVAL;

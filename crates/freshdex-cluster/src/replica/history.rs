@@ -122,15 +122,21 @@ impl History {
         (timestamp >= self.stream_start.timestamp).then(|| self.stream.range(self.count_batches_through(timestamp)..))
     }
 
-    /// Drops flushed payloads, except those above `needed_after` while they fit.
-    pub(super) fn truncate_stream(&mut self, flushed_timestamp: Timestamp, needed_after: Timestamp) {
+    /// Removes and returns flushed batches, except those above `needed_after` while they fit.
+    pub(super) fn truncate_stream(
+        &mut self,
+        flushed_timestamp: Timestamp,
+        needed_after: Timestamp,
+    ) -> Vec<Arc<CommittedBatch>> {
         let end_offset = self.get_offset(self.last_timestamp);
-        while let Some((batch, offset_bytes)) = self.stream.pop_front_if(|(batch, offset_bytes)| {
+        let removed_count = self.stream.partition_point(|(batch, offset_bytes)| {
             batch.timestamp <= flushed_timestamp
                 && (batch.timestamp <= needed_after || end_offset - *offset_bytes > MAX_STREAM_BYTES)
-        }) {
-            self.stream_start = StreamOffset { timestamp: batch.timestamp, offset_bytes };
+        });
+        if let Some((batch, offset_bytes)) = self.stream.range(..removed_count).next_back() {
+            self.stream_start = StreamOffset { timestamp: batch.timestamp, offset_bytes: *offset_bytes };
         }
+        self.stream.drain(..removed_count).map(|(batch, _)| batch).collect()
     }
 
     pub(super) fn forget_outcomes(&mut self, now: Time, settled_through: Timestamp) {

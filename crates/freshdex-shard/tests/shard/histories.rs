@@ -185,7 +185,9 @@ impl History {
             36 => {
                 self.states.drain(..self.states.len() / 2);
                 let timestamp = self.states.first().map_or(Timestamp::ZERO, |state| state.0);
-                [&self.owner.shard, &self.standby.0].iter().for_each(|shard| shard.release_snapshots_before(timestamp));
+                for shard in [&self.owner.shard, &self.standby.0] {
+                    shard.release_snapshots_before(timestamp);
+                }
             }
             _ => self.verify_random_state(),
         }
