@@ -14,7 +14,9 @@ use crate::control::Context;
 use crate::message::{BatchId, CommittedBatch, Payload, Watermark};
 use crate::table::Table;
 
-/// A job reports its progress after this many operations, so that a backlog's first batches are acknowledged early.
+/// A job reports its progress after these many operations. Its first batches have waited longest, for the slow PUT
+/// that held back all of them, so they are acknowledged without waiting for the others.
+const OPERATIONS_BEFORE_FIRST_PROGRESS_EVENT: usize = 128;
 const OPERATIONS_PER_PROGRESS_EVENT: usize = 512;
 
 /// How far below the read timestamp a query may still start on a replica.
@@ -159,7 +161,7 @@ fn apply_batches(
     watermark: Option<Watermark>,
     events: &EventSender,
 ) -> Result<()> {
-    let (mut results, mut operation_count) = (Vec::new(), 0);
+    let (mut results, mut remaining_count) = (Vec::new(), OPERATIONS_BEFORE_FIRST_PROGRESS_EVENT);
     for (index, batch) in batches.iter().enumerate() {
         let batch_results = match &batch.payload {
             Payload::Operations(encoded) => writer.apply_batch(batch.timestamp, encoded)?,
@@ -168,16 +170,16 @@ fn apply_batches(
                 Vec::new()
             }
         };
-        operation_count += batch_results.len();
+        remaining_count = remaining_count.saturating_sub(batch_results.len());
         results.push((batch.timestamp, batch.id, batch_results.into()));
-        if operation_count >= OPERATIONS_PER_PROGRESS_EVENT
+        if remaining_count == 0
             && let Some(next) = batches.get(index + 1)
         {
             let applied_through = next.timestamp.to_previous();
             let watermark = watermark.map(|last| Watermark { timestamp: last.timestamp.min(applied_through), ..last });
             let progress = ApplyProgress { results: std::mem::take(&mut results), watermark, writer: None };
             events.send_event(ReplicaEvent::Applied(progress));
-            operation_count = 0;
+            remaining_count = OPERATIONS_PER_PROGRESS_EVENT;
         }
     }
     events.send_event(ReplicaEvent::Applied(ApplyProgress { results, watermark, writer: Some(writer) }));
