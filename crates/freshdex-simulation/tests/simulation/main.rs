@@ -5,6 +5,7 @@ mod corruption;
 mod fencing;
 mod protocol_rules;
 mod random_faults;
+mod votes;
 mod write_groups;
 
 use std::time::Duration;

@@ -15,7 +15,13 @@ const SEED_COUNT: u64 = 8;
 const LOSS: LinkFault = LinkFault::Lose(1.0);
 
 impl Fixture {
-    fn block_messages(&self, senders: &[usize], receivers: &[usize], message_type: &'static str, duration: Duration) {
+    pub(crate) fn block_messages(
+        &self,
+        senders: &[usize],
+        receivers: &[usize],
+        message_type: &'static str,
+        duration: Duration,
+    ) {
         self.workload.cluster.network.add_selective_fault(senders, receivers, Some(message_type), LOSS, duration);
     }
 
@@ -55,6 +61,9 @@ fn replaced_owner_does_not_refuse_batch_of_later_epoch() {
         let store = &fixture.workload.cluster.store;
         store.add_rule(4 * SECOND, move |request| (request.machine == replaced).then_some(StoreFault::Discard));
         sleep(2 * SECOND).await;
+        // The asker learns no outcome, except from the replaced owner.
+        let voters: Vec<_> = machines.iter().copied().filter(|machine| *machine != replaced).collect();
+        fixture.block_messages(&voters, &[asker], "Answers", 2 * SECOND);
         fixture.block_messages(&machines, &[asker], "Decision", 2 * SECOND);
         fixture.send_writes(&fixture.find_coordinator(), SECOND / 4).await;
         sleep(3 * SECOND).await;
