@@ -171,6 +171,10 @@ impl<W: Write> StoredSegmentWriter<W> {
 
     /// `symbol_table` is the one that all payloads are encoded with.
     pub fn finish_segment(mut self, symbol_table: Option<&SymbolTable>) -> io::Result<()> {
+        // The bucket of a version below the first would wrap around, and the bucket table would have no end.
+        if !self.entries.is_sorted_by_key(|(entry, _)| entry.version) {
+            return Err(io::Error::other("the entries of the stored segment are not in version order"));
+        }
         let mean_payload_bytes = (self.payload_bytes / self.entries.len().max(1) as u64) as i64;
         let rows = (1..).zip(&self.entries).map(|(payload_count, &(entry, end_offset))| {
             [i64::from(entry.row_id), entry.version as i64, end_offset as i64 - payload_count * mean_payload_bytes]
@@ -196,5 +200,20 @@ impl<W: Write> StoredSegmentWriter<W> {
         self.output
             .write_all([bucket_count, bucket_shift, symbol_table.len() as u32].map(u32::to_le_bytes).as_flattened())?;
         TRAILER.write_trailer(&mut self.output)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writer_refuses_descending_versions() {
+        let mut output = [0; 1024];
+        let mut writer = StoredSegmentWriter::new(&mut output[..], 2);
+        for version in [2, 1] {
+            writer.append_entry(EntryId { row_id: 0, version }, b"payload").unwrap();
+        }
+        assert!(writer.finish_segment(None).unwrap_err().to_string().contains("version order"));
     }
 }
