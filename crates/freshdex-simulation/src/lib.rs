@@ -15,4 +15,5 @@ pub mod random;
 pub mod runner;
 pub mod scenario;
 pub mod store;
+mod watchdog;
 pub mod workload;

@@ -13,6 +13,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
 use crate::random::Random;
+use crate::watchdog::watch_run;
 
 /// A simulation that needs more virtual time is stuck.
 const VIRTUAL_TIME_LIMIT: Duration = Duration::from_secs(600);
@@ -57,6 +58,7 @@ pub fn run_simulation<T>(seed: u64, scenario: impl AsyncFnOnce(Random) -> Result
         install_panic_hook();
         install_logger();
     });
+    let _run_guard = watch_run(seed);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
     let result = catch_unwind(AssertUnwindSafe(move || {
         runtime.block_on(async {
