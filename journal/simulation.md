@@ -49,6 +49,17 @@ state from the store, so `answer-for-later-epoch` needs an idle owner without a 
 seven simultaneous faults, because any report carries the high stamp to the coordinator's clock.
 `stale-base-row-at-handover` shows as failed reads and shards that do not open, not as a wrong row.
 
+## A run without a bound
+
+One process grew to 123 GB under a seeded defect. Of the 28 defects, 300 seeds each under `ulimit -v`, 27 stayed below 300 MB, and
+`stale-base-row-at-handover` used up the limit within 3 s. The guess was a storm of messages at one virtual instant, which a count of
+polls would catch. It was a loop inside one job: a merge passed descending versions to the stored segment's writer, a subtraction
+wrapped around in the release build, and the bucket table never ended.
+
+The writer now refuses that order, and 1,500 seeds with the defect stay at 240 MB. Since any such loop keeps virtual time from
+advancing, a watchdog thread also limits real time and memory. Without the writer's check it ends seed 1 at 1.2 GB. Without a defect,
+4,000 seeds on 8 threads peak at 352 MB, against a limit of 2 GiB.
+
 ## Failover in virtual time
 
 The slowest request through the other nodes, over 30 seeds per cell: 4 nodes, 4 shards, one standby, PUT 20-80 ms.
