@@ -20,6 +20,7 @@ use object_store::path::Path;
 use object_store::{Error as StoreError, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 
 use crate::envelope::Record;
+use crate::hedge_budget::HedgeBudget;
 
 const MAX_CONCURRENT_ATTEMPTS: usize = 4;
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -31,6 +32,8 @@ const MIN_BYTES_PER_SECOND: f64 = 16e6;
 /// It has at most two attempts at a time, and the delay doubles whenever one is replaced.
 const BULK_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MAX_BULK_HEDGE_DELAY: Duration = Duration::from_secs(16);
+/// Without a budget, a request is still repeated after this many hedge delays, because its connection may be dead.
+const MAX_DENIED_HEDGE_COUNT: u32 = 8;
 /// A LIST or a bulk DELETE is a series of requests.
 const SERIES_HEDGE_DELAY: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(2);
@@ -70,12 +73,14 @@ pub struct Store {
     runtime: Runtime,
     counters: Arc<StoreCounters>,
     median_put_micros: Arc<AtomicU64>,
+    hedge_budget: Arc<HedgeBudget>,
 }
 
 impl Store {
     /// `endpoints` must not be empty, and must not retry by themselves.
     pub fn new(endpoints: Vec<Arc<dyn ObjectStore>>, runtime: Runtime, counters: Arc<StoreCounters>) -> Self {
-        Self { endpoints: endpoints.into(), runtime, counters, median_put_micros: Arc::new(AtomicU64::new(50_000)) }
+        let (median_put_micros, hedge_budget) = (Arc::new(AtomicU64::new(50_000)), Arc::new(HedgeBudget::new()));
+        Self { endpoints: endpoints.into(), runtime, counters, median_put_micros, hedge_budget }
     }
 
     /// Returns one store per endpoint, for objects that every endpoint holds.
@@ -96,7 +101,7 @@ impl Store {
         crc32fast::hash(path.as_bytes()) as usize % self.endpoints.len()
     }
 
-    /// Reads an object, or returns `None` if it does not exist. `expected_bytes` only scales the hedge delay.
+    /// Reads an object, or returns `None` if it does not exist. `expected_bytes` only affects hedging.
     pub async fn get_object(&self, path: &str, expected_bytes: usize) -> Option<Versioned<Bytes>> {
         let (endpoint, location) = (&self.endpoints[self.route_path(path)], Path::from(path));
         let attempt = || async {
@@ -110,7 +115,7 @@ impl Store {
             self.counters.get_bytes.fetch_add(value.len() as u64, Relaxed);
             Ok(Some(Versioned { value, version }))
         };
-        self.run_hedged(path, self.get_hedge_delay(expected_bytes), attempt).await
+        self.run_hedged(path, expected_bytes, self.get_hedge_delay(expected_bytes), attempt).await
     }
 
     /// Writes an object whose path is never written with other content.
@@ -147,7 +152,7 @@ impl Store {
     async fn send_put(&self, path: &str, content: &Bytes, mode: PutMode) -> Option<UpdateVersion> {
         let attempt = || self.attempt_put(path, content.clone(), mode.clone());
         let start_time = self.runtime.get_time();
-        let version = self.run_hedged(path, self.get_hedge_delay(content.len()), attempt).await;
+        let version = self.run_hedged(path, content.len(), self.get_hedge_delay(content.len()), attempt).await;
         self.record_put_latency(self.runtime.get_elapsed(start_time));
         version
     }
@@ -222,7 +227,7 @@ impl Store {
         let mut objects = Vec::new();
         for endpoint in self.endpoints.iter() {
             let attempt = || endpoint.list(Some(&prefix)).try_collect::<Vec<_>>();
-            let listed = self.run_hedged(directory, SERIES_HEDGE_DELAY, attempt).await;
+            let listed = self.run_hedged(directory, 0, SERIES_HEDGE_DELAY, attempt).await;
             objects.extend(listed.into_iter().map(|object| (object.location.into(), object.size)));
         }
         objects
@@ -234,7 +239,7 @@ impl Store {
         let mut names = Vec::new();
         for endpoint in self.endpoints.iter() {
             let attempt = || endpoint.list_with_delimiter(Some(&prefix));
-            let listed = self.run_hedged(directory, SERIES_HEDGE_DELAY, attempt).await;
+            let listed = self.run_hedged(directory, 0, SERIES_HEDGE_DELAY, attempt).await;
             names.extend(listed.common_prefixes.iter().filter_map(Path::filename).map(str::to_owned));
         }
         names
@@ -255,7 +260,7 @@ impl Store {
                     }
                     Ok(())
                 };
-                self.run_hedged(chunk[0], SERIES_HEDGE_DELAY, attempt).await;
+                self.run_hedged(chunk[0], 0, SERIES_HEDGE_DELAY, attempt).await;
             }
         }
     }
@@ -276,7 +281,13 @@ impl Store {
     }
 
     /// Starts attempts until one succeeds: after a backoff when one fails, after `hedge_delay` when none answers.
-    async fn run_hedged<T, F>(&self, path: &str, mut hedge_delay: Duration, start_attempt: impl Fn() -> F) -> T
+    async fn run_hedged<T, F>(
+        &self,
+        path: &str,
+        size_bytes: usize,
+        mut hedge_delay: Duration,
+        start_attempt: impl Fn() -> F,
+    ) -> T
     where
         F: Future<Output = object_store::Result<T>>,
     {
@@ -285,7 +296,8 @@ impl Store {
             if is_bulk { (2, MAX_BULK_HEDGE_DELAY) } else { (MAX_CONCURRENT_ATTEMPTS, MAX_RETRY_DELAY * 2) };
         let mut attempts = vec![Box::pin(start_attempt())];
         let mut timer = self.runtime.sleep(hedge_delay);
-        let mut retry_delay = Duration::from_millis(5);
+        let (mut retry_delay, mut denied_count) = (Duration::from_millis(5), 0);
+        self.hedge_budget.record_request(size_bytes);
         std::future::poll_fn(|context| {
             loop {
                 let finished =
@@ -306,7 +318,16 @@ impl Store {
                     }
                     None => {
                         std::task::ready!(timer.poll_unpin(context));
-                        self.counters.hedged_requests.fetch_add(u64::from(!attempts.is_empty()), Relaxed);
+                        let is_hedge = !attempts.is_empty();
+                        if is_hedge
+                            && denied_count < MAX_DENIED_HEDGE_COUNT
+                            && !self.hedge_budget.charge_hedge(size_bytes)
+                        {
+                            (denied_count, timer) = (denied_count + 1, self.runtime.sleep(hedge_delay));
+                            continue;
+                        }
+                        denied_count = 0;
+                        self.counters.hedged_requests.fetch_add(u64::from(is_hedge), Relaxed);
                         if attempts.len() == attempt_limit {
                             // The first attempt stays, so that a store that is slow for every request still answers.
                             drop(attempts.remove(1));
