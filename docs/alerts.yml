@@ -84,6 +84,13 @@ groups:
           summary: "Merges of {{ $labels.index }} are {{ $value | humanizeDuration }} behind"
           action: Results stay fresh, but a growing backlog ends in 429. Resume merges or add nodes.
 
+      - alert: FreshdexSlowNode
+        expr: increase(freshdex_stragglers_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A node was far slower than the others, and has lost its roles
+          action: "The log of {{ $labels.instance }} names it. Check that machine's CPU and network."
+
       - alert: FreshdexFrequentFailovers
         expr: sum(increase(freshdex_elections_total[30m])) > 3 or max(max_over_time(freshdex_shard_epoch[30m]) - min_over_time(freshdex_shard_epoch[30m])) > 3
         labels: {severity: warning}

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshdex_core::export::{ExportPage, ExportShard};
@@ -12,7 +13,7 @@ use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilte
 use freshdex_core::service::{Index, IndexId, TierStatistics};
 use freshdex_core::{IndexDefinition, Result, RowId, ShardId, Timestamp};
 use freshdex_query::ShardResult;
-use freshdex_runtime::Executor;
+use freshdex_runtime::{Executor, Time};
 use freshdex_shard::FileReference;
 use freshdex_wal::{Epoch, LogPosition};
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,8 @@ pub trait Network: Send + Sync + 'static {
     fn send_message(&self, to: NodeId, message: Message);
     /// Replaces the set of nodes that stay addressable while they have no connection to this one.
     fn set_members(&self, members: &[&Member]);
+    /// Allows messages to a node to wait for up to `interval`, so that they share packets.
+    fn set_write_interval(&self, _to: NodeId, _interval: Duration) {}
 }
 
 /// A message between nodes. Opaque to the network.
@@ -39,7 +42,7 @@ impl Message {
                 Lane::Coordination
             }
             // A congested link must not look broken, or its traffic would be relayed and congest the coordinator.
-            Body::Control(ControlMessage::Ping | ControlMessage::Pong) => Lane::Coordination,
+            Body::Control(ControlMessage::Ping(_) | ControlMessage::Pong(_)) => Lane::Coordination,
             Body::Control(ControlMessage::Replication(_)) => Lane::Replication,
             Body::Control(_) => Lane::Write,
             Body::Call(_, lane) => lane,
@@ -117,8 +120,9 @@ pub(crate) enum ControlMessage {
         key: ShardKey,
         received_through: Timestamp,
     },
-    Ping,
-    Pong,
+    /// With the sender's time, which the pong returns.
+    Ping(Time),
+    Pong(Time),
     /// Asks the coordinator to forward a message across a partial partition.
     Relay {
         to: NodeId,
@@ -255,6 +259,8 @@ pub(crate) struct NodeCondition {
     pub is_store_unreachable: bool,
     pub is_draining: bool,
     pub free_cache_bytes: u64,
+    /// A member that answers this node's pings far more slowly than the others.
+    pub slow_peer: Option<NodeId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

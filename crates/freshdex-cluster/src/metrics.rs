@@ -18,6 +18,8 @@ pub(crate) enum Counter {
     /// Shards that this node took over from an earlier owner.
     Failovers,
     Elections,
+    /// Members that this node, as the coordinator, found far slower than the others.
+    Stragglers,
     CorruptObjects,
     QueryRetries,
     /// Searches across nodes whose final hits were not all prefetched.

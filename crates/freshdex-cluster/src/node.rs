@@ -24,6 +24,7 @@ use crate::replica::MAX_CONCURRENT_DOWNLOAD_MIB;
 use crate::state::{ClusterState, Member, NodeId, ShardKey};
 use crate::table::Table;
 use crate::table::cache::Cache;
+use crate::table::throttle::TransferThrottle;
 
 /// Everything that a node reaches outside its own memory.
 pub struct NodeResources {
@@ -67,6 +68,7 @@ pub(crate) struct Shared {
     pub read_window: ReadWindow,
     pub query_permits: Semaphore,
     pub download_permits: Semaphore,
+    pub transfer_throttle: Arc<TransferThrottle>,
     /// Unbounded, because each source of events has its own bound: admitted writes, stream windows and heartbeats.
     events: mpsc::UnboundedSender<Event>,
 }
@@ -105,6 +107,7 @@ impl Node {
             read_window: ReadWindow::new(),
             query_permits: Semaphore::new(MAX_PENDING_QUERIES),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),
+            transfer_throttle: Arc::new(TransferThrottle::new()),
             events,
         });
         let tasks = [

@@ -238,6 +238,7 @@ impl Service for Node {
             ("pending_queries", (MAX_PENDING_QUERIES - shared.query_permits.available_permits()) as f64),
             ("open_replicas", shared.tables.load().len() as f64),
             ("write_pressure", f64::from(pressures.fold(0.0, f32::max))),
+            ("transfer_chunk_limit", f64::from(shared.transfer_throttle.get_chunk_limit())),
             ("is_coordinator", f64::from(u8::from(shared.leased_view.read().is_some()))),
         ];
         let counters = shared.metrics.collect_counters(shared.control_store.get_counters());

@@ -87,7 +87,7 @@ impl Process {
     }
 
     /// Blocks the thread pools for `duration`, while the control loop keeps running.
-    pub(crate) fn block_jobs(&self, duration: Duration) {
+    pub fn block_jobs(&self, duration: Duration) {
         *self.job_start_time.lock() = Instant::now() + duration;
     }
 

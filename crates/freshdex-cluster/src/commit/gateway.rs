@@ -42,6 +42,10 @@ const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(40);
 /// How long a request waits under full pressure before it is refused.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// The part of the write timeout that a request waits behind others. A longer queue would take longer to drain, and
+/// its requests would commit just as their clients give up.
+const BACKLOG_TIMEOUT_FRACTION: f64 = 0.3;
+
 /// Requests that are read this soon after a pause were probably waiting in a socket during it.
 const PAUSE_REFUSAL_PERIOD: Duration = Duration::from_millis(300);
 
@@ -201,12 +205,16 @@ impl IndexGateway {
         })
     }
 
+    /// Returns how many more bytes may be in flight.
+    fn get_free_window_bytes(&self, context: &Context, index_id: IndexId) -> usize {
+        let headroom = (1.0 - context.get_publication(index_id).pressure).max(0.0);
+        ((MAX_BYTES_IN_FLIGHT * headroom.powi(3)) as usize).saturating_sub(self.bytes_in_flight)
+    }
+
     fn can_dispatch(&self, context: &mut Context, index_id: IndexId) -> bool {
         let Some(first) = self.queue.front() else { return false };
-        let publication = context.get_publication(index_id);
-        let byte_limit = (MAX_BYTES_IN_FLIGHT * (1.0 - publication.pressure).max(0.0).powi(3)) as usize;
-        publication.is_writable
-            && (self.bytes_in_flight < byte_limit || first.operations.is_none())
+        context.get_publication(index_id).is_writable
+            && (self.get_free_window_bytes(context, index_id) > 0 || first.operations.is_none())
             && self.batches.len() < MAX_BATCHES_IN_FLIGHT
             && !self.is_stalled(context)
             && context.is_due(self.next_dispatch_time)
@@ -215,8 +223,9 @@ impl IndexGateway {
     fn dispatch_batch(&mut self, context: &mut Context, index: &IndexState, sequence: u64) {
         let Some(first) = self.queue.pop_front() else { return };
         let (mut size_bytes, is_freeze, mut requests) = (first.size_bytes, first.operations.is_none(), vec![first]);
+        let target_bytes = TARGET_BATCH_BYTES.min(self.get_free_window_bytes(context, index.index.id));
         while !is_freeze
-            && size_bytes < TARGET_BATCH_BYTES
+            && size_bytes < target_bytes
             && let Some(request) = self.queue.pop_front_if(|request| request.operations.is_some())
         {
             size_bytes += request.size_bytes;
@@ -308,15 +317,20 @@ impl IndexGateway {
         questions.send_questions(context, index_id, None);
 
         let publication = context.get_publication(index_id);
-        let is_overloaded = publication.pressure >= 1.0;
-        let timeout = if is_overloaded { OVERLOAD_TIMEOUT } else { write_timeout };
         let is_available = publication.is_writable && !self.is_stalled(context);
+        let timeout = match is_available {
+            _ if publication.pressure >= 1.0 => OVERLOAD_TIMEOUT,
+            true => write_timeout.mul_f64(BACKLOG_TIMEOUT_FRACTION),
+            false => write_timeout,
+        };
         // A request whose client has disconnected is dropped too, before it can overwrite that client's retry.
         self.queue.retain(|request| !request.reply.is_closed());
         while let Some(request) = self.queue.pop_front_if(|request| context.get_elapsed(request.arrival_time) > timeout)
         {
             request.fail_request(match is_available {
-                true => Error::overloaded(format!("the write waited {timeout:?} for flushes and merges to catch up")),
+                true => {
+                    Error::overloaded(format!("the write waited {timeout:?} behind earlier writes, flushes or merges"))
+                }
                 false => Error::unavailable(format!("a shard of the index accepted no write for {timeout:?}")),
             });
         }

@@ -20,7 +20,9 @@ use super::record::{LogRecord, ReplayedPrepare};
 use super::tally::{QuestionSet, Tally};
 use super::votes::{EarlyVotes, VoteSet};
 use crate::control::{Context, HEARTBEAT_INTERVAL};
-use crate::message::{Batch, BatchId, CommittedBatch, Outcome, Participant, Payload, Question, Verdict, Watermark};
+use crate::message::{
+    Asker, Batch, BatchId, CommittedBatch, Outcome, Participant, Payload, Question, Verdict, Watermark,
+};
 use crate::replica::history::History;
 use crate::state::ShardKey;
 
@@ -30,6 +32,10 @@ const MAX_PREPARE_AGE: Duration = Duration::from_secs(5);
 /// How long an owner waits for the votes or the gateway's decision before it asks the other participants.
 const RESOLUTION_DELAY: Duration = Duration::from_millis(300);
 const RESOLUTION_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Another participant's question can overtake a prepare on a congested link, and an abort would send the whole batch
+/// again. So the prepare gets this long to arrive. The gateway's own question follows the prepare, and is not delayed.
+const PREPARE_GRACE_PERIOD: Duration = Duration::from_millis(1000);
 
 /// A new stamp matters to other shards only once its PUT has finished, so the report can wait for company.
 const STAMP_REPORT_DELAY: Duration = Duration::from_millis(8);
@@ -259,7 +265,13 @@ impl ShardParticipant {
     }
 
     /// Returns `None` if the shard cannot answer yet.
-    pub(crate) fn answer_question(&mut self, question: Question, history: &History) -> Option<Verdict> {
+    pub(crate) fn answer_question(
+        &mut self,
+        context: &mut Context,
+        asker: Asker,
+        question: Question,
+        history: &History,
+    ) -> Option<Verdict> {
         if question.epoch > self.epoch {
             return None;
         }
@@ -269,6 +281,12 @@ impl ShardParticipant {
         {
             let vote = (stamp <= self.voted_through).then_some(Verdict::Prepared(stamp));
             return self.pending[&stamp].outcome.map(Verdict::Decided).or(vote);
+        }
+        let may_be_in_transit = asker.shard_id.is_some()
+            && question.epoch == self.epoch
+            && context.read_clock_timestamp().duration_since(question.not_before) < PREPARE_GRACE_PERIOD;
+        if may_be_in_transit {
+            return remembered;
         }
         remembered.or_else(|| {
             self.refusals.insert(question.batch_id, question.not_before);

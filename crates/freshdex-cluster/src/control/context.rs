@@ -8,15 +8,18 @@ use freshdex_core::Timestamp;
 use freshdex_core::service::IndexId;
 use freshdex_runtime::Time;
 
+use super::congestion::Congestion;
+use super::peers::PeerPaths;
 use crate::clock::ClusterClock;
 use crate::message::{Body, ControlMessage, IndexPublication, Message};
 use crate::node::Shared;
 use crate::state::{ClusterState, NodeId, ShardKey};
 
-const PING_INTERVAL: Duration = Duration::from_millis(100);
+/// Covers two pings of each peer.
+const CONGESTION_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Messages to a peer that has left pings unanswered for this long go through the coordinator.
-const LINK_TIMEOUT: Duration = Duration::from_millis(400);
+/// Messages wait for others for up to this fraction of the time that they then queue in the network.
+const QUEUEING_DELAYS_PER_WRITE_INTERVAL: u32 = 4;
 
 pub(crate) struct Context {
     pub shared: Arc<Shared>,
@@ -31,13 +34,9 @@ pub(crate) struct Context {
     /// When the coordinator needs this node's next report.
     pub(super) report_time: Time,
     clock: ClusterClock,
-    links: BTreeMap<NodeId, Link>,
-}
-
-#[derive(Default)]
-struct Link {
-    last_ping_time: Time,
-    unanswered_since: Option<Time>,
+    pub(super) paths: PeerPaths,
+    pub(super) congestion: Congestion,
+    last_congestion_time: Time,
 }
 
 impl Context {
@@ -52,7 +51,9 @@ impl Context {
             wake_time: Time::ZERO,
             report_time: Time::ZERO,
             clock: ClusterClock::default(),
-            links: BTreeMap::new(),
+            paths: PeerPaths::default(),
+            congestion: Congestion::NONE,
+            last_congestion_time: Time::ZERO,
         }
     }
 
@@ -109,17 +110,10 @@ impl Context {
     /// Sends directly or, across a partial partition, through the coordinator, which reaches every member.
     pub(crate) fn send_message(&mut self, to: NodeId, message: ControlMessage) {
         let coordinator = self.state.coordinator;
-        if to == self.node_id || to == coordinator || self.node_id == coordinator {
-            return self.send_directly(to, message);
+        if to != self.node_id && self.paths.start_ping(self.now, to) {
+            self.send_directly(to, ControlMessage::Ping(self.now));
         }
-        let link = self.links.entry(to).or_default();
-        let is_broken = link.unanswered_since.is_some_and(|since| self.now > since + LINK_TIMEOUT);
-        if self.now >= link.last_ping_time + PING_INTERVAL {
-            link.last_ping_time = self.now;
-            link.unanswered_since.get_or_insert(self.now);
-            self.send_directly(to, ControlMessage::Ping);
-        }
-        if is_broken {
+        if to != coordinator && self.node_id != coordinator && self.paths.is_broken(self.now, to) {
             self.send_directly(coordinator, ControlMessage::Relay { to, message: Box::new(message) });
         } else {
             self.send_directly(to, message);
@@ -132,14 +126,23 @@ impl Context {
         }
     }
 
-    pub(super) fn receive_pong(&mut self, from: NodeId) {
-        if let Some(link) = self.links.get_mut(&from) {
-            link.unanswered_since = None;
+    pub(super) fn receive_pong(&mut self, from: NodeId, send_time: Time) {
+        if let Some(queueing_delay) = self.paths.record_pong(from, self.get_elapsed(send_time)) {
+            let interval = (queueing_delay / QUEUEING_DELAYS_PER_WRITE_INTERVAL).min(Duration::from_millis(8));
+            self.shared.network.set_write_interval(from, interval);
+        }
+    }
+
+    pub(super) fn update_congestion(&mut self, has_stream_backlog: impl FnOnce() -> bool) {
+        if self.get_elapsed(self.last_congestion_time) >= CONGESTION_INTERVAL {
+            self.last_congestion_time = self.now;
+            self.congestion.record_delay(self.paths.take_median_delay(), has_stream_backlog());
+            self.shared.transfer_throttle.set_chunk_limit(self.congestion.chunk_limit);
         }
     }
 
     pub(super) fn set_state(&mut self, state: Arc<ClusterState>) {
-        self.links.retain(|node_id, _| state.members.contains_key(node_id));
+        self.paths.retain_peers(|node_id| state.members.contains_key(node_id));
         self.shared.network.set_members(&state.members.values().collect::<Vec<_>>());
         self.shared.state.store(state.clone());
         self.state = state;

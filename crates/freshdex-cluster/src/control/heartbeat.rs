@@ -9,6 +9,7 @@ use crate::control::{Context, Pacer};
 use crate::coordinator::LEASE_PATH;
 use crate::message::{ControlMessage, NodeCondition, Publication, Report};
 use crate::replica::ReplicaSet;
+use crate::state::NodeId;
 
 /// The longest time between two reports, publications or replication messages.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -29,6 +30,7 @@ pub(super) struct Heartbeat {
     store_probe: Option<(Time, TaskHandle)>,
     is_store_unreachable: bool,
     free_cache_bytes: u64,
+    slow_peer: Option<NodeId>,
 }
 
 impl Heartbeat {
@@ -59,6 +61,7 @@ impl Heartbeat {
         if has_statistics {
             self.last_statistics_time = context.now;
             self.free_cache_bytes = context.shared.cache.get_free_bytes();
+            self.slow_peer = context.paths.find_slow_peer(context.now);
             self.check_store(context, replicas.get_store_wait_start());
         }
         self.report_count += 1;
@@ -74,9 +77,10 @@ impl Heartbeat {
                 is_store_unreachable: self.is_store_unreachable,
                 is_draining: self.is_draining,
                 free_cache_bytes: self.free_cache_bytes,
+                slow_peer: self.slow_peer,
             },
             has_only_progress: !has_statistics,
-            replicas: replicas.collect_reports(has_statistics),
+            replicas: replicas.collect_reports(has_statistics, context.congestion.write_pressure),
         };
         context.send_directly(context.state.coordinator, ControlMessage::Report(report));
     }

@@ -3,9 +3,11 @@
 //! It handles the events that have arrived, then polls each component once. Work that arrives together therefore
 //! shares one batch, one report and one write to each socket.
 
+mod congestion;
 mod context;
 mod heartbeat;
 mod pacer;
+mod peers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -103,6 +105,7 @@ impl ControlLoop {
     }
 
     fn poll_components(&mut self) {
+        self.context.update_congestion(|| self.replicas.has_stream_backlog());
         self.gateway.poll_gateway(&mut self.context);
         self.replicas.poll_replicas(&mut self.context);
         self.heartbeat.poll_heartbeat(&mut self.context, &mut self.replicas);
@@ -161,8 +164,8 @@ impl ControlLoop {
             ControlMessage::Answers { key, asking_shard: None, answers } => {
                 self.gateway.receive_answers(context, key, answers);
             }
-            ControlMessage::Ping => context.send_directly(from, ControlMessage::Pong),
-            ControlMessage::Pong => context.receive_pong(from),
+            ControlMessage::Ping(send_time) => context.send_directly(from, ControlMessage::Pong(send_time)),
+            ControlMessage::Pong(send_time) => context.receive_pong(from, send_time),
             ControlMessage::Relay { to, message } => context.send_directly(to, *message),
             message => self.replicas.handle_message(context, message),
         }

@@ -1,6 +1,6 @@
 //! The coordinator's failure detector. A wrong suspicion costs a failover and never a right answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshdex_runtime::Time;
@@ -155,6 +155,13 @@ impl Membership {
 
     pub(super) fn get_free_cache_bytes(&self, node_id: NodeId) -> u64 {
         self.nodes.get(&node_id).map_or(0, |tracker| tracker.condition.free_cache_bytes)
+    }
+
+    /// Returns the members that at least two others find slow. One complaint can be about the path between the two.
+    pub(super) fn list_slow_members(&self) -> BTreeSet<NodeId> {
+        let mut named_members = BTreeSet::new();
+        let slow_peers = self.nodes.values().filter_map(|tracker| tracker.condition.slow_peer);
+        slow_peers.filter(|node_id| !named_members.insert(*node_id)).collect()
     }
 
     /// Returns the newest state revision that every member has adopted.

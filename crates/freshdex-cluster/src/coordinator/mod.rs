@@ -6,6 +6,7 @@ mod losses;
 mod membership;
 mod placement;
 mod progress;
+mod straggler;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,8 +23,10 @@ use self::losses::Losses;
 use self::membership::Membership;
 use self::placement::{PlacementInput, ShardCondition};
 use self::progress::IndexProgress;
+use self::straggler::StragglerDetector;
 use crate::control::{Context, HEARTBEAT_INTERVAL, Pacer};
 use crate::message::{ControlMessage, OwnerReport, Publication, ReplicaState, Report, Routing, ViewTimestamps};
+use crate::metrics::Counter;
 use crate::read::view::{LeasedView, View};
 use crate::state::{ClusterState, NodeId, Placement, ShardKey};
 
@@ -45,6 +48,7 @@ pub(crate) struct Coordinator {
     term_start: Timestamp,
     resignation_allowed_time: Time,
     membership: Membership,
+    straggler_detector: StragglerDetector,
     progress: BTreeMap<IndexId, IndexProgress>,
     routing: Arc<Routing>,
     has_new_reports: bool,
@@ -75,6 +79,7 @@ impl Coordinator {
             term_start: Timestamp::end_of_micros(previous.map_or(0, |previous| previous.clock_limit_micros)),
             resignation_allowed_time: context.now + if was_released { MIN_TENURE } else { Duration::ZERO },
             membership: Membership::new(context.now, &state, last_heard_times, losses),
+            straggler_detector: StragglerDetector::new(context, previous),
             progress: state.indexes.iter().map(|(id, index)| (*id, IndexProgress::new(index.shards.len()))).collect(),
             routing: Arc::new(Routing { revision: (state.term, 0), replicas: BTreeMap::new() }),
             has_new_reports: true,
@@ -112,7 +117,9 @@ impl Coordinator {
         let is_drained = state.draining.contains(&context.node_id)
             && state.members.len() > state.draining.len()
             && !state.list_placements().any(|(_, placement)| placement.has_replica(context.node_id));
-        is_drained || (context.now >= self.resignation_allowed_time && self.membership.is_isolated(context.now))
+        let is_impaired = self.membership.is_isolated(context.now)
+            || self.straggler_detector.get_straggler() == Some(context.node_id);
+        is_drained || (context.now >= self.resignation_allowed_time && is_impaired)
     }
 
     fn extend_lease(&mut self, context: &mut Context, send_time: Time, record: &LeaseRecord) {
@@ -202,7 +209,26 @@ impl Coordinator {
         }
     }
 
+    fn update_straggler(&mut self, context: &Context) {
+        let (previous, mut slow_members) =
+            (self.straggler_detector.get_straggler(), self.membership.list_slow_members());
+        // A standby can be behind because of its owner or a download, so only a straggler is blamed for that.
+        for (key, placement) in self.state.list_placements() {
+            let shard = &self.progress[&key.index_id].shards[key.shard_id as usize];
+            let active_owner = placement.owner.filter(|_| shard.is_owner_active(placement));
+            slow_members.extend(active_owner.into_iter().chain(previous).filter(|node_id| shard.is_behind(*node_id)));
+        }
+        let slow_member = slow_members.first().copied().filter(|_| slow_members.len() == 1);
+        self.straggler_detector.record_observation(context.now, slow_member);
+        let straggler = self.straggler_detector.get_straggler().filter(|_| previous.is_none());
+        if let Some(member) = straggler.and_then(|node_id| self.state.members.get(&node_id)) {
+            context.shared.metrics.add_count(Counter::Stragglers, 1);
+            tracing::warn!(node = member.name, "node is far slower than the others; moving its roles to other nodes");
+        }
+    }
+
     fn plan_placement(&mut self, context: &mut Context) {
+        self.update_straggler(context);
         let (now, membership) = (context.now, &mut self.membership);
         membership.remove_silent_members(now, &mut self.state);
         let members = || self.state.members.keys().copied();
@@ -213,6 +239,7 @@ impl Coordinator {
                 .collect(),
             has_silent_member: members().any(|node_id| !membership.is_reporting(now, node_id)),
             nodes_without_store: members().filter(|node_id| membership.is_store_unreachable(*node_id)).collect(),
+            straggler: self.straggler_detector.get_straggler(),
             clock_micros: context.read_clock(),
             get_free_cache_bytes: &|node_id| membership.get_free_cache_bytes(node_id),
             get_condition: &|key, placement| Self::get_shard_condition(&self.progress[&key.index_id], key, placement),
@@ -223,9 +250,10 @@ impl Coordinator {
     /// Makes the new read timestamps available to queries. This precedes the publication that acknowledges writes.
     fn update_view(&mut self, context: &Context) {
         let limit = Timestamp::end_of_micros(self.durable.clock_limit_micros);
+        let straggler = self.straggler_detector.get_current_straggler(context.now);
         let mut is_routing_current = self.routing.replicas.len() == self.progress.len();
         for (index_id, progress) in &mut self.progress {
-            progress.update_publication(context.now, &self.state.indexes[index_id].shards, limit);
+            progress.update_publication(context.now, &self.state.indexes[index_id].shards, straggler, limit);
             let read_timestamp = progress.publication.read_timestamp;
             is_routing_current &= self.routing.replicas.get(index_id).is_some_and(|routes| {
                 let mut shards = progress.shards.iter().zip(routes);

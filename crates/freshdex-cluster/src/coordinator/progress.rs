@@ -33,6 +33,8 @@ pub(super) struct ShardProgress {
     settled_through: Timestamp,
     highest_stamp: Timestamp,
     pub tiers: Option<TierStatistics>,
+    /// A straggler would catch up and fall behind in turns, and delay writes and searches each time.
+    excluded_standby: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -75,13 +77,17 @@ impl ShardProgress {
 
     /// Returns the replicas that can answer queries at `read_timestamp` and keep up with it.
     pub(super) fn list_serving_replicas(&self, read_timestamp: Timestamp) -> impl Iterator<Item = NodeId> {
-        let is_serving =
-            move |replica: &ReplicaProgress| replica.is_in_sync && replica.applied_through >= read_timestamp;
-        self.replicas.iter().filter(move |(_, replica)| is_serving(replica)).map(|(node_id, _)| *node_id)
+        let replicas = self.list_in_sync_replicas();
+        replicas.filter(move |(_, replica)| replica.applied_through >= read_timestamp).map(|(node_id, _)| *node_id)
+    }
+
+    /// Returns whether a node's replica applies batches more slowly than another one.
+    pub(super) fn is_behind(&self, node_id: NodeId) -> bool {
+        self.replicas.get(&node_id).is_some_and(|replica| !replica.is_in_sync)
     }
 
     /// Returns the lowest watermark of the replicas that are in sync.
-    fn update_replicas(&mut self, now: Time, placement: &Placement) -> Option<Timestamp> {
+    fn update_replicas(&mut self, now: Time, placement: &Placement, straggler: Option<NodeId>) -> Option<Timestamp> {
         self.replicas.retain(|node_id, _| placement.has_replica(*node_id));
         self.states.retain(|node_id, _| placement.has_replica(*node_id));
         let best = self.replicas.values().map(|replica| replica.applied_through).max()?;
@@ -97,11 +103,14 @@ impl ShardProgress {
                 replica.is_in_sync = false;
             }
         }
-        self.list_in_sync_replicas().map(|replica| replica.applied_through).min()
+        let has_alternative =
+            self.replicas.iter().any(|(node_id, other)| other.is_in_sync && Some(*node_id) != straggler);
+        self.excluded_standby = straggler.filter(|_| has_alternative && straggler != placement.owner);
+        self.list_in_sync_replicas().map(|(_, replica)| replica.applied_through).min()
     }
 
-    fn list_in_sync_replicas(&self) -> impl Iterator<Item = &ReplicaProgress> {
-        self.replicas.values().filter(|replica| replica.is_in_sync)
+    fn list_in_sync_replicas(&self) -> impl Iterator<Item = (&NodeId, &ReplicaProgress)> {
+        self.replicas.iter().filter(|(node_id, replica)| replica.is_in_sync && Some(**node_id) != self.excluded_standby)
     }
 }
 
@@ -119,14 +128,22 @@ impl IndexProgress {
     }
 
     /// Recomputes the publication. The read timestamp never decreases and never exceeds `limit`.
-    pub(super) fn update_publication(&mut self, now: Time, placements: &[Placement], limit: Timestamp) {
+    pub(super) fn update_publication(
+        &mut self,
+        now: Time,
+        placements: &[Placement],
+        straggler: Option<NodeId>,
+        limit: Timestamp,
+    ) {
         let mut next =
             IndexPublication { read_timestamp: limit, settled_through: limit, is_writable: true, ..Default::default() };
         for (shard, placement) in self.shards.iter_mut().zip(placements) {
-            next.read_timestamp = next.read_timestamp.min(shard.update_replicas(now, placement).unwrap_or_default());
+            next.read_timestamp =
+                next.read_timestamp.min(shard.update_replicas(now, placement, straggler).unwrap_or_default());
             next.settled_through = next.settled_through.min(shard.settled_through);
             next.highest_stamp = next.highest_stamp.max(shard.highest_stamp);
-            next.pressure = shard.list_in_sync_replicas().map(|replica| replica.pressure).fold(next.pressure, f32::max);
+            next.pressure =
+                shard.list_in_sync_replicas().map(|(_, replica)| replica.pressure).fold(next.pressure, f32::max);
             next.is_writable &= shard.is_owner_active(placement);
         }
         next.read_timestamp = next.read_timestamp.max(self.publication.read_timestamp);

@@ -39,8 +39,11 @@ pub(super) struct Replica {
 }
 
 enum Role {
-    /// Takes up its assignment at this time.
-    Waiting(Time),
+    /// Takes up its assignment in the next poll.
+    New,
+    Failed {
+        retry_time: Time,
+    },
     Opening {
         _task: TaskHandle,
     },
@@ -60,7 +63,7 @@ enum Role {
 impl Replica {
     pub(super) fn new(context: &mut Context, key: ShardKey, index: Index) -> Self {
         let events = EventSender::new(context, key);
-        Self { index, owned_epoch: None, spent_epoch: 0, engine: None, role: Role::Waiting(Time::ZERO), events }
+        Self { index, owned_epoch: None, spent_epoch: 0, engine: None, role: Role::New, events }
     }
 
     pub(super) fn apply_placement(&mut self, context: &mut Context, placement: &Placement) {
@@ -185,7 +188,7 @@ impl Replica {
                 if failed_engine.is_some() {
                     self.close_engine(context);
                 }
-                self.set_role(context, |_, context| Role::Waiting(context.now + FAILURE_RETRY_DELAY));
+                self.set_role(context, |_, context| Role::Failed { retry_time: context.now + FAILURE_RETRY_DELAY });
             }
             (ReplicaEvent::Uploaded(_) | ReplicaEvent::Applied(_), ..) => {}
         }
@@ -213,8 +216,10 @@ impl Replica {
     }
 
     pub(super) fn poll_replica(&mut self, context: &mut Context, is_housekeeping_due: bool) {
-        if matches!(self.role, Role::Waiting(start_time) if context.now >= start_time) {
-            self.start_role(context);
+        match self.role {
+            Role::New => self.start_role(context),
+            Role::Failed { retry_time } if context.now >= retry_time => self.start_role(context),
+            _ => {}
         }
         let (key, Some(engine)) = (self.events.key, &mut self.engine) else { return };
         match &mut self.role {
@@ -239,7 +244,8 @@ impl Replica {
         engine.poll_engine(context);
     }
 
-    pub(super) fn create_report(&self, has_statistics: bool) -> ReplicaReport {
+    /// Only an owner passes `link_pressure` on. A congested standby falls behind instead of delaying all writes.
+    pub(super) fn create_report(&self, has_statistics: bool, link_pressure: f32) -> ReplicaReport {
         let engine = self.engine.as_ref();
         let owner = match &self.role {
             Role::Owner(owner) => owner.participant.get_watermark().map(|watermark| OwnerReport::Active {
@@ -252,9 +258,10 @@ impl Replica {
             _ => None,
         };
         let (applied, pressure) = engine.map_or((None, 0.0), |engine| (engine.applied, engine.get_pressure()));
+        let pressure = if owner.is_some() { pressure.max(link_pressure) } else { pressure };
         let state = match (engine, &self.role) {
             (Some(_), _) => ReplicaState::Open,
-            (None, Role::Waiting(retry_time)) if *retry_time > Time::ZERO => ReplicaState::Failed,
+            (None, Role::Failed { .. }) => ReplicaState::Failed,
             (None, _) => ReplicaState::Opening,
         };
         ReplicaReport { key: self.events.key, state, applied, pressure, owner }

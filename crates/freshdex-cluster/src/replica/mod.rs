@@ -115,8 +115,13 @@ impl ReplicaSet {
         }
     }
 
-    pub(crate) fn collect_reports(&self, has_statistics: bool) -> Vec<ReplicaReport> {
-        self.replicas.values().map(|replica| replica.create_report(has_statistics)).collect()
+    pub(crate) fn collect_reports(&self, has_statistics: bool, link_pressure: f32) -> Vec<ReplicaReport> {
+        self.replicas.values().map(|replica| replica.create_report(has_statistics, link_pressure)).collect()
+    }
+
+    pub(crate) fn has_stream_backlog(&mut self) -> bool {
+        let mut owners = self.replicas.values_mut().filter_map(Replica::get_owner);
+        owners.any(|(owner, engine)| owner.stream.has_backlog(&engine.history))
     }
 
     /// Returns since when an owner on this node has been waiting for the store.

@@ -113,7 +113,7 @@ impl Owner {
         questions: Vec<Question>,
     ) {
         let answer_question = |question: Question| {
-            let verdict = match self.participant.answer_question(question, &engine.history)? {
+            let verdict = match self.participant.answer_question(context, asker, question, &engine.history)? {
                 Verdict::Applied(timestamp, _) if asker.shard_id.is_some() => {
                     Verdict::Decided(crate::message::Outcome::Committed(timestamp))
                 }

@@ -10,12 +10,15 @@ use freshdex_core::Timestamp;
 use freshdex_runtime::Time;
 
 use super::engine::Engine;
+use super::history::History;
 use crate::control::{Context, HEARTBEAT_INTERVAL};
 use crate::message::{ControlMessage, Replication, Subscription, Watermark};
 use crate::state::{NodeId, ShardKey};
 
 /// The most bytes that a standby has been sent and has not applied.
 const WINDOW_BYTES: u64 = 32 << 20;
+/// More bytes on their way to a standby mean that the network, and not the standby, limits the stream.
+const MAX_TRANSIT_BYTES: u64 = WINDOW_BYTES / 4;
 const TARGET_MESSAGE_BYTES: u64 = 1 << 20;
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(40);
 
@@ -31,6 +34,7 @@ pub(super) struct StreamSender {
 
 struct Subscriber {
     sent_through: Timestamp,
+    received_through: Timestamp,
     applied_through: Timestamp,
     sent_watermark: Timestamp,
     last_send_time: Time,
@@ -40,14 +44,28 @@ impl StreamSender {
     pub(super) fn receive_subscription(&mut self, subscription: &Subscription) {
         let Subscription { standby, received_through, applied_through, has_gap, .. } = *subscription;
         match self.subscribers.get_mut(&standby) {
-            Some(subscriber) if !has_gap => subscriber.applied_through = applied_through,
+            Some(subscriber) if !has_gap => {
+                (subscriber.received_through, subscriber.applied_through) = (received_through, applied_through);
+            }
             _ => {
                 let (sent_watermark, last_send_time) = (Timestamp::ZERO, Time::ZERO);
-                let subscriber =
-                    Subscriber { sent_through: received_through, applied_through, sent_watermark, last_send_time };
+                let subscriber = Subscriber {
+                    sent_through: received_through,
+                    received_through,
+                    applied_through,
+                    sent_watermark,
+                    last_send_time,
+                };
                 self.subscribers.insert(standby, subscriber);
             }
         }
+    }
+
+    pub(super) fn has_backlog(&self, history: &History) -> bool {
+        self.subscribers.values().any(|subscriber| {
+            history.get_offset(subscriber.sent_through)
+                > history.get_offset(subscriber.received_through) + MAX_TRANSIT_BYTES
+        })
     }
 
     pub(super) fn expect_returning_replica(&mut self, now: Time) {

@@ -12,9 +12,9 @@ use freshdex_runtime::{Pool, Runtime};
 use freshdex_shard::FileReference;
 use freshdex_wal::Store;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Semaphore;
 
 use super::cache::CacheDirectory;
+use super::throttle::{Direction, TransferLimit};
 use crate::metrics::Counter;
 use crate::node::Shared;
 use crate::state::ShardKey;
@@ -27,28 +27,6 @@ const CONCURRENT_CHUNKS_PER_FILE: usize = 4;
 /// A download that trails an upload asks for a missing chunk at this interval, and gives up after this timeout.
 const CHUNK_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const CHUNK_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// Limits the chunks in flight of the transfers that share it.
-///
-/// A merge's whole output at once fills the network's queues, and WAL PUTs and heartbeats then wait behind it.
-pub(super) struct TransferLimit(Semaphore);
-
-impl TransferLimit {
-    /// For a replica that serves requests meanwhile.
-    pub(super) fn for_background() -> Self {
-        Self(Semaphore::new(3))
-    }
-
-    /// For a replica that serves nothing until the transfer has finished.
-    pub(super) fn for_recovery() -> Self {
-        Self(Semaphore::new(8))
-    }
-
-    async fn run_transfer<T>(&self, transfer: impl Future<Output = T>) -> T {
-        let _permit = self.0.acquire().await;
-        transfer.await
-    }
-}
 
 #[derive(Clone)]
 pub(super) struct ShardFiles {
@@ -91,7 +69,7 @@ impl ShardFiles {
             }
         }
         let upload_chunk = |(path, content): (String, _)| async move {
-            limit.run_transfer(self.store.put_object(&path, content)).await
+            limit.run_transfer(Direction::Upload, self.store.put_object(&path, content)).await
         };
         stream::iter(chunks).for_each_concurrent(CONCURRENT_CHUNKS_PER_FILE, upload_chunk).await;
         Ok(())
@@ -163,8 +141,8 @@ impl ShardFiles {
             let path = self.get_chunk_path(file, chunk_index);
             let deadline = self.runtime.get_time() + upload_timeout;
             loop {
-                match limit.run_transfer(self.store.get_object(&path, CHUNK_BYTES.min(file.size_bytes as usize))).await
-                {
+                let download = self.store.get_object(&path, CHUNK_BYTES.min(file.size_bytes as usize));
+                match limit.run_transfer(Direction::Download, download).await {
                     Some(chunk) => return Ok(chunk),
                     None if self.runtime.get_time() < deadline => self.runtime.sleep(CHUNK_POLL_INTERVAL).await,
                     None => return Err(Error::unavailable(format!("object {path} is missing"))),

@@ -16,8 +16,8 @@ use freshdex_wal::{Epoch, Versioned, delete_segments_before};
 use parking_lot::Mutex;
 
 use super::Table;
-use super::files::TransferLimit;
 use super::manifest::{Manifest, get_manifest_path, read_manifest};
+use super::throttle::TransferLimit;
 use crate::metrics::Counter;
 use crate::node::Shared;
 use crate::replica::{EventSender, ReplicaEvent};
@@ -65,7 +65,7 @@ pub(crate) async fn maintain_table(events: EventSender, table: Arc<Table>, claim
         epoch: claimed.value.epoch,
         committed: tokio::sync::Mutex::new(claimed),
         jobs: Mutex::default(),
-        upload_limits: [TransferLimit::for_background(), TransferLimit::for_background()],
+        upload_limits: std::array::from_fn(|_| TransferLimit::for_background(&shared.transfer_throttle)),
     };
     let kinds = [JobKind::Flush].into_iter().chain([JobKind::Merge; CONCURRENT_MERGES]);
     let workers = futures::future::select_all(kinds.map(|kind| Box::pin(maintainer.run_jobs(kind))));

@@ -5,6 +5,7 @@ mod files;
 pub(crate) mod maintenance;
 pub(crate) mod manifest;
 mod prefetch;
+pub(crate) mod throttle;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,8 +19,9 @@ use freshdex_shard::{Shard, ShardOpener, ShardWriter, Snapshot, TableManifest};
 use freshdex_wal::LogPosition;
 use parking_lot::Mutex;
 
-use self::files::{ShardFiles, TransferLimit};
+use self::files::ShardFiles;
 use self::manifest::{Manifest, read_manifest};
+use self::throttle::TransferLimit;
 use crate::message::CommittedBatch;
 use crate::node::Shared;
 use crate::state::ShardKey;
@@ -67,7 +69,7 @@ pub(crate) struct CachedManifest {
 impl CachedManifest {
     /// Fetches `manifest`, or a newer one if its owner has deleted some of its files or the transfer was long.
     pub(crate) async fn fetch_files(shared: &Shared, key: ShardKey, mut manifest: Manifest) -> Result<Self> {
-        let (files, limit) = (ShardFiles::new(shared, key)?, TransferLimit::for_recovery());
+        let (files, limit) = (ShardFiles::new(shared, key)?, TransferLimit::for_recovery(&shared.transfer_throttle));
         let (mut verified_files, mut previous_bytes) = (Vec::new(), u64::MAX);
         loop {
             files.remove_cached_files(list_unused_names(files.cache.list_cached_files(), &manifest)).await;
@@ -109,7 +111,7 @@ impl Table {
             signals: Mutex::new(Signals { frozen_through: flushed_timestamp, ..Signals::default() }),
             key,
             files,
-            prefetch_limit: TransferLimit::for_background(),
+            prefetch_limit: TransferLimit::for_background(&shared.transfer_throttle),
             manifest: ArcSwap::from_pointee(manifest),
             installation_lock: Mutex::new(()),
             readable_through: AtomicU64::new(flushed_timestamp.0),
@@ -174,7 +176,7 @@ impl Table {
             .fetch_files(
                 shared,
                 manifest.table.list_files().filter(is_new).cloned().collect(),
-                &TransferLimit::for_background(),
+                &TransferLimit::for_background(&shared.transfer_throttle),
             )
             .await?;
         self.install_manifest(shared, manifest).await?;

@@ -14,7 +14,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 
 use super::Table;
-use super::files::TransferLimit;
+use super::throttle::TransferLimit;
 use crate::message::Request;
 use crate::node::Shared;
 use crate::read::call::Alternative;

@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use crate::state::{Member, NodeId};
 
 /// Changes with every incompatible change of [`crate::message`].
-const PROTOCOL_VERSION: u32 = 2;
+const PROTOCOL_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Greeting {

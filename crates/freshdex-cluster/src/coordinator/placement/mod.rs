@@ -34,6 +34,8 @@ pub(super) struct PlacementInput<'a> {
     pub usable_nodes: Vec<NodeId>,
     /// The members that cannot act as owners.
     pub nodes_without_store: BTreeSet<NodeId>,
+    /// A member that owns a shard only while no other replica of it is open.
+    pub straggler: Option<NodeId>,
     /// A member has not reported lately. It reports or is removed within two seconds, and no shard is copied meanwhile.
     pub has_silent_member: bool,
     /// Nodes that may return. Their share of the standbys is left unassigned meanwhile.
@@ -133,6 +135,10 @@ impl Planner<'_> {
         condition.size_bytes.map_or(!is_size_due, |size_bytes| free_bytes >= size_bytes * 5 / 4)
     }
 
+    fn is_straggler(&self, node_id: NodeId) -> bool {
+        self.input.straggler == Some(node_id)
+    }
+
     fn is_departing(&self, placement: &Placement, node_id: NodeId) -> bool {
         placement.leaving == Some(node_id) || self.draining.contains(&node_id)
     }
@@ -151,8 +157,8 @@ impl Planner<'_> {
         let standbys = placement.standbys.iter().copied().filter(|standby| self.input.usable_nodes.contains(standby));
         standbys.min_by_key(|&standby| {
             let is_serving = condition.serving_replicas.contains(&standby);
-            let readiness =
-                (!is_serving, !condition.open_replicas.contains(&standby), self.is_departing(placement, standby));
+            let is_open = condition.open_replicas.contains(&standby);
+            let readiness = (!is_open, self.is_straggler(standby), !is_serving, self.is_departing(placement, standby));
             (readiness, self.owner_loads.get_load(shape.index_id, standby))
         })
     }
@@ -195,7 +201,11 @@ impl Planner<'_> {
                 let is_readier = condition.has_been_active
                     && !condition.open_replicas.contains(&owner)
                     && condition.open_replicas.contains(&standby);
-                is_handover || is_readier
+                // A straggler cannot keep its standby caught up, which reads the rest from the WAL instead.
+                let is_faster = self.is_straggler(owner)
+                    && !self.is_departing(placement, standby)
+                    && condition.open_replicas.contains(&standby);
+                is_handover || is_readier || is_faster
             }),
             _ => successor.or_else(|| self.choose_new_node(shape, condition, placement)),
         };
@@ -237,10 +247,13 @@ impl Planner<'_> {
         }
     }
 
-    /// Returns the owner if it is active, and every replica serves and stays.
+    /// Returns the owner if it is active, and every replica serves, stays and is no straggler.
     fn find_stable_owner(&self, condition: &ShardCondition, placement: &Placement) -> Option<NodeId> {
-        let is_stable =
-            |replica| condition.serving_replicas.contains(&replica) && !self.is_departing(placement, replica);
+        let is_stable = |replica| {
+            condition.serving_replicas.contains(&replica)
+                && !self.is_departing(placement, replica)
+                && !self.is_straggler(replica)
+        };
         placement.owner.filter(|_| condition.is_owner_active && placement.list_replicas().all(is_stable))
     }
 

@@ -31,6 +31,7 @@ fn converge_placement(
     let input = PlacementInput {
         usable_nodes: state.members.keys().copied().filter(|node_id| !state.draining.contains(node_id)).collect(),
         nodes_without_store: BTreeSet::new(),
+        straggler: None,
         has_silent_member: false,
         recent_loss_count,
         clock_micros: 0,
@@ -83,6 +84,7 @@ fn lost_standbys_are_rebuilt_only_where_they_fit() {
         let input = PlacementInput {
             usable_nodes: vec![NodeId(0), NodeId(1)],
             nodes_without_store: BTreeSet::new(),
+            straggler: None,
             has_silent_member: false,
             recent_loss_count: 0,
             clock_micros: 0,
@@ -114,6 +116,7 @@ fn restart_waits_for_silent_standby_and_then_prefers_the_replica_that_opens_firs
         let input = PlacementInput {
             usable_nodes: usable_ids.iter().copied().map(NodeId).collect(),
             nodes_without_store: BTreeSet::new(),
+            straggler: None,
             has_silent_member: usable_ids.len() < 3,
             recent_loss_count: 0,
             clock_micros: 0,

@@ -1,0 +1,103 @@
+//! Finds a member that keeps reporting but is far slower than the others. Every write waits for its shards.
+//!
+//! Its shards add load to other nodes, which can make those slow too. So there is one straggler at most, and none
+//! while several members are slow: moving shards does not help an overloaded cluster.
+
+use std::time::Duration;
+
+use freshdex_runtime::Time;
+
+use super::election::LeaseRecord;
+use crate::control::Context;
+use crate::state::NodeId;
+
+/// Longer than a takeover, and than congestion control needs to relieve a link.
+const DETECTION_PERIOD: Duration = Duration::from_secs(3);
+
+/// A suspect may look healthy for this long without restarting the detection.
+const MAX_EVIDENCE_GAP: Duration = Duration::from_millis(700);
+
+/// A member remains the straggler for this long after it was last slow.
+const PROBATION_PERIOD: Duration = Duration::from_secs(30);
+
+pub(super) struct StragglerDetector(Option<Suspect>);
+
+struct Suspect {
+    node_id: NodeId,
+    first_slow_time: Time,
+    last_slow_time: Time,
+    is_confirmed: bool,
+}
+
+impl StragglerDetector {
+    /// A coordinator that finds itself to be the straggler gives its shards away and releases the lease. Its successor
+    /// continues that probation.
+    pub(super) fn new(context: &Context, previous: Option<&LeaseRecord>) -> Self {
+        let state = previous.filter(|record| record.is_released).map(|record| &record.state).filter(|state| {
+            state.coordinator != context.node_id
+                && !state.draining.contains(&state.coordinator)
+                && state.list_placements().all(|(_, placement)| placement.owner != Some(state.coordinator))
+        });
+        let (first_slow_time, last_slow_time) = (context.now, context.now);
+        Self(state.map(|state| Suspect {
+            node_id: state.coordinator,
+            first_slow_time,
+            last_slow_time,
+            is_confirmed: true,
+        }))
+    }
+
+    /// `slow_node` is the only member that is slow now, if there is exactly one.
+    pub(super) fn record_observation(&mut self, now: Time, slow_node: Option<NodeId>) {
+        self.0.take_if(|suspect| {
+            now > suspect.last_slow_time + if suspect.is_confirmed { PROBATION_PERIOD } else { MAX_EVIDENCE_GAP }
+        });
+        let Some(node_id) = slow_node else { return };
+        let suspect =
+            self.0.get_or_insert(Suspect { node_id, first_slow_time: now, last_slow_time: now, is_confirmed: false });
+        if suspect.node_id == node_id {
+            suspect.last_slow_time = now;
+            suspect.is_confirmed |= now >= suspect.first_slow_time + DETECTION_PERIOD;
+        }
+    }
+
+    /// Returns the straggler unless it has recovered and is only on probation.
+    pub(super) fn get_current_straggler(&self, now: Time) -> Option<NodeId> {
+        let is_current = self.0.as_ref().is_some_and(|suspect| now <= suspect.last_slow_time + MAX_EVIDENCE_GAP);
+        self.get_straggler().filter(|_| is_current)
+    }
+
+    pub(super) fn get_straggler(&self) -> Option<NodeId> {
+        self.0.as_ref().filter(|suspect| suspect.is_confirmed).map(|suspect| suspect.node_id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Observes each node for its number of seconds, and returns the straggler at the end.
+    fn find_straggler(observations: &[(Option<u64>, u32)]) -> Option<u64> {
+        let (mut detector, mut now) = (StragglerDetector(None), Time::ZERO);
+        for &(node_id, seconds) in observations {
+            for _ in 0..seconds * 10 {
+                now += Duration::from_millis(100);
+                detector.record_observation(now, node_id.map(NodeId));
+            }
+        }
+        detector.get_straggler().map(|node_id| node_id.0)
+    }
+
+    #[test]
+    fn interrupted_or_alternating_slowness_makes_no_straggler() {
+        assert_eq!(find_straggler(&[(Some(1), 2), (None, 1), (Some(1), 2)]), None);
+        assert_eq!(find_straggler(&[(Some(1), 2), (Some(2), 2), (Some(1), 2)]), None);
+    }
+
+    #[test]
+    fn straggler_is_not_replaced_until_its_probation_ends() {
+        assert_eq!(find_straggler(&[(Some(1), 4), (Some(2), 29)]), Some(1));
+        assert_eq!(find_straggler(&[(Some(1), 4), (Some(2), 34)]), Some(2));
+        assert_eq!(find_straggler(&[(Some(1), 4), (None, 31)]), None);
+    }
+}
