@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use freshdex_core::export::{ExportPage, ExportShard};
@@ -27,8 +26,6 @@ pub trait Network: Send + Sync + 'static {
     fn send_message(&self, to: NodeId, message: Message);
     /// Replaces the set of nodes that stay addressable while they have no connection to this one.
     fn set_members(&self, members: &[&Member]);
-    /// Allows messages to a node to wait for up to `interval`, so that they share packets.
-    fn set_write_interval(&self, _to: NodeId, _interval: Duration) {}
 }
 
 /// A message between nodes. Opaque to the network.

@@ -18,9 +18,6 @@ use crate::state::{ClusterState, NodeId, ShardKey};
 /// Covers two pings of each peer.
 const CONGESTION_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Messages wait for others for up to this fraction of the time that they then queue in the network.
-const QUEUEING_DELAYS_PER_WRITE_INTERVAL: u32 = 4;
-
 pub(crate) struct Context {
     pub shared: Arc<Shared>,
     pub node_id: NodeId,
@@ -127,10 +124,7 @@ impl Context {
     }
 
     pub(super) fn receive_pong(&mut self, from: NodeId, send_time: Time) {
-        if let Some(queueing_delay) = self.paths.record_pong(from, self.get_elapsed(send_time)) {
-            let interval = (queueing_delay / QUEUEING_DELAYS_PER_WRITE_INTERVAL).min(Duration::from_millis(8));
-            self.shared.network.set_write_interval(from, interval);
-        }
+        self.paths.record_pong(from, self.get_elapsed(send_time));
     }
 
     pub(super) fn update_congestion(&mut self, has_stream_backlog: impl FnOnce() -> bool) {

@@ -57,15 +57,13 @@ impl PeerPaths {
         self.paths.get(&to).and_then(|path| path.unanswered_since).is_some_and(|since| now > since + PATH_TIMEOUT)
     }
 
-    /// Returns the path's smoothed queueing delay.
-    pub(super) fn record_pong(&mut self, from: NodeId, round_trip: Duration) -> Option<Duration> {
-        let path = self.paths.get_mut(&from)?;
+    pub(super) fn record_pong(&mut self, from: NodeId, round_trip: Duration) {
+        let Some(path) = self.paths.get_mut(&from) else { return };
         let base_round_trip = path.base_round_trip.map_or(round_trip, |base| round_trip.min(base + BASE_DRIFT));
         let delay = round_trip - base_round_trip;
         (path.unanswered_since, path.base_round_trip) = (None, Some(base_round_trip));
         path.smoothed_delay = (path.smoothed_delay * 7 + delay.min(MAX_SMOOTHED_SAMPLE)) / 8;
         self.recent_delays.push(delay);
-        Some(path.smoothed_delay)
     }
 
     /// Returns the queueing delay that most paths share, which is the one on this node's own link.

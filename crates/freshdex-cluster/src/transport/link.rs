@@ -2,8 +2,6 @@
 //!
 //! Both directions share a connection, so TCP's acknowledgements travel with messages instead of doubling the packet
 //! count. Either side connects when it has none. If both do, the connection of the lower node id wins.
-//!
-//! On a congested path the writer pauses after each write, so that the following messages share a packet.
 
 use std::convert::Infallible;
 use std::io;
@@ -21,9 +19,6 @@ use crate::message::{Body, Message};
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 
-/// The resolution of the timer.
-const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(1);
-
 #[derive(Default)]
 pub(super) struct Link {
     state: Mutex<LinkState>,
@@ -38,14 +33,12 @@ struct LinkState {
     idle_stream: Option<OwnedWriteHalf>,
     /// A connection that the peer has opened.
     offered_stream: Option<OwnedWriteHalf>,
-    /// The pause after each write, if the path is congested.
-    write_pause: Option<Duration>,
 }
 
 impl Link {
     pub(super) fn send_message(&self, message: &Message) {
         let mut state = self.state.lock();
-        let LinkState { frames, idle_stream, write_pause, .. } = &mut *state;
+        let LinkState { frames, idle_stream, .. } = &mut *state;
         let start = frames.len();
         if start >= MAX_QUEUED_BYTES {
             return;
@@ -58,7 +51,7 @@ impl Link {
         }
         // The control loop sends many messages per poll, which the writer task combines. A query sends one and then
         // computes, so it writes by itself.
-        if let (Body::Call(..), 0, Some(stream), None) = (&message.0, start, idle_stream, write_pause) {
+        if let (Body::Call(..), 0, Some(stream)) = (&message.0, start, idle_stream) {
             let written_bytes = stream.try_write(frames).unwrap_or(0);
             frames.drain(..written_bytes);
         }
@@ -67,11 +60,6 @@ impl Link {
         if needs_writer {
             self.has_work.notify_one();
         }
-    }
-
-    pub(super) fn set_write_interval(&self, interval: Duration) {
-        // The timer rounds a deadline up.
-        self.state.lock().write_pause = (interval >= MIN_WRITE_INTERVAL).then(|| interval - MIN_WRITE_INTERVAL / 2);
     }
 
     pub(super) fn offer_stream(&self, stream: OwnedWriteHalf) {
@@ -103,12 +91,8 @@ impl Link {
         loop {
             std::mem::swap(&mut frames, &mut self.state.lock().frames);
             stream.write_all(&frames).await?;
-            let write_pause = self.state.lock().write_pause.filter(|_| !frames.is_empty());
             frames.clear();
             frames.shrink_to(RETAINED_BUFFER_BYTES);
-            if let Some(write_pause) = write_pause {
-                tokio::time::sleep(write_pause).await;
-            }
             // Every frame that was started is complete here, so the next one may take another connection.
             {
                 let mut state = self.state.lock();

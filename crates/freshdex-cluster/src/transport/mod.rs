@@ -146,12 +146,6 @@ impl Network for TcpNetwork {
         let _members: Vec<_> = members.iter().map(|member| Self::insert_peer(&mut peers, member)).collect();
         peers.retain(|_, peer| Arc::strong_count(peer) > 1);
     }
-
-    fn set_write_interval(&self, to: NodeId, interval: Duration) {
-        if let Some(peer) = self.peers.read().get(&to) {
-            peer.links.iter().for_each(|link| link.set_write_interval(interval));
-        }
-    }
 }
 
 fn log_connection_error(address: &str, error: &io::Error) {
