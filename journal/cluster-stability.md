@@ -95,4 +95,4 @@ showed a gain.** They stay because each bounds an amplification that the code ha
   so that a standby can catch up; that is the next thing to build. Whether the node's CPU or its tunnel was the limit was not recorded.
 - **Eight shards miss the write service level even on loopback**: 103-237 ms per window at 20,000 writes/s on one 8-core VM, and 100-199 ms with
   a 5 ms WAL interval at 1,100 PUT/s. The model's floor is 89 ms. Repeated segments would lower that by 5 ms, and exceed the byte budget
-  ([wal-policy](wal-policy.md)).
+  ([wal-policy](wal-policy.md)). [commit-latency](commit-latency.md) has later measurements on 16 cores, which meet it.
