@@ -46,6 +46,9 @@ const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 /// its requests would commit just as their clients give up.
 const BACKLOG_TIMEOUT_FRACTION: f64 = 0.3;
 
+/// A batch that is undecided for this long indicates an outage. The backlog timeout starts again when that ends.
+const OUTAGE_THRESHOLD: Duration = Duration::from_secs(1);
+
 /// Requests that are read this soon after a pause were probably waiting in a socket during it.
 const PAUSE_REFUSAL_PERIOD: Duration = Duration::from_millis(300);
 
@@ -88,6 +91,7 @@ struct IndexGateway {
     batches: BTreeMap<u64, BatchInFlight>,
     bytes_in_flight: usize,
     next_dispatch_time: Time,
+    last_outage_time: Time,
 }
 
 struct BatchInFlight {
@@ -199,10 +203,14 @@ fn create_pause_error() -> Error {
 }
 
 impl IndexGateway {
+    /// Returns how long the oldest batch has been waiting for its outcome.
+    fn get_undecided_duration(&self, context: &Context) -> Duration {
+        let oldest = self.batches.values().next().filter(|batch| batch.commit_timestamp.is_none());
+        oldest.map_or(Duration::ZERO, |batch| context.get_elapsed(batch.send_time))
+    }
+
     fn is_stalled(&self, context: &Context) -> bool {
-        self.batches.values().next().is_some_and(|batch| {
-            batch.commit_timestamp.is_none() && context.get_elapsed(batch.send_time) > QUESTION_DELAY * 2
-        })
+        self.get_undecided_duration(context) > QUESTION_DELAY * 2
     }
 
     /// Returns how many more bytes may be in flight.
@@ -315,13 +323,20 @@ impl IndexGateway {
             }
         }
         questions.send_questions(context, index_id, None);
+        self.refuse_expired_requests(context, index_id);
+    }
 
-        let publication = context.get_publication(index_id);
+    fn refuse_expired_requests(&mut self, context: &Context, index_id: IndexId) {
+        let (publication, write_timeout) = (context.get_publication(index_id), context.shared.config.write_timeout);
+        if !publication.is_writable || self.get_undecided_duration(context) > OUTAGE_THRESHOLD {
+            self.last_outage_time = context.now;
+        }
+        let backlog_timeout = write_timeout.mul_f64(BACKLOG_TIMEOUT_FRACTION);
         let is_available = publication.is_writable && !self.is_stalled(context);
         let timeout = match is_available {
             _ if publication.pressure >= 1.0 => OVERLOAD_TIMEOUT,
-            true => write_timeout.mul_f64(BACKLOG_TIMEOUT_FRACTION),
-            false => write_timeout,
+            true if context.get_elapsed(self.last_outage_time) > backlog_timeout => backlog_timeout,
+            _ => write_timeout,
         };
         // A request whose client has disconnected is dropped too, before it can overwrite that client's retry.
         self.queue.retain(|request| !request.reply.is_closed());

@@ -35,8 +35,8 @@ const PLANNING_INTERVAL: Duration = Duration::from_millis(40);
 /// The time between updates that cannot advance a read timestamp, in clusters that pace their progress messages.
 const DEFERRED_UPDATE_INTERVAL: Duration = Duration::from_millis(8);
 
-/// A coordinator that took over a released lease does not release it for isolation this soon, so that nodes which
-/// are all cut off from each other do not pass it around forever.
+/// A coordinator that took over a released lease does not release it this soon for being isolated or slow, so
+/// that nodes which are all cut off from each other do not pass it around forever.
 const MIN_TENURE: Duration = Duration::from_secs(3);
 
 pub(crate) struct Coordinator {
@@ -117,6 +117,7 @@ impl Coordinator {
         let is_drained = state.draining.contains(&context.node_id)
             && state.members.len() > state.draining.len()
             && !state.list_placements().any(|(_, placement)| placement.has_replica(context.node_id));
+        // A straggler does not wait for that, because its takeovers and all searches are slow until it resigns.
         let is_impaired = self.membership.is_isolated(context.now)
             || self.straggler_detector.get_straggler() == Some(context.node_id);
         is_drained || (context.now >= self.resignation_allowed_time && is_impaired)
@@ -210,6 +211,7 @@ impl Coordinator {
     }
 
     fn update_straggler(&mut self, context: &Context) {
+        self.straggler_detector.retain_member(|node_id| self.state.members.contains_key(node_id));
         let (previous, mut slow_members) =
             (self.straggler_detector.get_straggler(), self.membership.list_slow_members());
         // A standby can be behind because of its owner or a download, so only a straggler is blamed for that.

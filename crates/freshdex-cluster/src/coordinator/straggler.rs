@@ -61,6 +61,11 @@ impl StragglerDetector {
         }
     }
 
+    /// Lets another member become the straggler once this one has left.
+    pub(super) fn retain_member(&mut self, is_member: impl FnOnce(&NodeId) -> bool) {
+        self.0.take_if(|suspect| !is_member(&suspect.node_id));
+    }
+
     /// Returns the straggler unless it has recovered and is only on probation.
     pub(super) fn get_current_straggler(&self, now: Time) -> Option<NodeId> {
         let is_current = self.0.as_ref().is_some_and(|suspect| now <= suspect.last_slow_time + MAX_EVIDENCE_GAP);

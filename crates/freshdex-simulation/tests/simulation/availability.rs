@@ -166,3 +166,17 @@ fn node_without_cache_space_loses_its_shards_until_it_has_space() {
         Ok(())
     });
 }
+
+#[test]
+fn writes_outlast_a_store_outage_that_is_shorter_than_the_write_timeout() {
+    run_directed(4 * SEED_COUNT, TOPOLOGY, async |fixture| {
+        let (workload, start_time) = (&fixture.workload, Instant::now());
+        workload.cluster.store.add_rule(5 * SECOND, |_| Some(StoreFault::Discard));
+        fixture.send_writes(&fixture.owner, SECOND).await;
+        sleep(10 * SECOND).await;
+        let writes = workload.history.lock().summarize_writes();
+        let failure = writes.iter().find(|call| call.start_time >= start_time && !call.is_success);
+        ensure!(failure.is_none(), "a write failed: {failure:?}");
+        Ok(())
+    });
+}

@@ -130,3 +130,22 @@ fn question_that_overtakes_prepare_aborts_no_batch() {
         Ok(())
     });
 }
+
+#[test]
+fn drain_does_not_wait_for_a_straggler_to_recover() {
+    run_directed(SEED_COUNT, Topology { node_count: 3, shard_count: 3, standby_count: 1 }, async |fixture| {
+        let (cluster, drained) = (&fixture.workload.cluster, fixture.owner.process.machine);
+        let straggler: usize = cluster.wait_until_green().await?.shards[0].standbys[0].parse()?;
+        // No third replica can replace the straggler.
+        cluster.list_machines().into_iter().for_each(|machine| cluster.set_cache_full(machine, true));
+        cluster.network.add_partition(&[straggler], &cluster.list_machines(), LinkFault::Delay(1.0, 300), 30 * SECOND);
+        fixture.measure_write_latency(straggler, 8 * SECOND).await;
+        let drain = tokio::time::timeout(6 * SECOND, cluster.drain_node(drained));
+        let (result, _) = futures::join!(drain, fixture.measure_write_latency(straggler, 6 * SECOND));
+        result.context("the drain did not finish")?;
+        cluster.kill_node(drained);
+        cluster.list_machines().into_iter().for_each(|machine| cluster.set_cache_full(machine, false));
+        sleep(20 * SECOND).await;
+        Ok(())
+    });
+}

@@ -194,17 +194,14 @@ impl Planner<'_> {
         let successor = self.choose_successor(shape, condition, placement);
         let new_owner = match placement.owner {
             Some(owner) if !self.input.nodes_without_store.contains(&owner) => successor.filter(|&standby| {
+                let is_open = condition.open_replicas.contains(&standby);
                 let is_handover = self.is_departing(placement, owner)
                     && !self.is_departing(placement, standby)
-                    && condition.serving_replicas.contains(&standby);
+                    && (condition.serving_replicas.contains(&standby) || (is_open && self.is_straggler(standby)));
                 // The owner may be downloading for minutes, or have a full disk.
-                let is_readier = condition.has_been_active
-                    && !condition.open_replicas.contains(&owner)
-                    && condition.open_replicas.contains(&standby);
+                let is_readier = condition.has_been_active && !condition.open_replicas.contains(&owner) && is_open;
                 // A straggler cannot keep its standby caught up, which reads the rest from the WAL instead.
-                let is_faster = self.is_straggler(owner)
-                    && !self.is_departing(placement, standby)
-                    && condition.open_replicas.contains(&standby);
+                let is_faster = self.is_straggler(owner) && !self.is_departing(placement, standby) && is_open;
                 is_handover || is_readier || is_faster
             }),
             _ => successor.or_else(|| self.choose_new_node(shape, condition, placement)),
