@@ -13,8 +13,10 @@ pub enum Failure {
     NotSent(String),
     /// 429 or 503 with `Retry-After`: not applied, ever.
     Refused(StatusCode, String),
-    /// 408, 504, a timeout or a broken connection.
+    /// 408, 504 or a timeout.
     Unknown(String),
+    /// The connection ended without a complete response, so the outcome is unknown too.
+    Disconnected(String),
     /// Any other error status, or a body that is not JSON.
     Invalid(String),
 }
@@ -23,7 +25,9 @@ impl fmt::Display for Failure {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Refused(status, body) => write!(formatter, "{status}: {body}"),
-            Self::NotSent(reason) | Self::Unknown(reason) | Self::Invalid(reason) => formatter.write_str(reason),
+            Self::NotSent(reason) | Self::Unknown(reason) | Self::Disconnected(reason) | Self::Invalid(reason) => {
+                formatter.write_str(reason)
+            }
         }
     }
 }
@@ -32,7 +36,13 @@ impl std::error::Error for Failure {}
 
 impl From<reqwest::Error> for Failure {
     fn from(error: reqwest::Error) -> Self {
-        let classify = if error.is_connect() { Self::NotSent } else { Self::Unknown };
+        let classify = if error.is_connect() {
+            Self::NotSent
+        } else if error.is_timeout() {
+            Self::Unknown
+        } else {
+            Self::Disconnected
+        };
         classify(format!("{:#}", anyhow::Error::new(error)))
     }
 }

@@ -210,5 +210,6 @@ async fn run_faults(cluster: &mut Cluster, workload: &Workload, args: &CheckArgs
     injector.wait_for_recovery().await?;
     println!("{} faults: {:?}", injector.fault_counts.values().sum::<u32>(), injector.fault_counts);
     println!("longest recovery: {:.1?}", injector.longest_recovery);
+    println!("stragglers found by a coordinator: {}", cluster.count_logged_stragglers()?);
     Ok(is_complete)
 }

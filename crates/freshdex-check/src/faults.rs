@@ -30,6 +30,8 @@ pub enum FaultKind {
     KillAllBeforePut,
     /// SIGSTOP of one node
     Pause,
+    /// SIGSTOP of one node for 450 ms of every 500 ms, so that it stays a member and loses its roles
+    SlowNode,
     /// SIGTERM of one node
     Terminate,
     /// A two-way partition of the nodes into two sets
@@ -60,6 +62,7 @@ pub struct FaultInjector<'a> {
     /// Kinds are drawn without replacement, so that a short run covers all of them.
     remaining_kinds: Vec<FaultKind>,
     draining_nodes: Vec<usize>,
+    paused_nodes: Vec<usize>,
     /// SIGTERM waits for this, because a process that has just started has no signal handler yet.
     has_recovered: bool,
     has_store_faults: bool,
@@ -78,6 +81,7 @@ impl<'a> FaultInjector<'a> {
             random: StdRng::seed_from_u64(!workload.get_options().seed),
             remaining_kinds: Vec::new(),
             draining_nodes: Vec::new(),
+            paused_nodes: Vec::new(),
             has_recovered: true,
             has_store_faults: false,
             fault_counts: BTreeMap::new(),
@@ -151,9 +155,23 @@ impl<'a> FaultInjector<'a> {
                 self.cut_links(&endpoints, store, CutMode::Disconnect);
                 self.kill_nodes(&nodes, CacheFault::Lost).await?;
             }
-            FaultKind::Pause => self.signal_node(nodes[0], Signal::STOP, "SIGSTOP")?,
+            FaultKind::Pause => {
+                self.cluster.stop_throttling(nodes[0]).await;
+                self.signal_node(nodes[0], Signal::STOP, "SIGSTOP")?;
+                self.paused_nodes.push(nodes[0]);
+            }
+            FaultKind::SlowNode => {
+                // The duty cycle's SIGCONT must not end a pause.
+                if let Some(&node) = nodes.iter().find(|node| !self.paused_nodes.contains(node)) {
+                    self.workload.log_event(format_args!("SIGSTOP/SIGCONT duty cycle of node {node}"));
+                    self.cluster.start_throttling(node)?;
+                }
+                // Detection takes at least 3 s, so the episode's next fault arrives around the handover.
+                self.sleep_randomly(3000..6000).await;
+            }
             FaultKind::Terminate if self.draining_nodes.contains(&nodes[0]) => {}
             FaultKind::Terminate => {
+                self.workload.mark_draining_node(nodes[0]);
                 self.signal_node(nodes[0], Signal::TERM, "SIGTERM")?;
                 self.draining_nodes.push(nodes[0]);
             }
@@ -194,6 +212,7 @@ impl<'a> FaultInjector<'a> {
     async fn kill_nodes(&mut self, nodes: &[usize], cache_fault: CacheFault) -> anyhow::Result<()> {
         self.workload.log_event(format_args!("SIGKILL of nodes {nodes:?}, cache {cache_fault:?}"));
         self.draining_nodes.retain(|node| !nodes.contains(node));
+        nodes.iter().for_each(|node| self.workload.clear_draining_node(*node));
         self.cluster.kill_nodes(nodes, cache_fault).await
     }
 
@@ -236,7 +255,11 @@ impl<'a> FaultInjector<'a> {
         if std::mem::take(&mut self.has_store_faults) {
             self.cluster.set_store_faults(&json!({})).await?;
         }
-        (0..self.cluster.options.node_count).try_for_each(|node| self.cluster.signal_node(node, Signal::CONT))?;
+        for node in 0..self.cluster.options.node_count {
+            self.cluster.stop_throttling(node).await;
+            self.cluster.signal_node(node, Signal::CONT)?;
+        }
+        self.paused_nodes.clear();
         // A draining node may need the others, so they start first.
         self.start_missing_nodes()?;
         self.cluster.start_stores().await?;
@@ -264,6 +287,10 @@ impl<'a> FaultInjector<'a> {
         let recovery = self.workload.get_time() - start;
         self.longest_recovery = self.longest_recovery.max(recovery);
         self.has_recovered = true;
+        // Not at the node's exit, because a client may report a broken connection after it.
+        for node in (0..self.cluster.options.node_count).filter(|node| self.is_running(*node)) {
+            self.workload.clear_draining_node(node);
+        }
         let checked_count = self.workload.read_report(|report| report.checked_operation_count);
         self.workload.log_event(format_args!("recovered in {recovery:.1?}; {checked_count} operations checked"));
         Ok(())

@@ -247,6 +247,27 @@ impl Cluster {
         self.nodes.get(&node).map_or(Ok(()), |process| process.send_signal(signal))
     }
 
+    /// Lets `node` run for only a tenth of the time, if it is running.
+    pub fn start_throttling(&mut self, node: usize) -> anyhow::Result<()> {
+        self.nodes.get_mut(&node).map_or(Ok(()), Process::start_throttling)
+    }
+
+    /// Ends the throttling of `node`, which then needs SIGSTOP or SIGCONT to be in a known state.
+    pub async fn stop_throttling(&mut self, node: usize) {
+        if let Some(process) = self.nodes.get_mut(&node) {
+            process.stop_throttling().await;
+        }
+    }
+
+    /// Counts the stragglers that coordinators have logged. A restart resets `freshdex_stragglers_total`, but not a log.
+    pub fn count_logged_stragglers(&self) -> anyhow::Result<usize> {
+        let count_in_log = |node| {
+            let log = std::fs::read(self.get_log_path(&format!("node-{node}")))?;
+            Ok(String::from_utf8_lossy(&log).matches("node is far slower than the others").count())
+        };
+        (0..self.options.node_count).map(count_in_log).sum()
+    }
+
     /// Sends SIGKILL to all of `nodes` at once, then applies `cache_fault` to their caches.
     pub async fn kill_nodes(&mut self, nodes: &[usize], cache_fault: CacheFault) -> anyhow::Result<()> {
         let processes = nodes.iter().filter_map(|node| self.nodes.remove(node));

@@ -6,12 +6,18 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::Context;
-use rustix::process::{Pid, Signal};
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::process::{Child, Command};
+use tokio::task::JoinSet;
+
+/// The phases of a throttled process. It is stopped for less than the failure timeout of 1 s, so it stays a member.
+const DUTY_CYCLE: [(Signal, Duration); 2] =
+    [(Signal::STOP, Duration::from_millis(450)), (Signal::CONT, Duration::from_millis(50))];
 
 /// A child process. Dropping it sends SIGKILL.
 pub struct Process {
     child: Child,
+    duty_cycle_task: JoinSet<()>,
 }
 
 impl Process {
@@ -34,7 +40,7 @@ impl Process {
         // SAFETY: the closure makes one system call, and neither allocates nor locks, so it is async-signal-safe.
         unsafe { command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
         let child = command.spawn().with_context(|| format!("cannot start {:?}", command.as_std().get_program()))?;
-        Ok(Self { child })
+        Ok(Self { child, duty_cycle_task: JoinSet::new() })
     }
 
     pub(super) fn get_pid(&self) -> Option<u32> {
@@ -47,6 +53,26 @@ impl Process {
             Some(pid) => Ok(rustix::process::kill_process(pid, signal)?),
             None => Ok(()),
         }
+    }
+
+    /// Alternates SIGSTOP and SIGCONT until [`Self::stop_throttling`] or the end of the process.
+    pub(super) fn start_throttling(&mut self) -> anyhow::Result<()> {
+        let pid = self.get_pid().and_then(|pid| Pid::from_raw(pid.cast_signed()));
+        let Some(pid) = pid.filter(|_| self.duty_cycle_task.is_empty()) else { return Ok(()) };
+        // Unlike a pid, a pidfd cannot refer to another process after this one has been reaped.
+        let pidfd = pidfd_open(pid, PidfdFlags::empty()).with_context(|| format!("pidfd_open of {pid:?} failed"))?;
+        self.duty_cycle_task.spawn(async move {
+            for (signal, duration) in DUTY_CYCLE.into_iter().cycle() {
+                let Ok(()) = pidfd_send_signal(&pidfd, signal) else { return };
+                tokio::time::sleep(duration).await;
+            }
+        });
+        Ok(())
+    }
+
+    /// Ends the duty cycle in either phase, so the caller must send SIGSTOP or SIGCONT afterward.
+    pub(super) async fn stop_throttling(&mut self) {
+        self.duty_cycle_task.shutdown().await;
     }
 
     /// Returns the exit status if the process has ended.

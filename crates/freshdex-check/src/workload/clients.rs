@@ -79,7 +79,9 @@ impl Context {
         let client = self.clients[node].with_timeout(PROBE_TIMEOUT);
         while self.is_running() {
             let start = self.clock.get_time();
-            if let Err(Failure::NotSent(_) | Failure::Unknown(_)) = client.get_json("/").await {
+            if let Err(Failure::NotSent(_) | Failure::Unknown(_) | Failure::Disconnected(_)) =
+                client.get_json("/").await
+            {
                 let downtime = start.saturating_sub(2 * PROBE_INTERVAL)..self.clock.get_time();
                 self.report.lock().delays[node].record_downtime(downtime);
             }
@@ -133,7 +135,7 @@ impl Context {
             Ok(outcome) => Some(outcome),
             Err(Failure::NotSent(_)) => None,
             Err(Failure::Refused(..)) => Some(Outcome::Refused),
-            Err(Failure::Unknown(_) | Failure::Invalid(_)) => Some(Outcome::Unknown),
+            Err(Failure::Unknown(_) | Failure::Disconnected(_) | Failure::Invalid(_)) => Some(Outcome::Unknown),
         };
         self.recorder.end_operation(invocation, group, node, outcome.map(|outcome| Event::Write(batch, outcome)));
         is_acknowledged
@@ -158,12 +160,19 @@ impl Context {
             None => counts.succeeded += 1,
             Some(Failure::NotSent(_)) => counts.not_sent += 1,
             Some(Failure::Refused(..)) => counts.refused += 1,
-            Some(Failure::Unknown(_) | Failure::Invalid(_)) => counts.unknown += 1,
+            Some(Failure::Unknown(_) | Failure::Disconnected(_) | Failure::Invalid(_)) => counts.unknown += 1,
         }
         if let Some(failure) = failure {
             report.first_failures[node].get_or_insert_with(|| format_failure(failure));
-            if let Failure::Invalid(_) = failure {
-                report.add_violation(Violation::new(ViolationKind::InvalidResponse, format_failure(failure)));
+            let is_draining = self.draining_nodes.lock().contains(&node);
+            let prefix = match failure {
+                Failure::Invalid(_) => Some(""),
+                Failure::Disconnected(_) if is_draining => Some("no response after SIGTERM: "),
+                _ => None,
+            };
+            if let Some(prefix) = prefix {
+                let message = format!("{prefix}{}", format_failure(failure));
+                report.add_violation(Violation::new(ViolationKind::InvalidResponse, message));
             }
         }
     }

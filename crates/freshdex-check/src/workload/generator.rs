@@ -8,6 +8,10 @@ use crate::model::{Action, Condition, Document, FIRST_EXTERNAL_KEY, Item, KEY_CO
 use crate::query::{Hit, Predicate, Query};
 
 const MAX_ITEM_COUNT: u64 = 8;
+/// A wide batch has most keys of its group, so with 16 shards it usually has more than 8 participants. Those commit by
+/// the gateway's decision, and smaller batches by shared votes.
+const WIDE_BATCH_ITEM_COUNT: u64 = 32;
+const WIDE_BATCH_PROBABILITY: f64 = 0.15;
 const PRICE_LIMIT: u32 = 100_000;
 const WORD_COUNT: u32 = 3;
 /// An external version is the batch id plus an offset below this, so that later batches often have lower versions.
@@ -21,7 +25,8 @@ pub struct Generator<'a> {
 impl Generator<'_> {
     /// Generates the items of a batch. A key may repeat. Items on the keys of `read_hits` may use `if_seq_no`.
     pub fn generate_items(&mut self, batch_id: u64, read_hits: &[Hit]) -> Vec<Item> {
-        let item_count = self.random.random_range(0..=MAX_ITEM_COUNT);
+        let is_wide = self.random.random_bool(WIDE_BATCH_PROBABILITY);
+        let item_count = if is_wide { WIDE_BATCH_ITEM_COUNT } else { self.random.random_range(0..=MAX_ITEM_COUNT) };
         (0..item_count).map(|item_index| self.generate_item(batch_id, item_index, read_hits)).collect()
     }
 
@@ -34,8 +39,8 @@ impl Generator<'_> {
             let hit = read_hits.iter().find(|hit| hit.key == key);
             hit.map_or(Condition::None, |hit| Condition::SeqNo { seq_no: hit.seq_no, stamp: hit.row.stamp })
         };
-        // In decimal, a stamp reads as the batch id followed by the item index.
-        let stamp = batch_id * 10 + item_index;
+        // In decimal, a stamp reads as the batch id followed by two digits of the item index.
+        let stamp = batch_id * 100 + item_index;
         let document = Document {
             group: self.group_name.to_owned(),
             stamp,

@@ -6,6 +6,7 @@ pub(crate) mod generator;
 mod protocol;
 mod report;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -37,8 +38,8 @@ pub struct WorkloadOptions {
     /// Index to create, or to reuse from an earlier check, and to keep [default: a new one, deleted if the check passes]
     #[arg(long, env = "FRESHDEX_CHECK_INDEX")]
     pub index: Option<String>,
-    /// number_of_shards of the new index
-    #[arg(long = "shards", env = "FRESHDEX_SHARDS", default_value_t = 6)]
+    /// number_of_shards of the new index. With 8 or fewer, no batch commits by its gateway's decision
+    #[arg(long = "shards", env = "FRESHDEX_SHARDS", default_value_t = 16)]
     pub shard_count: u32,
     /// Groups of 16 rows. With more groups, each row stays unchanged for longer
     #[arg(long = "groups", env = "FRESHDEX_CHECK_GROUPS", default_value_t = 128, value_parser = parse_count)]
@@ -66,6 +67,8 @@ struct Context {
     recorder: Recorder,
     checker: Mutex<Checker>,
     report: Mutex<Report>,
+    /// The nodes through which a broken connection is a violation.
+    draining_nodes: Mutex<BTreeSet<usize>>,
     next_batch_id: AtomicU64,
     is_stopping: AtomicBool,
 }
@@ -121,6 +124,7 @@ impl Workload {
             report: Mutex::new(Report::new(clock, clients.iter().map(|client| client.get_url().to_owned()).collect())),
             recorder: Recorder::new(clock),
             checker: Mutex::default(),
+            draining_nodes: Mutex::default(),
             next_batch_id: AtomicU64::new(1),
             is_stopping: AtomicBool::new(false),
             options,
@@ -173,6 +177,16 @@ impl Workload {
     pub fn report_unavailability(&self, error: &anyhow::Error) {
         let message = format!("at {}: {error:#}", self.context.clock.format_time(self.get_time()));
         self.context.report.lock().add_violation(Violation::new(ViolationKind::Unavailable, message));
+    }
+
+    /// Records that `node` gets SIGTERM. It must answer every request until [`Self::clear_draining_node`].
+    pub fn mark_draining_node(&self, node: usize) {
+        self.context.draining_nodes.lock().insert(node);
+    }
+
+    /// Permits broken connections through `node` again: before SIGKILL, or after its restart.
+    pub fn clear_draining_node(&self, node: usize) {
+        self.context.draining_nodes.lock().remove(&node);
     }
 
     /// Waits until a new write and a new read have succeeded through every node.

@@ -2,10 +2,11 @@
 
 use std::process::Stdio;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use freshdex_check::cluster::{CacheFault, Cluster, ClusterOptions};
 use freshdex_check::faults::{FaultInjector, FaultKind};
+use freshdex_check::wait_until;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::Command;
 
@@ -39,6 +40,25 @@ async fn acknowledged_batches_survive_sigkill_of_all_nodes_and_loss_of_their_cac
         cluster.start_missing_nodes()?;
         workload.wait_for_progress().await?;
     }
+    check_history(workload).await
+}
+
+/// With 16 shards, batches commit both by shared votes and by the gateway's decision.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn history_has_no_violation_while_a_slow_node_loses_its_roles() -> Result<()> {
+    let (_directory, options) = create_options(3, &[])?;
+    let mut cluster = Cluster::start(options).await?;
+    let workload = start_workload_with_shards(&cluster, cluster.get_clients(), 16).await?;
+    cluster.start_throttling(cluster.get_coordinator().await?)?;
+    wait_until(TIMEOUT, async || {
+        ensure!(cluster.count_logged_stragglers()? > 0, "no coordinator has logged a straggler");
+        Ok(())
+    })
+    .await?;
+    wait_for_batches(&workload, 200).await?;
+    let mut injector = FaultInjector::new(&mut cluster, &workload);
+    injector.heal_faults().await?;
+    injector.wait_for_recovery().await?;
     check_history(workload).await
 }
 

@@ -75,10 +75,14 @@ pub async fn list_objects(store: &AmazonS3) -> Result<Vec<ObjectMeta>> {
 
 /// Starts the history checker's workload, and waits until its shards have their standbys.
 pub async fn start_workload(cluster: &Cluster, clients: &[Client]) -> Result<Workload> {
+    start_workload_with_shards(cluster, clients, 3).await
+}
+
+pub async fn start_workload_with_shards(cluster: &Cluster, clients: &[Client], shard_count: u32) -> Result<Workload> {
     let options = WorkloadOptions {
         seed: 1,
         index: None,
-        shard_count: 3,
+        shard_count,
         group_count: 16,
         client_count: 2,
         recovery_timeout: TIMEOUT,
