@@ -223,13 +223,15 @@ pub(crate) struct Subscription {
     pub standby: NodeId,
     pub received_through: Timestamp,
     pub applied_through: Timestamp,
-    /// The standby has missed a message, so the owner continues from `received_through`.
-    pub has_gap: bool,
+    /// The standby has missed a message of the stream with this id, so the owner continues from `received_through`.
+    pub gap_stream_id: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Replication {
     pub key: ShardKey,
+    /// Changes whenever the owner starts again from the standby's position.
+    pub stream_id: u64,
     /// `batches` holds every committed batch above this timestamp and up to the watermark.
     pub after: Timestamp,
     pub batches: Vec<Arc<CommittedBatch>>,

@@ -17,6 +17,8 @@ pub(crate) enum Counter {
     BaseMerges,
     /// Shards that this node took over from an earlier owner.
     Failovers,
+    /// Streams to standbys that this node started, or started again after a gap.
+    StreamStarts,
     Elections,
     /// Members that this node, as the coordinator, found far slower than the others.
     Stragglers,

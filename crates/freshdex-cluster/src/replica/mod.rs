@@ -170,7 +170,7 @@ impl ReplicaSet {
             }
             ControlMessage::Subscription(subscription) => {
                 if let Some((owner, _)) = self.find_owner(subscription.key) {
-                    owner.stream.receive_subscription(&subscription);
+                    owner.stream.receive_subscription(context, &subscription);
                 }
             }
             ControlMessage::Replication(replication) => {

@@ -2,6 +2,9 @@
 //!
 //! The stream carries committed batches only, in apply order. Those are facts in every epoch, so a standby never
 //! has to discard one, and can continue from any later owner at the timestamp that it has reached.
+//!
+//! A gap restarts the stream once. Every message that is still in transit reveals the same gap, and a restart for each
+//! would queue a window per acknowledgement, until the link dropped messages and caused the next gap.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +16,7 @@ use super::engine::Engine;
 use super::history::History;
 use crate::control::{Context, HEARTBEAT_INTERVAL};
 use crate::message::{ControlMessage, Replication, Subscription, Watermark};
+use crate::metrics::Counter;
 use crate::state::{NodeId, ShardKey};
 
 /// The most bytes that a standby has been sent and has not applied.
@@ -33,6 +37,7 @@ pub(super) struct StreamSender {
 }
 
 struct Subscriber {
+    stream_id: u64,
     sent_through: Timestamp,
     received_through: Timestamp,
     applied_through: Timestamp,
@@ -41,15 +46,21 @@ struct Subscriber {
 }
 
 impl StreamSender {
-    pub(super) fn receive_subscription(&mut self, subscription: &Subscription) {
-        let Subscription { standby, received_through, applied_through, has_gap, .. } = *subscription;
+    pub(super) fn receive_subscription(&mut self, context: &mut Context, subscription: &Subscription) {
+        let Subscription { key, standby, received_through, applied_through, gap_stream_id } = *subscription;
+        // A removed node subscribes until it has rejoined, and would be forgotten and sent a window each time.
+        if context.state.find_placement(key).is_none_or(|placement| !placement.standbys.contains(&standby)) {
+            return;
+        }
         match self.subscribers.get_mut(&standby) {
-            Some(subscriber) if !has_gap => {
+            Some(subscriber) if gap_stream_id != Some(subscriber.stream_id) => {
                 (subscriber.received_through, subscriber.applied_through) = (received_through, applied_through);
             }
             _ => {
+                context.shared.metrics.add_count(Counter::StreamStarts, 1);
                 let (sent_watermark, last_send_time) = (Timestamp::ZERO, Time::ZERO);
                 let subscriber = Subscriber {
+                    stream_id: context.read_clock(),
                     sent_through: received_through,
                     received_through,
                     applied_through,
@@ -135,7 +146,8 @@ impl Subscriber {
             self.sent_through = batches.last().map_or(after, |batch| batch.timestamp);
             (self.sent_watermark, self.last_send_time) = (covered.timestamp, context.now);
             let manifest_revision = engine.table.get_manifest().revision;
-            let replication = Replication { key, after, batches, watermark: covered, manifest_revision };
+            let replication =
+                Replication { key, stream_id: self.stream_id, after, batches, watermark: covered, manifest_revision };
             context.send_message(standby, ControlMessage::Replication(replication));
         }
         Some(())
@@ -145,7 +157,7 @@ impl Subscriber {
 /// The standby's side.
 #[derive(Default)]
 pub(super) struct StreamReceiver {
-    has_gap: bool,
+    gap_stream_id: Option<u64>,
     last_subscription_time: Time,
 }
 
@@ -156,8 +168,8 @@ impl StreamReceiver {
         if placement.is_none_or(|placement| placement.epoch != replication.watermark.epoch) {
             return;
         }
-        self.has_gap = replication.after > engine.history.get_last_timestamp();
-        if !self.has_gap {
+        self.gap_stream_id = (replication.after > engine.history.get_last_timestamp()).then_some(replication.stream_id);
+        if self.gap_stream_id.is_none() {
             replication.batches.into_iter().for_each(|batch| engine.enqueue_batch(context, batch));
             engine.enqueue_watermark(Some(replication.watermark));
             engine.table.announce_manifest(replication.manifest_revision);
@@ -178,7 +190,7 @@ impl StreamReceiver {
             standby: context.node_id,
             received_through,
             applied_through: applied.min(received_through),
-            has_gap: std::mem::take(&mut self.has_gap),
+            gap_stream_id: self.gap_stream_id.take(),
         };
         context.send_to_owner(key, ControlMessage::Subscription(subscription));
     }

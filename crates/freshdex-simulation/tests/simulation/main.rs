@@ -5,6 +5,7 @@ mod corruption;
 mod fencing;
 mod protocol_rules;
 mod random_faults;
+mod replication;
 mod slow_nodes;
 mod votes;
 mod write_groups;

@@ -1,0 +1,56 @@
+//! How often an owner starts its stream to a standby. Each start sends a whole window again.
+
+use anyhow::{Result, ensure};
+use freshdex_core::service::Service;
+use freshdex_simulation::cluster::NodeHandle;
+use freshdex_simulation::network::LinkFault;
+use futures::future::join_all;
+
+use crate::{Fixture, SECOND, Topology, run_directed};
+
+const SEED_COUNT: u64 = 8;
+
+/// Counts the streams that all nodes start while `add_fault` acts on the standby of shard 0.
+async fn count_stream_starts(fixture: &Fixture, add_fault: impl AsyncFn(usize)) -> Result<u64> {
+    let cluster = &fixture.workload.cluster;
+    let sum_counters = async || {
+        let read_counter = |node: NodeHandle| {
+            node.call_node(|node| async move { node.get_node_statistics().counters["stream_starts"] })
+        };
+        join_all(cluster.list_gateways().into_iter().map(read_counter)).await.into_iter().flatten().sum::<u64>()
+    };
+    let standby = cluster.wait_until_green().await?.shards[0].standbys[0].parse()?;
+    let initial_count = sum_counters().await;
+    futures::join!(add_fault(standby), fixture.send_writes(&fixture.owner, 5 * SECOND));
+    Ok(sum_counters().await - initial_count)
+}
+
+#[test]
+fn messages_in_transit_behind_a_gap_restart_the_stream_once() {
+    run_directed(SEED_COUNT, Topology { node_count: 4, shard_count: 1, standby_count: 1 }, async |fixture| {
+        let (network, owner) = (&fixture.workload.cluster.network, [fixture.owner.process.machine]);
+        let add_fault = async |standby| {
+            network.add_selective_fault(&owner, &[standby], Some("Replication"), LinkFault::Lose(1.0), SECOND / 2);
+            // The owner then learns of the gap from all the subscriptions that those messages cause.
+            network.add_selective_fault(&[standby], &owner, Some("Subscription"), LinkFault::Hold, 2 * SECOND);
+        };
+        let start_count = count_stream_starts(fixture, add_fault).await?;
+        ensure!(start_count == 1, "the stream started {start_count} times");
+        Ok(())
+    });
+}
+
+#[test]
+fn removed_standby_gets_no_stream_until_it_has_rejoined() {
+    run_directed(SEED_COUNT, Topology { node_count: 2, shard_count: 1, standby_count: 1 }, async |fixture| {
+        let (network, owner) = (&fixture.workload.cluster.network, [fixture.owner.process.machine]);
+        let add_fault = async |standby| {
+            for message_type in ["Report", "Publication", "State"] {
+                network.add_selective_fault(&[standby], &owner, Some(message_type), LinkFault::Lose(1.0), 3 * SECOND);
+            }
+        };
+        let start_count = count_stream_starts(fixture, add_fault).await?;
+        ensure!(start_count <= 2, "the stream started {start_count} times");
+        Ok(())
+    });
+}
