@@ -158,7 +158,7 @@ impl Coordinator {
             // A standby relays its owner's watermark, which can be ahead of the standby's own clock.
             context.observe_clock(replica.applied.map_or(0, |watermark| watermark.timestamp.to_micros()));
             let placement = &mut index.shards[shard_id as usize];
-            progress.shards[shard_id as usize].receive_report(placement, from, replica);
+            progress.shards[shard_id as usize].receive_report(context.now, placement, from, replica);
             if matches!(replica.owner, Some(OwnerReport::Stopped { epoch }) if epoch == placement.epoch) {
                 placement.assign_owner(from, context.read_clock());
                 self.state.revision += 1;

@@ -40,6 +40,7 @@ pub(super) struct ShardProgress {
 #[derive(Default)]
 struct ReplicaProgress {
     applied_through: Timestamp,
+    report_time: Time,
     pressure: f32,
     /// The read timestamp waits for this replica.
     is_in_sync: bool,
@@ -48,7 +49,7 @@ struct ReplicaProgress {
 }
 
 impl ShardProgress {
-    pub(super) fn receive_report(&mut self, placement: &Placement, from: NodeId, report: &ReplicaReport) {
+    pub(super) fn receive_report(&mut self, now: Time, placement: &Placement, from: NodeId, report: &ReplicaReport) {
         if !placement.has_replica(from) {
             return;
         }
@@ -58,6 +59,7 @@ impl ShardProgress {
             Some(watermark) if watermark.epoch == placement.epoch => {
                 let replica = self.replicas.entry(from).or_default();
                 (replica.applied_through, replica.pressure) = (watermark.timestamp, report.pressure);
+                replica.report_time = now;
             }
             Some(_) => {}
         }
@@ -90,7 +92,10 @@ impl ShardProgress {
     fn update_replicas(&mut self, now: Time, placement: &Placement, straggler: Option<NodeId>) -> Option<Timestamp> {
         self.replicas.retain(|node_id, _| placement.has_replica(*node_id));
         self.states.retain(|node_id, _| placement.has_replica(*node_id));
-        let best = self.replicas.values().map(|replica| replica.applied_through).max()?;
+        // Lag counts only while the best replica reports. An owner often fails slightly ahead of its standby, and
+        // dropping the standby then would leave queries no replica until the takeover.
+        let (best, best_report_time) =
+            self.replicas.values().map(|replica| (replica.applied_through, replica.report_time)).max()?;
         for replica in self.replicas.values_mut() {
             let (target, since) = *replica.target.get_or_insert((best, now));
             let lag = now.saturating_sub(since);
@@ -99,7 +104,7 @@ impl ShardProgress {
                 replica.target = (replica.applied_through < best).then_some((best, now));
             } else if replica.applied_through == best {
                 (replica.is_in_sync, replica.target) = (true, None);
-            } else if lag > MAX_REPLICA_LAG {
+            } else if best_report_time > since + MAX_REPLICA_LAG {
                 replica.is_in_sync = false;
             }
         }

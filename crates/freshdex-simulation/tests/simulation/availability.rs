@@ -180,3 +180,24 @@ fn writes_outlast_a_store_outage_that_is_shorter_than_the_write_timeout() {
         Ok(())
     });
 }
+
+#[test]
+fn owner_that_fails_ahead_of_its_standby_delays_requests_within_limits() {
+    run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
+        let ((victim, limit), cluster) = (fixture.choose_victim()?, &fixture.workload.cluster);
+        let machine = victim.process.machine;
+        // Its last reports arrive, and its last replication messages do not.
+        let fail_owner = async {
+            cluster.network.add_selective_fault(
+                &[machine],
+                &cluster.list_machines(),
+                Some("Replication"),
+                LOSS,
+                SECOND,
+            );
+            sleep(Duration::from_millis(100)).await;
+            cluster.kill_node(machine);
+        };
+        fixture.check_delays(machine, limit, fail_owner).await
+    });
+}
