@@ -10,6 +10,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 |---|---|
 | [prior-art](prior-art.md) | What the design takes from other systems |
 | [commit-protocol](commit-protocol.md) | Atomic batches across shards in one store round trip, and the read timestamp |
+| [congestion](congestion.md) | Saturated links, hedge budgets, stream restarts and slow nodes |
 | [commit-latency](commit-latency.md) | Where an acknowledgement on 8 nodes spends its time above the PUT |
 | [file-transfer](file-transfer.md) | Table files as chunks instead of multipart uploads |
 | [failover-and-overload](failover-and-overload.md) | Failure detection, takeover and admission |

@@ -57,6 +57,7 @@ The next run held the peak for 180 s without a refusal, and the one after it sur
 | An empty machine needed 144-158 s | It downloaded both shards at once, and opened a manifest that the download had made old | One large shard at a time, and further rounds until little is new: 58 s to the first shard and 108 s to both |
 | Two nodes owned two shards, and two none | No single handover between neighbors evened them out | A search for a chain of handovers |
 | A takeover replayed 6 s of WAL in 3.5 s | The standby lagged, and 32 GETs ran at a time | 128 after the first 32. The case did not recur, so the gain is not measured |
+| A standby that had to reopen during a takeover delayed writes for 33 s | It still counted as open, so no other replica was chosen | It closes its engine and reports that. The gain is not measured |
 | Single writes failed for minutes after a power loss | The load generator's idle connections to that machine looked open | It drops them after one fails |
 
 The run directly after the read window was added was worse than the one before it: a freeze delayed searches by 2-3 s, and the coordinator's power
@@ -84,6 +85,8 @@ collapse suggested that congested links looked broken and were relayed through i
 showed a gain.** They stay because each bounds an amplification that the code has, not because they were measured to help.
 
 ## Open
+
+These were open at `8485d08`. [congestion](congestion.md) continues with the first three, and [commit-latency](commit-latency.md) with the last.
 
 - **The packet rate grows with the node count.** At 32 nodes each gateway sends a prepare and a decision to 31 peers for every batch. Longer
   dispatch intervals, or decisions that travel with the next prepare, would trade latency for packets.
