@@ -188,13 +188,7 @@ fn owner_that_fails_ahead_of_its_standby_delays_requests_within_limits() {
         let machine = victim.process.machine;
         // Its last reports arrive, and its last replication messages do not.
         let fail_owner = async {
-            cluster.network.add_selective_fault(
-                &[machine],
-                &cluster.list_machines(),
-                Some("Replication"),
-                LOSS,
-                SECOND,
-            );
+            fixture.block_messages(&[machine], &cluster.list_machines(), "Replication", SECOND);
             sleep(Duration::from_millis(100)).await;
             cluster.kill_node(machine);
         };

@@ -30,7 +30,7 @@ fn messages_in_transit_behind_a_gap_restart_the_stream_once() {
     run_directed(SEED_COUNT, Topology { node_count: 4, shard_count: 1, standby_count: 1 }, async |fixture| {
         let (network, owner) = (&fixture.workload.cluster.network, [fixture.owner.process.machine]);
         let add_fault = async |standby| {
-            network.add_selective_fault(&owner, &[standby], Some("Replication"), LinkFault::Lose(1.0), SECOND / 2);
+            fixture.block_messages(&owner, &[standby], "Replication", SECOND / 2);
             // The owner then learns of the gap from all the subscriptions that those messages cause.
             network.add_selective_fault(&[standby], &owner, Some("Subscription"), LinkFault::Hold, 2 * SECOND);
         };
@@ -43,10 +43,10 @@ fn messages_in_transit_behind_a_gap_restart_the_stream_once() {
 #[test]
 fn removed_standby_gets_no_stream_until_it_has_rejoined() {
     run_directed(SEED_COUNT, Topology { node_count: 2, shard_count: 1, standby_count: 1 }, async |fixture| {
-        let (network, owner) = (&fixture.workload.cluster.network, [fixture.owner.process.machine]);
+        let owner = [fixture.owner.process.machine];
         let add_fault = async |standby| {
             for message_type in ["Report", "Publication", "State"] {
-                network.add_selective_fault(&[standby], &owner, Some(message_type), LinkFault::Lose(1.0), 3 * SECOND);
+                fixture.block_messages(&[standby], &owner, message_type, 3 * SECOND);
             }
         };
         let start_count = count_stream_starts(fixture, add_fault).await?;
