@@ -22,6 +22,8 @@ node, so a node with two owners cannot carry its load. One node is frozen from 1
 Three alternating runs each, as the mean from the return to 45 s later: **506, 739 and 2,762 writes/s before, and 60,150, 60,761 and 60,615 after**
 (at `560c075`). The last refusal came 3-7 s after the return, and the backlog was gone after 20 s.
 
+The last two rows each hold two changes, whose gains were not measured separately.
+
 The plan had been to throttle writes for a lagging standby. That was the fourth cause, not the first:
 
 - **Hedging kept the link full.** Every chunk was slow, so every chunk was sent twice. A budget by request count was rejected, because ten chunks
@@ -51,7 +53,7 @@ Two faults showed only on those machines:
 
 | Symptom | Cause | Change |
 |---|---|---|
-| After a freeze and after a partition, 14,000-90,000 writes/s for 30-40 s, while the store's traffic was low | The owner sent its 32 MiB window again for each subscription that reported a gap, and for each one of a node that had not rejoined. The simulation counts 19-38 starts instead of 1 or 2. The copies on the real link were inferred, not captured | A stream has an id, and restarts once. Four further faults then cost 5 s each |
+| After a freeze and after a partition, 14,000-90,000 writes/s for 30-40 s, while the store's traffic was low | The owner sent its 32 MiB window again for each subscription that reported a gap, and for each one of a node that had not rejoined. The simulation counts 19-38 starts instead of 1 or 2. The copies on the real link were inferred, not captured | A stream has an id, and restarts once. Four further faults then cost 3-6 s each |
 | A partition delayed searches by 2 s | In the simulation, an owner's last reports arrive and its last batches do not. The standby can never reach that watermark and is dropped. That this caused the real delay is inferred | Lag counts only while the best replica reports: 1.1 s became under 250 ms in the simulation. Not run at the peak |
 
 The first is probably also why the standbys of the original failure reopened three times. The local runs above recovered despite it.
