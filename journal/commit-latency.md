@@ -107,7 +107,7 @@ A traced run at 100,000 writes/s with 1.5 cores stolen had a p99 of 116 ms.
   stolen, the p99 of a wake-up was 0.8 ms for a control thread and 1.6 ms for an apply thread, and each stage waits for the slowest of them.
 - **mimalloc's purge stalls writes once a minute.** In both runs of 180 s, three seconds exactly 60 s apart had a p99 of 123-151 ms. One run of
   110 s with `MIMALLOC_PURGE_DELAY=-1` had no second above 106 ms, and windows of 95.7-96.3 ms. Its largest node had 1.21 GiB anonymous, against
-  1.18 in the 180 s run. The purge presumably runs on whichever thread frees memory, and belongs on the deallocation thread.
+  1.18 in the 180 s run. The purge presumably runs on whichever thread frees memory, and now has its own ([threads](threads.md#who-purges)).
 - Control iterations of about 8 ms of CPU time remain, about four in 27 s on all nodes together. Their cause was not found.
 - `--wal-interval 9ms` should take 1 ms off for 89 more PUT/s, which the limit of 1,000 allows. It was not measured.
 - Nothing here was measured on separate machines.

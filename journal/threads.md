@@ -42,6 +42,25 @@ CPU time by 15%. A whole node went from 4.10, 6.08 and 7.50 cores to 3.96, 5.73 
 writes/s (one run each, the first of them on a fresh VM), and from 1.5 to 2.5 GiB at 150,000. A delay of 60 s is the choice:
 it settles at 1.9 GiB. jemalloc was no better.
 
+### Who purges
+mimalloc purges inside an allocation, on whichever thread first finds the delay expired. One node at 250,000 writes/s does not
+show it: in 300 s, its memory fell every 60 s, and no second had a write p99 above 104 ms. So the purge was a wrong guess for one node's
+isolated slow windows. With 8 nodes, every write waits for the stalled one. A thread now calls `mi_collect` every 60 s, and the delay
+is 120 s, so that it never expires.
+
+Local alternating runs of 150 s: 8 nodes with `--cores 2` on one 32-core VM, tmpfs, 2M rows, 100,000 writes/s. Nothing else changed
+but two refactorings.
+
+| | `d39394a` | With the purge thread |
+|---|---|---|
+| Highest write p99 of a second during the purges, ms | 132, 138, 130 | 95, 99, 95 |
+| Highest get p99 of a second during the purges, ms | 34, 36, 36 | 4, 9, 3 |
+| Highest write p99 of any other second, ms | 102, 106, 101 | 105, 110, 118 |
+| Write p99 of the worst 30 s window, ms | 94.2, 97.3, 94.7 | 94.2, 94.7, 94.2 |
+| Largest node's anonymous memory, GB | 1.25, 1.25, 1.26 | 1.28, 1.25, 1.26 |
+
+The stall is gone, and the 30 s windows barely notice it. The other slow seconds are higher in all three pairs, for an unknown reason; none is within 4 s of a purge. Not tried: purging only whole huge pages (`MIMALLOC_MINIMAL_PURGE_SIZE`).
+
 ## Fat LTO
 `lto = "fat"` with one codegen unit: 1.62, 1.77 and 1.72 cores against 1.87, 1.84 and 2.00, alternating on 5 cores of a
 shared machine (1M rows, 80,000 writes/s, 20 s). That is about 8%. Its keyword p99 was higher in all three pairs (11.5, 2.0

@@ -1,35 +1,76 @@
 //! The global allocator.
 //!
 //! A node frees and allocates whole memtables every second. With mimalloc's default purge delay of 1 s, the kernel
-//! unmaps that memory and zeroes it again, partly on the apply threads. `journal/threads.md` has the measurements.
+//! unmaps that memory and zeroes it again. mimalloc also purges on whichever thread allocates after the delay, and a
+//! write waits for the slowest thread of every node. So a thread of its own purges before the delay expires.
+//! `journal/threads.md` has the measurements.
 
 use std::ffi::c_long;
+use std::time::Duration;
+use std::{io, thread};
 
-use libmimalloc_sys::{mi_option_set_default, mi_option_t};
+use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t, mi_thread_init};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay` of `mimalloc.h`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
-const PURGE_DELAY_MILLIS: c_long = 60_000;
+const PURGE_INTERVAL: Duration = Duration::from_secs(60);
+const PURGE_DELAY_MILLIS: c_long = 2 * PURGE_INTERVAL.as_millis() as c_long;
 
-/// Keeps freed memory for reuse, unless `MIMALLOC_PURGE_DELAY` is set. Call it before any thread starts.
-pub fn extend_purge_delay() {
+/// Keeps freed memory for reuse for up to `PURGE_INTERVAL`, unless `MIMALLOC_PURGE_DELAY` is shorter or disables
+/// purging. Call it before any thread starts.
+pub fn start_background_purge() -> io::Result<()> {
+    extend_purge_delay();
+    spawn_purge_thread(PURGE_INTERVAL)
+}
+
+fn extend_purge_delay() {
     // SAFETY: the call takes no pointer, and no other thread reads the options yet.
     unsafe { mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MILLIS) }
 }
 
+fn spawn_purge_thread(interval: Duration) -> io::Result<()> {
+    let run_thread = move || {
+        // SAFETY: the call is idempotent. `mi_collect` does nothing on a thread that has not been initialized.
+        unsafe { mi_thread_init() };
+        loop {
+            thread::sleep(interval);
+            // SAFETY: the call is thread-safe, and releases only memory that is not allocated.
+            unsafe { mi_collect(true) };
+        }
+    };
+    thread::Builder::new().name("purge".into()).spawn(run_thread).map(drop)
+}
+
 #[cfg(test)]
 mod tests {
+    use std::hint::black_box;
     use std::process::Command;
+    use std::time::Instant;
 
     use super::*;
 
-    const CHILD_TEST: &str = "allocator::tests::print_purge_delay";
+    /// Runs an ignored test as the only one of its process, and returns its standard output.
+    fn run_child_test(name: &str, purge_delay: Option<&str>) -> String {
+        let output = Command::new(std::env::current_exe().unwrap())
+            .args([&format!("allocator::tests::{name}"), "--exact", "--ignored", "--nocapture"])
+            .env_remove("MIMALLOC_PURGE_DELAY")
+            .envs(purge_delay.map(|value| ("MIMALLOC_PURGE_DELAY", value)))
+            .output()
+            .unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    fn read_anonymous_mib() -> usize {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<usize>().unwrap() / 1024
+    }
 
     #[test]
-    #[ignore = "runs as a child process of the test below"]
+    #[ignore = "runs as a child process"]
     fn print_purge_delay() {
         extend_purge_delay();
         // SAFETY: the call takes no pointer, and this is the only test of its process.
@@ -40,14 +81,30 @@ mod tests {
     #[test]
     fn purge_delay_is_extended_unless_the_environment_sets_it() {
         for (variable, expected) in [(None, PURGE_DELAY_MILLIS), (Some("7"), 7)] {
-            let output = Command::new(std::env::current_exe().unwrap())
-                .args([CHILD_TEST, "--exact", "--ignored", "--nocapture"])
-                .env_remove("MIMALLOC_PURGE_DELAY")
-                .envs(variable.map(|value| ("MIMALLOC_PURGE_DELAY", value)))
-                .output()
-                .unwrap();
-            let stdout = String::from_utf8_lossy(&output.stdout);
+            let stdout = run_child_test("print_purge_delay", variable);
             assert!(stdout.contains(&format!("purge_delay={expected};")), "{stdout}");
         }
+    }
+
+    #[test]
+    #[ignore = "runs as a child process"]
+    fn print_whether_freed_memory_is_resident() {
+        const FREED_MIB: usize = 128;
+        let is_resident = || read_anonymous_mib() > FREED_MIB / 2;
+        extend_purge_delay();
+        drop(black_box(vec![1u8; FREED_MIB << 20]));
+        let was_resident = is_resident();
+        spawn_purge_thread(Duration::from_millis(10)).unwrap();
+        let deadline = Instant::now() + PURGE_INTERVAL;
+        while is_resident() && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(10));
+        }
+        println!("before={was_resident} after={};", is_resident());
+    }
+
+    #[test]
+    fn purge_thread_releases_freed_memory_before_the_delay_expires() {
+        let stdout = run_child_test("print_whether_freed_memory_is_resident", None);
+        assert!(stdout.contains("before=true after=false;"), "{stdout}");
     }
 }

@@ -56,7 +56,6 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    allocator::extend_purge_delay();
     match run_command(Cli::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
@@ -70,6 +69,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
     logging::initialize_logging(&cli.logging)?;
     process::raise_open_file_limit();
     process::grow_descriptor_table();
+    allocator::start_background_purge()?;
     if cli.exit_with_parent {
         process::exit_when_stdin_closes();
     }
