@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 const REQUEST_BYTES_PER_HEDGE_BYTE: usize = 20;
 const MAX_BALANCE_BYTES: usize = 16 << 20;
 
-/// Copies of smaller requests, such as a lease renewal, cannot saturate a link and are always allowed.
+/// Copies of smaller requests, such as the lease renewal of a small cluster, cannot saturate a link and are always allowed.
 const MIN_CHARGED_BYTES: usize = 8 << 10;
 
 pub(crate) struct HedgeBudget {

@@ -115,7 +115,9 @@ impl Store {
             self.counters.get_bytes.fetch_add(value.len() as u64, Relaxed);
             Ok(Some(Versioned { value, version }))
         };
-        self.run_hedged(path, expected_bytes, self.get_hedge_delay(expected_bytes), attempt).await
+        let object = self.run_hedged(path, expected_bytes, self.get_hedge_delay(expected_bytes), attempt).await?;
+        self.hedge_budget.record_request(object.value.len());
+        Some(object)
     }
 
     /// Writes an object whose path is never written with other content.
@@ -152,6 +154,7 @@ impl Store {
     async fn send_put(&self, path: &str, content: &Bytes, mode: PutMode) -> Option<UpdateVersion> {
         let attempt = || self.attempt_put(path, content.clone(), mode.clone());
         let start_time = self.runtime.get_time();
+        self.hedge_budget.record_request(content.len());
         let version = self.run_hedged(path, content.len(), self.get_hedge_delay(content.len()), attempt).await;
         self.record_put_latency(self.runtime.get_elapsed(start_time));
         version
@@ -297,7 +300,6 @@ impl Store {
         let mut attempts = vec![Box::pin(start_attempt())];
         let mut timer = self.runtime.sleep(hedge_delay);
         let (mut retry_delay, mut denied_count) = (Duration::from_millis(5), 0);
-        self.hedge_budget.record_request(size_bytes);
         std::future::poll_fn(|context| {
             loop {
                 let finished =

@@ -34,6 +34,19 @@ async fn hedges_add_few_bytes_when_every_request_is_slow() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn polling_for_a_missing_object_adds_no_budget() {
+    let (store, _) = create_store(Duration::from_secs(3));
+    let get_hedge_count = || store.get_counters().hedged_requests.load(Relaxed);
+    put_chunks(&store, 2).await;
+    let initial_count = get_hedge_count();
+    for _ in 0..100 {
+        assert!(store.get_object("missing", CHUNK_BYTES).await.is_none());
+    }
+    put_chunks(&store, 2).await;
+    assert_eq!(get_hedge_count(), initial_count);
+}
+
+#[tokio::test(start_paused = true)]
 async fn unanswered_request_is_repeated_without_budget() {
     let (store, endpoint) = create_store(Duration::from_secs(3));
     put_chunks(&store, 2).await;
