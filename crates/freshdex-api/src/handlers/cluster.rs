@@ -73,15 +73,23 @@ pub async fn get_health(request: &Request<'_>) -> Result<Response, ApiError> {
 }
 
 /// Tells a load balancer whether to send requests to this node. Shard health is the same through every node, so it
-/// does not count.
-pub async fn get_readiness(request: &Request<'_>) -> Result<Response, ApiError> {
+/// does not count. A 503 is an answer here, so that a planned stop raises no alert on failed requests.
+pub async fn get_readiness(request: &Request<'_>) -> Response {
     if request.api.is_stopping.load(Relaxed) {
-        return Err(ApiError::node_stopping());
+        return ApiError::node_stopping().to_response();
     }
-    if fetch_status(request).await?.nodes.is_empty() {
-        return Err(Error::unavailable("the node has not joined the cluster, or reaches no coordinator").into());
+    match fetch_status_as_member(request).await {
+        Ok(_) => create_json_response(&json!({"ready": true})),
+        Err(error) => ApiError::from(error).to_response(),
     }
-    Ok(create_json_response(&json!({"ready": true})))
+}
+
+async fn fetch_status_as_member(request: &Request<'_>) -> freshdex_core::Result<ClusterStatus> {
+    let status = fetch_status(request).await?;
+    if status.nodes.is_empty() {
+        return Err(Error::unavailable("the node has not joined the cluster, or reaches no coordinator"));
+    }
+    Ok(status)
 }
 
 async fn fetch_status(request: &Request<'_>) -> freshdex_core::Result<ClusterStatus> {
@@ -157,7 +165,7 @@ pub fn get_statistics(request: &Request<'_>) -> Response {
 
 /// A node that cannot reach the cluster still reports its own metrics.
 pub async fn get_metrics(request: &Request<'_>) -> Response {
-    let status = fetch_status(request).await.ok().filter(|status| !status.nodes.is_empty());
+    let status = fetch_status_as_member(request).await.ok();
     let text = format_prometheus(&Report::collect_from(request.api), status.as_ref());
     create_response(StatusCode::OK, "text/plain; version=0.0.4; charset=utf-8", text)
 }

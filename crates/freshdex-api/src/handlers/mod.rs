@@ -60,7 +60,7 @@ pub async fn run_handler(request: &mut Request<'_>) -> Result<Response, ApiError
         Endpoint::ReadExportPage => Box::pin(export::read_export_page(request)).await,
         Endpoint::CloseExport => Box::pin(export::close_export(request)).await,
         Endpoint::GetHealth => Box::pin(cluster::get_health(request)).await,
-        Endpoint::GetReadiness => Box::pin(cluster::get_readiness(request)).await,
+        Endpoint::GetReadiness => Ok(Box::pin(cluster::get_readiness(request)).await),
         Endpoint::GetShards => Box::pin(cluster::get_shards(request)).await,
         Endpoint::GetMetrics => Ok(Box::pin(cluster::get_metrics(request)).await),
         Endpoint::SetMergesPaused(is_paused) => Box::pin(cluster::set_merges_paused(request, is_paused)).await,

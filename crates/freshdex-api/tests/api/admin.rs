@@ -135,3 +135,16 @@ async fn status_page_serves_its_assets_with_content_security_policy() {
         assert_eq!(server.send_request(&format!("GET {path}"), "").await.status, 200);
     }
 }
+
+#[tokio::test]
+async fn node_outside_the_cluster_is_not_ready_and_counts_no_failed_request() {
+    let server = TestServer::start().await;
+    server.lock_state().is_outside_cluster = true;
+    server.send_request("GET /_freshdex/ready", "").await.assert_error(503, "has not joined");
+    let metrics = server.send_request("GET /metrics", "").await.text;
+    assert!(metrics.contains("freshdex_cluster_reachable 0\n"), "{metrics}");
+    assert!(
+        metrics.contains("freshdex_request_failures_total{class=\"other\",reason=\"unavailable\"} 0\n"),
+        "{metrics}"
+    );
+}

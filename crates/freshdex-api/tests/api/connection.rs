@@ -137,7 +137,8 @@ async fn readiness_fails_during_shutdown_delay_while_new_connections_are_served(
     let mut server = TestServer::start_with(args).await;
     server.send_request("GET /_freshdex/ready", "").await.expect_json(200);
     server.shutdown_sender = None;
-    while server.send_request("GET /_freshdex/ready", "").await.status == 200 {}
+    let wait_until_stopping = async { while server.send_request("GET /_freshdex/ready", "").await.status == 200 {} };
+    tokio::time::timeout(Duration::from_mins(1), wait_until_stopping).await.unwrap();
     server.send_request("GET /_freshdex/ready", "").await.assert_error(503, "stopping");
     let response = server.send_request("POST /shop/_bulk", BULK).await;
     assert_eq!((response.status, response.headers["connection"].to_str().unwrap()), (200, "keep-alive"));

@@ -32,6 +32,8 @@ pub struct State {
     pub search_response: SearchResponse,
     /// The health of the next calls; then green.
     pub health_sequence: VecDeque<Health>,
+    /// Makes the cluster status list no nodes.
+    pub is_outside_cluster: bool,
 }
 
 #[derive(Default)]
@@ -196,7 +198,9 @@ impl Service for MockService {
             },
         };
         let shards = (0..2).map(create_shard).collect();
-        Ok(ClusterStatus { health, coordinator: nodes[0].clone(), term: 1, nodes, merges_paused: false, shards })
+        let coordinator = nodes[0].clone();
+        let nodes = if self.state.lock().is_outside_cluster { Vec::new() } else { nodes };
+        Ok(ClusterStatus { health, coordinator, term: 1, nodes, merges_paused: false, shards })
     }
 
     fn get_node_statistics(&self) -> NodeStatistics {
