@@ -157,7 +157,7 @@ impl Membership {
         self.nodes.get(&node_id).map_or(0, |tracker| tracker.condition.free_cache_bytes)
     }
 
-    /// Returns the members that at least two others find slow. One complaint can be about the path between the two.
+    /// Returns the members that at least two others find slow. A single report can be about the path between the two.
     pub(super) fn list_slow_members(&self) -> BTreeSet<NodeId> {
         let mut named_members = BTreeSet::new();
         let slow_peers = self.nodes.values().filter_map(|tracker| tracker.condition.slow_peer);

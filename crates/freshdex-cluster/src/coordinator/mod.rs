@@ -214,14 +214,13 @@ impl Coordinator {
         self.straggler_detector.retain_member(|node_id| self.state.members.contains_key(node_id));
         let (previous, mut slow_members) =
             (self.straggler_detector.get_straggler(), self.membership.list_slow_members());
-        // A standby can be behind because of its owner or a download, so only a straggler is blamed for that.
+        // A standby can be behind because of its owner or a download, so only a straggler counts as slow for that.
         for (key, placement) in self.state.list_placements() {
             let shard = &self.progress[&key.index_id].shards[key.shard_id as usize];
             let active_owner = placement.owner.filter(|_| shard.is_owner_active(placement));
             slow_members.extend(active_owner.into_iter().chain(previous).filter(|node_id| shard.is_behind(*node_id)));
         }
-        let slow_member = slow_members.first().copied().filter(|_| slow_members.len() == 1);
-        self.straggler_detector.record_observation(context.now, slow_member);
+        self.straggler_detector.record_observation(context.now, &slow_members);
         let straggler = self.straggler_detector.get_straggler().filter(|_| previous.is_none());
         if let Some(member) = straggler.and_then(|node_id| self.state.members.get(&node_id)) {
             context.shared.metrics.add_count(Counter::Stragglers, 1);

@@ -1,8 +1,9 @@
 //! Finds a member that keeps reporting but is far slower than the others. Every write waits for its shards.
 //!
-//! Its shards add load to other nodes, which can make those slow too. So there is one straggler at most, and none
-//! while several members are slow: moving shards does not help an overloaded cluster.
+//! Its shards add load to other nodes, which can make those slow too. So there is one straggler at most, and no new
+//! one while several members are slow: moving shards does not help an overloaded cluster.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshdex_runtime::Time;
@@ -47,12 +48,13 @@ impl StragglerDetector {
         }))
     }
 
-    /// `slow_node` is the only member that is slow now, if there is exactly one.
-    pub(super) fn record_observation(&mut self, now: Time, slow_node: Option<NodeId>) {
+    pub(super) fn record_observation(&mut self, now: Time, slow_members: &BTreeSet<NodeId>) {
         self.0.take_if(|suspect| {
             now > suspect.last_slow_time + if suspect.is_confirmed { PROBATION_PERIOD } else { MAX_EVIDENCE_GAP }
         });
-        let Some(node_id) = slow_node else { return };
+        let only_slow_member = slow_members.first().copied().filter(|_| slow_members.len() == 1);
+        let slow_straggler = self.get_straggler().filter(|node_id| slow_members.contains(node_id));
+        let Some(node_id) = slow_straggler.or(only_slow_member) else { return };
         let suspect =
             self.0.get_or_insert(Suspect { node_id, first_slow_time: now, last_slow_time: now, is_confirmed: false });
         if suspect.node_id == node_id {
@@ -81,13 +83,13 @@ impl StragglerDetector {
 mod tests {
     use super::*;
 
-    /// Observes each node for its number of seconds, and returns the straggler at the end.
-    fn find_straggler(observations: &[(Option<u64>, u32)]) -> Option<u64> {
+    /// Observes each set of slow members for its number of seconds, and returns the straggler at the end.
+    fn find_straggler(observations: &[(&[u64], u32)]) -> Option<u64> {
         let (mut detector, mut now) = (StragglerDetector(None), Time::ZERO);
-        for &(node_id, seconds) in observations {
+        for &(slow_members, seconds) in observations {
             for _ in 0..seconds * 10 {
                 now += Duration::from_millis(100);
-                detector.record_observation(now, node_id.map(NodeId));
+                detector.record_observation(now, &slow_members.iter().copied().map(NodeId).collect());
             }
         }
         detector.get_straggler().map(|node_id| node_id.0)
@@ -95,14 +97,20 @@ mod tests {
 
     #[test]
     fn interrupted_or_alternating_slowness_makes_no_straggler() {
-        assert_eq!(find_straggler(&[(Some(1), 2), (None, 1), (Some(1), 2)]), None);
-        assert_eq!(find_straggler(&[(Some(1), 2), (Some(2), 2), (Some(1), 2)]), None);
+        assert_eq!(find_straggler(&[(&[1], 2), (&[], 1), (&[1], 2)]), None);
+        assert_eq!(find_straggler(&[(&[1], 2), (&[2], 2), (&[1], 2)]), None);
     }
 
     #[test]
     fn straggler_is_not_replaced_until_its_probation_ends() {
-        assert_eq!(find_straggler(&[(Some(1), 4), (Some(2), 29)]), Some(1));
-        assert_eq!(find_straggler(&[(Some(1), 4), (Some(2), 34)]), Some(2));
-        assert_eq!(find_straggler(&[(Some(1), 4), (None, 31)]), None);
+        assert_eq!(find_straggler(&[(&[1], 4), (&[2], 29)]), Some(1));
+        assert_eq!(find_straggler(&[(&[1], 4), (&[2], 34)]), Some(2));
+        assert_eq!(find_straggler(&[(&[1], 4), (&[], 31)]), None);
+    }
+
+    #[test]
+    fn second_slow_member_prevents_a_new_straggler_but_does_not_end_a_probation() {
+        assert_eq!(find_straggler(&[(&[1, 2], 10)]), None);
+        assert_eq!(find_straggler(&[(&[2], 4), (&[1, 2], 60)]), Some(2));
     }
 }
