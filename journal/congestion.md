@@ -80,6 +80,20 @@ Local single runs at 30,000 writes/s, with clients on the other three nodes, bef
 At the full peak, a node with that duty cycle was found after 10 s, but the write p50 stayed near 1 s for the 25 s of the fault. The generator kept sending an eighth
 of its requests to that node, and a slow gateway's late prepares hold every watermark back. That explanation was not tested.
 
+## Found in review
+
+A second engineer read the changes above afterward. Each fix has a test; none was measured on a cluster.
+
+- **Excluding a standby also removed its back-pressure.** A straggler's standby keeps applying batches, and frees memtables only after it has
+  downloaded a manifest's files. If the downloads fail or stay behind, its memory has no bound. Applying its pressure again would let it stop all
+  writes, and pausing its stream would only move the bytes to the owner. It is now reopened at 64 full memtables. The limit of 12, at which
+  writes stop, would also reopen standbys that catch up normally. The test's first version filled the caches and made 1,600 tiny files,
+  so opening any standby took 16 s and exceeded its timeout; it now gives every node every shard instead.
+- **A second slow member ended the straggler's probation**, because evidence counted only while exactly one member was slow. That rule
+  now applies only to finding a straggler.
+- **Polling for a chunk that was not uploaded yet earned hedge budget**: 5% of 8 MiB for each 404. A GET now earns it for the bytes received.
+- Left: a lease record above 8 KiB, estimated at 60 shards or more, needs hedge budget like any other PUT.
+
 ## Open
 
 - **Offered 400,000 writes/s, the eight nodes fell to 125,000** within a minute. One node's HTTP threads were saturated and a standby's memtables grew.

@@ -29,6 +29,10 @@ const MAX_SOURCE_COUNT: f32 = 1500.0;
 /// until it has downloaded the next manifest's files, which include a large merge if prefetching it timed out.
 const MEMTABLES_WITHOUT_PRESSURE: u64 = 6;
 
+/// A standby that lags or is the straggler exerts no admission pressure, so it is reopened at this many full memtables.
+/// The default of 2 GiB is four times the stream that an owner retains for a standby that catches up.
+const MAX_STANDBY_MEMTABLES: u64 = 64;
+
 const PRESSURE_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct Engine {
@@ -140,6 +144,12 @@ impl Engine {
                 "flushes or merges are behind; delaying writes"
             );
         }
+    }
+
+    /// Returns whether the memtables exceed a standby's limit, and opening the announced manifest would replace some.
+    pub(super) fn exceeds_standby_memory_limit(&self) -> bool {
+        self.statistics.tiers.memtable_bytes > self.events.shared.config.freeze_bytes * MAX_STANDBY_MEMTABLES
+            && self.table.has_pending_manifest()
     }
 
     /// Returns the admission pressure: 0 while flushes and merges keep up, rising to 1 at the limits.

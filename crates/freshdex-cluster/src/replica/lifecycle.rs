@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use freshdex_core::Timestamp;
 use freshdex_core::service::Index;
-use freshdex_runtime::{Executor, Pool, TaskHandle, Time};
+use freshdex_runtime::{Executor, TaskHandle, Time};
 use freshdex_wal::{Epoch, WalWriter};
 
 use super::engine::Engine;
@@ -127,7 +127,7 @@ impl Replica {
         if let Some(engine) = self.engine.take() {
             update_tables(context, |tables| drop(tables.remove(&self.events.key)));
             // Freeing a large shard takes long enough to miss heartbeats.
-            context.shared.runtime.spawn_job(Pool::Flush, Box::new(move || drop(engine)));
+            context.shared.runtime.drop_in_background(engine);
         }
     }
 
@@ -199,6 +199,10 @@ impl Replica {
         Some((owner, self.engine.as_ref()?))
     }
 
+    pub(super) fn has_stream_backlog(&self) -> bool {
+        matches!((&self.role, &self.engine), (Role::Owner(owner), Some(engine)) if owner.stream.has_backlog(&engine.history))
+    }
+
     pub(super) fn receive_replication(&mut self, context: &Context, replication: Replication) {
         if let (Role::Standby { receiver, .. }, Some(engine)) = (&mut self.role, &mut self.engine) {
             receiver.receive_replication(context, engine, replication);
@@ -209,16 +213,23 @@ impl Replica {
         let is_current =
             self.engine.as_ref().is_some_and(|engine| engine.history.get_last_timestamp() == received_through);
         if is_current && matches!(self.role, Role::Standby { .. }) {
-            tracing::warn!(shard = ?self.events.key, "standby fell too far behind; reopening it from the manifest");
-            self.close_engine(context);
-            self.start_role(context);
+            self.reopen_standby(context, "the owner no longer has its stream");
         }
+    }
+
+    fn reopen_standby(&mut self, context: &mut Context, reason: &str) {
+        tracing::warn!(shard = ?self.events.key, reason, "standby fell too far behind; reopening it from the manifest");
+        self.close_engine(context);
+        self.start_role(context);
     }
 
     pub(super) fn poll_replica(&mut self, context: &mut Context, is_housekeeping_due: bool) {
         match self.role {
             Role::New => self.start_role(context),
             Role::Failed { retry_time } if context.now >= retry_time => self.start_role(context),
+            Role::Standby { .. } if self.engine.as_ref().is_some_and(Engine::exceeds_standby_memory_limit) => {
+                self.reopen_standby(context, "its memtables exceed the limit");
+            }
             _ => {}
         }
         let (key, Some(engine)) = (self.events.key, &mut self.engine) else { return };

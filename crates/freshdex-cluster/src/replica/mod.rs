@@ -119,9 +119,8 @@ impl ReplicaSet {
         self.replicas.values().map(|replica| replica.create_report(has_statistics, link_pressure)).collect()
     }
 
-    pub(crate) fn has_stream_backlog(&mut self) -> bool {
-        let mut owners = self.replicas.values_mut().filter_map(Replica::get_owner);
-        owners.any(|(owner, engine)| owner.stream.has_backlog(&engine.history))
+    pub(crate) fn has_stream_backlog(&self) -> bool {
+        self.replicas.values().any(Replica::has_stream_backlog)
     }
 
     /// Returns since when an owner on this node has been waiting for the store.

@@ -39,7 +39,7 @@ pub(super) async fn wait_until(shared: &Shared, mut condition: impl FnMut() -> b
 /// Runs on a standby: installs each manifest that the owner announces.
 pub(crate) async fn follow_manifests(shared: Arc<Shared>, table: Arc<Table>) {
     loop {
-        wait_until(&shared, || table.signals.lock().announced_revision > table.get_manifest().revision).await;
+        wait_until(&shared, || table.has_pending_manifest()).await;
         let adoption =
             async { table.adopt_manifest(&shared, read_manifest(&shared.transfer_store, table.key).await?).await };
         // A missing file has been replaced by a newer manifest.

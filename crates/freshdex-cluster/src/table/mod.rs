@@ -168,6 +168,11 @@ impl Table {
         shared.runtime.run_job(Pool::Flush, install).await
     }
 
+    /// Returns whether the owner has announced a manifest that is not installed here.
+    pub(crate) fn has_pending_manifest(&self) -> bool {
+        self.signals.lock().announced_revision > self.get_manifest().revision
+    }
+
     /// Installs a manifest that another node has committed.
     async fn adopt_manifest(self: &Arc<Self>, shared: &Shared, manifest: Manifest) -> Result<()> {
         let installed = self.get_manifest();

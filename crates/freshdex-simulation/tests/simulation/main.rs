@@ -13,9 +13,12 @@ mod write_groups;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use freshdex_cluster::NodeConfig;
+use freshdex_core::service::Service;
 use freshdex_simulation::cluster::{Cluster, NodeHandle, create_node_config};
 use freshdex_simulation::runner::{run_in_parallel, run_simulation};
 use freshdex_simulation::workload::Workload;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -58,9 +61,18 @@ struct Fixture {
 
 /// Runs `scenario` once per seed, then restarts all nodes with empty caches and checks the history.
 fn run_directed(seed_count: u64, topology: Topology, scenario: impl AsyncFn(&Fixture) -> Result<()> + Sync) {
+    run_directed_with_config(seed_count, topology, &create_node_config(), scenario);
+}
+
+fn run_directed_with_config(
+    seed_count: u64,
+    topology: Topology,
+    config: &NodeConfig,
+    scenario: impl AsyncFn(&Fixture) -> Result<()> + Sync,
+) {
     assert_seeds_pass(seed_count, |seed| {
         run_simulation(seed, async |random| {
-            let cluster = Cluster::start(random, create_node_config(), topology.node_count);
+            let cluster = Cluster::start(random, config.clone(), topology.node_count);
             let workload = Workload::create(cluster.clone(), topology.shard_count, topology.standby_count).await?;
             let clients = workload.start_clients(2, 100);
             sleep(SECOND).await;
@@ -87,6 +99,13 @@ impl Fixture {
             }
         }
     }
+
+    async fn sum_counters(&self, name: &'static str) -> u64 {
+        let read_counter =
+            |node: NodeHandle| node.call_node(move |node| async move { node.get_node_statistics().counters[name] });
+        join_all(self.workload.cluster.list_gateways().into_iter().map(read_counter)).await.into_iter().flatten().sum()
+    }
+
     fn choose_other_node(&self) -> NodeHandle {
         let cluster = &self.workload.cluster;
         cluster.find_node(cluster.random.choose_element(&self.other_machines)).expect("the other nodes are running")

@@ -1,10 +1,7 @@
 //! How often an owner starts its stream to a standby. Each start sends a whole window again.
 
 use anyhow::{Result, ensure};
-use freshdex_core::service::Service;
-use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::network::LinkFault;
-use futures::future::join_all;
 
 use crate::{Fixture, SECOND, Topology, run_directed};
 
@@ -13,16 +10,10 @@ const SEED_COUNT: u64 = 8;
 /// Counts the streams that all nodes start while `add_fault` acts on the standby of shard 0.
 async fn count_stream_starts(fixture: &Fixture, add_fault: impl AsyncFn(usize)) -> Result<u64> {
     let cluster = &fixture.workload.cluster;
-    let sum_counters = async || {
-        let read_counter = |node: NodeHandle| {
-            node.call_node(|node| async move { node.get_node_statistics().counters["stream_starts"] })
-        };
-        join_all(cluster.list_gateways().into_iter().map(read_counter)).await.into_iter().flatten().sum::<u64>()
-    };
     let standby = cluster.wait_until_green().await?.shards[0].standbys[0].parse()?;
-    let initial_count = sum_counters().await;
+    let initial_count = fixture.sum_counters("stream_starts").await;
     futures::join!(add_fault(standby), fixture.send_writes(&fixture.owner, 5 * SECOND));
-    Ok(sum_counters().await - initial_count)
+    Ok(fixture.sum_counters("stream_starts").await - initial_count)
 }
 
 #[test]
@@ -50,7 +41,7 @@ fn removed_standby_gets_no_stream_until_it_has_rejoined() {
             }
         };
         let start_count = count_stream_starts(fixture, add_fault).await?;
-        ensure!(start_count <= 2, "the stream started {start_count} times");
+        ensure!((1..=2).contains(&start_count), "the stream started {start_count} times");
         Ok(())
     });
 }

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use freshdex_cluster::NodeConfig;
 use freshdex_core::service::Service;
-use freshdex_simulation::cluster::NodeHandle;
+use freshdex_simulation::cluster::{NodeHandle, create_node_config};
 use freshdex_simulation::network::LinkFault;
+use freshdex_simulation::store::{ObjectKind, StoreFault};
 use tokio::time::{Instant, sleep};
 
-use crate::{Fixture, SECOND, Topology, run_directed};
+use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
 
 const TOPOLOGY: Topology = Topology { node_count: 4, shard_count: 4, standby_count: 1 };
 const SEED_COUNT: u64 = 8;
@@ -37,6 +39,16 @@ impl Fixture {
             measured.map(|call| if call.is_success { call.latency } else { Duration::MAX }).collect();
         latencies.sort_unstable();
         latencies[latencies.len() * 9 / 10]
+    }
+
+    /// Delays the messages of shard 0's standby for `duration`, and returns its machine once it is the straggler.
+    async fn make_standby_straggler(&self, duration: Duration) -> Result<usize> {
+        let (cluster, machines) = (&self.workload.cluster, self.workload.cluster.list_machines());
+        let straggler: usize = cluster.wait_until_green().await?.shards[0].standbys[0].parse()?;
+        cluster.network.add_partition(&[straggler], &machines, LinkFault::Delay(1.0, 300), duration);
+        self.measure_write_latency(straggler, 8 * SECOND).await;
+        ensure!(self.sum_counters("stragglers").await > 0, "no straggler was detected");
+        Ok(straggler)
     }
 
     /// Slows the coordinator down in even seeds, and another owner in odd ones.
@@ -117,7 +129,7 @@ fn question_that_overtakes_prepare_aborts_no_batch() {
         let count_aborts = async || {
             gateway.call_node(|node| async move { node.get_node_statistics().counters["batches_aborted"] }).await
         };
-        let abort_count = count_aborts().await;
+        let (abort_count, start_time) = (count_aborts().await.context("the gateway is running")?, Instant::now());
         // The link keeps its order, so the gateway's own questions follow its prepares.
         let (sender, receiver) = ([gateway.process.machine], [fixture.owner.process.machine]);
         for message_type in ["Prepare", "Questions"] {
@@ -126,7 +138,10 @@ fn question_that_overtakes_prepare_aborts_no_batch() {
         }
         fixture.send_writes(&gateway, SECOND / 4).await;
         sleep(2 * SECOND).await;
-        ensure!(count_aborts().await == abort_count, "a batch was aborted");
+        ensure!(count_aborts().await == Some(abort_count), "a batch was aborted");
+        let mut writes = fixture.workload.history.lock().summarize_writes();
+        writes.retain(|call| call.start_time >= start_time);
+        ensure!(!writes.is_empty() && writes.iter().all(|call| call.is_success), "a write was not acknowledged");
         Ok(())
     });
 }
@@ -135,11 +150,9 @@ fn question_that_overtakes_prepare_aborts_no_batch() {
 fn drain_does_not_wait_for_a_straggler_to_recover() {
     run_directed(SEED_COUNT, Topology { node_count: 3, shard_count: 3, standby_count: 1 }, async |fixture| {
         let (cluster, drained) = (&fixture.workload.cluster, fixture.owner.process.machine);
-        let straggler: usize = cluster.wait_until_green().await?.shards[0].standbys[0].parse()?;
         // No third replica can replace the straggler.
         cluster.list_machines().into_iter().for_each(|machine| cluster.set_cache_full(machine, true));
-        cluster.network.add_partition(&[straggler], &cluster.list_machines(), LinkFault::Delay(1.0, 300), 30 * SECOND);
-        fixture.measure_write_latency(straggler, 8 * SECOND).await;
+        let straggler = fixture.make_standby_straggler(30 * SECOND).await?;
         let drain = tokio::time::timeout(6 * SECOND, cluster.drain_node(drained));
         let (result, _) = futures::join!(drain, fixture.measure_write_latency(straggler, 6 * SECOND));
         result.context("the drain did not finish")?;
@@ -147,5 +160,26 @@ fn drain_does_not_wait_for_a_straggler_to_recover() {
         cluster.list_machines().into_iter().for_each(|machine| cluster.set_cache_full(machine, false));
         sleep(20 * SECOND).await;
         Ok(())
+    });
+}
+
+#[test]
+fn straggler_that_cannot_download_files_releases_its_memtables() {
+    let config = NodeConfig { freeze_bytes: 16 << 10, ..create_node_config() };
+    // Every node has every shard, so no other replica can replace the straggler's.
+    let topology = Topology { node_count: 3, shard_count: 3, standby_count: 2 };
+    run_directed_with_config(SEED_COUNT, topology, &config, async |fixture| {
+        let (cluster, duration) = (&fixture.workload.cluster, 15 * SECOND);
+        let machine = fixture.make_standby_straggler(duration + 8 * SECOND).await?;
+        let straggler = cluster.find_node(machine).context("the straggler is running")?;
+        let count_open_replicas =
+            || straggler.call_node(|node| async move { node.get_node_statistics().gauges["open_replicas"] });
+        ensure!(count_open_replicas().await == Some(3.0), "a standby was closed before its downloads failed");
+        cluster.store.add_rule(duration, move |request| {
+            (request.machine == machine && request.object_kind == ObjectKind::TableFile).then_some(StoreFault::Fail)
+        });
+        fixture.send_writes(&fixture.owner, duration - SECOND).await;
+        ensure!(count_open_replicas().await == Some(0.0), "a standby keeps all its memtables");
+        cluster.wait_until_green().await.map(drop)
     });
 }
