@@ -37,7 +37,7 @@ const RESOLUTION_INTERVAL: Duration = Duration::from_millis(50);
 /// again. So the prepare gets this long to arrive. The gateway's own question follows the prepare, and is not delayed.
 const PREPARE_GRACE_PERIOD: Duration = Duration::from_millis(1000);
 
-/// A new stamp matters to other shards only once its PUT has finished, so the report can wait for company.
+/// A new stamp matters to other shards only once its PUT has finished, so the report can be batched.
 const STAMP_REPORT_DELAY: Duration = Duration::from_millis(8);
 
 struct PendingPrepare {

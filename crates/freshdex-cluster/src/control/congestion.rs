@@ -32,9 +32,9 @@ impl Congestion {
     pub(super) const NONE: Self = Self { chunk_limit: MAX_CHUNK_LIMIT, write_pressure: 0.0 };
 
     pub(super) fn record_delay(&mut self, queueing_delay: Duration, has_stream_backlog: bool) {
+        let write_target_delay = if has_stream_backlog { CATCH_UP_TARGET_DELAY } else { WRITE_TARGET_DELAY };
         let (chunk_limit, headroom_factor) = match queueing_delay {
-            delay if has_stream_backlog && delay > CATCH_UP_TARGET_DELAY => (self.chunk_limit / 2, 0.9),
-            delay if delay > WRITE_TARGET_DELAY => (self.chunk_limit / 2, 0.9),
+            delay if delay > write_target_delay => (self.chunk_limit / 2, 0.9),
             delay if delay > TRANSFER_TARGET_DELAY => (self.chunk_limit / 2, 1.03),
             _ => (self.chunk_limit + 1, 1.1),
         };

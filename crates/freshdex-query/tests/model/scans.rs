@@ -45,7 +45,7 @@ fn create_view() -> (Harness, ShardView) {
     let mut definition = IndexDefinition::clone(&DEFINITION);
     definition.schema.sort_fields.clear();
     let mut harness = Harness::with_definition(Arc::new(definition), 3, ROW_COUNT);
-    harness.write_keys((0..ROW_COUNT).step_by(1), generate_write);
+    harness.write_keys(0..ROW_COUNT, generate_write);
     harness.flush_memtables();
     harness.write_keys((0..ROW_COUNT).step_by(7), generate_write);
     let view = harness.get_view(Role::Owner);

@@ -30,7 +30,7 @@ fn generate_write(generator: &mut Generator, key_index: u32) -> Write {
 /// Returns a view with a base, a run and a memtable, in which every 13th row changed after the snapshot.
 fn create_view() -> (Harness, ShardView) {
     let mut harness = Harness::new(7, ROW_COUNT);
-    harness.write_keys((0..ROW_COUNT).step_by(1), generate_write);
+    harness.write_keys(0..ROW_COUNT, generate_write);
     harness.flush_memtables();
     harness.merge_into_base();
     harness.write_keys((0..ROW_COUNT).step_by(5), generate_write);
