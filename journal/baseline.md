@@ -51,3 +51,15 @@ Short phases overstate the sustainable rate, or machines of one type differ; the
 machine, 20 s phases held the service levels at 350,000 writes/s (p99 92 ms), and a `knn` search cost 310-405 µs. On the idle one,
 45 s at 300,000 missed them (103 ms), as did one 180 s run of three at 250,000 (105 ms in one window). The generator's own p99
 delay was at most 1 ms on the second machine and 1.6-3.5 ms on the idle one.
+
+## Later series
+
+The same method, three alternating runs each. Each run continues at 250,000 writes/s.
+
+| Commit | Busy cores at 150,000 writes/s | `baseline` | Runs within the service levels, at 150,000 and 250,000 |
+|---|---|---|---|
+| `7074239` | 3.37, 3.42, 3.42 | 4.85, 5.06, 5.22 | 2 and 2; the slow windows had a p99 of 184 and 299 ms |
+| `2f0b645` | 3.56, 3.40, 3.49 | 4.94, 4.79, 5.01 | 3 and 3 |
+
+The second series is no evidence of a fix. The only guess for the slow windows, the allocator's purge, [was wrong](threads.md#who-purges) for one node.
+Its 2% more CPU time is no evidence of a regression either: the two commits did not alternate with each other.
