@@ -1,4 +1,4 @@
-//! The `store`, `dev` and `status` commands as real processes.
+//! The `store`, `dev`, `demo` and `status` commands as real processes.
 
 use std::io::{BufRead, BufReader};
 use std::net::{TcpListener, TcpStream};
@@ -144,4 +144,15 @@ fn dev_serves_status_keeps_its_keys_and_leaves_no_process() {
     assert_eq!(read_secret(), secret);
     dev.0.kill().unwrap();
     wait_until_closed(&addresses);
+}
+
+#[test]
+fn demo_reports_checked_answers_and_deletes_its_cluster() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_command(&["demo", "--rows=1000", "--write-rate=500", "--duration=2s"]);
+    let output = command.current_dir(directory.path()).env("TMPDIR", directory.path()).output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && report.contains("wrong answers   0\n"), "{output:?}");
+    assert!(report.contains(" hits\n") && !report.contains(" 0 hits\n"), "{report}");
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }

@@ -14,9 +14,19 @@ use crate::fixture::*;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn history_has_no_violation_under_every_kind_of_fault() -> Result<()> {
+    check_every_fault_kind(3).await
+}
+
+/// With 16 shards, large batches have too many participants to share their votes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateway_decisions_have_no_violation_under_every_kind_of_fault() -> Result<()> {
+    check_every_fault_kind(16).await
+}
+
+async fn check_every_fault_kind(shard_count: u32) -> Result<()> {
     let (_directory, options) = create_options(3, &["--flush-interval=1s", "--memtable-mib=1"])?;
     let mut cluster = Cluster::start(ClusterOptions { has_proxies: true, ..options }).await?;
-    let workload = start_workload(&cluster, cluster.get_clients()).await?;
+    let workload = start_workload_with_shards(&cluster, cluster.get_clients(), shard_count).await?;
     let mut kinds = FaultKind::value_variants().to_vec();
     if get_minio_binary().is_some() {
         kinds.retain(|kind| !matches!(kind, FaultKind::StoreErrors | FaultKind::StoreOutage));
