@@ -102,3 +102,6 @@ A second engineer read the changes above afterward. Each fix has a test; none wa
 - An empty machine needed 84 s for its first shard, against 58-65 s before. Its download now yields too, which may be the reason.
 - A download keeps its permits while the previous chunk is written, which delays the node's other downloads when the limit is 1.
 - A lasting rise of the round trip by 100 ms counts as congestion for about four minutes.
+- **A slow coordinator's probation can end when it resigns.** It resigns without waiting for its shards to move, but its successor continues the probation only
+  if it owns none. Seen in a 30-minute check with one node dead and one draining: the slow node took over four shards, and was found again after 3.8 s.
+  The cause is from reading the code. Storing the straggler in the lease record would cover this and a coordinator's failure, but changes a stored format.

@@ -44,3 +44,14 @@ the public API. `docs/history-checker.md` has the method and the figures.
   `4e33f35`, and found no difference. The other sent raw requests over TCP and TLS, and found that a client that was still
   sending got a connection reset instead of a 431, or instead of a refusal after `Expect: 100-continue`. The node now
   reads such input for up to 5 s before it closes.
+
+## The checker against its documentation
+
+A comparison of the documented promises with the checker's code, at `2f0b645`, found:
+
+- No test in CI crashed or partitioned a node while a batch had more than 8 participants. Only the long runs did. The process test of every fault kind now
+  also runs with 16 shards. The other option was to draw more shards in the simulation: a modified copy with 9-16 shards and batches of 40 operations passed
+  15,000 seeds. It is not committed, because it changes every seed's run, and the seeded defects would have to be found again.
+- The checker accepts an empty or reversed `knn` answer, and a search without `hits.total`. The background load checks the order and measures the recall.
+- 7.3% of the background writes got 404, against about 1.5% without faults on a larger table. None of the 11,064 that were checked was wrong. The probable cause is
+  that the generator re-creates a key only after a response, and outages delay or refuse those upserts. No run isolated it.
