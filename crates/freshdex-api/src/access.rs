@@ -52,17 +52,32 @@ impl AccessPolicy {
     pub fn new(args: &ApiArgs, listen_address: SocketAddr) -> anyhow::Result<Self> {
         let mut keys = Vec::new();
         for (index, Secret(text)) in args.api_keys.iter().enumerate() {
-            keys.push(parse_key(text).with_context(|| format!("--api-key number {} is invalid", index + 1))?);
+            keys.push(
+                parse_key(text)
+                    .with_context(|| format!("--api-key number {} is invalid", index + 1))?,
+            );
         }
         if let Some(path) = &args.api_key_file {
             let description = format!("--api-key-file {}", path.display());
-            let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {description}"))?;
-            for (index, line) in text.trim_start_matches('\u{feff}').lines().map(str::trim).enumerate() {
+            let text = std::fs::read_to_string(path)
+                .with_context(|| format!("cannot read {description}"))?;
+            for (index, line) in text
+                .trim_start_matches('\u{feff}')
+                .lines()
+                .map(str::trim)
+                .enumerate()
+            {
                 if !line.is_empty() && !line.starts_with('#') {
-                    keys.push(parse_key(line).with_context(|| format!("line {} of {description}", index + 1))?);
+                    keys.push(
+                        parse_key(line)
+                            .with_context(|| format!("line {} of {description}", index + 1))?,
+                    );
                 }
             }
-            ensure!(keys.len() > args.api_keys.len(), "{description} contains no key");
+            ensure!(
+                keys.len() > args.api_keys.len(),
+                "{description} contains no key"
+            );
         }
         let is_loopback = listen_address.ip().to_canonical().is_loopback();
         ensure!(
@@ -71,7 +86,10 @@ impl AccessPolicy {
              opt out with --allow-unauthenticated"
         );
         let checks_host = (is_loopback && keys.is_empty()) || !args.allowed_hosts.is_empty();
-        Ok(Self { keys, allowed_hosts: checks_host.then(|| args.allowed_hosts.clone()) })
+        Ok(Self {
+            keys,
+            allowed_hosts: checks_host.then(|| args.allowed_hosts.clone()),
+        })
     }
 
     /// Refuses a request that a page of another origin caused. A link may open a page if `is_page`.
@@ -79,13 +97,21 @@ impl AccessPolicy {
         if let Some((host, allowed_hosts)) = head.host.zip(self.allowed_hosts.as_ref())
             && !is_allowed_host(host, allowed_hosts)
         {
-            return Err(create_forbidden_error(format!("Host [{host:.100}] is not allowed; see --allowed-host")));
+            return Err(create_forbidden_error(format!(
+                "Host [{host:.100}] is not allowed; see --allowed-host"
+            )));
         }
-        let origin_host = head.origin.map(|origin| origin.split_once("://").map_or("?", |(_, host)| host));
-        let is_cross_site = head.sec_fetch_site.is_some_and(|site| !matches!(site, "same-origin" | "none"));
+        let origin_host = head
+            .origin
+            .map(|origin| origin.split_once("://").map_or("?", |(_, host)| host));
+        let is_cross_site = head
+            .sec_fetch_site
+            .is_some_and(|site| !matches!(site, "same-origin" | "none"));
         let is_link = is_page && head.sec_fetch_dest == Some("document");
         if (origin_host.is_some() && origin_host != head.host) || (is_cross_site && !is_link) {
-            return Err(create_forbidden_error("cross-origin requests are not allowed".to_owned()));
+            return Err(create_forbidden_error(
+                "cross-origin requests are not allowed".to_owned(),
+            ));
         }
         Ok(())
     }
@@ -95,10 +121,17 @@ impl AccessPolicy {
         if self.keys.is_empty() {
             return Ok(Role::Admin);
         }
-        let secret = head.authorization.and_then(parse_authorization).unwrap_or_default();
-        let matching_keys = self.keys.iter().filter(|(_, Secret(key))| key.as_bytes().ct_eq(&secret).into());
+        let secret = head
+            .authorization
+            .and_then(parse_authorization)
+            .unwrap_or_default();
+        let matching_keys = self
+            .keys
+            .iter()
+            .filter(|(_, Secret(key))| key.as_bytes().ct_eq(&secret).into());
         matching_keys.map(|(role, _)| *role).max().ok_or_else(|| {
-            let reason = "missing or invalid API key: send it as a Bearer token or as the Basic password";
+            let reason =
+                "missing or invalid API key: send it as a Bearer token or as the Basic password";
             ApiError::new(StatusCode::UNAUTHORIZED, "security_exception", reason)
         })
     }
@@ -109,7 +142,8 @@ pub fn check_role(role: Role, required_role: Role) -> Result<(), ApiError> {
     if role >= required_role {
         return Ok(());
     }
-    let reason = format!("the request needs role [{required_role:?}], and the key has role [{role:?}]");
+    let reason =
+        format!("the request needs role [{required_role:?}], and the key has role [{role:?}]");
     Err(create_forbidden_error(reason.to_lowercase()))
 }
 
@@ -141,7 +175,9 @@ fn parse_authorization(header: &str) -> Option<Vec<u8>> {
         decoded.drain(..=memchr::memchr(b':', &decoded)?);
         return Some(decoded);
     }
-    scheme.eq_ignore_ascii_case("bearer").then(|| credentials.trim().into())
+    scheme
+        .eq_ignore_ascii_case("bearer")
+        .then(|| credentials.trim().into())
 }
 
 fn is_allowed_host(host: &str, allowed_hosts: &[String]) -> bool {
@@ -152,5 +188,7 @@ fn is_allowed_host(host: &str, allowed_hosts: &[String]) -> bool {
     let name = name.unwrap_or_default();
     name.parse::<IpAddr>().is_ok()
         || name.eq_ignore_ascii_case("localhost")
-        || allowed_hosts.iter().any(|allowed_name| allowed_name.eq_ignore_ascii_case(name))
+        || allowed_hosts
+            .iter()
+            .any(|allowed_name| allowed_name.eq_ignore_ascii_case(name))
 }

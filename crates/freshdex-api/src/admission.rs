@@ -66,10 +66,13 @@ impl ReadAdmission {
     fn admit_read(&mut self) -> Result<()> {
         if self.is_shedding && self.mean_read_time * self.pass_read_count >= self.pass_read_limit {
             self.window.refused_count += 1;
-            return Err(Error::overloaded("the node receives more requests than its HTTP threads can serve"));
+            return Err(Error::overloaded(
+                "the node receives more requests than its HTTP threads can serve",
+            ));
         }
         if self.in_flight_count >= MAX_READS_PER_THREAD {
-            let message = format!("the HTTP thread has its limit of {MAX_READS_PER_THREAD} reads in flight");
+            let message =
+                format!("the HTTP thread has its limit of {MAX_READS_PER_THREAD} reads in flight");
             return Err(Error::overloaded(message));
         }
         self.in_flight_count += 1;
@@ -82,19 +85,31 @@ impl ReadAdmission {
     pub fn finish_pass(&mut self, now: Instant, duration: Duration) {
         (self.pass_read_count, self.pass_read_limit) = (0, READ_TIME_PER_PASS.max(duration / 4));
         self.window.pass_time += duration;
-        self.window.long_pass_time += if duration > LONG_PASS_DURATION { duration } else { Duration::ZERO };
+        self.window.long_pass_time += if duration > LONG_PASS_DURATION {
+            duration
+        } else {
+            Duration::ZERO
+        };
         let elapsed = now - self.window_start_time;
         if elapsed < WINDOW_DURATION {
             return;
         }
         let window = std::mem::take(&mut self.window);
         self.window_start_time = now;
-        self.mean_read_time = window.read_time.checked_div(window.admitted_count).unwrap_or(self.mean_read_time);
+        self.mean_read_time = window
+            .read_time
+            .checked_div(window.admitted_count)
+            .unwrap_or(self.mean_read_time);
         let has_backlog = !self.is_shedding && window.long_pass_time > elapsed / 2;
-        self.backlog_period = if has_backlog { self.backlog_period + elapsed } else { Duration::ZERO };
-        let has_refusals = window.refused_count * NEGLIGIBLE_REFUSAL_DIVISOR > window.admitted_count;
-        let is_shedding =
-            self.backlog_period > STANDING_QUEUE_PERIOD || (has_refusals && window.pass_time > elapsed / 4);
+        self.backlog_period = if has_backlog {
+            self.backlog_period + elapsed
+        } else {
+            Duration::ZERO
+        };
+        let has_refusals =
+            window.refused_count * NEGLIGIBLE_REFUSAL_DIVISOR > window.admitted_count;
+        let is_shedding = self.backlog_period > STANDING_QUEUE_PERIOD
+            || (has_refusals && window.pass_time > elapsed / 4);
         if std::mem::replace(&mut self.is_shedding, is_shedding) != is_shedding && is_shedding {
             tracing::warn!(backlog_period = ?self.backlog_period, "an HTTP thread is overloaded and sheds reads");
         }
@@ -107,11 +122,17 @@ pub struct ReadPermit<'a>(&'a RefCell<ReadAdmission>);
 impl<'a> ReadPermit<'a> {
     /// Fails as `Overloaded` if the read is refused.
     pub fn acquire_permit(admission: &'a RefCell<ReadAdmission>) -> Result<Self> {
-        admission.borrow_mut().admit_read().map(|()| Self(admission))
+        admission
+            .borrow_mut()
+            .admit_read()
+            .map(|()| Self(admission))
     }
 
     /// Runs `read`, and records the time of its polls.
-    pub fn measure_read<F: Future>(&self, mut read: Pin<&mut F>) -> impl Future<Output = F::Output> {
+    pub fn measure_read<F: Future>(
+        &self,
+        mut read: Pin<&mut F>,
+    ) -> impl Future<Output = F::Output> {
         poll_fn(move |context| {
             let start_time = Instant::now();
             let poll = read.as_mut().poll(context);
@@ -153,7 +174,12 @@ mod tests {
     impl ThreadModel {
         fn new() -> Self {
             let now = Instant::now();
-            Self { admission: ReadAdmission::new(now), now, next_arrival_time: now, write_time: Duration::ZERO }
+            Self {
+                admission: ReadAdmission::new(now),
+                now,
+                next_arrival_time: now,
+                write_time: Duration::ZERO,
+            }
         }
 
         fn stall_thread(&mut self, duration: Duration) {
@@ -162,7 +188,8 @@ mod tests {
         }
 
         fn offer_load(&mut self, utilization: f64, seconds: u64) -> Totals {
-            let (end_time, mut totals) = (self.now + Duration::from_secs(seconds), Totals::default());
+            let (end_time, mut totals) =
+                (self.now + Duration::from_secs(seconds), Totals::default());
             while self.now < end_time {
                 let start_time = self.now.max(self.next_arrival_time);
                 self.now = start_time + self.write_time;
@@ -192,7 +219,11 @@ mod tests {
             for _stall in 0..3 {
                 assert_eq!(model.offer_load(utilization, 1).refused_count, 0);
                 model.stall_thread(Duration::from_millis(stall_millis));
-                assert_eq!(model.offer_load(utilization, 4).refused_count, 0, "{utilization} {stall_millis}");
+                assert_eq!(
+                    model.offer_load(utilization, 4).refused_count,
+                    0,
+                    "{utilization} {stall_millis}"
+                );
             }
         }
     }
@@ -204,7 +235,10 @@ mod tests {
             model.offer_load(utilization, 8);
             let totals = model.offer_load(utilization, 5);
             assert!(totals.max_delay <= LONG_PASS_DURATION, "{totals:?}");
-            assert!(READ_COST * totals.admitted_count > Duration::from_secs(5).mul_f64(0.85), "{totals:?}");
+            assert!(
+                READ_COST * totals.admitted_count > Duration::from_secs(5).mul_f64(0.85),
+                "{totals:?}"
+            );
             model.offer_load(0.5, 1);
             model.stall_thread(Duration::from_millis(300));
             assert_eq!(model.offer_load(0.5, 3).refused_count, 0);
@@ -213,17 +247,25 @@ mod tests {
 
     #[test]
     fn writes_that_delay_every_read_do_not_starve_reads() {
-        let mut model = ThreadModel { write_time: Duration::from_millis(200), ..ThreadModel::new() };
+        let mut model = ThreadModel {
+            write_time: Duration::from_millis(200),
+            ..ThreadModel::new()
+        };
         model.offer_load(1.0, 8);
         let totals = model.offer_load(1.0, 5);
-        assert!(totals.refused_count > 0 && READ_COST * totals.admitted_count > Duration::from_secs(1), "{totals:?}");
+        assert!(
+            totals.refused_count > 0 && READ_COST * totals.admitted_count > Duration::from_secs(1),
+            "{totals:?}"
+        );
     }
 
     #[test]
     fn read_beyond_in_flight_limit_is_refused_until_permit_is_dropped() {
         let admission = RefCell::new(ReadAdmission::new(Instant::now()));
         let acquire_permit = || ReadPermit::acquire_permit(&admission);
-        let mut permits: Vec<_> = (0..MAX_READS_PER_THREAD).map(|_| acquire_permit().unwrap()).collect();
+        let mut permits: Vec<_> = (0..MAX_READS_PER_THREAD)
+            .map(|_| acquire_permit().unwrap())
+            .collect();
         assert!(acquire_permit().is_err());
         permits.pop();
         assert!(acquire_permit().is_ok());

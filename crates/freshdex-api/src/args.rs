@@ -20,7 +20,11 @@ use crate::access::{AccessPolicy, Secret};
 pub struct ApiArgs {
     /// An API key, where ROLE is read, write or admin. Repeatable. Other local users can read command lines, so
     /// prefer the variable (comma-separated) or --api-key-file
-    #[arg(long = "api-key", env = "FRESHDEX_API_KEYS", value_name = "ROLE:SECRET")]
+    #[arg(
+        long = "api-key",
+        env = "FRESHDEX_API_KEYS",
+        value_name = "ROLE:SECRET"
+    )]
     #[arg(value_delimiter = ',', hide_env_values = true)]
     pub api_keys: Vec<Secret>,
 
@@ -34,28 +38,58 @@ pub struct ApiArgs {
 
     /// A name to accept in the Host header besides localhost and IP addresses. Repeatable. Without this option, only
     /// a loopback listener without API keys checks the header
-    #[arg(long = "allowed-host", env = "FRESHDEX_ALLOWED_HOSTS", value_name = "NAME", value_delimiter = ',')]
+    #[arg(
+        long = "allowed-host",
+        env = "FRESHDEX_ALLOWED_HOSTS",
+        value_name = "NAME",
+        value_delimiter = ','
+    )]
     pub allowed_hosts: Vec<String>,
 
     /// Serve HTTPS with this PEM certificate chain
-    #[arg(long, env = "FRESHDEX_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_private_key")]
+    #[arg(
+        long,
+        env = "FRESHDEX_TLS_CERTIFICATE",
+        value_name = "FILE",
+        requires = "tls_private_key"
+    )]
     pub tls_certificate: Option<PathBuf>,
 
     /// The PEM private key of --tls-certificate
-    #[arg(long, env = "FRESHDEX_TLS_PRIVATE_KEY", value_name = "FILE", requires = "tls_certificate")]
+    #[arg(
+        long,
+        env = "FRESHDEX_TLS_PRIVATE_KEY",
+        value_name = "FILE",
+        requires = "tls_certificate"
+    )]
     pub tls_private_key: Option<PathBuf>,
 
     /// The largest _bulk body, before and after decompression; a larger one gets 413
-    #[arg(long, env = "FRESHDEX_MAX_BODY_MIB", value_name = "MIB", default_value_t = 100)]
+    #[arg(
+        long,
+        env = "FRESHDEX_MAX_BODY_MIB",
+        value_name = "MIB",
+        default_value_t = 100
+    )]
     pub max_body_mib: u32,
 
     /// The total size of the bodies of unanswered requests, and separately that of unsent responses to reads; beyond
     /// it, requests get 429
-    #[arg(long, env = "FRESHDEX_MAX_IN_FLIGHT_MIB", value_name = "MIB", default_value_t = 512)]
+    #[arg(
+        long,
+        env = "FRESHDEX_MAX_IN_FLIGHT_MIB",
+        value_name = "MIB",
+        default_value_t = 512
+    )]
     pub max_in_flight_mib: u32,
 
     /// The number of open client connections; further ones wait in the listen backlog
-    #[arg(long, env = "FRESHDEX_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 32_768)]
+    #[arg(
+        long,
+        env = "FRESHDEX_MAX_CONNECTIONS",
+        value_name = "COUNT",
+        default_value_t = 32_768
+    )]
     pub max_connections: u32,
 
     /// Close a connection that has not sent complete request headers this long after its last response
@@ -78,8 +112,10 @@ pub struct ApiArgs {
 /// The default of each option, whatever the environment variables are.
 impl Default for ApiArgs {
     fn default() -> Self {
-        let command = Self::augment_args(Command::new("defaults")).mut_args(|argument| argument.env(None));
-        Self::from_arg_matches(&command.get_matches_from(["defaults"])).expect("no option is required")
+        let command =
+            Self::augment_args(Command::new("defaults")).mut_args(|argument| argument.env(None));
+        Self::from_arg_matches(&command.get_matches_from(["defaults"]))
+            .expect("no option is required")
     }
 }
 
@@ -88,12 +124,16 @@ impl ApiArgs {
     pub fn validate(&self, listen_address: SocketAddr) -> anyhow::Result<()> {
         ensure!(self.max_connections > 0, "--max-connections must not be 0");
         ensure!(
-            (1..2048).contains(&self.max_body_mib) && self.max_in_flight_mib / 2 >= self.max_body_mib,
+            (1..2048).contains(&self.max_body_mib)
+                && self.max_in_flight_mib / 2 >= self.max_body_mib,
             "--max-body-mib {} must be from 1 to 2047 and at most half of --max-in-flight-mib {}",
             self.max_body_mib,
             self.max_in_flight_mib
         );
-        for (option, timeout) in [("--idle-timeout", self.idle_timeout), ("--body-timeout", self.body_timeout)] {
+        for (option, timeout) in [
+            ("--idle-timeout", self.idle_timeout),
+            ("--body-timeout", self.body_timeout),
+        ] {
             ensure!(
                 !timeout.is_zero() && timeout <= Duration::from_hours(24),
                 "{option} must be above 0 and at most 24h"
@@ -105,19 +145,27 @@ impl ApiArgs {
     }
 
     pub(crate) fn load_tls_acceptor(&self) -> anyhow::Result<Option<TlsAcceptor>> {
-        let (Some(certificate_path), Some(key_path)) = (&self.tls_certificate, &self.tls_private_key) else {
+        let (Some(certificate_path), Some(key_path)) =
+            (&self.tls_certificate, &self.tls_private_key)
+        else {
             return Ok(None);
         };
         let certificates = CertificateDer::pem_file_iter(certificate_path)
             .and_then(Iterator::collect)
-            .with_context(|| format!("cannot read --tls-certificate {}", certificate_path.display()))?;
+            .with_context(|| {
+                format!(
+                    "cannot read --tls-certificate {}",
+                    certificate_path.display()
+                )
+            })?;
         let private_key = PrivateKeyDer::from_pem_file(key_path)
             .with_context(|| format!("cannot read --tls-private-key {}", key_path.display()))?;
-        let config = ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(certificates, private_key)
-            .context("--tls-certificate and --tls-private-key are not a valid pair")?;
+        let config =
+            ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
+                .with_safe_default_protocol_versions()?
+                .with_no_client_auth()
+                .with_single_cert(certificates, private_key)
+                .context("--tls-certificate and --tls-private-key are not a valid pair")?;
         Ok(Some(Arc::new(config).into()))
     }
 }

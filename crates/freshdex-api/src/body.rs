@@ -31,8 +31,15 @@ impl BodyReservation {
     /// Grows the reservation to at least `size_bytes`.
     fn reserve_bytes(&mut self, size_bytes: u64) -> Result<(), ApiError> {
         if size_bytes > self.size_limit_bytes {
-            let reason = format!("request body exceeds the limit of {} bytes", self.size_limit_bytes);
-            return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "content_too_long_exception", reason));
+            let reason = format!(
+                "request body exceeds the limit of {} bytes",
+                self.size_limit_bytes
+            );
+            return Err(ApiError::new(
+                StatusCode::PAYLOAD_TOO_LARGE,
+                "content_too_long_exception",
+                reason,
+            ));
         }
         Ok(self.reservation.reserve_bytes(size_bytes)?)
     }
@@ -71,10 +78,14 @@ impl BodyReader {
         }
         let declared_bytes = connection.get_declared_bytes();
         let is_compressed = is_gzip(head.content_encoding)?;
-        let mut reservation = BodyReservation { reservation: self.budget.create_reservation(), size_limit_bytes };
+        let mut reservation = BodyReservation {
+            reservation: self.budget.create_reservation(),
+            size_limit_bytes,
+        };
         reservation.reserve_bytes(declared_bytes)?;
-        let bytes =
-            tokio::time::timeout(self.timeout, collect_parts(connection, &mut reservation)).await.map_err(|_| {
+        let bytes = tokio::time::timeout(self.timeout, collect_parts(connection, &mut reservation))
+            .await
+            .map_err(|_| {
                 let reason = format!("request body did not arrive within {:?}", self.timeout);
                 ApiError::new(StatusCode::REQUEST_TIMEOUT, "timeout_exception", reason)
             })??;
@@ -87,7 +98,11 @@ impl BodyReader {
         }
         // The size after decompression is unknown, so a small body takes its first step here and the rest on a worker.
         let is_small = bytes.len() <= MAX_INLINE_BYTES;
-        let mut inflater = Inflater { decoder: MultiGzDecoder::new(bytes.reader()), inflated: Vec::new(), reservation };
+        let mut inflater = Inflater {
+            decoder: MultiGzDecoder::new(bytes.reader()),
+            inflated: Vec::new(),
+            reservation,
+        };
         if is_small && !inflater.inflate_step()? {
             return Ok(inflater.into_body());
         }
@@ -119,9 +134,13 @@ pub async fn discard_body(connection: &mut Connection) {
     _ = tokio::time::timeout(DISCARD_TIMEOUT, connection.discard_body()).await;
 }
 
-async fn collect_parts(connection: &mut Connection, reservation: &mut BodyReservation) -> Result<Bytes, ApiError> {
+async fn collect_parts(
+    connection: &mut Connection,
+    reservation: &mut BodyReservation,
+) -> Result<Bytes, ApiError> {
     let mut buffer = Vec::new();
-    let create_error = |error| ApiError::illegal_argument(format!("cannot read request body: {error}"));
+    let create_error =
+        |error| ApiError::illegal_argument(format!("cannot read request body: {error}"));
     while let Some(part) = connection.read_body_part().await.map_err(create_error)? {
         reservation.reserve_bytes((buffer.len() + part.len()) as u64)?;
         if buffer.is_empty() && connection.is_body_finished() {
@@ -141,8 +160,14 @@ struct Inflater {
 impl Inflater {
     /// Decompresses and reserves up to [`MAX_INLINE_BYTES`], and returns whether more can follow.
     fn inflate_step(&mut self) -> Result<bool, ApiError> {
-        let step_bytes = (self.decoder.by_ref().take(MAX_INLINE_BYTES as u64).read_to_end(&mut self.inflated))
-            .map_err(|error| ApiError::illegal_argument(format!("request body is not valid gzip: {error}")))?;
+        let step_bytes = (self
+            .decoder
+            .by_ref()
+            .take(MAX_INLINE_BYTES as u64)
+            .read_to_end(&mut self.inflated))
+        .map_err(|error| {
+            ApiError::illegal_argument(format!("request body is not valid gzip: {error}"))
+        })?;
         self.reservation.reserve_bytes(self.inflated.len() as u64)?;
         Ok(step_bytes == MAX_INLINE_BYTES)
     }
@@ -157,22 +182,41 @@ fn is_gzip(content_encoding: Option<&str>) -> Result<bool, ApiError> {
         None | Some("identity") => Ok(false),
         Some("gzip" | "x-gzip") => Ok(true),
         Some(encoding) => {
-            let reason = format!("Content-Encoding [{encoding:.100}] is not supported, expected gzip");
-            Err(ApiError::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "illegal_argument_exception", reason))
+            let reason =
+                format!("Content-Encoding [{encoding:.100}] is not supported, expected gzip");
+            Err(ApiError::new(
+                StatusCode::UNSUPPORTED_MEDIA_TYPE,
+                "illegal_argument_exception",
+                reason,
+            ))
         }
     }
 }
 
 /// Requires a JSON media type, which a web page cannot send to another origin without a CORS preflight.
 fn check_content_type(content_type: &str) -> Result<(), ApiError> {
-    let media_type = content_type.split(';').next().unwrap_or_default().trim_ascii();
+    let media_type = content_type
+        .split(';')
+        .next()
+        .unwrap_or_default()
+        .trim_ascii();
     let subtype = media_type.rsplit(['/', '+']).next().unwrap_or_default();
-    let is_json = ["json", "x-ndjson", "ndjson"].iter().any(|name| name.eq_ignore_ascii_case(subtype));
-    if is_json && media_type.get(..12).is_some_and(|prefix| prefix.eq_ignore_ascii_case("application/")) {
+    let is_json = ["json", "x-ndjson", "ndjson"]
+        .iter()
+        .any(|name| name.eq_ignore_ascii_case(subtype));
+    if is_json
+        && media_type
+            .get(..12)
+            .is_some_and(|prefix| prefix.eq_ignore_ascii_case("application/"))
+    {
         return Ok(());
     }
     let reason = format!(
         "Content-Type [{content_type:.100}] is not supported, expected application/json or application/x-ndjson"
     );
-    Err(ApiError::new(StatusCode::NOT_ACCEPTABLE, "illegal_argument_exception", reason))
+    Err(ApiError::new(
+        StatusCode::NOT_ACCEPTABLE,
+        "illegal_argument_exception",
+        reason,
+    ))
 }

@@ -26,7 +26,11 @@ pub struct MemoryBudget {
 
 impl MemoryBudget {
     pub fn new(description: &'static str, limit_mib: u32) -> Arc<Self> {
-        Arc::new(Self { description, limit_bytes: u64::from(limit_mib) << 20, used_bytes: AtomicU64::new(0) })
+        Arc::new(Self {
+            description,
+            limit_bytes: u64::from(limit_mib) << 20,
+            used_bytes: AtomicU64::new(0),
+        })
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -35,7 +39,10 @@ impl MemoryBudget {
 
     /// Returns an empty reservation.
     pub fn create_reservation(self: &Arc<Self>) -> Reservation {
-        Reservation { budget: self.clone(), reserved_bytes: 0 }
+        Reservation {
+            budget: self.clone(),
+            reserved_bytes: 0,
+        }
     }
 
     /// Returns `response` with a reservation that lasts until its last byte is sent or its connection closes.
@@ -54,7 +61,10 @@ impl MemoryBudget {
         }
         let mut reservation = self.create_reservation();
         reservation.reserve_bytes(response.len() as u64)?;
-        Ok(Bytes::from_owner(ReservedBytes { bytes: response, _reservation: reservation }))
+        Ok(Bytes::from_owner(ReservedBytes {
+            bytes: response,
+            _reservation: reservation,
+        }))
     }
 
     fn get_large_limit_bytes(&self) -> u64 {
@@ -81,8 +91,13 @@ impl Reservation {
             return Ok(());
         }
         let is_large = size_bytes > LARGE_RESERVATION_BYTES;
-        let limit_bytes = if is_large { budget.get_large_limit_bytes() } else { budget.limit_bytes };
-        let add_bytes = |used_bytes: u64| Some(used_bytes + added_bytes).filter(|sum| *sum <= limit_bytes);
+        let limit_bytes = if is_large {
+            budget.get_large_limit_bytes()
+        } else {
+            budget.limit_bytes
+        };
+        let add_bytes =
+            |used_bytes: u64| Some(used_bytes + added_bytes).filter(|sum| *sum <= limit_bytes);
         budget.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes).map_err(|used_bytes| {
             Error::overloaded(format!(
                 "{added_bytes} more bytes and {used_bytes} bytes in flight exceed the budget of {limit_bytes} bytes \
@@ -97,7 +112,9 @@ impl Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.budget.used_bytes.fetch_sub(self.reserved_bytes, Ordering::Relaxed);
+        self.budget
+            .used_bytes
+            .fetch_sub(self.reserved_bytes, Ordering::Relaxed);
     }
 }
 
@@ -113,7 +130,11 @@ pub struct SourceQuota<'a> {
 
 impl<'a> SourceQuota<'a> {
     pub fn new(budget: &'a Arc<MemoryBudget>, row_count: usize) -> Result<Self> {
-        let mut quota = Self { budget, limit_bytes: MIN_SOURCE_LIMIT_BYTES, reservation: None };
+        let mut quota = Self {
+            budget,
+            limit_bytes: MIN_SOURCE_LIMIT_BYTES,
+            reservation: None,
+        };
         let expected_bytes = row_count as u64 * EXPECTED_ROW_BYTES;
         if expected_bytes > quota.limit_bytes {
             quota.reserve_limit(expected_bytes)?;
@@ -147,6 +168,8 @@ impl<'a> SourceQuota<'a> {
 
     fn reserve_limit(&mut self, limit_bytes: u64) -> Result<()> {
         self.limit_bytes = limit_bytes.min(self.budget.get_max_source_bytes());
-        self.reservation.get_or_insert_with(|| self.budget.create_reservation()).reserve_bytes(2 * self.limit_bytes)
+        self.reservation
+            .get_or_insert_with(|| self.budget.create_reservation())
+            .reserve_bytes(2 * self.limit_bytes)
     }
 }

@@ -40,7 +40,11 @@ pub struct Api {
 }
 
 impl Api {
-    pub fn new(service: Arc<dyn Service>, args: &ApiArgs, listen_address: SocketAddr) -> anyhow::Result<Self> {
+    pub fn new(
+        service: Arc<dyn Service>,
+        args: &ApiArgs,
+        listen_address: SocketAddr,
+    ) -> anyhow::Result<Self> {
         Ok(Self {
             service,
             metrics: Metrics::new(),
@@ -60,14 +64,22 @@ impl Api {
     ) -> Response {
         let start_time = Instant::now();
         let mut class = RequestClass::Other;
-        let result = self.run_request(head, connection, admission, start_time, &mut class).await;
-        self.metrics.record_request(class, start_time.elapsed(), result.as_ref().err().map(|error| error.status));
+        let result = self
+            .run_request(head, connection, admission, start_time, &mut class)
+            .await;
+        self.metrics.record_request(
+            class,
+            start_time.elapsed(),
+            result.as_ref().err().map(|error| error.status),
+        );
         let error = match result {
             Ok(response) => return response,
             Err(error) => error,
         };
         match error.status {
-            StatusCode::INTERNAL_SERVER_ERROR => tracing::error!(?class, reason = ?error.reason, "request failed"),
+            StatusCode::INTERNAL_SERVER_ERROR => {
+                tracing::error!(?class, reason = ?error.reason, "request failed")
+            }
             StatusCode::REQUEST_TIMEOUT => return error.to_response(),
             _ => {}
         }
@@ -84,7 +96,9 @@ impl Api {
         class: &mut RequestClass,
     ) -> Result<Response, ApiError> {
         let route = resolve_route(head.method, head.path);
-        let is_page = route.as_ref().is_ok_and(|route| matches!(route.endpoint, Endpoint::GetAsset(_)));
+        let is_page = route
+            .as_ref()
+            .is_ok_and(|route| matches!(route.endpoint, Endpoint::GetAsset(_)));
         self.access_policy.check_origin(head, is_page)?;
         let role = self.access_policy.authenticate_request(head)?;
         let route = route?;
@@ -92,17 +106,39 @@ impl Api {
         *class = RequestClass::from_endpoint(endpoint);
         check_role(role, endpoint.get_required_role())?;
 
-        let parameters = Parameters::parse_query(head.query, endpoint.list_parameters(), head.path)?;
+        let parameters =
+            Parameters::parse_query(head.query, endpoint.list_parameters(), head.path)?;
         let is_pretty = parameters.get_flag("pretty")?;
-        let filter_path = parameters.find_text("filter_path").map(FilterPath::parse_parameter).transpose()?;
-        let size_limit_bytes = if endpoint == Endpoint::Bulk { self.max_bulk_bytes } else { MAX_SMALL_BODY_BYTES };
+        let filter_path = parameters
+            .find_text("filter_path")
+            .map(FilterPath::parse_parameter)
+            .transpose()?;
+        let size_limit_bytes = if endpoint == Endpoint::Bulk {
+            self.max_bulk_bytes
+        } else {
+            MAX_SMALL_BODY_BYTES
+        };
         if matches!(endpoint, Endpoint::Bulk | Endpoint::WriteDocument(_)) {
             self.service.check_write_admission()?;
         }
-        let read_permit = endpoint.is_read().then(|| ReadPermit::acquire_permit(admission)).transpose()?;
-        let (body, _reservation) = self.body_reader.read_body(head, connection, size_limit_bytes).await?;
+        let read_permit = endpoint
+            .is_read()
+            .then(|| ReadPermit::acquire_permit(admission))
+            .transpose()?;
+        let (body, _reservation) = self
+            .body_reader
+            .read_body(head, connection, size_limit_bytes)
+            .await?;
 
-        let mut request = Request { api: self, route, parameters, filter_path, body, start_time, class };
+        let mut request = Request {
+            api: self,
+            route,
+            parameters,
+            filter_path,
+            body,
+            start_time,
+            class,
+        };
         let mut response = match (&read_permit, pin!(run_handler(&mut request))) {
             (Some(permit), handler) => permit.measure_read(handler).await?,
             (None, handler) => handler.await?,
@@ -114,7 +150,10 @@ impl Api {
                 reformat_json(&mut response, filter_path.as_ref(), is_pretty);
                 Ok(response)
             };
-            response = self.body_reader.run_sized_work(size_bytes, reformat).await?;
+            response = self
+                .body_reader
+                .run_sized_work(size_bytes, reformat)
+                .await?;
         }
         // A 429 promises that nothing was applied, so only the response to a read can be refused.
         if read_permit.is_some() {
@@ -127,11 +166,15 @@ impl Api {
 /// Applies `filter_path` and `pretty`. The request has taken effect by now, so a response that embeds a source at the
 /// nesting limit, and so exceeds that limit, is sent unchanged instead of failing.
 fn reformat_json(response: &mut Response, filter_path: Option<&FilterPath>, is_pretty: bool) {
-    let Ok(mut value) = decode_text(&response.body).and_then(JsonValue::parse_text) else { return };
+    let Ok(mut value) = decode_text(&response.body).and_then(JsonValue::parse_text) else {
+        return;
+    };
     if let Some(filter_path) = filter_path {
         filter_path.filter_response(&mut value);
     }
     let mut output = JsonBuffer::with_capacity(response.body.len());
-    output.push_value(&value, is_pretty.then_some(0)).push_raw(if is_pretty { "\n" } else { "" });
+    output
+        .push_value(&value, is_pretty.then_some(0))
+        .push_raw(if is_pretty { "\n" } else { "" });
     response.body = output.into_bytes();
 }

@@ -18,37 +18,67 @@ pub struct ApiError {
 
 impl ApiError {
     #[cold]
-    pub(crate) fn new(status: StatusCode, error_type: &'static str, reason: impl Into<String>) -> Self {
-        Self { status, error_type, reason: reason.into() }
+    pub(crate) fn new(
+        status: StatusCode,
+        error_type: &'static str,
+        reason: impl Into<String>,
+    ) -> Self {
+        Self {
+            status,
+            error_type,
+            reason: reason.into(),
+        }
     }
 
     pub(crate) fn illegal_argument(reason: impl Into<String>) -> Self {
-        Self::new(StatusCode::BAD_REQUEST, "illegal_argument_exception", reason)
+        Self::new(
+            StatusCode::BAD_REQUEST,
+            "illegal_argument_exception",
+            reason,
+        )
     }
 
     pub(crate) fn failed_validation(reason: impl Into<String>) -> Self {
-        Self::new(StatusCode::BAD_REQUEST, "action_request_validation_exception", reason)
+        Self::new(
+            StatusCode::BAD_REQUEST,
+            "action_request_validation_exception",
+            reason,
+        )
     }
 
     pub(crate) fn missing_body() -> Self {
-        Self::new(StatusCode::BAD_REQUEST, "parse_exception", "request body is required")
+        Self::new(
+            StatusCode::BAD_REQUEST,
+            "parse_exception",
+            "request body is required",
+        )
     }
 
     pub(crate) fn node_stopping() -> Self {
-        Self::new(StatusCode::SERVICE_UNAVAILABLE, "node_closed_exception", "the node is stopping; use another node")
+        Self::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "node_closed_exception",
+            "the node is stopping; use another node",
+        )
     }
 
     /// Converts `error`, and gives an invalid request the type `error_type`.
     pub(crate) fn with_type(error_type: &'static str, error: Error) -> Self {
         match error.kind {
-            ErrorKind::InvalidRequest => Self::new(StatusCode::BAD_REQUEST, error_type, error.message),
+            ErrorKind::InvalidRequest => {
+                Self::new(StatusCode::BAD_REQUEST, error_type, error.message)
+            }
             _ => error.into(),
         }
     }
 
     /// Appends `"type":...,"reason":...`.
     pub(crate) fn write_cause(&self, output: &mut JsonBuffer) {
-        output.push_raw(r#""type":"#).push_string(self.error_type).push_raw(r#","reason":"#).push_string(&self.reason);
+        output
+            .push_raw(r#""type":"#)
+            .push_string(self.error_type)
+            .push_raw(r#","reason":"#)
+            .push_string(&self.reason);
     }
 
     /// Appends `"error":{...}` with a root cause.
@@ -61,7 +91,10 @@ impl ApiError {
     /// Appends the whole error body.
     pub(crate) fn write_body(&self, output: &mut JsonBuffer) {
         self.write_error_member(output.push_raw("{"));
-        output.push_raw(r#","status":"#).push_integer(self.status.as_u16()).push_raw("}");
+        output
+            .push_raw(r#","status":"#)
+            .push_integer(self.status.as_u16())
+            .push_raw("}");
     }
 
     pub(crate) fn to_response(&self) -> Response {
@@ -70,7 +103,10 @@ impl ApiError {
         let mut response = output.into_response(self.status);
         let (name, value) = match self.status {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => ("retry-after", "1"),
-            StatusCode::UNAUTHORIZED => ("www-authenticate", r#"Basic realm="Freshdex", charset="UTF-8""#),
+            StatusCode::UNAUTHORIZED => (
+                "www-authenticate",
+                r#"Basic realm="Freshdex", charset="UTF-8""#,
+            ),
             _ => return response,
         };
         response.extra_headers.push((name, value.into()));
@@ -81,11 +117,21 @@ impl ApiError {
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         let (status, error_type) = match error.kind {
-            ErrorKind::InvalidRequest | ErrorKind::SourceLimitExceeded => return Self::illegal_argument(error.message),
+            ErrorKind::InvalidRequest | ErrorKind::SourceLimitExceeded => {
+                return Self::illegal_argument(error.message);
+            }
             ErrorKind::IndexNotFound => (StatusCode::NOT_FOUND, "index_not_found_exception"),
-            ErrorKind::IndexAlreadyExists => (StatusCode::BAD_REQUEST, "resource_already_exists_exception"),
-            ErrorKind::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "rejected_execution_exception"),
-            ErrorKind::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, "unavailable_shards_exception"),
+            ErrorKind::IndexAlreadyExists => {
+                (StatusCode::BAD_REQUEST, "resource_already_exists_exception")
+            }
+            ErrorKind::Overloaded => (
+                StatusCode::TOO_MANY_REQUESTS,
+                "rejected_execution_exception",
+            ),
+            ErrorKind::Unavailable => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                "unavailable_shards_exception",
+            ),
             ErrorKind::DeadlineExceeded => (StatusCode::GATEWAY_TIMEOUT, "timeout_exception"),
             ErrorKind::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown_exception"),
             ErrorKind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "internal_error"),

@@ -36,7 +36,9 @@ impl<'a> Matcher<'a> {
                     remainders.push(segments);
                     remainders.extend(matches_wildcard(second, key).then_some(rest));
                 }
-                [first, rest @ ..] => remainders.extend(matches_wildcard(first, key).then_some(rest)),
+                [first, rest @ ..] => {
+                    remainders.extend(matches_wildcard(first, key).then_some(rest))
+                }
             }
         }
         // Without this, several `**` in one pattern would multiply the remainders at each level.
@@ -48,9 +50,17 @@ impl<'a> Matcher<'a> {
 
 impl FilterPath {
     pub fn parse_parameter(text: &str) -> Result<Self> {
-        check_limit("segments of [filter_path]", text.split([',', '.']).count(), MAX_PATTERN_COUNT)?;
+        check_limit(
+            "segments of [filter_path]",
+            text.split([',', '.']).count(),
+            MAX_PATTERN_COUNT,
+        )?;
         let mut filter = Self::default();
-        for pattern in text.split(',').map(str::trim).filter(|pattern| !pattern.is_empty()) {
+        for pattern in text
+            .split(',')
+            .map(str::trim)
+            .filter(|pattern| !pattern.is_empty())
+        {
             let (patterns, pattern) = match pattern.strip_prefix('-') {
                 Some(pattern) => (&mut filter.excludes, pattern),
                 None => (&mut filter.includes, pattern),
@@ -62,7 +72,11 @@ impl FilterPath {
 
     /// Returns false if nothing at or below `path` is kept, so that it need not be written at all.
     pub fn can_keep_path(&self, path: &[&str]) -> bool {
-        let enter_path = |patterns| path.iter().fold(Matcher::new(patterns), |matcher, key| matcher.enter_member(key));
+        let enter_path = |patterns| {
+            path.iter().fold(Matcher::new(patterns), |matcher, key| {
+                matcher.enter_member(key)
+            })
+        };
         (self.includes.is_empty() || !enter_path(&self.includes).0.is_empty())
             && !enter_path(&self.excludes).is_complete()
     }
@@ -80,7 +94,9 @@ impl FilterPath {
 fn remove_excluded(value: &mut JsonValue<'_>, matcher: &Matcher<'_>) {
     match value {
         _ if matcher.0.is_empty() => {}
-        JsonValue::Array(elements) => elements.iter_mut().for_each(|element| remove_excluded(element, matcher)),
+        JsonValue::Array(elements) => elements
+            .iter_mut()
+            .for_each(|element| remove_excluded(element, matcher)),
         JsonValue::Object(members) => members.retain_mut(|(key, value)| {
             let matcher = matcher.enter_member(key);
             remove_excluded(value, &matcher);
@@ -113,18 +129,28 @@ mod tests {
 
     #[test]
     fn filter_response_applies_wildcards_and_exclusions() {
-        let response =
-            r#"{"took":1,"items":[{"index":{"status":200}},{"update":{"status":409,"error":{"type":"x"}}}]}"#;
+        let response = r#"{"took":1,"items":[{"index":{"status":200}},{"update":{"status":409,"error":{"type":"x"}}}]}"#;
         for (parameter, expected) in [
             ("took", r#"{"took":1}"#),
-            ("items.*.error", r#"{"items":[{"update":{"error":{"type":"x"}}}]}"#),
-            ("**.ty*,took", r#"{"took":1,"items":[{"update":{"error":{"type":"x"}}}]}"#),
+            (
+                "items.*.error",
+                r#"{"items":[{"update":{"error":{"type":"x"}}}]}"#,
+            ),
+            (
+                "**.ty*,took",
+                r#"{"took":1,"items":[{"update":{"error":{"type":"x"}}}]}"#,
+            ),
             ("-items", r#"{"took":1}"#),
-            ("items,-**.update", r#"{"items":[{"index":{"status":200}},{}]}"#),
+            (
+                "items,-**.update",
+                r#"{"items":[{"index":{"status":200}},{}]}"#,
+            ),
             ("absent", "{}"),
         ] {
             let mut value = JsonValue::parse_text(response).unwrap();
-            FilterPath::parse_parameter(parameter).unwrap().filter_response(&mut value);
+            FilterPath::parse_parameter(parameter)
+                .unwrap()
+                .filter_response(&mut value);
             assert_eq!(value.to_string(), expected, "{parameter}");
         }
     }

@@ -35,7 +35,9 @@ pub const MAX_RANGE_COUNT: usize = 1000;
 #[inline]
 pub fn check_limit(description: &str, count: usize, limit: usize) -> Result<()> {
     if count > limit {
-        return Err(Error::invalid_request(format!("request exceeds the limit of {limit} {description}")));
+        return Err(Error::invalid_request(format!(
+            "request exceeds the limit of {limit} {description}"
+        )));
     }
     Ok(())
 }

@@ -14,17 +14,29 @@ pub struct Parameters(Vec<(&'static str, JsonValue<'static>)>);
 
 impl Parameters {
     /// Decodes `query`, and refuses a name that is in none of the lists of `accepted_names`.
-    pub fn parse_query(query: &str, accepted_names: &[&[&'static str]], path: &str) -> Result<Self> {
+    pub fn parse_query(
+        query: &str,
+        accepted_names: &[&[&'static str]],
+        path: &str,
+    ) -> Result<Self> {
         let mut parameters = Self::default();
         for (name, value) in form_urlencoded::parse(query.as_bytes()) {
-            let mut candidates = accepted_names.iter().copied().flatten().chain(&COMMON_PARAMETERS);
+            let mut candidates = accepted_names
+                .iter()
+                .copied()
+                .flatten()
+                .chain(&COMMON_PARAMETERS);
             let name = *candidates
                 .find(|candidate| **candidate == name)
                 .ok_or_else(|| create_unsupported_error(&name, path))?;
             if parameters.find_value(name).is_some() {
-                return Err(Error::invalid_request(format!("parameter [{name}] occurs twice")));
+                return Err(Error::invalid_request(format!(
+                    "parameter [{name}] occurs twice"
+                )));
             }
-            parameters.0.push((name, JsonValue::String(Cow::Owned(value.into_owned()))));
+            parameters
+                .0
+                .push((name, JsonValue::String(Cow::Owned(value.into_owned()))));
         }
         Ok(parameters)
     }
@@ -34,7 +46,9 @@ impl Parameters {
     }
 
     pub fn find_value(&self, name: &str) -> Option<&JsonValue<'static>> {
-        self.list_values().find(|(candidate, _)| *candidate == name).map(|(_, value)| value)
+        self.list_values()
+            .find(|(candidate, _)| *candidate == name)
+            .map(|(_, value)| value)
     }
 
     pub fn find_text(&self, name: &str) -> Option<&str> {

@@ -16,8 +16,17 @@ pub struct Response {
     pub body: Bytes,
 }
 
-pub fn create_response(status: StatusCode, content_type: &'static str, body: impl Into<Bytes>) -> Response {
-    Response { status, content_type, extra_headers: Vec::new(), body: body.into() }
+pub fn create_response(
+    status: StatusCode,
+    content_type: &'static str,
+    body: impl Into<Bytes>,
+) -> Response {
+    Response {
+        status,
+        content_type,
+        extra_headers: Vec::new(),
+        body: body.into(),
+    }
 }
 
 /// Returns a 200 response, for endpoints whose speed does not matter.
@@ -43,7 +52,11 @@ impl JsonBuffer {
     /// Appends a comma, unless an object or array has just been opened.
     #[inline]
     pub fn push_separator(&mut self) -> &mut Self {
-        if matches!(self.0.last(), Some(b'{' | b'[')) { self } else { self.push_raw(",") }
+        if matches!(self.0.last(), Some(b'{' | b'[')) {
+            self
+        } else {
+            self.push_raw(",")
+        }
     }
 
     #[inline]
@@ -73,19 +86,27 @@ impl JsonBuffer {
     /// Opens the object of a document with its `_index` and `_id`.
     #[inline]
     pub fn push_identity(&mut self, index_name: &str, key: &str) -> &mut Self {
-        self.push_raw(r#"{"_index":"#).push_string(index_name).push_raw(r#","_id":"#).push_string(key)
+        self.push_raw(r#"{"_index":"#)
+            .push_string(index_name)
+            .push_raw(r#","_id":"#)
+            .push_string(key)
     }
 
     /// Appends `_seq_no` and `_primary_term`. Sequence numbers survive a change of owner, so the term is constant.
     #[inline]
     pub fn push_sequence_number(&mut self, sequence_number: u64) -> &mut Self {
-        self.push_raw(r#","_seq_no":"#).push_integer(sequence_number).push_raw(r#","_primary_term":1"#)
+        self.push_raw(r#","_seq_no":"#)
+            .push_integer(sequence_number)
+            .push_raw(r#","_primary_term":1"#)
     }
 
     /// Appends the `_shards` member of a request that succeeded on all of `shard_count` shards.
     pub fn push_shards(&mut self, shard_count: u32) -> &mut Self {
-        self.push_raw(r#""_shards":{"total":"#).push_integer(shard_count);
-        self.push_raw(r#","successful":"#).push_integer(shard_count).push_raw(r#","skipped":0,"failed":0}"#)
+        self.push_raw(r#""_shards":{"total":"#)
+            .push_integer(shard_count);
+        self.push_raw(r#","successful":"#)
+            .push_integer(shard_count)
+            .push_raw(r#","skipped":0,"failed":0}"#)
     }
 
     /// Appends `value`, with line breaks if `indentation` is the current number of levels.
@@ -94,7 +115,10 @@ impl JsonBuffer {
             (JsonValue::Object(members), Some(level)) if !members.is_empty() => {
                 self.push_raw("{");
                 for (key, value) in members {
-                    self.push_separator().push_line_break(level + 1).push_string(key).push_raw(" : ");
+                    self.push_separator()
+                        .push_line_break(level + 1)
+                        .push_string(key)
+                        .push_raw(" : ");
                     self.push_value(value, Some(level + 1));
                 }
                 self.push_line_break(level).push_raw("}")
@@ -102,7 +126,9 @@ impl JsonBuffer {
             (JsonValue::Array(elements), Some(level)) if !elements.is_empty() => {
                 self.push_raw("[");
                 for element in elements {
-                    self.push_separator().push_line_break(level + 1).push_value(element, Some(level + 1));
+                    self.push_separator()
+                        .push_line_break(level + 1)
+                        .push_value(element, Some(level + 1));
                 }
                 self.push_line_break(level).push_raw("]")
             }

@@ -77,13 +77,18 @@ pub fn resolve_route<'a>(method: &str, path: &'a str) -> Result<Route<'a>, ApiEr
             [] => ApiError::illegal_argument(reason),
             _ => {
                 let reason = format!("{reason}; the path allows [{}]", methods.join(", "));
-                ApiError::new(StatusCode::METHOD_NOT_ALLOWED, "illegal_argument_exception", reason)
+                ApiError::new(
+                    StatusCode::METHOD_NOT_ALLOWED,
+                    "illegal_argument_exception",
+                    reason,
+                )
             }
         });
     };
     let decode_segment = |segment: &'a str| {
-        (percent_encoding::percent_decode_str(segment).decode_utf8())
-            .map_err(|_| ApiError::illegal_argument(format!("path segment [{segment:.300}] is not valid UTF-8")))
+        (percent_encoding::percent_decode_str(segment).decode_utf8()).map_err(|_| {
+            ApiError::illegal_argument(format!("path segment [{segment:.300}] is not valid UTF-8"))
+        })
     };
     Ok(Route {
         endpoint,
@@ -93,20 +98,31 @@ pub fn resolve_route<'a>(method: &str, path: &'a str) -> Result<Route<'a>, ApiEr
 }
 
 /// Returns the endpoint, the index name and the key.
-fn match_segments<'a>(method: &str, segments: &[&'a str]) -> Option<(Endpoint, Option<&'a str>, Option<&'a str>)> {
+fn match_segments<'a>(
+    method: &str,
+    segments: &[&'a str],
+) -> Option<(Endpoint, Option<&'a str>, Option<&'a str>)> {
     use Endpoint::*;
     let (index_name, segments) = match segments {
         ["metrics"] => (None, segments),
-        ["_freshdex", "export", index_name] if method == "POST" => return Some((OpenExport, Some(index_name), None)),
-        ["_freshdex", "export", cursor] if method == "GET" => return Some((ReadExportPage, None, Some(cursor))),
-        ["_freshdex", "export", id] if method == "DELETE" => return Some((CloseExport, None, Some(id))),
+        ["_freshdex", "export", index_name] if method == "POST" => {
+            return Some((OpenExport, Some(index_name), None));
+        }
+        ["_freshdex", "export", cursor] if method == "GET" => {
+            return Some((ReadExportPage, None, Some(cursor)));
+        }
+        ["_freshdex", "export", id] if method == "DELETE" => {
+            return Some((CloseExport, None, Some(id)));
+        }
         ["_cluster" | "_cat", _, index_name] => (Some(*index_name), &segments[..2]),
         [first, rest @ ..] if !first.starts_with('_') || *first == "_all" => (Some(*first), rest),
         _ => (None, segments),
     };
     let endpoint = match (method, index_name, segments) {
         ("POST" | "PUT", _, ["_bulk"]) => Bulk,
-        ("POST" | "PUT", Some(_), ["_doc", _]) | ("POST", Some(_), ["_doc"]) => WriteDocument(Action::Index),
+        ("POST" | "PUT", Some(_), ["_doc", _]) | ("POST", Some(_), ["_doc"]) => {
+            WriteDocument(Action::Index)
+        }
         ("POST" | "PUT", Some(_), ["_create", _]) => WriteDocument(Action::Create),
         ("POST", Some(_), ["_update", _]) => WriteDocument(Action::Update),
         ("DELETE", Some(_), ["_doc", _]) => WriteDocument(Action::Delete),
@@ -139,24 +155,33 @@ fn match_segments<'a>(method: &str, segments: &[&'a str]) -> Option<(Endpoint, O
         _ => return None,
     };
     let has_key = matches!(endpoint, WriteDocument(_) | GetDocument | GetSource);
-    Some((endpoint, index_name, segments.get(1).copied().filter(|_| has_key)))
+    Some((
+        endpoint,
+        index_name,
+        segments.get(1).copied().filter(|_| has_key),
+    ))
 }
 
 impl Endpoint {
     /// Returns whether the endpoint is a get or a search.
     pub fn is_read(self) -> bool {
         use Endpoint::*;
-        matches!(self, GetDocument | GetSource | MultiGet | Search | MultiSearch | Count)
+        matches!(
+            self,
+            GetDocument | GetSource | MultiGet | Search | MultiSearch | Count
+        )
     }
 
     pub fn get_required_role(self) -> Role {
         use Endpoint::*;
         match self {
             Bulk | WriteDocument(_) => Role::Write,
-            CreateIndex | DeleteIndex | UpdateSettings | Flush | ForceMerge | SetMergesPaused(_) => Role::Admin,
-            GetDocument | GetSource | MultiGet | Search | MultiSearch | Count | GetIndex | GetMapping | GetSettings
-            | Refresh | GetInfo | GetHealth | GetReadiness | CatIndices | CatShards | GetShards | GetStatistics
-            | GetMetrics | OpenExport | ReadExportPage | CloseExport | GetAsset(_) => Role::Read,
+            CreateIndex | DeleteIndex | UpdateSettings | Flush | ForceMerge
+            | SetMergesPaused(_) => Role::Admin,
+            GetDocument | GetSource | MultiGet | Search | MultiSearch | Count | GetIndex
+            | GetMapping | GetSettings | Refresh | GetInfo | GetHealth | GetReadiness
+            | CatIndices | CatShards | GetShards | GetStatistics | GetMetrics | OpenExport
+            | ReadExportPage | CloseExport | GetAsset(_) => Role::Read,
         }
     }
 
@@ -165,30 +190,55 @@ impl Endpoint {
         use Endpoint::*;
         const WRITE_HINTS: &[&str] = &["timeout", "wait_for_active_shards"];
         const GET_HINTS: &[&str] = &["preference", "realtime", "refresh"];
-        const ADMIN_HINTS: &[&str] =
-            &["timeout", "master_timeout", "cluster_manager_timeout", "wait_for_active_shards", "local"];
-        const MERGE_HINTS: &[&str] = &["force", "wait_if_ongoing", "flush", "max_num_segments", "only_expunge_deletes"];
+        const ADMIN_HINTS: &[&str] = &[
+            "timeout",
+            "master_timeout",
+            "cluster_manager_timeout",
+            "wait_for_active_shards",
+            "local",
+        ];
+        const MERGE_HINTS: &[&str] = &[
+            "force",
+            "wait_if_ongoing",
+            "flush",
+            "max_num_segments",
+            "only_expunge_deletes",
+        ];
         const CONDITION: &[&str] = &["if_seq_no", "if_primary_term", "version", "version_type"];
         const SOURCE: &[&str] = &["_source", "_source_includes", "_source_excludes"];
-        const SEARCH: &[&str] =
-            &["size", "from", "sort", "track_total_hits", "version", "seq_no_primary_term", "timeout"];
+        const SEARCH: &[&str] = &[
+            "size",
+            "from",
+            "sort",
+            "track_total_hits",
+            "version",
+            "seq_no_primary_term",
+            "timeout",
+        ];
         const SEARCH_FORMAT: &[&str] = &["typed_keys", "rest_total_hits_as_int"];
         match self {
             Bulk => &[&["refresh"], WRITE_HINTS],
-            WriteDocument(Action::Index | Action::Create) => &[&["refresh", "op_type"], CONDITION, WRITE_HINTS],
-            WriteDocument(Action::Update) => &[&["refresh", "retry_on_conflict"], CONDITION, WRITE_HINTS],
+            WriteDocument(Action::Index | Action::Create) => {
+                &[&["refresh", "op_type"], CONDITION, WRITE_HINTS]
+            }
+            WriteDocument(Action::Update) => {
+                &[&["refresh", "retry_on_conflict"], CONDITION, WRITE_HINTS]
+            }
             WriteDocument(Action::Delete) => &[&["refresh"], CONDITION, WRITE_HINTS],
             GetDocument | GetSource | MultiGet => &[SOURCE, GET_HINTS],
             Search => &[SOURCE, SEARCH, SEARCH_FORMAT, SEARCH_HINTS],
             MultiSearch => &[SEARCH_FORMAT, SEARCH_HINTS],
             Count => &[&["preference"]],
             CreateIndex | UpdateSettings => &[ADMIN_HINTS],
-            DeleteIndex | GetIndex | GetMapping | GetSettings | Refresh => &[&["ignore_unavailable"], ADMIN_HINTS],
+            DeleteIndex | GetIndex | GetMapping | GetSettings | Refresh => {
+                &[&["ignore_unavailable"], ADMIN_HINTS]
+            }
             Flush | ForceMerge => &[&["ignore_unavailable"], MERGE_HINTS],
             GetHealth => &[&["wait_for_status", "wait_for_nodes"], ADMIN_HINTS],
             CatIndices | CatShards => &[&["format", "v", "h", "bytes"], ADMIN_HINTS],
             OpenExport | ReadExportPage | CloseExport => &[],
-            GetInfo | GetReadiness | GetShards | GetStatistics | GetMetrics | SetMergesPaused(_) | GetAsset(_) => &[],
+            GetInfo | GetReadiness | GetShards | GetStatistics | GetMetrics
+            | SetMergesPaused(_) | GetAsset(_) => &[],
         }
     }
 }

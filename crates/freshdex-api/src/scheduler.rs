@@ -87,12 +87,26 @@ pub struct Scheduler<'a> {
 impl<'a> Scheduler<'a> {
     pub fn spawn_task(&mut self, future: LocalBoxFuture<'a, ()>) {
         let entry = self.tasks.vacant_entry();
-        let state = Arc::new(TaskWaker { task_index: entry.key(), is_queued: false.into(), queue: self.queue.clone() });
-        entry.insert(Task { future, waker: state.clone().into(), state, is_deferrable: false }).waker.wake_by_ref();
+        let state = Arc::new(TaskWaker {
+            task_index: entry.key(),
+            is_queued: false.into(),
+            queue: self.queue.clone(),
+        });
+        entry
+            .insert(Task {
+                future,
+                waker: state.clone().into(),
+                state,
+                is_deferrable: false,
+            })
+            .waker
+            .wake_by_ref();
     }
 
     pub fn wake_all_tasks(&self) {
-        self.tasks.iter().for_each(|(_, task)| task.waker.wake_by_ref());
+        self.tasks
+            .iter()
+            .for_each(|(_, task)| task.waker.wake_by_ref());
     }
 
     pub fn run_pass(&mut self, start_time: Instant) {
@@ -101,7 +115,11 @@ impl<'a> Scheduler<'a> {
         queue.thread_waker = None;
         drop(queue);
         for task_index in self.pass_indexes.drain(..) {
-            match self.tasks.get(task_index).is_some_and(|task| task.is_deferrable) {
+            match self
+                .tasks
+                .get(task_index)
+                .is_some_and(|task| task.is_deferrable)
+            {
                 true => self.deferred_indexes.push_back(task_index),
                 false => poll_task(&mut self.tasks, task_index),
             }
@@ -131,9 +149,15 @@ impl<'a> Scheduler<'a> {
 }
 
 fn poll_task(tasks: &mut Slab<Task<'_>>, task_index: usize) {
-    let Some(task) = tasks.get_mut(task_index) else { return };
+    let Some(task) = tasks.get_mut(task_index) else {
+        return;
+    };
     task.state.is_queued.swap(false, Ordering::AcqRel);
-    let is_finished = task.future.as_mut().poll(&mut Context::from_waker(&task.waker)).is_ready();
+    let is_finished = task
+        .future
+        .as_mut()
+        .poll(&mut Context::from_waker(&task.waker))
+        .is_ready();
     task.is_deferrable = IS_DEFERRABLE.take();
     if is_finished {
         tasks.remove(task_index);
@@ -165,14 +189,20 @@ mod tests {
         let mut scheduler = Scheduler::default();
         let spawn_waiter = |index| {
             let (sender, receiver) = oneshot::channel::<()>();
-            scheduler.spawn_task(receiver.map(move |_| finished.borrow_mut().push(index)).boxed_local());
+            scheduler.spawn_task(
+                receiver
+                    .map(move |_| finished.borrow_mut().push(index))
+                    .boxed_local(),
+            );
             sender
         };
         let senders: Vec<_> = (0..3).map(spawn_waiter).collect();
         scheduler.run_pass(Instant::now());
         scheduler.register_waker(&counter.clone().into());
         assert_eq!(counter.0.load(Ordering::Relaxed), 0);
-        std::thread::spawn(|| senders.into_iter().rev().for_each(drop)).join().unwrap();
+        std::thread::spawn(|| senders.into_iter().rev().for_each(drop))
+            .join()
+            .unwrap();
         assert_eq!(counter.0.load(Ordering::Relaxed), 1);
         scheduler.register_waker(&counter.clone().into());
         assert_eq!(counter.0.load(Ordering::Relaxed), 2);
@@ -188,7 +218,11 @@ mod tests {
         let spawn_waiter = |index| {
             let (sender, mut receiver) = oneshot::channel::<()>();
             scheduler.spawn_task(Box::pin(async move {
-                _ = if index < 3 { defer_completion(Pin::new(&mut receiver)).await } else { receiver.await };
+                _ = if index < 3 {
+                    defer_completion(Pin::new(&mut receiver)).await
+                } else {
+                    receiver.await
+                };
                 finished.borrow_mut().push(index);
             }));
             sender

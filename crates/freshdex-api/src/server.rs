@@ -59,7 +59,9 @@ pub async fn serve(
         is_draining: AtomicBool::new(false),
         has_recent_request: AtomicBool::new(false),
     });
-    let workers = (0..thread_count.get()).map(|_| start_worker(server.clone())).collect::<io::Result<Vec<_>>>()?;
+    let workers = (0..thread_count.get())
+        .map(|_| start_worker(server.clone()))
+        .collect::<io::Result<Vec<_>>>()?;
     let connection_permits = Arc::new(Semaphore::new(args.max_connections as usize));
     let start_shutdown = async {
         stop_signal.await;
@@ -73,7 +75,10 @@ pub async fn serve(
     };
     let accept_connections = async {
         loop {
-            assign_connection(&workers, accept_connection(&listener, &connection_permits).await);
+            assign_connection(
+                &workers,
+                accept_connection(&listener, &connection_permits).await,
+            );
         }
     };
     tokio::select! {
@@ -90,7 +95,9 @@ pub async fn serve(
         && server.has_recent_request.swap(false, Relaxed)
         && Instant::now() < quiet_deadline
     {}
-    workers.iter().for_each(|worker| drop(worker.commands.send(Command::CloseIdleConnections)));
+    workers
+        .iter()
+        .for_each(|worker| drop(worker.commands.send(Command::CloseIdleConnections)));
     if timeout(DRAIN_TIMEOUT, wait_until_closed()).await.is_err() {
         tracing::warn!(timeout = ?DRAIN_TIMEOUT, "HTTP connections are still open after the drain timeout");
     }
@@ -109,11 +116,21 @@ fn refuse_new_connections(listener: &TcpListener) -> io::Result<()> {
 fn start_worker(server: Arc<Server>) -> io::Result<WorkerHandle> {
     let (commands, receiver) = mpsc::unbounded_channel();
     spawn_http_thread(|| run_worker(server, receiver))?;
-    Ok(WorkerHandle { commands, connection_counter: Arc::default() })
+    Ok(WorkerHandle {
+        commands,
+        connection_counter: Arc::default(),
+    })
 }
 
-async fn accept_connection(listener: &TcpListener, permits: &Arc<Semaphore>) -> (TcpStream, OwnedSemaphorePermit) {
-    let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+async fn accept_connection(
+    listener: &TcpListener,
+    permits: &Arc<Semaphore>,
+) -> (TcpStream, OwnedSemaphorePermit) {
+    let permit = permits
+        .clone()
+        .acquire_owned()
+        .await
+        .expect("the semaphore is never closed");
     loop {
         match listener.accept().await {
             Ok((socket, _)) => return (socket, permit),
@@ -126,11 +143,20 @@ async fn accept_connection(listener: &TcpListener, permits: &Arc<Semaphore>) -> 
 }
 
 /// Passes the socket to the thread with the fewest connections.
-fn assign_connection(workers: &[WorkerHandle], (socket, permit): (TcpStream, OwnedSemaphorePermit)) {
-    let worker = workers.iter().min_by_key(|worker| Arc::strong_count(&worker.connection_counter));
+fn assign_connection(
+    workers: &[WorkerHandle],
+    (socket, permit): (TcpStream, OwnedSemaphorePermit),
+) {
+    let worker = workers
+        .iter()
+        .min_by_key(|worker| Arc::strong_count(&worker.connection_counter));
     if let (Some(worker), Ok(socket)) = (worker, socket.into_std()) {
         let connection_counter = worker.connection_counter.clone();
-        drop(worker.commands.send(Command::ServeSocket { socket, permit, connection_counter }));
+        drop(worker.commands.send(Command::ServeSocket {
+            socket,
+            permit,
+            connection_counter,
+        }));
     }
 }
 
@@ -145,7 +171,9 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         let mut client = TcpStream::connect(listener.local_addr()?).await?;
         refuse_new_connections(&listener)?;
-        let error = TcpStream::connect(listener.local_addr()?).await.unwrap_err();
+        let error = TcpStream::connect(listener.local_addr()?)
+            .await
+            .unwrap_err();
         assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
         client.write_u8(7).await?;
         assert_eq!(listener.accept().await?.0.read_u8().await?, 7);

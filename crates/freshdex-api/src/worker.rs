@@ -44,7 +44,11 @@ pub struct Server {
 
 pub enum Command {
     /// The thread drops the permit and the counter's reference when the connection ends.
-    ServeSocket { socket: std::net::TcpStream, permit: OwnedSemaphorePermit, connection_counter: Arc<()> },
+    ServeSocket {
+        socket: std::net::TcpStream,
+        permit: OwnedSemaphorePermit,
+        connection_counter: Arc<()>,
+    },
     /// Each connection that waits for a request gets a 503 and is closed.
     CloseIdleConnections,
 }
@@ -58,8 +62,9 @@ struct Worker {
 
 /// Serves connections until `commands` closes.
 pub async fn run_worker(server: Arc<Server>, mut commands: mpsc::UnboundedReceiver<Command>) {
-    let mut idle_checks =
-        tokio::time::interval((server.idle_timeout / IDLE_CHECKS_PER_TIMEOUT).max(Duration::from_millis(1)));
+    let mut idle_checks = tokio::time::interval(
+        (server.idle_timeout / IDLE_CHECKS_PER_TIMEOUT).max(Duration::from_millis(1)),
+    );
     idle_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let worker = &Worker {
         server,
@@ -71,7 +76,11 @@ pub async fn run_worker(server: Arc<Server>, mut commands: mpsc::UnboundedReceiv
     let run_passes = poll_fn(|context| {
         while let Poll::Ready(command) = commands.poll_recv(context) {
             match command {
-                Some(Command::ServeSocket { socket, permit, connection_counter }) => {
+                Some(Command::ServeSocket {
+                    socket,
+                    permit,
+                    connection_counter,
+                }) => {
                     scheduler.spawn_task(Box::pin(async move {
                         worker.serve_socket(socket).await;
                         drop((connection_counter, permit));
@@ -91,7 +100,10 @@ pub async fn run_worker(server: Arc<Server>, mut commands: mpsc::UnboundedReceiv
         worker.pass_start_time.set(start_time);
         scheduler.run_pass(start_time);
         let duration = start_time.elapsed();
-        worker.admission.borrow_mut().finish_pass(start_time + duration, duration);
+        worker
+            .admission
+            .borrow_mut()
+            .finish_pass(start_time + duration, duration);
         scheduler.register_waker(context.waker());
         Poll::Pending
     });
@@ -115,13 +127,17 @@ impl Worker {
         let socket = TcpStream::from_std(socket)?;
         Ok(match &self.server.tls_acceptor {
             None => Stream::Left(socket),
-            Some(acceptor) => Stream::Right(Box::new(timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??)),
+            Some(acceptor) => Stream::Right(Box::new(
+                timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??,
+            )),
         })
     }
 
     async fn serve_requests(&self, connection: &mut Connection) {
         loop {
-            let head = self.wait_for_client(pin!(connection.read_head()), &self.is_closing).await;
+            let head = self
+                .wait_for_client(pin!(connection.read_head()), &self.is_closing)
+                .await;
             let result = match head {
                 Some(Ok(Some(head_bytes))) => self.serve_request(connection, &head_bytes).await,
                 Some(Err(error)) => Err(error),
@@ -132,24 +148,46 @@ impl Worker {
             let has_unread_input = result.is_err() || !connection.is_body_finished();
             let is_last = has_unread_input || self.server.is_draining.load(Relaxed);
             let response = result.unwrap_or_else(|error| error.to_response());
-            match self.wait_for_client(pin!(connection.send_response(response, is_last)), &Cell::new(false)).await {
+            match self
+                .wait_for_client(
+                    pin!(connection.send_response(response, is_last)),
+                    &Cell::new(false),
+                )
+                .await
+            {
                 Some(Ok(true)) => {}
                 Some(Ok(false)) if has_unread_input => break,
                 _ => return,
             }
         }
         // Closing with unread input resets the connection, and a client that is still sending would miss the refusal.
-        let discard_timeout = if self.is_closing.get() { SHUTDOWN_DISCARD_TIMEOUT } else { DISCARD_TIMEOUT };
-        self.wait_for_client(pin!(timeout(discard_timeout, connection.discard_input())), &Cell::new(false)).await;
+        let discard_timeout = if self.is_closing.get() {
+            SHUTDOWN_DISCARD_TIMEOUT
+        } else {
+            DISCARD_TIMEOUT
+        };
+        self.wait_for_client(
+            pin!(timeout(discard_timeout, connection.discard_input())),
+            &Cell::new(false),
+        )
+        .await;
     }
 
     /// Fails only if the head is malformed.
-    async fn serve_request(&self, connection: &mut Connection, head_bytes: &[u8]) -> Result<Response, ApiError> {
+    async fn serve_request(
+        &self,
+        connection: &mut Connection,
+        head_bytes: &[u8],
+    ) -> Result<Response, ApiError> {
         if self.server.is_draining.load(Relaxed) {
             self.server.has_recent_request.store(true, Relaxed);
         }
         let head = connection.start_request(head_bytes)?;
-        Ok(self.server.api.handle_request(&head, connection, &self.admission).await)
+        Ok(self
+            .server
+            .api
+            .handle_request(&head, connection, &self.admission)
+            .await)
     }
 
     /// Returns `None` if `transfer` is pending after the idle timeout, or while `is_cancelled` is set.
@@ -161,7 +199,9 @@ impl Worker {
         let start_time = self.pass_start_time.get();
         poll_fn(move |context| match transfer.as_mut().poll(context) {
             Poll::Pending if is_cancelled.get() => Poll::Ready(None),
-            Poll::Pending if self.pass_start_time.get() - start_time > self.server.idle_timeout => Poll::Ready(None),
+            Poll::Pending if self.pass_start_time.get() - start_time > self.server.idle_timeout => {
+                Poll::Ready(None)
+            }
             poll => poll.map(Some),
         })
     }

@@ -170,9 +170,13 @@ pub struct ShapeArgs {
 impl BenchArgs {
     /// Returns the default options for `urls`. `FRESHDEX_*` environment variables are ignored.
     pub fn new(urls: Vec<String>) -> Self {
-        let command = Self::augment_args(clap::Command::new("bench")).mut_args(|argument| argument.env(None));
+        let command =
+            Self::augment_args(clap::Command::new("bench")).mut_args(|argument| argument.env(None));
         let defaults = Self::from_arg_matches(&command.get_matches_from(["bench"]));
-        Self { urls, ..defaults.expect("every option has a valid default") }
+        Self {
+            urls,
+            ..defaults.expect("every option has a valid default")
+        }
     }
 
     /// Checks the options of the run. Those of the workload are checked when it is built.
@@ -188,35 +192,54 @@ impl BenchArgs {
             ensure!(is_zero_allowed || !duration.is_zero(), "{option} is zero");
             ensure!(duration <= MAX_DURATION, "{option} exceeds 7 days");
         }
-        for (option, count) in
-            [("--connections", self.get_connection_limit()), ("--load-concurrency", self.load_concurrency)]
-        {
-            ensure!((1..=1_000_000).contains(&count), "{option} {count} is outside 1..=1000000");
+        for (option, count) in [
+            ("--connections", self.get_connection_limit()),
+            ("--load-concurrency", self.load_concurrency),
+        ] {
+            ensure!(
+                (1..=1_000_000).contains(&count),
+                "{option} {count} is outside 1..=1000000"
+            );
         }
         // Generations are 32-bit.
-        let write_count = self.write_rate as f64 * ((self.warmup + self.duration).as_secs_f64() + 2.0);
-        ensure!(write_count <= MAX_WRITE_COUNT, "--write-rate times --duration exceeds {MAX_WRITE_COUNT} writes");
+        let write_count =
+            self.write_rate as f64 * ((self.warmup + self.duration).as_secs_f64() + 2.0);
+        ensure!(
+            write_count <= MAX_WRITE_COUNT,
+            "--write-rate times --duration exceeds {MAX_WRITE_COUNT} writes"
+        );
         let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-        let is_valid_name = self.index.starts_with(char::is_alphanumeric) && self.index.bytes().all(is_name_byte);
+        let is_valid_name =
+            self.index.starts_with(char::is_alphanumeric) && self.index.bytes().all(is_name_byte);
         ensure!(
             is_valid_name,
             "--index {:?} is not a letter or digit followed by letters, digits, -, _ or .",
             self.index
         );
-        ensure!(!self.recreate || self.process_count == 1, "--recreate would delete the rows of the other processes");
+        ensure!(
+            !self.recreate || self.process_count == 1,
+            "--recreate would delete the rows of the other processes"
+        );
         if let Some(pause_at) = self.pause_merges_at {
-            ensure!(self.system == System::Freshdex, "--pause-merges-at requires --system freshdex");
-            ensure!(pause_at < self.duration, "--pause-merges-at is not below --duration");
+            ensure!(
+                self.system == System::Freshdex,
+                "--pause-merges-at requires --system freshdex"
+            );
+            ensure!(
+                pause_at < self.duration,
+                "--pause-merges-at is not below --duration"
+            );
         }
         Ok(())
     }
 
     /// Returns `--connections` or its default.
     pub(crate) fn get_connection_limit(&self) -> usize {
-        self.connections.unwrap_or(match (self.system, self.profile) {
-            (System::Postgresql, _) => 32,
-            (_, Profile::Single) => 12_000,
-            _ => 4_096,
-        })
+        self.connections
+            .unwrap_or(match (self.system, self.profile) {
+                (System::Postgresql, _) => 32,
+                (_, Profile::Single) => 12_000,
+                _ => 4_096,
+            })
     }
 }

@@ -52,13 +52,20 @@ pub async fn measure_workload(
     };
     // Stops the pacer threads if this future is dropped or fails.
     let _cancellation_guard = pacer.cancellation.clone().drop_guard();
-    for pace_stream in [Pacer::pace_writes, Pacer::pace_searches, Pacer::pace_recall_samples] {
+    for pace_stream in [
+        Pacer::pace_writes,
+        Pacer::pace_searches,
+        Pacer::pace_recall_samples,
+    ] {
         let stream_pacer = pacer.clone();
-        pacer.tasks.spawn_blocking(move || pace_stream(&stream_pacer));
+        pacer
+            .tasks
+            .spawn_blocking(move || pace_stream(&stream_pacer));
     }
 
     let progress = async { anyhow::Ok(report_progress(timeline, &recorder).await) };
-    let (generator_cpu_seconds, server_seconds) = tokio::try_join!(progress, monitor_cluster(args, timeline))?;
+    let (generator_cpu_seconds, server_seconds) =
+        tokio::try_join!(progress, monitor_cluster(args, timeline))?;
     pacer.tasks.close();
     pacer.tasks.wait().await;
     executor.checker.flush_queue().await?;
@@ -88,7 +95,10 @@ async fn monitor_cluster(args: &BenchArgs, timeline: Timeline) -> Result<Vec<Ser
         return Ok(Vec::new());
     }
     let monitor = ClusterMonitor::new(args, timeline)?;
-    let (samples, ()) = tokio::try_join!(async { Ok(monitor.sample_statistics().await) }, monitor.pause_merges())?;
+    let (samples, ()) = tokio::try_join!(
+        async { Ok(monitor.sample_statistics().await) },
+        monitor.pause_merges()
+    )?;
     Ok(samples)
 }
 
@@ -114,5 +124,8 @@ fn get_process_cpu_seconds() -> f64 {
 }
 
 fn get_value_name(value: impl ValueEnum) -> String {
-    value.to_possible_value().map(|value| value.get_name().to_owned()).unwrap_or_default()
+    value
+        .to_possible_value()
+        .map(|value| value.get_name().to_owned())
+        .unwrap_or_default()
 }

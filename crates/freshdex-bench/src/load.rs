@@ -16,7 +16,11 @@ const BULK_SIZE_BYTES: usize = 1_000_000;
 const RETRY_LIMIT: Duration = Duration::from_secs(600);
 
 /// Creates the index, loads the rows and merges them into the base.
-pub async fn load_index(target: &Arc<dyn Target>, workload: &Workload, concurrency: usize) -> Result<()> {
+pub async fn load_index(
+    target: &Arc<dyn Target>,
+    workload: &Workload,
+    concurrency: usize,
+) -> Result<()> {
     target.create_index().await?;
     let partition = workload.partition;
     let row_count = partition.get_key_count();
@@ -26,22 +30,38 @@ pub async fn load_index(target: &Arc<dyn Target>, workload: &Workload, concurren
     let (start, mut loaded_count, mut reported_seconds) = (Instant::now(), 0, 0);
     loop {
         for (bulk_index, first_index) in first_indexes.by_ref().take(concurrency - bulks.len()) {
-            let keys = (first_index..row_count).take(bulk_size).map(|index| partition.get_key(index));
-            let upserts = keys.map(|key| Write { key, rank: key, generation: 0, kind: WriteKind::Upsert }).collect();
+            let keys = (first_index..row_count)
+                .take(bulk_size)
+                .map(|index| partition.get_key(index));
+            let upserts = keys
+                .map(|key| Write {
+                    key,
+                    rank: key,
+                    generation: 0,
+                    kind: WriteKind::Upsert,
+                })
+                .collect();
             bulks.spawn(load_bulk(target.clone(), bulk_index, upserts));
         }
-        let Some(result) = bulks.join_next().await else { break };
+        let Some(result) = bulks.join_next().await else {
+            break;
+        };
         loaded_count += result??;
         let elapsed = start.elapsed();
         if elapsed.as_secs() > reported_seconds || loaded_count == row_count as usize {
             reported_seconds = elapsed.as_secs();
             let rate = loaded_count as f64 / elapsed.as_secs_f64();
-            eprintln!("load {reported_seconds:>4} s  {loaded_count} of {row_count} rows, {rate:.0} rows/s");
+            eprintln!(
+                "load {reported_seconds:>4} s  {loaded_count} of {row_count} rows, {rate:.0} rows/s"
+            );
         }
     }
     eprintln!("merging the loaded rows");
     target.finish_load().await?;
-    eprintln!("loaded and merged {row_count} rows in {:.1} s", start.elapsed().as_secs_f64());
+    eprintln!(
+        "loaded and merged {row_count} rows in {:.1} s",
+        start.elapsed().as_secs_f64()
+    );
     Ok(())
 }
 
@@ -50,7 +70,9 @@ async fn load_bulk(target: Arc<dyn Target>, mut node: usize, upserts: Vec<Write>
     let deadline = Instant::now() + RETRY_LIMIT;
     let mut backoff = Duration::from_millis(50);
     while let Err(Failure { kind, message }) = target.load_rows(node, &upserts).await {
-        if matches!(kind, FailureKind::Rejected | FailureKind::Malformed) || Instant::now() > deadline {
+        if matches!(kind, FailureKind::Rejected | FailureKind::Malformed)
+            || Instant::now() > deadline
+        {
             bail!("load failed: {message}");
         }
         tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.5))).await;

@@ -30,7 +30,13 @@ pub struct Pacer {
 impl Pacer {
     /// Sends the writes.
     pub fn pace_writes(&self) {
-        let Executor { workload, recreation_queue, checker, timeline, .. } = &*self.executor;
+        let Executor {
+            workload,
+            recreation_queue,
+            checker,
+            timeline,
+            ..
+        } = &*self.executor;
         if workload.write_rate == 0.0 {
             return;
         }
@@ -43,10 +49,13 @@ impl Pacer {
             let probe_index = is_probed.then(|| select_probed_write(&writes, probe_count));
             probe_count += usize::from(is_probed);
             let writes = Arc::<[Write]>::from(writes);
-            let Some(dispatch) = self.wait_until_due(load_seconds, node) else { return };
+            let Some(dispatch) = self.wait_until_due(load_seconds, node) else {
+                return;
+            };
             checker.record_sent(writes.clone(), timeline.get_elapsed_micros());
             let executor = self.executor.clone();
-            self.tasks.spawn(async move { executor.execute_writes(dispatch, writes, probe_index).await });
+            self.tasks
+                .spawn(async move { executor.execute_writes(dispatch, writes, probe_index).await });
         }
     }
 
@@ -57,34 +66,56 @@ impl Pacer {
             return;
         }
         let mut planner = SearchPlanner::new(workload, 0);
-        let sample_stride = (workload.partition.divide_rate(workload.search_rate) / SAMPLE_RATE).ceil() as usize;
+        let sample_stride =
+            (workload.partition.divide_rate(workload.search_rate) / SAMPLE_RATE).ceil() as usize;
         let mut load_seconds = 0.0;
         for index in 0_usize.. {
             let (kind, query, interval) = planner.plan_request();
             load_seconds += interval;
             let is_sampled = rand::random_range(0..sample_stride) == 0;
-            let Some(dispatch) = self.wait_until_due(load_seconds, index) else { return };
+            let Some(dispatch) = self.wait_until_due(load_seconds, index) else {
+                return;
+            };
             let (executor, (class, _)) = (self.executor.clone(), SearchKind::NAMES[kind as usize]);
-            self.tasks.spawn(async move { executor.execute_query(dispatch, class, query, is_sampled).await });
+            self.tasks.spawn(async move {
+                executor
+                    .execute_query(dispatch, class, query, is_sampled)
+                    .await
+            });
         }
     }
 
     /// Sends the recall samples. Every second one is near an embedding that was just acknowledged.
     pub fn pace_recall_samples(&self) {
-        let Executor { workload, fresh_vector_write, .. } = &*self.executor;
+        let Executor {
+            workload,
+            fresh_vector_write,
+            ..
+        } = &*self.executor;
         let mut planner = SearchPlanner::new(workload, 1);
         let rate = workload.partition.divide_rate(workload.recall_rate);
         for index in 0_usize.. {
             let load_seconds = (index as f64 + workload.partition.get_phase()) / rate;
-            let Some(dispatch) = self.wait_until_due(load_seconds, index / 2) else { return };
+            let Some(dispatch) = self.wait_until_due(load_seconds, index / 2) else {
+                return;
+            };
             let fresh_write = fresh_vector_write.lock().take_if(|_| index % 2 == 1);
             let (name, vector) = match fresh_write {
-                Some(write) => ("near_fresh_row", workload.catalog.get_embedding_neighbor(write.key, write.generation)),
+                Some(write) => (
+                    "near_fresh_row",
+                    workload
+                        .catalog
+                        .get_embedding_neighbor(write.key, write.generation),
+                ),
                 None => ("knn", planner.sample_query_vector()),
             };
             let Some(vector) = vector else { return };
             let (executor, filters) = (self.executor.clone(), planner.get_knn_filters());
-            self.tasks.spawn(async move { executor.measure_recall(dispatch, name, vector, filters).await });
+            self.tasks.spawn(async move {
+                executor
+                    .measure_recall(dispatch, name, vector, filters)
+                    .await
+            });
         }
     }
 
@@ -93,7 +124,10 @@ impl Pacer {
         let timeline = &self.executor.timeline;
         let scheduled_at = timeline.schedule_request(load_seconds)?;
         while !self.cancellation.is_cancelled() {
-            match timeline.get_instant(scheduled_at).checked_duration_since(Instant::now()) {
+            match timeline
+                .get_instant(scheduled_at)
+                .checked_duration_since(Instant::now())
+            {
                 Some(remaining) => std::thread::sleep(remaining.min(MAX_SLEEP)),
                 None => return Some(Dispatch { scheduled_at, node }),
             }
@@ -106,5 +140,7 @@ impl Pacer {
 /// key is the least likely to have concurrent writes, which would make the probe inconclusive.
 fn select_probed_write(writes: &[Write], probe_count: usize) -> usize {
     let (_, preferred_kind) = WriteKind::NAMES[probe_count % WriteKind::NAMES.len()];
-    (0..writes.len()).max_by_key(|&index| (writes[index].kind == preferred_kind, writes[index].rank)).unwrap_or(0)
+    (0..writes.len())
+        .max_by_key(|&index| (writes[index].kind == preferred_kind, writes[index].rank))
+        .unwrap_or(0)
 }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::report::LatencyHistogram;
-use crate::report::measurement::{CheckTotals, ClassTotals, ClientTotals, Measurement, Merge, RecallTotals};
+use crate::report::measurement::{
+    CheckTotals, ClassTotals, ClientTotals, Measurement, Merge, RecallTotals,
+};
 use crate::report::summary::{WRITE_CLASS, is_search_class};
 use crate::target::{Failure, FailureKind, Outcome};
 use crate::timeline::Timeline;
@@ -54,21 +56,51 @@ impl Recorder {
     /// Creates an empty recorder.
     pub fn new(timeline: Timeline, request_timeout: Duration) -> Self {
         let request_timeout_micros = request_timeout.as_micros() as u64;
-        Self { timeline, request_timeout_micros, samples: Mutex::default(), checks: Mutex::default() }
+        Self {
+            timeline,
+            request_timeout_micros,
+            samples: Mutex::default(),
+            checks: Mutex::default(),
+        }
     }
 
     /// Records a finished request.
     pub fn record_request(&self, request: RequestRecord) {
-        let RequestRecord { class, cpu_class, scheduled_at, started_at, completed_at, outcomes, failure } = request;
-        let count_outcome = |expected| outcomes.iter().filter(|&&outcome| outcome == expected).count() as u64;
-        let [applied, missing, refused] =
-            [Outcome::Applied, Outcome::Missing, Outcome::Failed(FailureKind::Refused)].map(count_outcome);
+        let RequestRecord {
+            class,
+            cpu_class,
+            scheduled_at,
+            started_at,
+            completed_at,
+            outcomes,
+            failure,
+        } = request;
+        let count_outcome = |expected| {
+            outcomes
+                .iter()
+                .filter(|&&outcome| outcome == expected)
+                .count() as u64
+        };
+        let [applied, missing, refused] = [
+            Outcome::Applied,
+            Outcome::Missing,
+            Outcome::Failed(FailureKind::Refused),
+        ]
+        .map(count_outcome);
         // A fast refusal must not improve the percentiles.
-        let min_latency = if failure.is_some() { self.request_timeout_micros } else { 0 };
+        let min_latency = if failure.is_some() {
+            self.request_timeout_micros
+        } else {
+            0
+        };
         let latency = completed_at.saturating_sub(scheduled_at).max(min_latency);
         {
             let mut samples = self.samples.lock();
-            let totals = samples.get_second(scheduled_at).classes.entry(class.into()).or_default();
+            let totals = samples
+                .get_second(scheduled_at)
+                .classes
+                .entry(class.into())
+                .or_default();
             totals.latency.record_micros(latency);
             totals.scheduled += outcomes.len() as u64;
             totals.missing += missing;
@@ -76,9 +108,16 @@ impl Recorder {
             totals.failed += outcomes.len() as u64 - applied - missing - refused;
 
             let completion_second = samples.get_second(completed_at);
-            completion_second.classes.entry(class.into()).or_default().completed += applied + missing;
+            completion_second
+                .classes
+                .entry(class.into())
+                .or_default()
+                .completed += applied + missing;
             if let Some(cpu_class) = cpu_class {
-                *completion_second.queries_by_cpu_class.entry(cpu_class.into()).or_default() += applied;
+                *completion_second
+                    .queries_by_cpu_class
+                    .entry(cpu_class.into())
+                    .or_default() += applied;
             }
             if class == WRITE_CLASS || is_search_class(class) {
                 let progress = &mut samples.progress[usize::from(class != WRITE_CLASS)];
@@ -86,11 +125,21 @@ impl Recorder {
                 progress.completed += applied + missing;
                 progress.failed += outcomes.len() as u64 - applied - missing;
             }
-            if self.timeline.get_measured_seconds().contains(&(scheduled_at / 1_000_000)) {
-                samples.scheduling_error.record_micros(started_at.saturating_sub(scheduled_at));
+            if self
+                .timeline
+                .get_measured_seconds()
+                .contains(&(scheduled_at / 1_000_000))
+            {
+                samples
+                    .scheduling_error
+                    .record_micros(started_at.saturating_sub(scheduled_at));
             }
         }
-        if let Some(Failure { kind, message: cause }) = failure {
+        if let Some(Failure {
+            kind,
+            message: cause,
+        }) = failure
+        {
             let message = format!("{class} at {:.3} s: {cause}", completed_at as f64 / 1e6);
             self.update_checks(|checks| match kind {
                 FailureKind::Malformed => checks.add_wrong_answer(class, cause, message),
@@ -125,21 +174,39 @@ impl Recorder {
     pub fn take_progress(&self) -> String {
         let format_totals = |label: &str, totals: ClassTotals| {
             let p99_ms = totals.latency.get_percentiles().p99_ms;
-            format!("{:>7} {label}/s, p99 {p99_ms:>6.1} ms, {} failed", totals.completed, totals.failed)
+            format!(
+                "{:>7} {label}/s, p99 {p99_ms:>6.1} ms, {} failed",
+                totals.completed, totals.failed
+            )
         };
         let [writes, searches] = std::mem::take(&mut self.samples.lock().progress);
-        let (writes, searches) = (format_totals("writes", writes), format_totals("searches", searches));
+        let (writes, searches) = (
+            format_totals("writes", writes),
+            format_totals("searches", searches),
+        );
         let checks = self.checks.lock();
         let checked_count: u64 = checks.checked_answers.values().sum();
-        format!("{writes} | {searches} | {checked_count} checked, {} wrong", checks.wrong_answers)
+        format!(
+            "{writes} | {searches} | {checked_count} checked, {} wrong",
+            checks.wrong_answers
+        )
     }
 
     /// Returns the clients' part of the record.
     pub fn take_measurement(&self) -> Measurement {
-        let Samples { mut seconds, scheduling_error, .. } = std::mem::take(&mut *self.samples.lock());
+        let Samples {
+            mut seconds,
+            scheduling_error,
+            ..
+        } = std::mem::take(&mut *self.samples.lock());
         let measured = self.timeline.get_measured_seconds();
         seconds.resize_with(measured.end as usize, ClientTotals::default);
         let seconds = seconds.split_off(measured.start as usize);
-        Measurement { seconds, scheduling_error, checks: self.checks.lock().clone(), ..Measurement::default() }
+        Measurement {
+            seconds,
+            scheduling_error,
+            checks: self.checks.lock().clone(),
+            ..Measurement::default()
+        }
     }
 }

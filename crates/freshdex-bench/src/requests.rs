@@ -41,12 +41,18 @@ pub struct Executor {
 
 impl Executor {
     /// Sends `writes`, and then reads the one at `probe_index` back through another node.
-    pub async fn execute_writes(&self, dispatch: Dispatch, writes: Arc<[Write]>, probe_index: Option<usize>) {
+    pub async fn execute_writes(
+        &self,
+        dispatch: Dispatch,
+        writes: Arc<[Write]>,
+        probe_index: Option<usize>,
+    ) {
         let started_at = self.timeline.get_elapsed_micros();
-        let WriteResponse { outcomes, failure } = match self.acquire_permit(&self.write_permits).await {
-            Ok(_permit) => self.target.send_writes(dispatch.node, &writes).await,
-            Err(failure) => WriteResponse::from_failure(failure, writes.len()),
-        };
+        let WriteResponse { outcomes, failure } =
+            match self.acquire_permit(&self.write_permits).await {
+                Ok(_permit) => self.target.send_writes(dispatch.node, &writes).await,
+                Err(failure) => WriteResponse::from_failure(failure, writes.len()),
+            };
         let completed_at = self.timeline.get_elapsed_micros();
         self.recorder.record_request(RequestRecord {
             class: WRITE_CLASS,
@@ -73,7 +79,14 @@ impl Executor {
             }
         }
         let probed_write = probe_index.map(|index| writes[index]);
-        self.checker.record_completed(writes, outcomes, Interval { sent_at: started_at, completed_at });
+        self.checker.record_completed(
+            writes,
+            outcomes,
+            Interval {
+                sent_at: started_at,
+                completed_at,
+            },
+        );
         if let Some(write) = probed_write {
             // Boxed, so that the tasks without a probe stay small.
             Box::pin(self.probe_write(dispatch.node + 1, write)).await;
@@ -81,9 +94,24 @@ impl Executor {
     }
 
     /// Sends `query`, and has its answer checked if `is_sampled`.
-    pub async fn execute_query(&self, dispatch: Dispatch, class: &'static str, query: Query, is_sampled: bool) {
-        if let Some((interval, hits)) = self.send_query(dispatch, class, &query).await.filter(|_| is_sampled) {
-            self.checker.submit_answer(Answer { query, probed_key: None, interval, hits });
+    pub async fn execute_query(
+        &self,
+        dispatch: Dispatch,
+        class: &'static str,
+        query: Query,
+        is_sampled: bool,
+    ) {
+        if let Some((interval, hits)) = self
+            .send_query(dispatch, class, &query)
+            .await
+            .filter(|_| is_sampled)
+        {
+            self.checker.submit_answer(Answer {
+                query,
+                probed_key: None,
+                interval,
+                hits,
+            });
         }
     }
 
@@ -99,25 +127,52 @@ impl Executor {
             let query = Query::Search(Search::new(matcher, filters.clone(), TOP_K));
             let (interval, hits) = self.send_query(dispatch, class, &query).await?;
             let hits = hits();
-            let keys = hits.as_ref().ok().map(|hits| hits.iter().map(|hit| hit.key).collect::<Vec<_>>());
-            self.checker.submit_answer(Answer { query, probed_key: None, interval, hits: Box::new(|| hits) });
+            let keys = hits
+                .as_ref()
+                .ok()
+                .map(|hits| hits.iter().map(|hit| hit.key).collect::<Vec<_>>());
+            self.checker.submit_answer(Answer {
+                query,
+                probed_key: None,
+                interval,
+                hits: Box::new(|| hits),
+            });
             keys
         };
         let approximate = fetch_keys(PROBE_CLASS, Matcher::Knn(vector.clone()));
         let exact = fetch_keys(EXACT_SCAN_CLASS, Matcher::ExactVector(vector));
         if let (Some(approximate), Some(exact)) = tokio::join!(approximate, exact) {
             let found_count = exact.iter().filter(|key| approximate.contains(key)).count();
-            self.recorder.record_recall(name, dispatch.scheduled_at, found_count as u64, exact.len() as u64);
+            self.recorder.record_recall(
+                name,
+                dispatch.scheduled_at,
+                found_count as u64,
+                exact.len() as u64,
+            );
         }
     }
 
     async fn probe_write(&self, node: usize, write: Write) {
-        let probes = self.checker.plan_probes(write).await.into_iter().map(async |query| {
-            let dispatch = Dispatch { scheduled_at: self.timeline.get_elapsed_micros(), node };
-            if let Some((interval, hits)) = self.send_query(dispatch, PROBE_CLASS, &query).await {
-                self.checker.submit_answer(Answer { query, probed_key: Some(write.key), interval, hits });
-            }
-        });
+        let probes = self
+            .checker
+            .plan_probes(write)
+            .await
+            .into_iter()
+            .map(async |query| {
+                let dispatch = Dispatch {
+                    scheduled_at: self.timeline.get_elapsed_micros(),
+                    node,
+                };
+                if let Some((interval, hits)) = self.send_query(dispatch, PROBE_CLASS, &query).await
+                {
+                    self.checker.submit_answer(Answer {
+                        query,
+                        probed_key: Some(write.key),
+                        interval,
+                        hits,
+                    });
+                }
+            });
         join_all(probes).await;
         if write.kind == WriteKind::Delete {
             self.recreation_queue.push_deleted(&write);
@@ -146,13 +201,29 @@ impl Executor {
             outcomes: &[failure.map_or(Outcome::Applied, |failure| Outcome::Failed(failure.kind))],
             failure,
         });
-        Some((Interval { sent_at: started_at, completed_at }, result.ok()?))
+        Some((
+            Interval {
+                sent_at: started_at,
+                completed_at,
+            },
+            result.ok()?,
+        ))
     }
 
     /// Waits for a connection. The wait counts as latency, and its timeout bounds the queue.
-    async fn acquire_permit<'a>(&self, permits: &'a Semaphore) -> Result<SemaphorePermit<'a>, Failure> {
-        let permit = tokio::time::timeout(self.request_timeout, permits.acquire()).await.ok().and_then(Result::ok);
-        permit
-            .ok_or_else(|| Failure::new(FailureKind::Refused, "not sent: all --connections busy for --request-timeout"))
+    async fn acquire_permit<'a>(
+        &self,
+        permits: &'a Semaphore,
+    ) -> Result<SemaphorePermit<'a>, Failure> {
+        let permit = tokio::time::timeout(self.request_timeout, permits.acquire())
+            .await
+            .ok()
+            .and_then(Result::ok);
+        permit.ok_or_else(|| {
+            Failure::new(
+                FailureKind::Refused,
+                "not sent: all --connections busy for --request-timeout",
+            )
+        })
     }
 }

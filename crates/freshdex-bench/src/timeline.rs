@@ -27,11 +27,19 @@ impl Timeline {
             Some(start_at) => Duration::from_secs(start_at)
                 .checked_sub(SystemTime::now().duration_since(UNIX_EPOCH)?)
                 .filter(|delay| delay.as_secs() < 86_400)
-                .with_context(|| format!("--start-at {start_at} has passed or is more than a day ahead"))?,
+                .with_context(|| {
+                    format!("--start-at {start_at} has passed or is more than a day ahead")
+                })?,
         };
         let [warmup_seconds, idle_seconds, duration_seconds] =
-            [args.warmup, args.shape.idle, args.duration].map(|duration| duration.as_secs_f64().ceil() as u64);
-        Ok(Self { start: Instant::now() + delay, warmup_seconds, idle_seconds, duration_seconds })
+            [args.warmup, args.shape.idle, args.duration]
+                .map(|duration| duration.as_secs_f64().ceil() as u64);
+        Ok(Self {
+            start: Instant::now() + delay,
+            warmup_seconds,
+            idle_seconds,
+            duration_seconds,
+        })
     }
 
     /// Returns the current time, which is 0 before the start.
@@ -57,7 +65,11 @@ impl Timeline {
 
     /// Returns the send time of a request after `load_seconds` under load, or `None` if that is past the end.
     pub fn schedule_request(&self, load_seconds: f64) -> Option<u64> {
-        let idle_seconds = if load_seconds < self.warmup_seconds as f64 { 0 } else { self.idle_seconds };
+        let idle_seconds = if load_seconds < self.warmup_seconds as f64 {
+            0
+        } else {
+            self.idle_seconds
+        };
         let seconds = load_seconds + idle_seconds as f64;
         (seconds < self.get_measured_seconds().end as f64).then_some((seconds * 1e6) as u64)
     }

@@ -40,12 +40,24 @@ async fn correct_server_passes_on_fresh_and_on_modified_index() {
     let (result, report) = run_benchmark(build_args(&server)).await;
     result.unwrap();
     for class in ["filter", "keyword", "exact_vector"] {
-        assert!(report["checks"]["required_hits"][class].as_u64().unwrap() > 0, "no conclusive {class} probe");
+        assert!(
+            report["checks"]["required_hits"][class].as_u64().unwrap() > 0,
+            "no conclusive {class} probe"
+        );
     }
-    assert!(report["total"]["classes"]["write"]["refused"].as_u64().unwrap() > 0);
+    assert!(
+        report["total"]["classes"]["write"]["refused"]
+            .as_u64()
+            .unwrap()
+            > 0
+    );
     assert_eq!(report["meets_service_levels"], false);
 
-    let mut args = BenchArgs { skip_load: true, profile: Profile::SearchHeavy, ..build_args(&server) };
+    let mut args = BenchArgs {
+        skip_load: true,
+        profile: Profile::SearchHeavy,
+        ..build_args(&server)
+    };
     args.shape.no_index_sort = true;
     args.shape.hot_key_fraction = 0.2;
     run_benchmark(args).await.0.unwrap();
@@ -68,9 +80,15 @@ async fn each_defect_is_reported_as_wrong_answer() {
     let runs = expected_messages.map(async |(defect, expected_message)| {
         let server = MockServer::start(Some(defect)).await;
         let (result, report) = run_benchmark(build_args(&server)).await;
-        assert!(result.is_err_and(|error| error.to_string().contains("wrong answers")), "{defect:?} was not detected");
+        assert!(
+            result.is_err_and(|error| error.to_string().contains("wrong answers")),
+            "{defect:?} was not detected"
+        );
         let examples = report["checks"]["wrong_answer_examples"].to_string();
-        assert!(examples.contains(expected_message), "{defect:?}: {examples}");
+        assert!(
+            examples.contains(expected_message),
+            "{defect:?}: {examples}"
+        );
     });
     let mut runs = runs.into_iter();
     // Two groups, so that the servers do not overload a machine with two cores.
@@ -82,9 +100,16 @@ async fn each_defect_is_reported_as_wrong_answer() {
 #[tokio::test(flavor = "multi_thread")]
 async fn rejected_request_fails_run_with_its_status_and_body() {
     let server = MockServer::start(Some(Defect::RejectedSearch)).await;
-    let message = run_benchmark(build_args(&server)).await.0.unwrap_err().to_string();
+    let message = run_benchmark(build_args(&server))
+        .await
+        .0
+        .unwrap_err()
+        .to_string();
     assert!(message.contains("requests as invalid"), "{message}");
-    assert!(message.contains(r#"400 Bad Request: {"error":"parsing_exception"}"#), "{message}");
+    assert!(
+        message.contains(r#"400 Bad Request: {"error":"parsing_exception"}"#),
+        "{message}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -93,7 +118,10 @@ async fn low_recall_violates_service_level_without_wrong_answer() {
     let (result, report) = run_benchmark(build_args(&server)).await;
     result.unwrap();
     let violations = report["violations"].to_string();
-    assert!(violations.contains("\"knn: recall") && violations.contains("\"fresh_row: recall"), "{violations}");
+    assert!(
+        violations.contains("\"knn: recall") && violations.contains("\"fresh_row: recall"),
+        "{violations}"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -102,14 +130,23 @@ async fn single_document_writes_avoid_unreachable_node() {
     // A socket that is bound but not listening refuses connections, and keeps its port from being reused.
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    let mut args = BenchArgs { profile: Profile::Single, ..build_args(&server) };
-    args.urls.insert(0, format!("http://{}", socket.local_addr().unwrap()));
+    let mut args = BenchArgs {
+        profile: Profile::Single,
+        ..build_args(&server)
+    };
+    args.urls
+        .insert(0, format!("http://{}", socket.local_addr().unwrap()));
     args.shape.bulk_size = None;
     args.shape.key_length = 100;
     let (result, report) = run_benchmark(args).await;
     result.unwrap();
     assert_eq!(report["checks"]["failure_examples"], serde_json::json!({}));
-    assert!(report["total"]["classes"]["write"]["offered_per_second"].as_f64().unwrap() > 300.0);
+    assert!(
+        report["total"]["classes"]["write"]["offered_per_second"]
+            .as_f64()
+            .unwrap()
+            > 300.0
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -119,23 +156,54 @@ async fn reports_of_two_processes_merge() {
     let paths: Vec<_> = files.iter().map(|file| file.path().to_owned()).collect();
     let processes = paths.iter().zip(0..).map(|(path, process_index)| {
         let (json_file, pause_merges_at) = (Some(path.clone()), Some(Duration::ZERO));
-        run(BenchArgs { process_index, process_count: 2, json_file, pause_merges_at, ..build_args(&server) })
+        run(BenchArgs {
+            process_index,
+            process_count: 2,
+            json_file,
+            pause_merges_at,
+            ..build_args(&server)
+        })
     });
-    join_all(processes).await.into_iter().for_each(Result::unwrap);
+    join_all(processes)
+        .await
+        .into_iter()
+        .for_each(Result::unwrap);
     assert_eq!(*server.merge_requests.lock(), ["pause", "resume"]);
 
-    let (result, merged) = run_benchmark(BenchArgs { merge: paths.clone(), ..build_args(&server) }).await;
+    let (result, merged) = run_benchmark(BenchArgs {
+        merge: paths.clone(),
+        ..build_args(&server)
+    })
+    .await;
     result.unwrap();
-    let reports = files.each_ref().map(|file| serde_json::from_reader::<_, Value>(file).unwrap());
-    let get_write_figure = |report: &Value, name: &str| report["total"]["classes"]["write"][name].as_f64().unwrap();
-    let [first_rate, second_rate] = reports.each_ref().map(|report| get_write_figure(report, "offered_per_second"));
-    assert_eq!(get_write_figure(&merged, "offered_per_second"), first_rate + second_rate);
-    let [first_max, second_max] = reports.each_ref().map(|report| get_write_figure(report, "max_ms"));
-    assert_eq!(get_write_figure(&merged, "max_ms"), first_max.max(second_max));
+    let reports = files
+        .each_ref()
+        .map(|file| serde_json::from_reader::<_, Value>(file).unwrap());
+    let get_write_figure =
+        |report: &Value, name: &str| report["total"]["classes"]["write"][name].as_f64().unwrap();
+    let [first_rate, second_rate] = reports
+        .each_ref()
+        .map(|report| get_write_figure(report, "offered_per_second"));
+    assert_eq!(
+        get_write_figure(&merged, "offered_per_second"),
+        first_rate + second_rate
+    );
+    let [first_max, second_max] = reports
+        .each_ref()
+        .map(|report| get_write_figure(report, "max_ms"));
+    assert_eq!(
+        get_write_figure(&merged, "max_ms"),
+        first_max.max(second_max)
+    );
     assert_eq!(merged["total"]["server"]["busy_cores"], 2.0);
     assert_eq!(merged["total"]["server"]["puts_per_second"], 10.0);
     assert_eq!(merged["total"]["server"]["mean_backlog_entries"], 7.0);
 
-    let duplicate = BenchArgs { merge: vec![paths[0].clone(); 2], ..build_args(&server) };
-    assert!(format!("{:#}", run(duplicate).await.unwrap_err()).contains("process index 0 occurs twice"));
+    let duplicate = BenchArgs {
+        merge: vec![paths[0].clone(); 2],
+        ..build_args(&server)
+    };
+    assert!(
+        format!("{:#}", run(duplicate).await.unwrap_err()).contains("process index 0 occurs twice")
+    );
 }

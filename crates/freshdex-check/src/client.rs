@@ -25,9 +25,10 @@ impl fmt::Display for Failure {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Refused(status, body) => write!(formatter, "{status}: {body}"),
-            Self::NotSent(reason) | Self::Unknown(reason) | Self::Disconnected(reason) | Self::Invalid(reason) => {
-                formatter.write_str(reason)
-            }
+            Self::NotSent(reason)
+            | Self::Unknown(reason)
+            | Self::Disconnected(reason)
+            | Self::Invalid(reason) => formatter.write_str(reason),
         }
     }
 }
@@ -59,10 +60,22 @@ pub struct Client {
 impl Client {
     /// Creates a client whose requests fail after `timeout`.
     pub fn new(url: &str, bearer_token: Option<String>, timeout: Duration) -> anyhow::Result<Self> {
-        let is_http = reqwest::Url::parse(url).is_ok_and(|url| matches!(url.scheme(), "http" | "https"));
-        anyhow::ensure!(is_http, "URL {url:?} is invalid; expected http://HOST:PORT or https://HOST:PORT");
-        let http = reqwest::Client::builder().no_proxy().retry(reqwest::retry::never()).build()?;
-        Ok(Self { http, url: url.trim_end_matches('/').to_owned(), bearer_token, timeout })
+        let is_http =
+            reqwest::Url::parse(url).is_ok_and(|url| matches!(url.scheme(), "http" | "https"));
+        anyhow::ensure!(
+            is_http,
+            "URL {url:?} is invalid; expected http://HOST:PORT or https://HOST:PORT"
+        );
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .retry(reqwest::retry::never())
+            .build()?;
+        Ok(Self {
+            http,
+            url: url.trim_end_matches('/').to_owned(),
+            bearer_token,
+            timeout,
+        })
     }
 
     /// Returns the server's base URL.
@@ -72,7 +85,10 @@ impl Client {
 
     /// Returns a client of the same server with another timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        Self {
+            timeout,
+            ..self.clone()
+        }
     }
 
     /// Sends a GET request.
@@ -86,23 +102,38 @@ impl Client {
     }
 
     /// Sends a request and returns the body of a 2xx response, or of a 404 for a missing document.
-    pub async fn send_request(&self, method: Method, path: &str, body: impl ToString) -> Result<Value, Failure> {
-        let mut request = self.http.request(method, format!("{}{path}", self.url)).timeout(self.timeout);
+    pub async fn send_request(
+        &self,
+        method: Method,
+        path: &str,
+        body: impl ToString,
+    ) -> Result<Value, Failure> {
+        let mut request = self
+            .http
+            .request(method, format!("{}{path}", self.url))
+            .timeout(self.timeout);
         let body = body.to_string();
         if !body.is_empty() {
-            request = request.header(header::CONTENT_TYPE, "application/json").body(body);
+            request = request
+                .header(header::CONTENT_TYPE, "application/json")
+                .body(body);
         }
         if let Some(token) = &self.bearer_token {
             request = request.bearer_auth(token);
         }
         let response = request.send().await?;
-        let (status, has_retry_after) = (response.status(), response.headers().contains_key(header::RETRY_AFTER));
+        let (status, has_retry_after) = (
+            response.status(),
+            response.headers().contains_key(header::RETRY_AFTER),
+        );
         let text = response.text().await?;
         match (status.as_u16(), serde_json::from_str::<Value>(&text)) {
             (200..300, Ok(body)) => Ok(body),
             (404, Ok(body)) if body["found"] == false => Ok(body),
             (429 | 503, _) if has_retry_after => Err(Failure::Refused(status, text)),
-            (429 | 503, _) => Err(Failure::Invalid(format!("{path}: {status} without Retry-After: {text}"))),
+            (429 | 503, _) => Err(Failure::Invalid(format!(
+                "{path}: {status} without Retry-After: {text}"
+            ))),
             (408 | 504, _) => Err(Failure::Unknown(format!("{path}: {status}: {text}"))),
             _ => Err(Failure::Invalid(format!("{path}: {status}: {text}"))),
         }

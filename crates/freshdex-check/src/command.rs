@@ -97,16 +97,34 @@ pub async fn run(args: CheckArgs) -> anyhow::Result<()> {
     if !args.url.is_empty() {
         return check_running_cluster(&args).await;
     }
-    let parent = args.local.output_dir.clone().unwrap_or_else(std::env::temp_dir);
-    std::fs::create_dir_all(&parent).with_context(|| format!("cannot create --output-dir {}", parent.display()))?;
-    let directory = tempfile::Builder::new().prefix("freshdex-check-").tempdir_in(parent)?;
-    println!("seed {}; data and logs in {}", args.workload.seed, directory.path().display());
+    let parent = args
+        .local
+        .output_dir
+        .clone()
+        .unwrap_or_else(std::env::temp_dir);
+    std::fs::create_dir_all(&parent)
+        .with_context(|| format!("cannot create --output-dir {}", parent.display()))?;
+    let directory = tempfile::Builder::new()
+        .prefix("freshdex-check-")
+        .tempdir_in(parent)?;
+    println!(
+        "seed {}; data and logs in {}",
+        args.workload.seed,
+        directory.path().display()
+    );
     let result = check_local_cluster(&args, directory.path().to_owned()).await;
-    result.with_context(|| format!("the check failed; its logs are in {}", directory.keep().display()))
+    result.with_context(|| {
+        format!(
+            "the check failed; its logs are in {}",
+            directory.keep().display()
+        )
+    })
 }
 
 /// Runs `scenario` until it ends or the process receives SIGINT or SIGTERM. Returns whether it ended by itself.
-async fn run_until_signal(scenario: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<bool> {
+async fn run_until_signal(
+    scenario: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<bool> {
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
         result = scenario => result.map(|()| true),
@@ -122,7 +140,10 @@ async fn run_for_duration(workload: &Workload, duration: Duration) -> anyhow::Re
 }
 
 async fn check_running_cluster(args: &CheckArgs) -> anyhow::Result<()> {
-    let clients = args.url.iter().map(|url| Client::new(url, args.api_key.clone(), args.request_timeout));
+    let clients = args
+        .url
+        .iter()
+        .map(|url| Client::new(url, args.api_key.clone(), args.request_timeout));
     let clients = clients.collect::<anyhow::Result<Vec<_>>>()?;
     let workload = Workload::start(clients.clone(), args.workload.clone()).await?;
     let index_path = format!("/{}", workload.get_index());
@@ -131,7 +152,9 @@ async fn check_running_cluster(args: &CheckArgs) -> anyhow::Result<()> {
     println!("{report}");
     report.ensure_passed()?;
     if args.workload.index.is_none() {
-        let deletions = clients.iter().map(|client| Box::pin(client.send_request(Method::DELETE, &index_path, "")));
+        let deletions = clients
+            .iter()
+            .map(|client| Box::pin(client.send_request(Method::DELETE, &index_path, "")));
         if let Err(failure) = futures::future::select_ok(deletions).await {
             eprintln!("warning: DELETE {index_path} failed: {failure}");
         }
@@ -146,7 +169,10 @@ fn split_flags(flags: &str) -> Vec<String> {
 async fn check_local_cluster(args: &CheckArgs, directory: PathBuf) -> anyhow::Result<()> {
     let local = &args.local;
     let mut cluster = Cluster::start(ClusterOptions {
-        binary: local.binary.clone().map_or_else(std::env::current_exe, Ok)?,
+        binary: local
+            .binary
+            .clone()
+            .map_or_else(std::env::current_exe, Ok)?,
         directory,
         node_count: local.nodes.into(),
         store_count: 1,
@@ -166,16 +192,23 @@ async fn check_local_cluster(args: &CheckArgs, directory: PathBuf) -> anyhow::Re
         Scenario::Faults => run_faults(&mut cluster, &workload, args).await,
         Scenario::Failover => run_failover(&mut cluster, &workload, local.repetitions).await,
         Scenario::SlowStore => {
-            cluster.set_store_faults(&json!({"slow_put_fraction": 0.01})).await?;
+            cluster
+                .set_store_faults(&json!({"slow_put_fraction": 0.01}))
+                .await?;
             run_until_signal(run_for_duration(&workload, args.duration)).await
         }
     };
-    let is_complete = result.inspect_err(|error| workload.report_unavailability(error)).unwrap_or(false);
+    let is_complete = result
+        .inspect_err(|error| workload.report_unavailability(error))
+        .unwrap_or(false);
     let report = workload.finish().await;
     println!("{report}");
     if let Some(bench) = bench.as_mut().filter(|_| is_complete) {
         let status = bench.wait_for_exit(BENCH_TIMEOUT).await?;
-        println!("{}", std::fs::read_to_string(cluster.get_log_path("bench-report"))?);
+        println!(
+            "{}",
+            std::fs::read_to_string(cluster.get_log_path("bench-report"))?
+        );
         report.ensure_passed()?;
         ensure!(status.success(), "freshdex bench ended with {status}");
     }
@@ -183,21 +216,44 @@ async fn check_local_cluster(args: &CheckArgs, directory: PathBuf) -> anyhow::Re
 }
 
 /// Loads the rows before any fault, then starts the measured phase.
-async fn start_bench(cluster: &Cluster, flags: &str, duration: Duration) -> anyhow::Result<Process> {
+async fn start_bench(
+    cluster: &Cluster,
+    flags: &str,
+    duration: Duration,
+) -> anyhow::Result<Process> {
     let mut load = cluster.spawn_bench(&split_flags(&format!("{flags} --load-only")))?;
     let status = load.wait_for_exit(BENCH_TIMEOUT).await?;
-    ensure!(status.success(), "freshdex bench {flags} --load-only ended with {status}");
-    cluster.spawn_bench(&split_flags(&format!("{flags} --skip-load --duration={}ms", duration.as_millis())))
+    ensure!(
+        status.success(),
+        "freshdex bench {flags} --load-only ended with {status}"
+    );
+    cluster.spawn_bench(&split_flags(&format!(
+        "{flags} --skip-load --duration={}ms",
+        duration.as_millis()
+    )))
 }
 
-async fn run_failover(cluster: &mut Cluster, workload: &Workload, repetition_count: usize) -> anyhow::Result<bool> {
-    let is_complete = run_until_signal(measure_failover(cluster, workload, repetition_count)).await?;
+async fn run_failover(
+    cluster: &mut Cluster,
+    workload: &Workload,
+    repetition_count: usize,
+) -> anyhow::Result<bool> {
+    let is_complete =
+        run_until_signal(measure_failover(cluster, workload, repetition_count)).await?;
     FaultInjector::new(cluster, workload).heal_faults().await?;
     Ok(is_complete)
 }
 
-async fn run_faults(cluster: &mut Cluster, workload: &Workload, args: &CheckArgs) -> anyhow::Result<bool> {
-    let kinds = if args.local.faults.is_empty() { FaultKind::value_variants() } else { &args.local.faults };
+async fn run_faults(
+    cluster: &mut Cluster,
+    workload: &Workload,
+    args: &CheckArgs,
+) -> anyhow::Result<bool> {
+    let kinds = if args.local.faults.is_empty() {
+        FaultKind::value_variants()
+    } else {
+        &args.local.faults
+    };
     let mut injector = FaultInjector::new(cluster, workload);
     let is_complete = run_until_signal(async {
         while workload.get_time() < args.duration {
@@ -208,8 +264,15 @@ async fn run_faults(cluster: &mut Cluster, workload: &Workload, args: &CheckArgs
     .await?;
     injector.heal_faults().await?;
     injector.wait_for_recovery().await?;
-    println!("{} faults: {:?}", injector.fault_counts.values().sum::<u32>(), injector.fault_counts);
+    println!(
+        "{} faults: {:?}",
+        injector.fault_counts.values().sum::<u32>(),
+        injector.fault_counts
+    );
     println!("longest recovery: {:.1?}", injector.longest_recovery);
-    println!("stragglers found by a coordinator: {}", cluster.count_logged_stragglers()?);
+    println!(
+        "stragglers found by a coordinator: {}",
+        cluster.count_logged_stragglers()?
+    );
     Ok(is_complete)
 }

@@ -19,14 +19,25 @@ pub async fn measure_failover(
     repetition_count: usize,
 ) -> anyhow::Result<()> {
     let node_count = cluster.options.node_count;
-    let cases = [("SIGKILL", false), ("SIGKILL", true), ("SIGSTOP", false), ("SIGSTOP", true)];
+    let cases = [
+        ("SIGKILL", false),
+        ("SIGKILL", true),
+        ("SIGSTOP", false),
+        ("SIGSTOP", true),
+    ];
     let mut results = cases.map(|_| RequestClass::ALL.map(|_| Vec::new()));
     for repetition in 0..repetition_count {
         for ((signal_name, is_coordinator), result) in cases.into_iter().zip(&mut results) {
             sleep(SETTLE_DURATION).await;
-            let offset = if is_coordinator { 0 } else { 1 + repetition % (node_count - 1) };
+            let offset = if is_coordinator {
+                0
+            } else {
+                1 + repetition % (node_count - 1)
+            };
             let target = (cluster.get_coordinator().await? + offset) % node_count;
-            workload.log_event(format_args!("{signal_name} of node {target}, coordinator: {is_coordinator}"));
+            workload.log_event(format_args!(
+                "{signal_name} of node {target}, coordinator: {is_coordinator}"
+            ));
             let start = workload.get_time();
             match signal_name {
                 "SIGKILL" => cluster.kill_nodes(&[target], CacheFault::Intact).await?,
@@ -39,8 +50,13 @@ pub async fn measure_failover(
             injector.wait_for_recovery().await?;
             for (class, milliseconds) in RequestClass::ALL.into_iter().zip(result) {
                 milliseconds.extend(workload.read_report(|report| {
-                    let others = report.delays.iter().enumerate().filter(|(node, _)| *node != target);
-                    let delays = others.filter_map(|(_, delays)| delays.find_longest_delay(class, &window));
+                    let others = report
+                        .delays
+                        .iter()
+                        .enumerate()
+                        .filter(|(node, _)| *node != target);
+                    let delays =
+                        others.filter_map(|(_, delays)| delays.find_longest_delay(class, &window));
                     delays.map(|delay| delay.duration.as_millis()).max()
                 }));
             }
@@ -48,7 +64,11 @@ pub async fn measure_failover(
     }
     println!("Longest delay through the other nodes in each repetition, in ms:");
     for ((signal_name, is_coordinator), [writes, searches]) in cases.into_iter().zip(results) {
-        let role = if is_coordinator { "the coordinator" } else { "another node" };
+        let role = if is_coordinator {
+            "the coordinator"
+        } else {
+            "another node"
+        };
         println!("  {signal_name} of {role}: writes {writes:?}, searches {searches:?}");
     }
     Ok(())

@@ -102,7 +102,11 @@ impl<'a> FaultInjector<'a> {
             }
         }
         // Most episodes outlast a lease. The others end while the failover is in progress.
-        let milliseconds = if self.random.random_bool(0.7) { 3000..6000 } else { 0..3000 };
+        let milliseconds = if self.random.random_bool(0.7) {
+            3000..6000
+        } else {
+            0..3000
+        };
         self.sleep_randomly(milliseconds).await;
         self.heal_faults().await?;
         // Some episodes start while the cluster is still recovering from the previous one.
@@ -113,7 +117,10 @@ impl<'a> FaultInjector<'a> {
     }
 
     async fn sleep_randomly(&mut self, milliseconds: std::ops::Range<u64>) {
-        sleep(Duration::from_millis(self.random.random_range(milliseconds))).await;
+        sleep(Duration::from_millis(
+            self.random.random_range(milliseconds),
+        ))
+        .await;
     }
 
     /// Starts one fault, which lasts until [`Self::heal_faults`].
@@ -124,7 +131,10 @@ impl<'a> FaultInjector<'a> {
             self.workload.log_event("start of the killed nodes");
             self.start_missing_nodes()?;
         }
-        if matches!(kind, FaultKind::StoreRestart | FaultKind::StoreErrors | FaultKind::StoreOutage) {
+        if matches!(
+            kind,
+            FaultKind::StoreRestart | FaultKind::StoreErrors | FaultKind::StoreOutage
+        ) {
             self.cluster.start_stores().await?;
         }
         if kind == FaultKind::Terminate && !self.has_recovered {
@@ -138,14 +148,19 @@ impl<'a> FaultInjector<'a> {
         let endpoints: Vec<_> = nodes.iter().copied().map(Endpoint::Node).collect();
         let (left, right) = endpoints.split_at(self.random.random_range(1..nodes.len()));
         let (target, store) = (&endpoints[..1], &[Endpoint::Store][..]);
-        let mode = if self.random.random_bool(0.7) { CutMode::Delay } else { CutMode::Disconnect };
+        let mode = if self.random.random_bool(0.7) {
+            CutMode::Delay
+        } else {
+            CutMode::Disconnect
+        };
         match kind {
             FaultKind::Kill => self.kill_nodes(&nodes[..1], CacheFault::Intact).await?,
             FaultKind::CacheLoss => self.kill_nodes(&nodes[..1], CacheFault::Lost).await?,
             FaultKind::StaleCache => self.kill_nodes(&nodes[..1], CacheFault::Stale).await?,
             FaultKind::CorruptCache => {
                 let seed = self.random.random();
-                self.kill_nodes(&nodes[..1], CacheFault::Corrupt { seed }).await?;
+                self.kill_nodes(&nodes[..1], CacheFault::Corrupt { seed })
+                    .await?;
             }
             FaultKind::KillAll => self.kill_nodes(&nodes, CacheFault::Lost).await?,
             FaultKind::KillAllBeforePut => {
@@ -163,7 +178,8 @@ impl<'a> FaultInjector<'a> {
             FaultKind::SlowNode => {
                 // The duty cycle's SIGCONT must not end a pause.
                 if let Some(&node) = nodes.iter().find(|node| !self.paused_nodes.contains(node)) {
-                    self.workload.log_event(format_args!("SIGSTOP/SIGCONT duty cycle of node {node}"));
+                    self.workload
+                        .log_event(format_args!("SIGSTOP/SIGCONT duty cycle of node {node}"));
                     self.cluster.start_throttling(node)?;
                 }
                 // Detection takes at least 3 s, so the episode's next fault arrives around the handover.
@@ -179,17 +195,31 @@ impl<'a> FaultInjector<'a> {
             FaultKind::OneWayPartition => self.cut_links(left, right, CutMode::Delay),
             FaultKind::PartialPartition => self.cut_both_directions(target, &endpoints[1..2], mode),
             FaultKind::StorePartition => self.cut_both_directions(target, store, mode),
-            FaultKind::OneWayStorePartition if self.random.random() => self.cut_links(target, store, mode),
+            FaultKind::OneWayStorePartition if self.random.random() => {
+                self.cut_links(target, store, mode)
+            }
             FaultKind::OneWayStorePartition => self.cut_links(store, target, mode),
-            FaultKind::Isolation => self.cut_both_directions(target, &[&endpoints[1..], store].concat(), mode),
+            FaultKind::Isolation => {
+                self.cut_both_directions(target, &[&endpoints[1..], store].concat(), mode)
+            }
             FaultKind::StoreRestart => {
                 self.workload.log_event("SIGKILL of the store");
                 self.cluster.kill_stores().await?;
             }
             FaultKind::StoreErrors => {
-                let fields = ["slow_put", "error_500", "error_503", "lost_reply", "late_put"];
-                let faults = fields
-                    .map(|field| (format!("{field}_fraction"), [0.0, 0.02, 0.15].choose(&mut self.random).copied()));
+                let fields = [
+                    "slow_put",
+                    "error_500",
+                    "error_503",
+                    "lost_reply",
+                    "late_put",
+                ];
+                let faults = fields.map(|field| {
+                    (
+                        format!("{field}_fraction"),
+                        [0.0, 0.02, 0.15].choose(&mut self.random).copied(),
+                    )
+                });
                 self.set_store_faults(faults.into_iter().collect()).await?;
             }
             FaultKind::StoreOutage => {
@@ -210,20 +240,29 @@ impl<'a> FaultInjector<'a> {
     }
 
     async fn kill_nodes(&mut self, nodes: &[usize], cache_fault: CacheFault) -> anyhow::Result<()> {
-        self.workload.log_event(format_args!("SIGKILL of nodes {nodes:?}, cache {cache_fault:?}"));
+        self.workload.log_event(format_args!(
+            "SIGKILL of nodes {nodes:?}, cache {cache_fault:?}"
+        ));
         self.draining_nodes.retain(|node| !nodes.contains(node));
-        nodes.iter().for_each(|node| self.workload.clear_draining_node(*node));
+        nodes
+            .iter()
+            .for_each(|node| self.workload.clear_draining_node(*node));
         self.cluster.kill_nodes(nodes, cache_fault).await
     }
 
     fn signal_node(&self, node: usize, signal: Signal, signal_name: &str) -> anyhow::Result<()> {
-        self.workload.log_event(format_args!("{signal_name} of node {node}"));
+        self.workload
+            .log_event(format_args!("{signal_name} of node {node}"));
         self.cluster.signal_node(node, signal)
     }
 
     fn cut_links(&self, sources: &[Endpoint], destinations: &[Endpoint], mode: CutMode) {
-        self.workload.log_event(format_args!("cut {sources:?} -> {destinations:?}, {mode:?}"));
-        let cuts = sources.iter().flat_map(|&from| destinations.iter().map(move |&to| Cut { from, to, mode }));
+        self.workload.log_event(format_args!(
+            "cut {sources:?} -> {destinations:?}, {mode:?}"
+        ));
+        let cuts = sources
+            .iter()
+            .flat_map(|&from| destinations.iter().map(move |&to| Cut { from, to, mode }));
         self.cluster.network.add_cuts(cuts);
     }
 
@@ -233,7 +272,8 @@ impl<'a> FaultInjector<'a> {
     }
 
     async fn set_store_faults(&mut self, faults: Value) -> anyhow::Result<()> {
-        self.workload.log_event(format_args!("store faults {faults}"));
+        self.workload
+            .log_event(format_args!("store faults {faults}"));
         self.has_store_faults = true;
         self.cluster.set_store_faults(&faults).await
     }
@@ -241,7 +281,9 @@ impl<'a> FaultInjector<'a> {
     /// Reports and restarts the nodes that have exited without being told to.
     fn restart_failed_nodes(&mut self) -> anyhow::Result<()> {
         for (node, status) in self.cluster.reap_nodes_except(&self.draining_nodes) {
-            self.workload.report_unavailability(&anyhow::anyhow!("node {node} ended by itself with {status}"));
+            self.workload.report_unavailability(&anyhow::anyhow!(
+                "node {node} ended by itself with {status}"
+            ));
             self.cluster.start_node(node)?;
         }
         Ok(())
@@ -264,7 +306,11 @@ impl<'a> FaultInjector<'a> {
         self.start_missing_nodes()?;
         self.cluster.start_stores().await?;
         for node in std::mem::take(&mut self.draining_nodes) {
-            if let Err(error) = self.cluster.wait_for_drain(node, self.workload.get_options().recovery_timeout).await {
+            if let Err(error) = self
+                .cluster
+                .wait_for_drain(node, self.workload.get_options().recovery_timeout)
+                .await
+            {
                 self.workload.report_unavailability(&error);
             }
             self.cluster.start_node(node)?;
@@ -277,10 +323,19 @@ impl<'a> FaultInjector<'a> {
     pub async fn wait_for_recovery(&mut self) -> anyhow::Result<()> {
         let start = self.workload.get_time();
         if let Err(error) = self.wait_until_available().await {
-            let shards = self.cluster.get_shards().await.unwrap_or_else(|error| format!("{error:#}").into());
-            self.workload.report_unavailability(&error.context(format!("no recovery; shards: {shards}")));
+            let shards = self
+                .cluster
+                .get_shards()
+                .await
+                .unwrap_or_else(|error| format!("{error:#}").into());
+            self.workload
+                .report_unavailability(&error.context(format!("no recovery; shards: {shards}")));
             self.restart_failed_nodes()?;
-            self.kill_nodes(&Vec::from_iter(0..self.cluster.options.node_count), CacheFault::Intact).await?;
+            self.kill_nodes(
+                &Vec::from_iter(0..self.cluster.options.node_count),
+                CacheFault::Intact,
+            )
+            .await?;
             self.cluster.start_missing_nodes()?;
             self.wait_until_available().await?;
         }
@@ -291,13 +346,21 @@ impl<'a> FaultInjector<'a> {
         for node in (0..self.cluster.options.node_count).filter(|node| self.is_running(*node)) {
             self.workload.clear_draining_node(node);
         }
-        let checked_count = self.workload.read_report(|report| report.checked_operation_count);
-        self.workload.log_event(format_args!("recovered in {recovery:.1?}; {checked_count} operations checked"));
+        let checked_count = self
+            .workload
+            .read_report(|report| report.checked_operation_count);
+        self.workload.log_event(format_args!(
+            "recovered in {recovery:.1?}; {checked_count} operations checked"
+        ));
         Ok(())
     }
 
     async fn wait_until_available(&self) -> anyhow::Result<()> {
         let timeout = self.workload.get_options().recovery_timeout;
-        tokio::try_join!(self.cluster.wait_until_green(timeout), self.workload.wait_for_progress()).map(drop)
+        tokio::try_join!(
+            self.cluster.wait_until_green(timeout),
+            self.workload.wait_for_progress()
+        )
+        .map(drop)
     }
 }

@@ -21,7 +21,10 @@ pub struct Clock {
 
 impl Clock {
     pub fn start() -> Self {
-        Self { origin: Instant::now(), wall_origin: SystemTime::now() }
+        Self {
+            origin: Instant::now(),
+            wall_origin: SystemTime::now(),
+        }
     }
 
     pub fn get_time(&self) -> Duration {
@@ -30,7 +33,11 @@ impl Clock {
 
     /// Formats `time` both as an offset and in UTC, for comparison with the logs of nodes.
     pub fn format_time(&self, time: Duration) -> String {
-        format!("{:.3}s ({})", time.as_secs_f64(), humantime::format_rfc3339_millis(self.wall_origin + time))
+        format!(
+            "{:.3}s ({})",
+            time.as_secs_f64(),
+            humantime::format_rfc3339_millis(self.wall_origin + time)
+        )
     }
 }
 
@@ -72,12 +79,26 @@ impl fmt::Display for Operation {
         write!(formatter, "{start:.4}s..{end:.4}s node {}: ", self.node)?;
         match &self.event {
             Event::Write(batch, outcome) => {
-                write!(formatter, "batch {} of session {} -> {outcome:?}", batch.id, batch.session)?;
-                batch.items.iter().try_for_each(|item| write!(formatter, "\n      {item:?}"))
+                write!(
+                    formatter,
+                    "batch {} of session {} -> {outcome:?}",
+                    batch.id, batch.session
+                )?;
+                batch
+                    .items
+                    .iter()
+                    .try_for_each(|item| write!(formatter, "\n      {item:?}"))
             }
             Event::Read(query, answer) => {
-                write!(formatter, "{query:?} -> total {:?}, log {:?}", answer.total, answer.log)?;
-                answer.hits.iter().try_for_each(|hit| write!(formatter, "\n      {hit:?}"))
+                write!(
+                    formatter,
+                    "{query:?} -> total {:?}, log {:?}",
+                    answer.total, answer.log
+                )?;
+                answer
+                    .hits
+                    .iter()
+                    .try_for_each(|hit| write!(formatter, "\n      {hit:?}"))
             }
         }
     }
@@ -104,7 +125,10 @@ pub struct Invocation {
 
 impl Recorder {
     pub fn new(clock: Clock) -> Self {
-        Self { clock, inner: Mutex::default() }
+        Self {
+            clock,
+            inner: Mutex::default(),
+        }
     }
 
     pub fn begin_operation(&self) -> Invocation {
@@ -115,18 +139,33 @@ impl Recorder {
         Invocation { start, id }
     }
 
-    pub fn end_operation(&self, Invocation { start, id }: Invocation, group: usize, node: usize, event: Option<Event>) {
+    pub fn end_operation(
+        &self,
+        Invocation { start, id }: Invocation,
+        group: usize,
+        node: usize,
+        event: Option<Event>,
+    ) {
         let mut inner = self.inner.lock();
         inner.in_flight.remove(&(start, id));
         let end = self.clock.get_time();
-        inner.completed.extend(event.map(|event| Operation { group, node, start, end, event }));
+        inner.completed.extend(event.map(|event| Operation {
+            group,
+            node,
+            start,
+            end,
+            event,
+        }));
     }
 
     /// Returns the new operations in the order of their `end`, and a watermark: every operation that started before it
     /// has now been returned.
     pub fn take_operations(&self) -> (Vec<Operation>, Duration) {
         let mut inner = self.inner.lock();
-        let watermark = inner.in_flight.first().map_or_else(|| self.clock.get_time(), |(start, _)| *start);
+        let watermark = inner
+            .in_flight
+            .first()
+            .map_or_else(|| self.clock.get_time(), |(start, _)| *start);
         (std::mem::take(&mut inner.completed), watermark)
     }
 }

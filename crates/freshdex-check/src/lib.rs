@@ -31,7 +31,9 @@ pub async fn wait_until<T>(
     loop {
         match attempt().await {
             Ok(value) => return Ok(value),
-            Err(error) if start.elapsed() > timeout => return Err(error.context(format!("timeout after {timeout:?}"))),
+            Err(error) if start.elapsed() > timeout => {
+                return Err(error.context(format!("timeout after {timeout:?}")));
+            }
             Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
         }
     }

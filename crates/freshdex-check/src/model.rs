@@ -39,7 +39,9 @@ fn deserialize_vector<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vect
     let components = <[f32; 4]>::deserialize(deserializer)?;
     let vector = components.map(|component| component as u8);
     if vector.map(f32::from) != components {
-        return Err(serde::de::Error::custom(format!("embedding {components:?} was never written")));
+        return Err(serde::de::Error::custom(format!(
+            "embedding {components:?} was never written"
+        )));
     }
     Ok(vector)
 }
@@ -61,7 +63,10 @@ pub struct Patch {
 pub enum Action {
     Index(Document),
     Create(Document),
-    Update { patch: Patch, upsert: Option<Document> },
+    Update {
+        patch: Patch,
+        upsert: Option<Document>,
+    },
     DocAsUpsert(Document),
     Delete,
 }
@@ -124,7 +129,11 @@ impl State {
     /// Applies all items in order and returns their results.
     pub fn apply_batch(&mut self, batch: &Batch) -> Vec<ItemResult> {
         self.log.insert(batch.session.clone(), batch.id);
-        batch.items.iter().map(|item| self.apply_item(item)).collect()
+        batch
+            .items
+            .iter()
+            .map(|item| self.apply_item(item))
+            .collect()
     }
 
     fn apply_item(&mut self, item: &Item) -> ItemResult {
@@ -133,13 +142,26 @@ impl State {
             Condition::None => 0,
             Condition::SeqNo { stamp, .. } if row.is_some_and(|row| row.stamp == stamp) => 0,
             Condition::External(version) if version > self.external_versions[item.key] => version,
-            Condition::ExternalGte(version) if version >= self.external_versions[item.key] => version,
+            Condition::ExternalGte(version) if version >= self.external_versions[item.key] => {
+                version
+            }
             _ => return ItemResult::Failed,
         };
         let document = match (&item.action, row) {
-            (Action::Create(_), Some(_)) | (Action::Update { upsert: None, .. }, None) => return ItemResult::Failed,
-            (Action::Index(document) | Action::Create(document) | Action::DocAsUpsert(document), _)
-            | (Action::Update { upsert: Some(document), .. }, None) => Some(document.clone()),
+            (Action::Create(_), Some(_)) | (Action::Update { upsert: None, .. }, None) => {
+                return ItemResult::Failed;
+            }
+            (
+                Action::Index(document) | Action::Create(document) | Action::DocAsUpsert(document),
+                _,
+            )
+            | (
+                Action::Update {
+                    upsert: Some(document),
+                    ..
+                },
+                None,
+            ) => Some(document.clone()),
             (Action::Update { patch, .. }, Some(document)) => Some(Document {
                 group: document.group.clone(),
                 stamp: patch.stamp,

@@ -37,9 +37,17 @@ pub enum Query {
     /// The matching rows with the lowest prices.
     Cheapest { predicate: Predicate, size: usize },
     /// The nearest matching rows, by `knn_score`.
-    ExactVector { predicate: Predicate, vector: Vector, size: usize },
+    ExactVector {
+        predicate: Predicate,
+        vector: Vector,
+        size: usize,
+    },
     /// `knn`, which may miss rows but must return current and matching ones, with their scores.
-    ApproximateVector { predicate: Predicate, vector: Vector, size: usize },
+    ApproximateVector {
+        predicate: Predicate,
+        vector: Vector,
+        size: usize,
+    },
     /// `_count`.
     Count(Predicate),
     /// A `sum` aggregation of the price.
@@ -68,13 +76,23 @@ pub struct Answer {
 
 /// Returns the squared Euclidean distance.
 pub fn compute_distance(left: &Vector, right: &Vector) -> u32 {
-    left.iter().zip(right).map(|(left, right)| u32::from(left.abs_diff(*right)).pow(2)).sum()
+    left.iter()
+        .zip(right)
+        .map(|(left, right)| u32::from(left.abs_diff(*right)).pow(2))
+        .sum()
 }
 
 impl Query {
     /// Returns the rows of `state` that the query selects, before any limit.
-    pub fn select_rows<'a>(&'a self, state: &'a State) -> impl Iterator<Item = (usize, &'a Document)> {
-        let rows = state.rows.iter().enumerate().filter_map(|(key, row)| Some((key, row.as_deref()?)));
+    pub fn select_rows<'a>(
+        &'a self,
+        state: &'a State,
+    ) -> impl Iterator<Item = (usize, &'a Document)> {
+        let rows = state
+            .rows
+            .iter()
+            .enumerate()
+            .filter_map(|(key, row)| Some((key, row.as_deref()?)));
         rows.filter(move |(key, row)| match self {
             Self::Snapshot => true,
             Self::Get(requested_key) => key == requested_key,
@@ -89,15 +107,28 @@ impl Query {
 
     /// Returns whether `answer` is correct on `state`, the state at `position`.
     pub fn accepts_answer(&self, answer: &Answer, state: &State, position: u64) -> bool {
-        if answer.log.as_ref().is_some_and(|(version, log)| *version != position || *log != state.log) {
+        if answer
+            .log
+            .as_ref()
+            .is_some_and(|(version, log)| *version != position || *log != state.log)
+        {
             return false;
         }
         // Each hit consumes its row, so a duplicate hit finds none.
         let rows: Vec<_> = self.select_rows(state).collect();
         let mut remaining_rows = rows.clone();
         for hit in &answer.hits {
-            let Some(index) = remaining_rows.iter().position(|row| *row == (hit.key, &hit.row)) else { return false };
-            if !state.versions.get_candidates(hit.key).contains(&hit.version) {
+            let Some(index) = remaining_rows
+                .iter()
+                .position(|row| *row == (hit.key, &hit.row))
+            else {
+                return false;
+            };
+            if !state
+                .versions
+                .get_candidates(hit.key)
+                .contains(&hit.version)
+            {
                 return false;
             }
             remaining_rows.swap_remove(index);
@@ -107,13 +138,17 @@ impl Query {
         let has_top_rows = |size: usize, get_sort_key: &dyn Fn(&Document) -> u32| {
             let mut expected: Vec<_> = rows.iter().map(|(_, row)| get_sort_key(row)).collect();
             expected.sort_unstable();
-            expected.into_iter().take(size).eq(answer.hits.iter().map(|hit| get_sort_key(&hit.row)))
+            expected
+                .into_iter()
+                .take(size)
+                .eq(answer.hits.iter().map(|hit| get_sort_key(&hit.row)))
         };
         // A score comes from the vector index and its document from the row store.
         let has_scores = |vector: &Vector| {
             answer.hits.iter().all(|hit| {
                 let distance = f64::from(compute_distance(vector, &hit.row.embedding));
-                hit.score.is_some_and(|score| (score * (1.0 + distance) - 1.0).abs() < 1e-4)
+                hit.score
+                    .is_some_and(|score| (score * (1.0 + distance) - 1.0).abs() < 1e-4)
             })
         };
         match self {
@@ -121,11 +156,17 @@ impl Query {
             Self::Search(_) => remaining_rows.is_empty() && answer.total.is_none_or(has_row_count),
             Self::Cheapest { size, .. } => has_top_rows(*size, &|document| document.price),
             Self::ExactVector { vector, size, .. } => {
-                has_top_rows(*size, &|document| compute_distance(vector, &document.embedding)) && has_scores(vector)
+                has_top_rows(*size, &|document| {
+                    compute_distance(vector, &document.embedding)
+                }) && has_scores(vector)
             }
-            Self::ApproximateVector { vector, size, .. } => answer.hits.len() <= *size && has_scores(vector),
+            Self::ApproximateVector { vector, size, .. } => {
+                answer.hits.len() <= *size && has_scores(vector)
+            }
             Self::Count(_) => answer.total.is_some_and(has_row_count),
-            Self::PriceSum(_) => answer.total == Some(rows.iter().map(|(_, row)| u64::from(row.price)).sum()),
+            Self::PriceSum(_) => {
+                answer.total == Some(rows.iter().map(|(_, row)| u64::from(row.price)).sum())
+            }
         }
     }
 }

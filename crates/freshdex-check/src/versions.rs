@@ -22,7 +22,10 @@ struct KeyVersions {
 
 impl Default for KeyVersions {
     fn default() -> Self {
-        Self { candidates: [0].into(), write_time: Duration::ZERO }
+        Self {
+            candidates: [0].into(),
+            write_time: Duration::ZERO,
+        }
     }
 }
 
@@ -51,23 +54,34 @@ impl Versions {
             let previous = &self.0[item.key];
             let mut candidates = match (result, item.condition) {
                 (ItemResult::Failed, _) => continue,
-                (_, Condition::External(version) | Condition::ExternalGte(version)) => vec![version],
+                (_, Condition::External(version) | Condition::ExternalGte(version)) => {
+                    vec![version]
+                }
                 _ => {
                     let can_restart = matches!(result, ItemResult::Created | ItemResult::NotFound)
                         && period.end > previous.write_time + MIN_TOMBSTONE_LIFETIME;
                     let continued_versions = previous.candidates.iter().map(|version| version + 1);
-                    can_restart.then_some(1).into_iter().chain(continued_versions).collect()
+                    can_restart
+                        .then_some(1)
+                        .into_iter()
+                        .chain(continued_versions)
+                        .collect()
                 }
             };
             if let Some(&version) = reported_versions.get(index) {
                 if !candidates.contains(&version) {
-                    return Err(format!("item {index} has _version {version}; expected one of {candidates:?}"));
+                    return Err(format!(
+                        "item {index} has _version {version}; expected one of {candidates:?}"
+                    ));
                 }
                 candidates = vec![version];
             }
             candidates.dedup();
             versions[index] = candidates[candidates.len() - 1];
-            self.0[item.key] = KeyVersions { candidates: candidates.into(), write_time: period.start };
+            self.0[item.key] = KeyVersions {
+                candidates: candidates.into(),
+                write_time: period.start,
+            };
         }
         Ok(versions)
     }

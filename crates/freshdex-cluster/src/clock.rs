@@ -14,12 +14,16 @@ pub(crate) struct ClusterClock {
 
 impl ClusterClock {
     pub(crate) fn read_micros(&mut self, now: Time) -> u64 {
-        self.last_micros = (now.as_micros() as u64).saturating_add_signed(self.offset_micros).max(self.last_micros + 1);
+        self.last_micros = (now.as_micros() as u64)
+            .saturating_add_signed(self.offset_micros)
+            .max(self.last_micros + 1);
         self.last_micros
     }
 
     pub(crate) fn observe_micros(&mut self, now: Time, micros: u64) {
-        self.offset_micros = self.offset_micros.max(micros as i64 - now.as_micros() as i64);
+        self.offset_micros = self
+            .offset_micros
+            .max(micros as i64 - now.as_micros() as i64);
         self.last_micros = self.last_micros.max(micros);
     }
 }
@@ -35,7 +39,10 @@ mod tests {
         let (mut clock, now) = (ClusterClock::default(), Duration::from_secs(1));
         clock.observe_micros(now, 5_000_000);
         clock.observe_micros(now, 10);
-        assert_eq!([clock.read_micros(now), clock.read_micros(now)], [5_000_001, 5_000_002]);
+        assert_eq!(
+            [clock.read_micros(now), clock.read_micros(now)],
+            [5_000_001, 5_000_002]
+        );
         assert_eq!(clock.read_micros(now * 2), 6_000_000);
     }
 }

@@ -48,6 +48,7 @@ impl Default for NodeConfig {
 impl NodeConfig {
     /// By default a busy index of up to 8 shards sends at most 800 WAL PUTs a second.
     pub(crate) fn get_wal_interval(&self, shard_count: u32) -> Duration {
-        self.wal_interval.unwrap_or(Duration::from_micros(1250) * shard_count.clamp(4, 8))
+        self.wal_interval
+            .unwrap_or(Duration::from_micros(1250) * shard_count.clamp(4, 8))
     }
 }

@@ -29,11 +29,17 @@ struct EndpointLabel {
 }
 
 impl Record for ClusterIdentity {
-    const FORMAT: Format = Format { magic: *b"FDXI", version: 1 };
+    const FORMAT: Format = Format {
+        magic: *b"FDXI",
+        version: 1,
+    };
 }
 
 impl Record for EndpointLabel {
-    const FORMAT: Format = Format { magic: *b"FDXE", version: 1 };
+    const FORMAT: Format = Format {
+        magic: *b"FDXE",
+        version: 1,
+    };
 }
 
 impl ClusterIdentity {
@@ -41,12 +47,18 @@ impl ClusterIdentity {
     pub async fn load_or_create(store: &Store, runtime: &Runtime) -> Result<Self> {
         let endpoints = store.split_endpoints();
         let create_mismatch_error = |detail: String| {
-            Error::invalid_request(format!("the --store-endpoint list differs from the cluster's: {detail}"))
+            Error::invalid_request(format!(
+                "the --store-endpoint list differs from the cluster's: {detail}"
+            ))
         };
         let mut labels = Vec::new();
         for (position, endpoint) in endpoints.iter().enumerate() {
             verify_conditional_put(endpoint, runtime).await?;
-            let label = EndpointLabel { token: runtime.generate_random(), position, endpoint_count: endpoints.len() };
+            let label = EndpointLabel {
+                token: runtime.generate_random(),
+                position,
+                endpoint_count: endpoints.len(),
+            };
             let label = get_or_create(endpoint, ENDPOINT_PATH, label).await?;
             if (label.position, label.endpoint_count) != (position, endpoints.len()) {
                 return Err(create_mismatch_error(format!(
@@ -61,13 +73,23 @@ impl ClusterIdentity {
         }
         let tokens: Vec<_> = labels.iter().map(|label| label.token).collect();
         let peer_secret = std::array::from_fn(|_| runtime.generate_random() as u8);
-        let mut identity = Self { cluster_id: runtime.generate_random(), peer_secret, endpoints: labels };
+        let mut identity = Self {
+            cluster_id: runtime.generate_random(),
+            peer_secret,
+            endpoints: labels,
+        };
         // Every endpoint holds a copy, so that a list with an emptied first endpoint is refused too.
         for endpoint in endpoints.iter().rev() {
             identity = get_or_create(endpoint, IDENTITY_PATH, identity).await?;
-            if let Some(label) = identity.endpoints.iter().find(|label| tokens[label.position] != label.token) {
+            if let Some(label) = identity
+                .endpoints
+                .iter()
+                .find(|label| tokens[label.position] != label.token)
+            {
                 let position = label.position + 1;
-                return Err(create_mismatch_error(format!("endpoint {position} does not hold this cluster's data")));
+                return Err(create_mismatch_error(format!(
+                    "endpoint {position} does not hold this cluster's data"
+                )));
             }
         }
         Ok(identity)
@@ -90,10 +112,21 @@ async fn verify_conditional_put(store: &Store, runtime: &Runtime) -> Result<()> 
     let mut expected_version = None;
     let mut result = Ok(());
     for (round, header) in [(0, "If-None-Match"), (1, "If-Match")] {
-        let writes = (0..RACING_WRITER_COUNT)
-            .map(|writer| store.put_object_if(&path, Bytes::from(vec![round, writer]), expected_version.as_ref()));
+        let writes = (0..RACING_WRITER_COUNT).map(|writer| {
+            store.put_object_if(
+                &path,
+                Bytes::from(vec![round, writer]),
+                expected_version.as_ref(),
+            )
+        });
         let mut versions: Vec<_> = (futures::future::join_all(writes).await.into_iter())
-            .filter_map(|outcome| if let PutOutcome::Written(version) = outcome { Some(version) } else { None })
+            .filter_map(|outcome| {
+                if let PutOutcome::Written(version) = outcome {
+                    Some(version)
+                } else {
+                    None
+                }
+            })
             .collect();
         if versions.len() != 1 {
             result = Err(Error::invalid_request(format!(

@@ -35,9 +35,11 @@ pub struct Message(pub(crate) Body);
 impl Message {
     pub(crate) fn get_lane(&self) -> Lane {
         match self.0 {
-            Body::Control(ControlMessage::Report(_) | ControlMessage::Publication(_) | ControlMessage::State(_)) => {
-                Lane::Coordination
-            }
+            Body::Control(
+                ControlMessage::Report(_)
+                | ControlMessage::Publication(_)
+                | ControlMessage::State(_),
+            ) => Lane::Coordination,
             // A congested link must not look broken, or its traffic would be relayed and congest the coordinator.
             Body::Control(ControlMessage::Ping(_) | ControlMessage::Pong(_)) => Lane::Coordination,
             Body::Control(ControlMessage::Replication(_)) => Lane::Replication,
@@ -59,7 +61,12 @@ pub(crate) enum Lane {
 }
 
 impl Lane {
-    pub(crate) const ALL: [Self; 4] = [Self::Coordination, Self::Write, Self::Replication, Self::Read];
+    pub(crate) const ALL: [Self; 4] = [
+        Self::Coordination,
+        Self::Write,
+        Self::Replication,
+        Self::Read,
+    ];
 
     /// Returns the executor that handles the lane's messages.
     pub(crate) fn get_executor(self) -> Executor {
@@ -367,7 +374,11 @@ pub(crate) enum Request {
 
 impl Request {
     pub(crate) fn get_lane(&self) -> Lane {
-        if matches!(self, Self::View { .. }) { Lane::Coordination } else { Lane::Read }
+        if matches!(self, Self::View { .. }) {
+            Lane::Coordination
+        } else {
+            Lane::Read
+        }
     }
 }
 
@@ -397,7 +408,10 @@ pub(crate) enum ShardRead {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Administration {
-    CreateIndex { definition: Arc<IndexDefinition>, token: u64 },
+    CreateIndex {
+        definition: Arc<IndexDefinition>,
+        token: u64,
+    },
     DeleteIndex(IndexId),
     SetMergesPaused(bool),
     GetStatus,

@@ -59,7 +59,12 @@ impl Metrics {
             ("store_hedged_requests", &store.hedged_requests),
             ("store_failed_requests", &store.failed_requests),
         ];
-        let counters = Counter::iter().map(Into::into).zip(&self.0).chain(store_counters);
-        counters.map(|(name, value)| (name, value.load(Relaxed))).collect()
+        let counters = Counter::iter()
+            .map(Into::into)
+            .zip(&self.0)
+            .chain(store_counters);
+        counters
+            .map(|(name, value)| (name, value.load(Relaxed)))
+            .collect()
     }
 }

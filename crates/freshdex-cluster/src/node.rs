@@ -83,7 +83,14 @@ impl Shared {
 impl Node {
     /// Starts the node. It finds the cluster through the store, or founds one.
     pub fn start(config: NodeConfig, resources: NodeResources) -> Arc<Self> {
-        let NodeResources { member, runtime, network, control_store, transfer_store, cache } = resources;
+        let NodeResources {
+            member,
+            runtime,
+            network,
+            control_store,
+            transfer_store,
+            cache,
+        } = resources;
         let (events, event_receiver) = mpsc::unbounded_channel();
         let (view_requests, view_request_receiver) = mpsc::unbounded_channel();
         let shared = Arc::new(Shared {
@@ -111,10 +118,19 @@ impl Node {
             events,
         });
         let tasks = [
-            runtime.spawn(Executor::Control, ControlLoop::new(shared.clone()).run_loop(event_receiver)),
-            runtime.spawn(Executor::Request, shared.clone().run_view_fetcher(view_request_receiver)),
+            runtime.spawn(
+                Executor::Control,
+                ControlLoop::new(shared.clone()).run_loop(event_receiver),
+            ),
+            runtime.spawn(
+                Executor::Request,
+                shared.clone().run_view_fetcher(view_request_receiver),
+            ),
         ];
-        Arc::new(Self { shared, _tasks: tasks })
+        Arc::new(Self {
+            shared,
+            _tasks: tasks,
+        })
     }
 
     /// Handles a message from another node. Call it on the executor of the message's lane.

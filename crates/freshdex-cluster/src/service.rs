@@ -8,7 +8,9 @@ use async_trait::async_trait;
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
 use freshdex_core::operation::OperationResult;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
-use freshdex_core::service::{ClusterStatus, Health, Index, NodeStatistics, Service, ShardOperations, TierStatistics};
+use freshdex_core::service::{
+    ClusterStatus, Health, Index, NodeStatistics, Service, ShardOperations, TierStatistics,
+};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
 use tokio::sync::oneshot;
 
@@ -36,13 +38,22 @@ impl Drop for PendingWrite<'_> {
 impl Node {
     async fn call_coordinator(&self, request: Administration) -> Result<Reply> {
         let coordinator = self.shared.state.load().coordinator;
-        self.shared.call_node(coordinator, Request::Administration(request), Alternative::Successor).await
+        self.shared
+            .call_node(
+                coordinator,
+                Request::Administration(request),
+                Alternative::Successor,
+            )
+            .await
     }
 
     /// Each change can be repeated safely. One that was sent and not answered may have been made.
     async fn change_cluster(&self, request: Administration) -> Result<Reply> {
         self.load_current_state().await?;
-        let result = self.shared.retry_while_unavailable(|| self.call_coordinator(request.clone())).await;
+        let result = self
+            .shared
+            .retry_while_unavailable(|| self.call_coordinator(request.clone()))
+            .await;
         result.map_err(|error| match error.kind {
             ErrorKind::Unavailable => Error::new(ErrorKind::OutcomeUnknown, error.message),
             _ => error,
@@ -61,45 +72,84 @@ impl Node {
         self.shared.retry_while_unavailable(attempt).await
     }
 
-    async fn submit_write(&self, index: &Index, operations: Option<Vec<ShardOperations>>) -> Result<WriteReply> {
+    async fn submit_write(
+        &self,
+        index: &Index,
+        operations: Option<Vec<ShardOperations>>,
+    ) -> Result<WriteReply> {
         let shared = &self.shared;
-        let size_bytes =
-            REQUEST_OVERHEAD_BYTES + operations.iter().flatten().map(|shard| shard.encoded.len()).sum::<usize>();
+        let size_bytes = REQUEST_OVERHEAD_BYTES
+            + operations
+                .iter()
+                .flatten()
+                .map(|shard| shard.encoded.len())
+                .sum::<usize>();
         shared.pending_write_bytes.fetch_add(size_bytes, Relaxed);
         let _pending = PendingWrite(&shared.pending_write_bytes, size_bytes);
         let (reply, receiver) = oneshot::channel();
         let arrival_time = shared.runtime.get_time();
-        shared.post_write_request(WriteRequest { index_id: index.id, operations, size_bytes, arrival_time, reply });
-        receiver.await.unwrap_or_else(|_| Err(Error::new(ErrorKind::OutcomeUnknown, "the node is stopping")))
+        shared.post_write_request(WriteRequest {
+            index_id: index.id,
+            operations,
+            size_bytes,
+            arrival_time,
+            reply,
+        });
+        receiver.await.unwrap_or_else(|_| {
+            Err(Error::new(
+                ErrorKind::OutcomeUnknown,
+                "the node is stopping",
+            ))
+        })
     }
 
     /// Freezes every shard, and waits until each owner has flushed that far or, with `is_merge`, merged that far.
     async fn run_maintenance(&self, index: &Index, is_merge: bool) -> Result<()> {
         let freeze_timestamp = self.submit_write(index, None).await?.commit_timestamp;
-        let merge_through = if is_merge { freeze_timestamp } else { Timestamp::ZERO };
+        let merge_through = if is_merge {
+            freeze_timestamp
+        } else {
+            Timestamp::ZERO
+        };
         let wait_for_shard = |shard_id| async move {
-            let key = ShardKey { index_id: index.id, shard_id };
+            let key = ShardKey {
+                index_id: index.id,
+                shard_id,
+            };
             let get_progress = || async {
                 let state = self.shared.state.load_full();
-                let placement =
-                    state.find_placement(key).ok_or_else(|| Error::index_not_found(&index.definition.name))?;
-                let owner =
-                    placement.owner.ok_or_else(|| Error::unavailable(format!("shard {shard_id} has no owner")))?;
-                self.shared.call_node(owner, Request::Maintenance { key, merge_through }, Alternative::None).await
+                let placement = state
+                    .find_placement(key)
+                    .ok_or_else(|| Error::index_not_found(&index.definition.name))?;
+                let owner = placement
+                    .owner
+                    .ok_or_else(|| Error::unavailable(format!("shard {shard_id} has no owner")))?;
+                self.shared
+                    .call_node(
+                        owner,
+                        Request::Maintenance { key, merge_through },
+                        Alternative::None,
+                    )
+                    .await
             };
             loop {
                 match self.shared.retry_while_unavailable(get_progress).await? {
-                    Reply::Maintenance { flushed_through, merged_through }
-                        if flushed_through >= freeze_timestamp && merged_through >= merge_through =>
-                    {
+                    Reply::Maintenance {
+                        flushed_through,
+                        merged_through,
+                    } if flushed_through >= freeze_timestamp && merged_through >= merge_through => {
                         return Ok(());
                     }
-                    Reply::Maintenance { .. } => self.shared.runtime.sleep(PROGRESS_POLL_INTERVAL).await,
+                    Reply::Maintenance { .. } => {
+                        self.shared.runtime.sleep(PROGRESS_POLL_INTERVAL).await
+                    }
                     reply => return Err(create_reply_error(&reply)),
                 }
             }
         };
-        futures::future::try_join_all((0..index.definition.get_shard_count()).map(wait_for_shard)).await.map(drop)
+        futures::future::try_join_all((0..index.definition.get_shard_count()).map(wait_for_shard))
+            .await
+            .map(drop)
     }
 }
 
@@ -107,11 +157,16 @@ impl Node {
 impl Service for Node {
     async fn create_index(&self, definition: IndexDefinition) -> Result<Index> {
         let token = self.shared.runtime.generate_random();
-        let index =
-            match self.change_cluster(Administration::CreateIndex { definition: Arc::new(definition), token }).await? {
-                Reply::Index(index) => index,
-                reply => return Err(create_reply_error(&reply)),
-            };
+        let index = match self
+            .change_cluster(Administration::CreateIndex {
+                definition: Arc::new(definition),
+                token,
+            })
+            .await?
+        {
+            Reply::Index(index) => index,
+            reply => return Err(create_reply_error(&reply)),
+        };
         let is_writable = || {
             let publication = self.shared.publication.read().clone();
             publication
@@ -121,7 +176,9 @@ impl Service for Node {
         };
         // The index exists whether or not its shards start in time, and requests to it wait for them.
         let start_time = self.shared.runtime.get_time();
-        while !is_writable() && self.shared.runtime.get_elapsed(start_time) < self.shared.config.write_timeout {
+        while !is_writable()
+            && self.shared.runtime.get_elapsed(start_time) < self.shared.config.write_timeout
+        {
             self.shared.runtime.sleep(PROGRESS_POLL_INTERVAL).await;
         }
         Ok(index)
@@ -129,24 +186,39 @@ impl Service for Node {
 
     async fn delete_index(&self, index_name: &str) -> Result<()> {
         let index = self.find_index(index_name).await?;
-        self.change_cluster(Administration::DeleteIndex(index.id)).await.map(drop)
+        self.change_cluster(Administration::DeleteIndex(index.id))
+            .await
+            .map(drop)
     }
 
     async fn find_index(&self, index_name: &str) -> Result<Index> {
-        let find_in_state = |state: &ClusterState| state.find_index(index_name).map(|state| state.index.clone());
+        let find_in_state = |state: &ClusterState| {
+            state
+                .find_index(index_name)
+                .map(|state| state.index.clone())
+        };
         if let Some(index) = find_in_state(&self.shared.state.load()) {
             return Ok(index);
         }
-        find_in_state(&*self.load_current_state().await?).ok_or_else(|| Error::index_not_found(index_name))
+        find_in_state(&*self.load_current_state().await?)
+            .ok_or_else(|| Error::index_not_found(index_name))
     }
 
     async fn list_indexes(&self) -> Result<Vec<Index>> {
-        Ok(self.load_current_state().await?.indexes.values().map(|state| state.index.clone()).collect())
+        Ok(self
+            .load_current_state()
+            .await?
+            .indexes
+            .values()
+            .map(|state| state.index.clone())
+            .collect())
     }
 
     fn check_write_admission(&self) -> Result<()> {
-        let (pending_bytes, limit_bytes) =
-            (self.shared.pending_write_bytes.load(Relaxed), self.shared.config.max_pending_write_bytes);
+        let (pending_bytes, limit_bytes) = (
+            self.shared.pending_write_bytes.load(Relaxed),
+            self.shared.config.max_pending_write_bytes,
+        );
         if pending_bytes >= limit_bytes {
             return Err(Error::overloaded(format!(
                 "pending writes of {pending_bytes} bytes exceed the limit of {limit_bytes} bytes"
@@ -155,7 +227,11 @@ impl Service for Node {
         Ok(())
     }
 
-    async fn write_batch(&self, index: &Index, shards: Vec<ShardOperations>) -> Result<Vec<Vec<OperationResult>>> {
+    async fn write_batch(
+        &self,
+        index: &Index,
+        shards: Vec<ShardOperations>,
+    ) -> Result<Vec<Vec<OperationResult>>> {
         if shards.is_empty() {
             return Ok(Vec::new());
         }
@@ -197,7 +273,9 @@ impl Service for Node {
     }
 
     async fn set_merges_paused(&self, is_paused: bool) -> Result<()> {
-        self.change_cluster(Administration::SetMergesPaused(is_paused)).await.map(drop)
+        self.change_cluster(Administration::SetMergesPaused(is_paused))
+            .await
+            .map(drop)
     }
 
     /// Without a coordinator, or while this node is not a member, the cluster is red from here.
@@ -206,7 +284,8 @@ impl Service for Node {
         if state.members.contains_key(&self.shared.member.id)
             && let Ok(Reply::Status(json)) = self.call_coordinator(Administration::GetStatus).await
         {
-            return serde_json::from_str(&json).map_err(|error| Error::internal(format!("malformed status: {error}")));
+            return serde_json::from_str(&json)
+                .map_err(|error| Error::internal(format!("malformed status: {error}")));
         }
         let (coordinator, nodes, shards) = (String::new(), Vec::new(), Vec::new());
         Ok(ClusterStatus {
@@ -220,9 +299,16 @@ impl Service for Node {
     }
 
     async fn read_shard_tiers(&self, index: &Index, shard_id: ShardId) -> Option<TierStatistics> {
-        let key = ShardKey { index_id: index.id, shard_id };
+        let key = ShardKey {
+            index_id: index.id,
+            shard_id,
+        };
         let owner = self.shared.state.load().find_placement(key)?.owner?;
-        match self.shared.call_node(owner, Request::Tiers(key), Alternative::None).await {
+        match self
+            .shared
+            .call_node(owner, Request::Tiers(key), Alternative::None)
+            .await
+        {
             Ok(Reply::Tiers(tiers)) => Some(tiers),
             _ => None,
         }
@@ -231,17 +317,37 @@ impl Service for Node {
     fn get_node_statistics(&self) -> NodeStatistics {
         let shared = &self.shared;
         let publication = shared.publication.read().clone();
-        let pressures =
-            publication.iter().flat_map(|publication| publication.indexes.values()).map(|index| index.pressure);
+        let pressures = publication
+            .iter()
+            .flat_map(|publication| publication.indexes.values())
+            .map(|index| index.pressure);
         let gauges = [
-            ("pending_write_bytes", shared.pending_write_bytes.load(Relaxed) as f64),
-            ("pending_queries", (MAX_PENDING_QUERIES - shared.query_permits.available_permits()) as f64),
+            (
+                "pending_write_bytes",
+                shared.pending_write_bytes.load(Relaxed) as f64,
+            ),
+            (
+                "pending_queries",
+                (MAX_PENDING_QUERIES - shared.query_permits.available_permits()) as f64,
+            ),
             ("open_replicas", shared.tables.load().len() as f64),
             ("write_pressure", f64::from(pressures.fold(0.0, f32::max))),
-            ("transfer_chunk_limit", f64::from(shared.transfer_throttle.get_chunk_limit())),
-            ("is_coordinator", f64::from(u8::from(shared.leased_view.read().is_some()))),
+            (
+                "transfer_chunk_limit",
+                f64::from(shared.transfer_throttle.get_chunk_limit()),
+            ),
+            (
+                "is_coordinator",
+                f64::from(u8::from(shared.leased_view.read().is_some())),
+            ),
         ];
-        let counters = shared.metrics.collect_counters(shared.control_store.get_counters());
-        NodeStatistics { node_id: shared.member.name.clone(), counters, gauges: gauges.into() }
+        let counters = shared
+            .metrics
+            .collect_counters(shared.control_store.get_counters());
+        NodeStatistics {
+            node_id: shared.member.name.clone(),
+            counters,
+            gauges: gauges.into(),
+        }
     }
 }

@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) const INDEXES_DIRECTORY: &str = "indexes";
 
 /// Identifies one process. A restarted node has a new one, so it inherits no role and no message.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct NodeId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -109,11 +111,16 @@ impl Placement {
 
 impl ClusterState {
     pub(crate) fn find_index(&self, name: &str) -> Option<&IndexState> {
-        self.indexes.values().find(|state| state.index.definition.name == name)
+        self.indexes
+            .values()
+            .find(|state| state.index.definition.name == name)
     }
 
     pub(crate) fn find_placement(&self, key: ShardKey) -> Option<&Placement> {
-        self.indexes.get(&key.index_id)?.shards.get(key.shard_id as usize)
+        self.indexes
+            .get(&key.index_id)?
+            .shards
+            .get(key.shard_id as usize)
     }
 
     pub(crate) fn find_owner(&self, key: ShardKey) -> Option<NodeId> {
@@ -127,6 +134,11 @@ impl ClusterState {
 
 impl IndexState {
     pub(crate) fn list_placements(&self) -> impl Iterator<Item = (ShardKey, &Placement)> {
-        (0..).map(|shard_id| ShardKey { index_id: self.index.id, shard_id }).zip(&self.shards)
+        (0..)
+            .map(|shard_id| ShardKey {
+                index_id: self.index.id,
+                shard_id,
+            })
+            .zip(&self.shards)
     }
 }

@@ -20,16 +20,26 @@ pub fn list_set_bits<'a>(first_word: u32, words: &[u64], buffer: &'a mut Vec<u32
     list_set_bits_portably(first_word, words, buffer)
 }
 
-fn list_set_bits_portably<'a>(first_word: u32, words: &[u64], buffer: &'a mut Vec<u32>) -> &'a [u32] {
+fn list_set_bits_portably<'a>(
+    first_word: u32,
+    words: &[u64],
+    buffer: &'a mut Vec<u32>,
+) -> &'a [u32] {
     buffer.clear();
-    (first_word..).zip(words).for_each(|(word_index, &word)| buffer.extend(iterate_word(word_index, word)));
+    (first_word..)
+        .zip(words)
+        .for_each(|(word_index, &word)| buffer.extend(iterate_word(word_index, word)));
     buffer
 }
 
 /// Avoids the mispredicted branch per word that a loop over the bits costs.
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx512vbmi2,popcnt")]
-fn list_set_bits_with_avx512<'a>(first_word: u32, words: &[u64], buffer: &'a mut Vec<u32>) -> &'a [u32] {
+fn list_set_bits_with_avx512<'a>(
+    first_word: u32,
+    words: &[u64],
+    buffer: &'a mut Vec<u32>,
+) -> &'a [u32] {
     use std::arch::x86_64::*;
 
     const LANE_COUNT: usize = 16;
@@ -40,17 +50,28 @@ fn list_set_bits_with_avx512<'a>(first_word: u32, words: &[u64], buffer: &'a mut
     let all_offsets = unsafe { _mm512_loadu_si512(all_offsets.as_ptr().cast()) };
     let (indexes, mut bit_count) = (&mut buffer[..], 0);
     for (first_word, words) in (first_word..).step_by(64).zip(words.chunks(64)) {
-        let nonzero_words =
-            words.iter().enumerate().fold(0, |mask, (index, &word)| mask | u64::from(word != 0) << index);
+        let nonzero_words = words.iter().enumerate().fold(0, |mask, (index, &word)| {
+            mask | u64::from(word != 0) << index
+        });
         for offset in iterate_word(0, nonzero_words) {
             let (word_index, word) = (first_word + offset, words[offset as usize]);
             let first_index = _mm512_set1_epi32((word_index * u64::BITS) as i32);
-            let (mut offsets, end) =
-                (_mm512_maskz_compress_epi8(word, all_offsets), bit_count + word.count_ones() as usize);
+            let (mut offsets, end) = (
+                _mm512_maskz_compress_epi8(word, all_offsets),
+                bit_count + word.count_ones() as usize,
+            );
             loop {
-                let lanes = _mm512_add_epi32(first_index, _mm512_cvtepu8_epi32(_mm512_castsi512_si128(offsets)));
+                let lanes = _mm512_add_epi32(
+                    first_index,
+                    _mm512_cvtepu8_epi32(_mm512_castsi512_si128(offsets)),
+                );
                 // SAFETY: the slice has the vector's 64 bytes.
-                unsafe { _mm512_storeu_si512(indexes[bit_count..][..LANE_COUNT].as_mut_ptr().cast(), lanes) };
+                unsafe {
+                    _mm512_storeu_si512(
+                        indexes[bit_count..][..LANE_COUNT].as_mut_ptr().cast(),
+                        lanes,
+                    )
+                };
                 bit_count += LANE_COUNT;
                 if bit_count >= end {
                     break;
@@ -69,7 +90,9 @@ mod tests {
 
     #[test]
     fn list_set_bits_equals_portable_version_for_every_bit_count() {
-        let words: Vec<_> = (0..=64).map(|count| u64::MAX.unbounded_shr(count).rotate_left(count * 7)).collect();
+        let words: Vec<_> = (0..=64)
+            .map(|count| u64::MAX.unbounded_shr(count).rotate_left(count * 7))
+            .collect();
         let mut buffer = Vec::new();
         for start in (0..=words.len()).rev().chain(0..words.len()) {
             assert_eq!(

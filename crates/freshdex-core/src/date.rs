@@ -26,16 +26,25 @@ pub fn parse_date(text: &str, rounding: Rounding) -> Option<i64> {
 }
 
 fn parse_iso_date(text: &str, rounding: Rounding) -> Option<i64> {
-    let pieces = Pieces::parse(text).ok().filter(|pieces| pieces.time_zone_annotation().is_none())?;
+    let pieces = Pieces::parse(text)
+        .ok()
+        .filter(|pieces| pieces.time_zone_annotation().is_none())?;
     let date_time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
     let epoch = jiff::civil::DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
     let since_epoch = date_time.duration_since(epoch);
-    let local_millis = since_epoch.as_secs() * 1000 + i64::from(since_epoch.subsec_nanos().div_euclid(1_000_000));
-    let first_millis = local_millis - i64::from(pieces.to_numeric_offset().unwrap_or(Offset::UTC).seconds()) * 1000;
+    let local_millis =
+        since_epoch.as_secs() * 1000 + i64::from(since_epoch.subsec_nanos().div_euclid(1_000_000));
+    let first_millis = local_millis
+        - i64::from(pieces.to_numeric_offset().unwrap_or(Offset::UTC).seconds()) * 1000;
     if rounding == Rounding::Down {
         return Some(first_millis);
     }
-    let time_text = text.get(11..).unwrap_or_default().split(['Z', 'z', '+', '-']).next().unwrap_or_default();
+    let time_text = text
+        .get(11..)
+        .unwrap_or_default()
+        .split(['Z', 'z', '+', '-'])
+        .next()
+        .unwrap_or_default();
     let precision_millis = match time_text.bytes().filter(u8::is_ascii_digit).count() {
         0 => MILLIS_PER_DAY,
         2 => 3_600_000,
@@ -48,7 +57,8 @@ fn parse_iso_date(text: &str, rounding: Rounding) -> Option<i64> {
 
 /// Formats `millis` as `2026-01-02T03:04:05.000Z`, or as an integer outside of the years -9999 to 9999.
 pub fn format_date(millis: i64) -> String {
-    jiff::Timestamp::from_millisecond(millis).map_or_else(|_| millis.to_string(), |instant| format!("{instant:.3}"))
+    jiff::Timestamp::from_millisecond(millis)
+        .map_or_else(|_| millis.to_string(), |instant| format!("{instant:.3}"))
 }
 
 #[cfg(test)]
@@ -58,23 +68,70 @@ mod tests {
     #[test]
     fn parse_date_returns_first_and_last_millisecond_of_each_spelling() {
         for (text, first, last) in [
-            ("2026", "2026-01-01T00:00:00.000Z", "2026-01-01T23:59:59.999Z"),
-            ("2026-03", "2026-03-01T00:00:00.000Z", "2026-03-01T23:59:59.999Z"),
-            ("2026/03/04", "2026-03-04T00:00:00.000Z", "2026-03-04T23:59:59.999Z"),
-            ("2026-03-04T10", "2026-03-04T10:00:00.000Z", "2026-03-04T10:59:59.999Z"),
-            ("2026-03-04 10:15:30", "2026-03-04T10:15:30.000Z", "2026-03-04T10:15:30.999Z"),
-            ("2026-03-04T10:15-02:00", "2026-03-04T12:15:00.000Z", "2026-03-04T12:15:59.999Z"),
-            ("1969-12-31T23:59:59.123456Z", "1969-12-31T23:59:59.123Z", "1969-12-31T23:59:59.123Z"),
-            ("86400001", "1970-01-02T00:00:00.001Z", "1970-01-02T00:00:00.001Z"),
+            (
+                "2026",
+                "2026-01-01T00:00:00.000Z",
+                "2026-01-01T23:59:59.999Z",
+            ),
+            (
+                "2026-03",
+                "2026-03-01T00:00:00.000Z",
+                "2026-03-01T23:59:59.999Z",
+            ),
+            (
+                "2026/03/04",
+                "2026-03-04T00:00:00.000Z",
+                "2026-03-04T23:59:59.999Z",
+            ),
+            (
+                "2026-03-04T10",
+                "2026-03-04T10:00:00.000Z",
+                "2026-03-04T10:59:59.999Z",
+            ),
+            (
+                "2026-03-04 10:15:30",
+                "2026-03-04T10:15:30.000Z",
+                "2026-03-04T10:15:30.999Z",
+            ),
+            (
+                "2026-03-04T10:15-02:00",
+                "2026-03-04T12:15:00.000Z",
+                "2026-03-04T12:15:59.999Z",
+            ),
+            (
+                "1969-12-31T23:59:59.123456Z",
+                "1969-12-31T23:59:59.123Z",
+                "1969-12-31T23:59:59.123Z",
+            ),
+            (
+                "86400001",
+                "1970-01-02T00:00:00.001Z",
+                "1970-01-02T00:00:00.001Z",
+            ),
         ] {
-            assert_eq!(parse_date(text, Rounding::Down).map(format_date).as_deref(), Some(first), "{text}");
-            assert_eq!(parse_date(text, Rounding::Up).map(format_date).as_deref(), Some(last), "{text}");
+            assert_eq!(
+                parse_date(text, Rounding::Down).map(format_date).as_deref(),
+                Some(first),
+                "{text}"
+            );
+            assert_eq!(
+                parse_date(text, Rounding::Up).map(format_date).as_deref(),
+                Some(last),
+                "{text}"
+            );
         }
     }
 
     #[test]
     fn parse_date_refuses_invalid_and_ambiguous_text() {
-        for text in ["", "2026-02-30", "03/04/2026", "2026-03-04T25:00", "2026-03-04T10:00[Europe/Paris]", "soon"] {
+        for text in [
+            "",
+            "2026-02-30",
+            "03/04/2026",
+            "2026-03-04T25:00",
+            "2026-03-04T10:00[Europe/Paris]",
+            "soon",
+        ] {
             assert_eq!(parse_date(text, Rounding::Down), None, "{text}");
         }
     }

@@ -9,18 +9,26 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
-use crate::json::{JsonMembers, JsonReader, JsonValue, check_unique_keys, create_duplicate_key_error, decode_text};
+use crate::json::{
+    JsonMembers, JsonReader, JsonValue, check_unique_keys, create_duplicate_key_error, decode_text,
+};
 use crate::mapping::{MAX_FIELD_COUNT, METADATA_FIELDS};
 use crate::operation::{MemberName, MembersEncoder, SourceValue};
 use crate::schema::{FieldKind, MemberId};
-use crate::value::{DOTTED_KEY_ERROR_SUFFIX, create_dotted_key_error, create_strict_error, extract_field_values};
+use crate::value::{
+    DOTTED_KEY_ERROR_SUFFIX, create_dotted_key_error, create_strict_error, extract_field_values,
+};
 use crate::{Error, Result, Schema};
 
 /// The longest JSON text of one document or patch.
 pub const MAX_DOCUMENT_BYTES: usize = 8 << 20;
 
 /// Encodes `json`, which is exactly one object.
-pub fn encode_document(schema: &Schema, json: &[u8], encoder: &mut MembersEncoder<'_>) -> Result<()> {
+pub fn encode_document(
+    schema: &Schema,
+    json: &[u8],
+    encoder: &mut MembersEncoder<'_>,
+) -> Result<()> {
     let mut reader = JsonReader::new(decode_text(json)?);
     read_document(schema, &mut reader, encoder)?;
     Ok(reader.expect_end()?)
@@ -38,29 +46,52 @@ pub fn check_document_size(json: &str) -> Result<()> {
 }
 
 /// Encodes the next value of `reader`, which is an object.
-pub fn read_document(schema: &Schema, reader: &mut JsonReader<'_>, encoder: &mut MembersEncoder<'_>) -> Result<()> {
+pub fn read_document(
+    schema: &Schema,
+    reader: &mut JsonReader<'_>,
+    encoder: &mut MembersEncoder<'_>,
+) -> Result<()> {
     check_document_size(reader.get_remainder())?;
     let start = reader.clone();
-    encoder.push_atomically(|encoder| read_members(schema, reader, encoder)).or_else(|error| {
-        // Dotted keys are rare, so the single pass refuses them, and the document is then rewritten and read again.
-        if !error.message.ends_with(DOTTED_KEY_ERROR_SUFFIX) {
-            return Err(error);
-        }
-        *reader = start;
-        let mut document = JsonValue::read_value(reader)?;
-        let paths: Vec<Vec<&str>> = (schema.members.iter())
-            .flat_map(|member| member.inputs.iter().map(move |input| (&member.name, &input.path)))
-            .filter(|(_, path)| !path.is_empty())
-            .map(|(name, path)| std::iter::once(name).chain(path).map(String::as_str).collect())
-            .collect();
-        if !expand_dotted_keys(&mut document, &paths.iter().map(Vec::as_slice).collect::<Vec<_>>())? {
-            return Err(error);
-        }
-        read_members(schema, &mut JsonReader::new(&document.to_string()), encoder)
-    })
+    encoder
+        .push_atomically(|encoder| read_members(schema, reader, encoder))
+        .or_else(|error| {
+            // Dotted keys are rare, so the single pass refuses them, and the document is then rewritten and read again.
+            if !error.message.ends_with(DOTTED_KEY_ERROR_SUFFIX) {
+                return Err(error);
+            }
+            *reader = start;
+            let mut document = JsonValue::read_value(reader)?;
+            let paths: Vec<Vec<&str>> = (schema.members.iter())
+                .flat_map(|member| {
+                    member
+                        .inputs
+                        .iter()
+                        .map(move |input| (&member.name, &input.path))
+                })
+                .filter(|(_, path)| !path.is_empty())
+                .map(|(name, path)| {
+                    std::iter::once(name)
+                        .chain(path)
+                        .map(String::as_str)
+                        .collect()
+                })
+                .collect();
+            if !expand_dotted_keys(
+                &mut document,
+                &paths.iter().map(Vec::as_slice).collect::<Vec<_>>(),
+            )? {
+                return Err(error);
+            }
+            read_members(schema, &mut JsonReader::new(&document.to_string()), encoder)
+        })
 }
 
-fn read_members(schema: &Schema, reader: &mut JsonReader<'_>, encoder: &mut MembersEncoder<'_>) -> Result<()> {
+fn read_members(
+    schema: &Schema,
+    reader: &mut JsonReader<'_>,
+    encoder: &mut MembersEncoder<'_>,
+) -> Result<()> {
     let mut seen_members = [0_u64; MAX_FIELD_COUNT.div_ceil(64)];
     let mut unmapped_names = SmallVec::<[Cow<'_, str>; 8]>::new();
     reader.read_object(|reader, name| {
@@ -73,7 +104,10 @@ fn read_members(schema: &Schema, reader: &mut JsonReader<'_>, encoder: &mut Memb
             unmapped_names.push(name);
             return Ok(());
         };
-        let (word, bit) = (&mut seen_members[usize::from(member_id / 64)], 1 << (member_id % 64));
+        let (word, bit) = (
+            &mut seen_members[usize::from(member_id / 64)],
+            1 << (member_id % 64),
+        );
         if *word & bit != 0 {
             return Err(create_duplicate_key_error(&name));
         }
@@ -89,21 +123,38 @@ fn read_members(schema: &Schema, reader: &mut JsonReader<'_>, encoder: &mut Memb
             read_source_value(reader, push_value)
         }
     })?;
-    if unmapped_names.len() > 1 { check_unique_keys(unmapped_names.iter().map(Cow::as_ref)) } else { Ok(()) }
+    if unmapped_names.len() > 1 {
+        check_unique_keys(unmapped_names.iter().map(Cow::as_ref))
+    } else {
+        Ok(())
+    }
 }
 
 fn is_vector_member(schema: &Schema, member_id: MemberId) -> bool {
     let first_input = schema.members[usize::from(member_id)].inputs.first();
-    first_input.is_some_and(|input| matches!(schema.get_field(input.field_id).kind, FieldKind::Vector { .. }))
+    first_input.is_some_and(|input| {
+        matches!(
+            schema.get_field(input.field_id).kind,
+            FieldKind::Vector { .. }
+        )
+    })
 }
 
 fn check_unmapped_name(schema: &Schema, name: &str) -> Result<()> {
-    let parent_id = name.split_once('.').and_then(|(parent, _)| schema.find_member(parent));
+    let parent_id = name
+        .split_once('.')
+        .and_then(|(parent, _)| schema.find_member(parent));
     if name.is_empty() {
-        Err(Error::invalid_request("field name cannot be an empty string"))
+        Err(Error::invalid_request(
+            "field name cannot be an empty string",
+        ))
     } else if METADATA_FIELDS.contains(&name) {
-        Err(Error::invalid_request(format!("field [{name}] is a metadata field and cannot be added inside a document")))
-    } else if parent_id.is_some_and(|member_id| !schema.members[usize::from(member_id)].inputs.is_empty()) {
+        Err(Error::invalid_request(format!(
+            "field [{name}] is a metadata field and cannot be added inside a document"
+        )))
+    } else if parent_id
+        .is_some_and(|member_id| !schema.members[usize::from(member_id)].inputs.is_empty())
+    {
         Err(create_dotted_key_error(name))
     } else if schema.is_strict && parent_id.is_none() {
         Err(create_strict_error(name, "_doc"))
@@ -143,8 +194,14 @@ fn read_vector(
 ) -> Result<()> {
     let mut components = SmallVec::<[[u8; 4]; 1024]>::new();
     reader
-        .read_array(|reader| reader.read_f32().map(|component| components.push(component.to_le_bytes())))
-        .map_err(|error| Error::invalid_request(format!("failed to parse field [{name}]: {error}")))?;
+        .read_array(|reader| {
+            reader
+                .read_f32()
+                .map(|component| components.push(component.to_le_bytes()))
+        })
+        .map_err(|error| {
+            Error::invalid_request(format!("failed to parse field [{name}]: {error}"))
+        })?;
     push_value(SourceValue::Vector(components.as_flattened()))
 }
 
@@ -154,28 +211,39 @@ fn expand_dotted_keys(value: &mut JsonValue<'_>, paths: &[&[&str]]) -> Result<bo
     let members = match value {
         JsonValue::Object(members) if !paths.is_empty() => members,
         JsonValue::Array(elements) => {
-            return elements
-                .iter_mut()
-                .try_fold(false, |found, element| Ok(found | expand_dotted_keys(element, paths)?));
+            return elements.iter_mut().try_fold(false, |found, element| {
+                Ok(found | expand_dotted_keys(element, paths)?)
+            });
         }
         _ => return Ok(false),
     };
     let list_children = |key: &str| -> Vec<&[&str]> {
-        paths.iter().filter(|path| path.len() > 1 && path[0] == key).map(|path| &path[1..]).collect()
+        paths
+            .iter()
+            .filter(|path| path.len() > 1 && path[0] == key)
+            .map(|path| &path[1..])
+            .collect()
     };
     let mut has_dotted_key = false;
     let mut expanded = JsonMembers::new();
     let mut object_indexes = BTreeMap::<String, usize>::new();
     for (mut key, mut value) in members.drain(..) {
-        if let Some((parent, child)) = key.split_once('.').filter(|(parent, _)| !list_children(parent).is_empty()) {
+        if let Some((parent, child)) = key
+            .split_once('.')
+            .filter(|(parent, _)| !list_children(parent).is_empty())
+        {
             value = JsonValue::Object(vec![(child.to_owned().into(), value)]);
             key = parent.to_owned().into();
             has_dotted_key = true;
         }
-        let index = *object_indexes.entry(key.to_string()).or_insert(expanded.len());
+        let index = *object_indexes
+            .entry(key.to_string())
+            .or_insert(expanded.len());
         match (expanded.get_mut(index), value) {
             (None, value) => expanded.push((key, value)),
-            (Some((_, JsonValue::Object(existing))), JsonValue::Object(added)) => existing.extend(added),
+            (Some((_, JsonValue::Object(existing))), JsonValue::Object(added)) => {
+                existing.extend(added)
+            }
             (Some(_), _) => return Err(create_duplicate_key_error(&key)),
         }
     }

@@ -38,7 +38,10 @@ pub struct Error {
 
 impl Error {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into() }
+        Self {
+            kind,
+            message: message.into(),
+        }
     }
 
     pub fn invalid_request(message: impl Into<String>) -> Self {
@@ -46,7 +49,10 @@ impl Error {
     }
 
     pub fn index_not_found(index_name: &str) -> Self {
-        Self::new(ErrorKind::IndexNotFound, format!("no such index [{index_name}]"))
+        Self::new(
+            ErrorKind::IndexNotFound,
+            format!("no such index [{index_name}]"),
+        )
     }
 
     pub fn unavailable(message: impl Into<String>) -> Self {

@@ -48,7 +48,11 @@ pub struct ExportPage {
 
 impl fmt::Display for ExportCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{}-{}-{}", self.export_id, self.node_id, self.shard_id, self.row_id)
+        write!(
+            formatter,
+            "{}-{}-{}-{}",
+            self.export_id, self.node_id, self.shard_id, self.row_id
+        )
     }
 }
 
@@ -65,7 +69,8 @@ impl FromStr for ExportCursor {
                 row_id: parts.next()?.parse().ok()?,
             })
         };
-        parse_parts().ok_or_else(|| Error::invalid_request(format!("[{text:.100}] is not an export cursor")))
+        parse_parts()
+            .ok_or_else(|| Error::invalid_request(format!("[{text:.100}] is not an export cursor")))
     }
 }
 
@@ -75,7 +80,12 @@ mod tests {
 
     #[test]
     fn cursor_parses_its_own_text_and_refuses_other_text() {
-        let cursor = ExportCursor { export_id: u64::MAX, node_id: 2, shard_id: 3, row_id: 4 };
+        let cursor = ExportCursor {
+            export_id: u64::MAX,
+            node_id: 2,
+            shard_id: 3,
+            row_id: 4,
+        };
         assert_eq!(cursor.to_string().parse(), Ok(cursor));
         for text in ["", "1-2-3", "1-2-3-4-5", "1-2-3-4294967296", "a-b-c-d"] {
             assert!(text.parse::<ExportCursor>().is_err(), "{text}");

@@ -98,7 +98,8 @@ pub fn encode_operation<E>(
     write_bytes(output, key.as_bytes());
     output.extend_from_slice(&[0; 4]);
     let members_offset = output.len();
-    encode_members(&mut MembersEncoder { output }).inspect_err(|_| output.truncate(operation_offset))?;
+    encode_members(&mut MembersEncoder { output })
+        .inspect_err(|_| output.truncate(operation_offset))?;
     let members_length = (output.len() - members_offset) as u32;
     output[members_offset - 4..members_offset].copy_from_slice(&members_length.to_le_bytes());
     Ok(())
@@ -128,9 +129,12 @@ impl<'a> MembersEncoder<'a> {
     #[inline]
     pub fn push_member(&mut self, name: MemberName<'_>, value: SourceValue<'_>) {
         match name {
-            MemberName::Mapped(member_id) => self.output.extend_from_slice(&member_id.to_le_bytes()),
+            MemberName::Mapped(member_id) => {
+                self.output.extend_from_slice(&member_id.to_le_bytes())
+            }
             MemberName::Unmapped(name) => {
-                self.output.extend_from_slice(&UNMAPPED_MEMBER_ID.to_le_bytes());
+                self.output
+                    .extend_from_slice(&UNMAPPED_MEMBER_ID.to_le_bytes());
                 write_bytes(self.output, name.as_bytes());
             }
         }
@@ -149,7 +153,10 @@ impl<'a> MembersEncoder<'a> {
 
     /// Calls `push_members`, and removes the members that it pushed if it fails.
     #[inline]
-    pub fn push_atomically(&mut self, push_members: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+    pub fn push_atomically(
+        &mut self,
+        push_members: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         let length = self.output.len();
         push_members(self).inspect_err(|_| self.output.truncate(length))
     }
@@ -182,7 +189,9 @@ impl<'a> Reader<'a> {
     #[cold]
     fn report_corruption(&mut self) -> Error {
         let remaining_bytes = std::mem::take(&mut self.0).len();
-        Error::internal(format!("encoded operation is malformed {remaining_bytes} bytes before its end"))
+        Error::internal(format!(
+            "encoded operation is malformed {remaining_bytes} bytes before its end"
+        ))
     }
 }
 
@@ -220,7 +229,10 @@ impl<'a> Iterator for OperationDecoder<'a> {
     type Item = Result<Operation<'a>>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        (!self.0.0.is_empty()).then(|| self.read_operation().ok_or_else(|| self.0.report_corruption()))
+        (!self.0.0.is_empty()).then(|| {
+            self.read_operation()
+                .ok_or_else(|| self.0.report_corruption())
+        })
     }
 }
 
@@ -239,7 +251,11 @@ impl<'a> MemberDecoder<'a> {
     pub fn get_upsert_document(&self) -> Self {
         let mut remainder = self.clone();
         remainder.by_ref().for_each(drop);
-        remainder.0.0.strip_prefix(&Self::UPSERT_MARKER).map_or_else(|| self.clone(), Self::new)
+        remainder
+            .0
+            .0
+            .strip_prefix(&Self::UPSERT_MARKER)
+            .map_or_else(|| self.clone(), Self::new)
     }
 
     fn read_member(&mut self) -> Option<(MemberName<'a>, SourceValue<'a>)> {
@@ -295,28 +311,52 @@ mod tests {
     use super::*;
 
     const PATCH: (MemberName, SourceValue) = (MemberName::Mapped(0), SourceValue::Integer(-7));
-    const DOCUMENT: (MemberName, SourceValue) = (MemberName::Unmapped("note"), SourceValue::String("café"));
+    const DOCUMENT: (MemberName, SourceValue) =
+        (MemberName::Unmapped("note"), SourceValue::String("café"));
 
     fn encode_upsert(output: &mut Vec<u8>) {
-        let result = encode_operation(output, OperationKind::Upsert, Condition::External(9), "key", |members| {
-            members.push_member(PATCH.0, PATCH.1);
-            members.start_upsert_document();
-            members.push_member(DOCUMENT.0, DOCUMENT.1);
-            Ok::<(), Error>(())
-        });
+        let result = encode_operation(
+            output,
+            OperationKind::Upsert,
+            Condition::External(9),
+            "key",
+            |members| {
+                members.push_member(PATCH.0, PATCH.1);
+                members.start_upsert_document();
+                members.push_member(DOCUMENT.0, DOCUMENT.1);
+                Ok::<(), Error>(())
+            },
+        );
         result.unwrap();
     }
 
     #[test]
     fn decoder_returns_patch_and_upsert_document_and_omits_failed_operation() {
         let mut encoded = Vec::new();
-        encode_operation(&mut encoded, OperationKind::Index, Condition::None, "failed", |_| Err(())).unwrap_err();
+        encode_operation(
+            &mut encoded,
+            OperationKind::Index,
+            Condition::None,
+            "failed",
+            |_| Err(()),
+        )
+        .unwrap_err();
         encode_upsert(&mut encoded);
-        let operations: Vec<_> = OperationDecoder::new(&encoded).map(Result::unwrap).collect();
-        let [operation] = &operations[..] else { panic!("expected one operation, found {operations:?}") };
-        assert_eq!((operation.kind, operation.condition), (OperationKind::Upsert, Condition::External(9)));
+        let operations: Vec<_> = OperationDecoder::new(&encoded)
+            .map(Result::unwrap)
+            .collect();
+        let [operation] = &operations[..] else {
+            panic!("expected one operation, found {operations:?}")
+        };
+        assert_eq!(
+            (operation.kind, operation.condition),
+            (OperationKind::Upsert, Condition::External(9))
+        );
         assert_eq!(operation.members.clone().collect::<Vec<_>>(), [Ok(PATCH)]);
-        assert_eq!(operation.members.get_upsert_document().collect::<Vec<_>>(), [Ok(DOCUMENT)]);
+        assert_eq!(
+            operation.members.get_upsert_document().collect::<Vec<_>>(),
+            [Ok(DOCUMENT)]
+        );
     }
 
     #[test]
@@ -324,7 +364,10 @@ mod tests {
         let mut encoded = Vec::new();
         encode_upsert(&mut encoded);
         for length in 1..encoded.len() {
-            assert!(OperationDecoder::new(&encoded[..length]).any(|operation| operation.is_err()), "length {length}");
+            assert!(
+                OperationDecoder::new(&encoded[..length]).any(|operation| operation.is_err()),
+                "length {length}"
+            );
         }
     }
 }

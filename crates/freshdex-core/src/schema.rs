@@ -63,12 +63,18 @@ impl Schema {
 
     /// Finds a field by its full dotted name.
     pub fn find_field(&self, name: &str) -> Option<FieldId> {
-        self.fields.iter().position(|field| field.name == name).map(|index| index as FieldId)
+        self.fields
+            .iter()
+            .position(|field| field.name == name)
+            .map(|index| index as FieldId)
     }
 
     /// Finds a mapped top-level member by name.
     pub fn find_member(&self, name: &str) -> Option<MemberId> {
-        self.members.iter().position(|member| member.name == name).map(|index| index as MemberId)
+        self.members
+            .iter()
+            .position(|member| member.name == name)
+            .map(|index| index as MemberId)
     }
 }
 

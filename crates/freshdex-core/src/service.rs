@@ -50,7 +50,11 @@ pub trait Service: Send + Sync + 'static {
 
     /// Commits all operations atomically, and returns when they are durable and visible to every later query.
     /// `shards` names each shard at most once; the results have the same order and lengths.
-    async fn write_batch(&self, index: &Index, shards: Vec<ShardOperations>) -> Result<Vec<Vec<OperationResult>>>;
+    async fn write_batch(
+        &self,
+        index: &Index,
+        shards: Vec<ShardOperations>,
+    ) -> Result<Vec<Vec<OperationResult>>>;
 
     /// Reads all keys at one timestamp.
     async fn get_documents(

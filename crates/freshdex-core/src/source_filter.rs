@@ -19,11 +19,24 @@ pub enum MemberSelection {
 impl SourceFilter {
     /// Classifies the top-level member `name`.
     pub fn select_member(&self, name: &str) -> MemberSelection {
-        let can_match_below = |patterns: &[String]| patterns.iter().any(|pattern| can_match_descendant(pattern, name));
-        if self.is_disabled || self.excludes.iter().any(|pattern| matches_path_or_ancestor(pattern, name)) {
+        let can_match_below = |patterns: &[String]| {
+            patterns
+                .iter()
+                .any(|pattern| can_match_descendant(pattern, name))
+        };
+        if self.is_disabled
+            || self
+                .excludes
+                .iter()
+                .any(|pattern| matches_path_or_ancestor(pattern, name))
+        {
             MemberSelection::Excluded
         } else if self.is_included(name) {
-            if can_match_below(&self.excludes) { MemberSelection::Partial } else { MemberSelection::Whole }
+            if can_match_below(&self.excludes) {
+                MemberSelection::Partial
+            } else {
+                MemberSelection::Whole
+            }
         } else if can_match_below(&self.includes) {
             MemberSelection::Partial
         } else {
@@ -59,7 +72,11 @@ impl SourceFilter {
     }
 
     fn is_included(&self, path: &str) -> bool {
-        self.includes.is_empty() || self.includes.iter().any(|pattern| matches_path_or_ancestor(pattern, path))
+        self.includes.is_empty()
+            || self
+                .includes
+                .iter()
+                .any(|pattern| matches_path_or_ancestor(pattern, path))
     }
 
     /// Removes what the filter drops from `value`, and returns whether `value` is kept.
@@ -68,14 +85,15 @@ impl SourceFilter {
             (MemberSelection::Whole, _) => true,
             (MemberSelection::Excluded, _) => false,
             (MemberSelection::Partial, JsonValue::Object(members)) => {
-                members.retain_mut(|(key, value)| self.filter_value(&format!("{path}.{key}"), value));
+                members
+                    .retain_mut(|(key, value)| self.filter_value(&format!("{path}.{key}"), value));
                 !members.is_empty() || self.is_included(path)
             }
             (MemberSelection::Partial, JsonValue::Array(elements)) => {
                 // As in OpenSearch, an element that is left empty is dropped, and a member is not.
-                let is_empty =
-                    |value: &JsonValue<'_>| matches!(value, JsonValue::Object(members) if members.is_empty());
-                elements.retain_mut(|element| self.filter_value(path, element) && !is_empty(element));
+                let is_empty = |value: &JsonValue<'_>| matches!(value, JsonValue::Object(members) if members.is_empty());
+                elements
+                    .retain_mut(|element| self.filter_value(path, element) && !is_empty(element));
                 !elements.is_empty() || self.is_included(path)
             }
             (MemberSelection::Partial, _) => self.is_included(path),
@@ -97,16 +115,30 @@ fn matches_path_or_ancestor(pattern: &str, path: &str) -> bool {
 }
 
 fn can_match_descendant(pattern: &str, path: &str) -> bool {
-    pattern.strip_prefix(path).is_some_and(|suffix| suffix.starts_with('.'))
-        || pattern.split_once('*').is_some_and(|(prefix, _)| path.starts_with(prefix))
+    pattern
+        .strip_prefix(path)
+        .is_some_and(|suffix| suffix.starts_with('.'))
+        || pattern
+            .split_once('*')
+            .is_some_and(|(prefix, _)| path.starts_with(prefix))
 }
 
 /// Returns whether `pattern`, in which `*` matches any characters, matches all of `text`.
 pub fn matches_wildcard(pattern: &str, text: &str) -> bool {
-    let Some((prefix, remainder)) = pattern.split_once('*') else { return pattern == text };
+    let Some((prefix, remainder)) = pattern.split_once('*') else {
+        return pattern == text;
+    };
     let (middle, suffix) = remainder.rsplit_once('*').unwrap_or(("", remainder));
-    let inner_text = text.strip_prefix(prefix).and_then(|text| text.strip_suffix(suffix));
-    inner_text.and_then(|text| middle.split('*').try_fold(text, |text, part| Some(text.split_once(part)?.1))).is_some()
+    let inner_text = text
+        .strip_prefix(prefix)
+        .and_then(|text| text.strip_suffix(suffix));
+    inner_text
+        .and_then(|text| {
+            middle
+                .split('*')
+                .try_fold(text, |text, part| Some(text.split_once(part)?.1))
+        })
+        .is_some()
 }
 
 #[cfg(test)]
@@ -118,7 +150,10 @@ mod tests {
         let members = [
             ("price", SourceValue::Integer(5)),
             ("size", SourceValue::Json(r#"{"width":1,"unit":"cm"}"#)),
-            ("offers", SourceValue::Json(r#"[{"price":2.50},{"unit":"kg"}]"#)),
+            (
+                "offers",
+                SourceValue::Json(r#"[{"price":2.50},{"unit":"kg"}]"#),
+            ),
         ];
         let cases: [(&[&str], &[&str], &str); 6] = [
             (&["offers"], &["*.unit"], r#"{"offers":[{"price":2.50}]"#),
@@ -130,11 +165,16 @@ mod tests {
         ];
         for (includes, excludes, expected) in cases {
             let to_strings = |patterns: &[&str]| patterns.iter().map(ToString::to_string).collect();
-            let filter =
-                SourceFilter { includes: to_strings(includes), excludes: to_strings(excludes), ..Default::default() };
+            let filter = SourceFilter {
+                includes: to_strings(includes),
+                excludes: to_strings(excludes),
+                ..Default::default()
+            };
             let mut output = vec![b'{'];
             for (name, value) in members {
-                filter.write_member(&mut output, name, filter.select_member(name), value).unwrap();
+                filter
+                    .write_member(&mut output, name, filter.select_member(name), value)
+                    .unwrap();
             }
             assert_eq!(String::from_utf8(output).unwrap(), expected);
         }

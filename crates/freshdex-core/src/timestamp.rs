@@ -47,12 +47,16 @@ impl Timestamp {
 
     /// Returns the timestamp `duration` earlier, or zero.
     pub fn saturating_sub(self, duration: Duration) -> Self {
-        Self(self.0.saturating_sub((duration.as_micros() as u64) << SHARD_BITS))
+        Self(
+            self.0
+                .saturating_sub((duration.as_micros() as u64) << SHARD_BITS),
+        )
     }
 
     /// Returns the timestamp `duration` later, or [`Self::MAX`].
     pub fn saturating_add(self, duration: Duration) -> Self {
-        u64::try_from(u128::from(self.0) + (duration.as_micros() << SHARD_BITS)).map_or(Self::MAX, Self)
+        u64::try_from(u128::from(self.0) + (duration.as_micros() << SHARD_BITS))
+            .map_or(Self::MAX, Self)
     }
 
     /// Returns the time from `earlier` to this timestamp, or zero.
@@ -63,6 +67,11 @@ impl Timestamp {
 
 impl fmt::Debug for Timestamp {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}.{}", self.to_micros(), self.0 % u64::from(MAX_SHARD_COUNT))
+        write!(
+            formatter,
+            "{}.{}",
+            self.to_micros(),
+            self.0 % u64::from(MAX_SHARD_COUNT)
+        )
     }
 }

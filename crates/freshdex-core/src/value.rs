@@ -56,11 +56,20 @@ pub fn extract_field_values<'a>(
     mut sink: impl FnMut(FieldId, FieldValue<'a>),
 ) -> Result<()> {
     let Some(member) = schema.members.get(usize::from(member_id)) else {
-        return Err(Error::internal(format!("member id {member_id} is not in the schema")));
+        return Err(Error::internal(format!(
+            "member id {member_id} is not in the schema"
+        )));
     };
     if let SourceValue::Json(json) = value {
         let inputs: SmallVec<[&FieldInput; 8]> = member.inputs.iter().collect();
-        return extract_json_values(schema, &member.name, &inputs, 0, &JsonValue::parse_text(json)?, &mut sink);
+        return extract_json_values(
+            schema,
+            &member.name,
+            &inputs,
+            0,
+            &JsonValue::parse_text(json)?,
+            &mut sink,
+        );
     }
     for input in &member.inputs {
         if !input.path.is_empty() {
@@ -68,12 +77,18 @@ pub fn extract_field_values<'a>(
         }
         let field = schema.get_field(input.field_id);
         let field_value = match (value, field.kind) {
-            (SourceValue::Integer(integer), FieldKind::Long | FieldKind::Date) => Some(FieldValue::Integer(integer)),
-            (SourceValue::Integer(integer), FieldKind::Integer) if i32::try_from(integer).is_ok() => {
+            (SourceValue::Integer(integer), FieldKind::Long | FieldKind::Date) => {
+                Some(FieldValue::Integer(integer))
+            }
+            (SourceValue::Integer(integer), FieldKind::Integer)
+                if i32::try_from(integer).is_ok() =>
+            {
                 Some(FieldValue::Integer(integer))
             }
             (SourceValue::Integer(integer), _) => coerce_integer(field, integer)?,
-            (SourceValue::String(text) | SourceValue::Json(text), _) => coerce_text(field, Cow::Borrowed(text))?,
+            (SourceValue::String(text) | SourceValue::Json(text), _) => {
+                coerce_text(field, Cow::Borrowed(text))?
+            }
             (SourceValue::Vector(bytes), _) => {
                 validate_vector(field, decode_vector(bytes))?;
                 Some(FieldValue::Vector(Cow::Borrowed(bytes)))
@@ -95,20 +110,32 @@ fn extract_json_values<'a>(
     value: &JsonValue<'a>,
     sink: &mut dyn FnMut(FieldId, FieldValue<'a>),
 ) -> Result<()> {
-    let Some(first_input) = inputs.first() else { return Ok(()) };
+    let Some(first_input) = inputs.first() else {
+        return Ok(());
+    };
     let text = match value {
         JsonValue::Null => return Ok(()),
         JsonValue::Array(elements)
-            if !matches!(schema.get_field(first_input.field_id).kind, FieldKind::Vector { .. }) =>
+            if !matches!(
+                schema.get_field(first_input.field_id).kind,
+                FieldKind::Vector { .. }
+            ) =>
         {
-            return elements.iter().try_for_each(|value| extract_json_values(schema, name, inputs, depth, value, sink));
+            return elements.iter().try_for_each(|value| {
+                extract_json_values(schema, name, inputs, depth, value, sink)
+            });
         }
         JsonValue::Object(members) if first_input.path.len() > depth => {
             for (key, value) in members {
                 let first_segment = key.split('.').next().unwrap_or_default();
-                let is_below_key =
-                    |input: &&FieldInput| input.path.get(depth).is_some_and(|name| name == first_segment);
-                let children: SmallVec<[&FieldInput; 8]> = inputs.iter().copied().filter(is_below_key).collect();
+                let is_below_key = |input: &&FieldInput| {
+                    input
+                        .path
+                        .get(depth)
+                        .is_some_and(|name| name == first_segment)
+                };
+                let children: SmallVec<[&FieldInput; 8]> =
+                    inputs.iter().copied().filter(is_below_key).collect();
                 if children.is_empty() && schema.is_strict {
                     return Err(create_strict_error(key, name));
                 } else if !children.is_empty() && first_segment != key {
@@ -120,7 +147,10 @@ fn extract_json_values<'a>(
         }
         _ if first_input.path.len() > depth => return Err(create_object_error(name)),
         JsonValue::Array(_) | JsonValue::Object(_) => {
-            return Err(create_value_error(schema.get_field(first_input.field_id), &value.to_string()));
+            return Err(create_value_error(
+                schema.get_field(first_input.field_id),
+                &value.to_string(),
+            ));
         }
         JsonValue::Boolean(boolean) => Cow::Borrowed(if *boolean { "true" } else { "false" }),
         JsonValue::Number(text) => Cow::Borrowed(*text),
@@ -129,9 +159,9 @@ fn extract_json_values<'a>(
     for input in inputs {
         let field = schema.get_field(input.field_id);
         let field_value = match (value, field.kind) {
-            (JsonValue::Number(_), FieldKind::Date) => {
-                Some(FieldValue::Integer(parse_integer(&text).ok_or_else(|| create_value_error(field, &text))?))
-            }
+            (JsonValue::Number(_), FieldKind::Date) => Some(FieldValue::Integer(
+                parse_integer(&text).ok_or_else(|| create_value_error(field, &text))?,
+            )),
             _ => coerce_text(field, text.clone())?,
         };
         if let Some(field_value) = field_value {
@@ -156,9 +186,9 @@ fn coerce_integer<'a>(field: &Field, integer: i64) -> Result<Option<FieldValue<'
 #[inline]
 pub fn coerce_text<'a>(field: &Field, text: Cow<'a, str>) -> Result<Option<FieldValue<'a>>> {
     match field.kind {
-        FieldKind::Keyword { ignore_above: Some(limit) }
-            if text.len() > limit as usize && text.encode_utf16().count() > limit as usize =>
-        {
+        FieldKind::Keyword {
+            ignore_above: Some(limit),
+        } if text.len() > limit as usize && text.encode_utf16().count() > limit as usize => {
             Ok(None)
         }
         FieldKind::Keyword { .. } if text.len() > MAX_KEYWORD_BYTES && field.is_attribute() => {
@@ -174,23 +204,29 @@ fn parse_number<'a>(field: &Field, text: &str) -> Result<Option<FieldValue<'a>>>
     let value = match field.kind {
         FieldKind::Keyword { .. } | FieldKind::Text { .. } | FieldKind::Vector { .. } => None,
         FieldKind::Boolean if text.eq_ignore_ascii_case("true") => Some(FieldValue::Integer(1)),
-        FieldKind::Boolean => (text.is_empty() || text.eq_ignore_ascii_case("false")).then_some(FieldValue::Integer(0)),
+        FieldKind::Boolean => (text.is_empty() || text.eq_ignore_ascii_case("false"))
+            .then_some(FieldValue::Integer(0)),
         FieldKind::Date => parse_date(text, Rounding::Down).map(FieldValue::Integer),
         _ if text.is_empty() => return Ok(None),
-        FieldKind::Integer => {
-            parse_integer(text).filter(|&value| i32::try_from(value).is_ok()).map(FieldValue::Integer)
-        }
+        FieldKind::Integer => parse_integer(text)
+            .filter(|&value| i32::try_from(value).is_ok())
+            .map(FieldValue::Integer),
         FieldKind::Long => parse_integer(text).map(FieldValue::Integer),
-        FieldKind::Float | FieldKind::Double | FieldKind::ScaledFloat { .. } => {
-            text.parse().ok().and_then(|float| coerce_float(field.kind, float))
-        }
+        FieldKind::Float | FieldKind::Double | FieldKind::ScaledFloat { .. } => text
+            .parse()
+            .ok()
+            .and_then(|float| coerce_float(field.kind, float)),
     };
-    value.map(Some).ok_or_else(|| create_value_error(field, text))
+    value
+        .map(Some)
+        .ok_or_else(|| create_value_error(field, text))
 }
 
 /// Parses an integer, and truncates a fraction.
 pub(crate) fn parse_integer(text: &str) -> Option<i64> {
-    text.parse().ok().or_else(|| truncate_float(text.parse().ok()?))
+    text.parse()
+        .ok()
+        .or_else(|| truncate_float(text.parse().ok()?))
 }
 
 fn truncate_float(float: f64) -> Option<i64> {
@@ -206,37 +242,61 @@ fn coerce_float<'a>(kind: FieldKind, float: f64) -> Option<FieldValue<'a>> {
         _ => float,
     };
     // Adding zero turns -0.0 into 0.0, so that equal values have equal bits.
-    rounded.is_finite().then_some(FieldValue::Float(rounded + 0.0))
+    rounded
+        .is_finite()
+        .then_some(FieldValue::Float(rounded + 0.0))
 }
 
 /// Iterates over unaligned little-endian `f32` components.
 #[inline]
 pub fn decode_vector(bytes: &[u8]) -> impl ExactSizeIterator<Item = f32> + Clone {
-    bytes.as_chunks().0.iter().map(|component| f32::from_le_bytes(*component))
+    bytes
+        .as_chunks()
+        .0
+        .iter()
+        .map(|component| f32::from_le_bytes(*component))
 }
 
 /// Checks that `components` is a vector that `field` can store or search for.
-pub fn validate_vector(field: &Field, components: impl ExactSizeIterator<Item = f32>) -> Result<()> {
+pub fn validate_vector(
+    field: &Field,
+    components: impl ExactSizeIterator<Item = f32>,
+) -> Result<()> {
     let FieldKind::Vector { dimension, space } = field.kind else {
-        return Err(Error::invalid_request(format!("field [{}] is not of type [knn_vector]", field.name)));
+        return Err(Error::invalid_request(format!(
+            "field [{}] is not of type [knn_vector]",
+            field.name
+        )));
     };
     let component_count = components.len();
     // The bits of magnitudes have the order of their values, with NaN highest, and this maximum vectorizes.
-    let max_magnitude_bits = components.map(|component| component.abs().to_bits()).fold(0, u32::max);
+    let max_magnitude_bits = components
+        .map(|component| component.abs().to_bits())
+        .fold(0, u32::max);
     let problem = if component_count != dimension as usize {
         format!("has {component_count} components, expected dimension {dimension}")
     } else if max_magnitude_bits > MAX_VECTOR_COMPONENT.to_bits() {
-        format!("has a component that is not finite or exceeds {MAX_VECTOR_COMPONENT:e} in magnitude")
-    } else if space == VectorSpace::Cosine && f32::from_bits(max_magnitude_bits) < MAX_VECTOR_COMPONENT.recip() {
+        format!(
+            "has a component that is not finite or exceeds {MAX_VECTOR_COMPONENT:e} in magnitude"
+        )
+    } else if space == VectorSpace::Cosine
+        && f32::from_bits(max_magnitude_bits) < MAX_VECTOR_COMPONENT.recip()
+    {
         "is zero, which space_type [cosinesimil] does not support".to_owned()
     } else {
         return Ok(());
     };
-    Err(Error::invalid_request(format!("vector of field [{}] {problem}", field.name)))
+    Err(Error::invalid_request(format!(
+        "vector of field [{}] {problem}",
+        field.name
+    )))
 }
 
 /// Returns the merged JSON text if both values are objects. `None` means that `patch` replaces `existing`.
-pub fn merge_source_values(existing: SourceValue<'_>, patch: SourceValue<'_>) -> Result<Option<String>> {
+pub fn merge_source_values(
+    existing: SourceValue<'_>,
+    patch: SourceValue<'_>,
+) -> Result<Option<String>> {
     match (existing, patch) {
         (SourceValue::Json(existing_json), SourceValue::Json(patch_json))
             if is_object(existing) && is_object(patch) =>
@@ -280,17 +340,24 @@ pub fn create_value_error(field: &Field, text: &str) -> Error {
         FieldKind::Text { .. } => "a string",
         FieldKind::Integer => "a 32-bit integer",
         FieldKind::Long => "a 64-bit integer",
-        FieldKind::Float | FieldKind::Double | FieldKind::ScaledFloat { .. } => "a number within the range of the type",
+        FieldKind::Float | FieldKind::Double | FieldKind::ScaledFloat { .. } => {
+            "a number within the range of the type"
+        }
         FieldKind::Boolean => "true or false",
         FieldKind::Date => "an ISO 8601 date or epoch milliseconds",
         FieldKind::Vector { .. } => "an array of numbers",
     };
-    Error::invalid_request(format!("failed to parse field [{}]: expected {expected}, found [{text:.100}]", field.name))
+    Error::invalid_request(format!(
+        "failed to parse field [{}]: expected {expected}, found [{text:.100}]",
+        field.name
+    ))
 }
 
 #[cold]
 fn create_object_error(name: &str) -> Error {
-    Error::invalid_request(format!("failed to parse field [{name}]: expected an object, found a concrete value"))
+    Error::invalid_request(format!(
+        "failed to parse field [{name}]: expected an object, found a concrete value"
+    ))
 }
 
 /// The start of the message of an error caused by `dynamic: strict`.
@@ -307,5 +374,7 @@ pub(crate) const DOTTED_KEY_ERROR_SUFFIX: &str = "its parent is not mapped as an
 
 #[cold]
 pub(crate) fn create_dotted_key_error(key: &str) -> Error {
-    Error::invalid_request(format!("failed to parse field [{key:.100}]: {DOTTED_KEY_ERROR_SUFFIX}"))
+    Error::invalid_request(format!(
+        "failed to parse field [{key:.100}]: {DOTTED_KEY_ERROR_SUFFIX}"
+    ))
 }

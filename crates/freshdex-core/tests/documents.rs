@@ -18,14 +18,21 @@ fn parse_schema(dynamic: &str, properties: &str) -> Result<Schema> {
 
 fn encode_members(schema: &Schema, document: &str) -> Result<Vec<u8>> {
     let mut encoded = Vec::new();
-    encode_document(schema, document.as_bytes(), &mut MembersEncoder::new(&mut encoded)).map(|()| encoded)
+    encode_document(
+        schema,
+        document.as_bytes(),
+        &mut MembersEncoder::new(&mut encoded),
+    )
+    .map(|()| encoded)
 }
 
 fn describe_field_values(schema: &Schema, document: &str) -> Result<String> {
     let mut values = Vec::new();
     for member in MemberDecoder::new(&encode_members(schema, document)?) {
         if let (MemberName::Mapped(member_id), value) = member.unwrap() {
-            let sink = |field_id, value| values.push(format!("{}={value:?}", schema.get_field(field_id).name));
+            let sink = |field_id, value| {
+                values.push(format!("{}={value:?}", schema.get_field(field_id).name))
+            };
             extract_field_values(schema, member_id, value, sink).unwrap();
         }
     }
@@ -42,21 +49,52 @@ fn assert_error<T: std::fmt::Debug>(result: Result<T>, cause: &str) {
 fn values_are_coerced_as_in_opensearch() {
     let schema = parse_schema("false", PROPERTIES).unwrap();
     for (document, expected) in [
-        (r#"{"i":["30",2.9,"",null,[-2.9]]}"#, "i=Integer(30) i=Integer(2) i=Integer(-2)"),
+        (
+            r#"{"i":["30",2.9,"",null,[-2.9]]}"#,
+            "i=Integer(30) i=Integer(2) i=Integer(-2)",
+        ),
         (r#"{"k":7,"b":"true"}"#, r#"k=String("7") b=Integer(1)"#),
-        (r#"{"k":[1.50,false,""]}"#, r#"k=String("1.50") k=String("false") k=String("")"#),
+        (
+            r#"{"k":[1.50,false,""]}"#,
+            r#"k=String("1.50") k=String("false") k=String("")"#,
+        ),
         (r#"{"f":-0.0,"s":19.99}"#, "f=Float(0.0) s=Integer(1999)"),
-        (r#"{"f":16777217,"s":3}"#, "f=Float(16777216.0) s=Integer(300)"),
-        (r#"{"d":["1970-01-02",1971,"1971"]}"#, "d=Integer(86400000) d=Integer(1971) d=Integer(31536000000)"),
-        (r#"{"t":"éé"}"#, r#"t=String("éé") t.raw=String("éé") all=String("éé")"#),
+        (
+            r#"{"f":16777217,"s":3}"#,
+            "f=Float(16777216.0) s=Integer(300)",
+        ),
+        (
+            r#"{"d":["1970-01-02",1971,"1971"]}"#,
+            "d=Integer(86400000) d=Integer(1971) d=Integer(31536000000)",
+        ),
+        (
+            r#"{"t":"éé"}"#,
+            r#"t=String("éé") t.raw=String("éé") all=String("éé")"#,
+        ),
         (r#"{"t":"abc"}"#, r#"t=String("abc") all=String("abc")"#),
         (r#"{"v":[2]}"#, "v=Vector([0, 0, 0, 64])"),
-        (r#"{"v":null,"o":null,"opaque":1,"other":{"i":"x"},"a.b":1}"#, ""),
-        (r#"{"o":[{"x":1},{"z":0,"x":2}]}"#, "o.x=Integer(1) o.x=Integer(2)"),
-        (r#"{"i":1,"o.p.y":"a","o":{"x":1}}"#, r#"i=Integer(1) o.p.y=String("a") all=String("a") o.x=Integer(1)"#),
-        (r#"{"o":[{"p.y":"a"}]}"#, r#"o.p.y=String("a") all=String("a")"#),
+        (
+            r#"{"v":null,"o":null,"opaque":1,"other":{"i":"x"},"a.b":1}"#,
+            "",
+        ),
+        (
+            r#"{"o":[{"x":1},{"z":0,"x":2}]}"#,
+            "o.x=Integer(1) o.x=Integer(2)",
+        ),
+        (
+            r#"{"i":1,"o.p.y":"a","o":{"x":1}}"#,
+            r#"i=Integer(1) o.p.y=String("a") all=String("a") o.x=Integer(1)"#,
+        ),
+        (
+            r#"{"o":[{"p.y":"a"}]}"#,
+            r#"o.p.y=String("a") all=String("a")"#,
+        ),
     ] {
-        assert_eq!(describe_field_values(&schema, document).as_deref(), Ok(expected), "{document}");
+        assert_eq!(
+            describe_field_values(&schema, document).as_deref(),
+            Ok(expected),
+            "{document}"
+        );
     }
 }
 
@@ -87,8 +125,14 @@ fn invalid_document_is_refused_with_its_cause() {
         (r#"{"o.x":1,"o":{"x":2}}"#, "duplicate field [x]"),
         (r#"{"_id":1}"#, "metadata field"),
         (r#"{"":1}"#, "empty"),
-        (&format!(r#"{{"k":"{}"}}"#, "k".repeat(32_767)), "32766 bytes"),
-        (&format!(r#"{{"z":"{}"}}"#, "z".repeat(8 << 20)), "8388608 bytes"),
+        (
+            &format!(r#"{{"k":"{}"}}"#, "k".repeat(32_767)),
+            "32766 bytes",
+        ),
+        (
+            &format!(r#"{{"z":"{}"}}"#, "z".repeat(8 << 20)),
+            "8388608 bytes",
+        ),
         (&format!(r#"{{"z":{}"#, "[".repeat(100_000)), "nesting"),
     ] {
         assert_error(encode_members(&schema, document), cause);
@@ -99,7 +143,10 @@ fn invalid_document_is_refused_with_its_cause() {
 fn strict_mapping_refuses_unmapped_field_at_any_depth() {
     let schema = parse_schema("strict", PROPERTIES).unwrap();
     assert_error(encode_members(&schema, r#"{"z":1}"#), "[z] within [_doc]");
-    assert_error(encode_members(&schema, r#"{"o":[{"p":{"z":1}}]}"#), "[z] within [p]");
+    assert_error(
+        encode_members(&schema, r#"{"o":[{"p":{"z":1}}]}"#),
+        "[z] within [p]",
+    );
     assert_error(encode_members(&schema, r#"{"o.z":1}"#), "[z] within [o]");
     assert!(encode_members(&schema, r#"{"o.p":{"y":1},"opaque":{"z":1}}"#).is_ok());
 }
@@ -107,18 +154,38 @@ fn strict_mapping_refuses_unmapped_field_at_any_depth() {
 #[test]
 fn merge_of_any_two_valid_values_is_valid() {
     let schema = parse_schema("false", PROPERTIES).unwrap();
-    let inner_values = ["null", "1", "[]", "{}", r#"{"y":"a"}"#, r#"{"y":{}}"#, r#"[{"y":1}]"#, r#"{"z":{"y":1}}"#];
+    let inner_values = [
+        "null",
+        "1",
+        "[]",
+        "{}",
+        r#"{"y":"a"}"#,
+        r#"{"y":{}}"#,
+        r#"[{"y":1}]"#,
+        r#"{"z":{"y":1}}"#,
+    ];
     let candidates = ["x", "p", "p.y", "z"]
         .iter()
         .flat_map(|key| inner_values.map(|value| format!(r#"{{"o":{{"{key}":{value}}}}}"#)));
-    let documents: Vec<_> = candidates.filter_map(|document| encode_members(&schema, &document).ok()).collect();
-    let values: Vec<_> =
-        documents.iter().map(|encoded| MemberDecoder::new(encoded).next().unwrap().unwrap().1).collect();
+    let documents: Vec<_> = candidates
+        .filter_map(|document| encode_members(&schema, &document).ok())
+        .collect();
+    let values: Vec<_> = documents
+        .iter()
+        .map(|encoded| MemberDecoder::new(encoded).next().unwrap().unwrap().1)
+        .collect();
     assert!(values.len() > 16);
-    for (existing, patch) in values.iter().flat_map(|existing| values.iter().map(move |patch| (existing, patch))) {
+    for (existing, patch) in values
+        .iter()
+        .flat_map(|existing| values.iter().map(move |patch| (existing, patch)))
+    {
         let merged = merge_source_values(*existing, *patch).unwrap().unwrap();
-        let result =
-            extract_field_values(&schema, schema.find_member("o").unwrap(), SourceValue::Json(&merged), |_, _| {});
+        let result = extract_field_values(
+            &schema,
+            schema.find_member("o").unwrap(),
+            SourceValue::Json(&merged),
+            |_, _| {},
+        );
         assert_eq!(result, Ok(()), "{merged}");
     }
 }
@@ -126,30 +193,74 @@ fn merge_of_any_two_valid_values_is_valid() {
 #[test]
 fn merge_recurses_into_objects_and_replaces_other_values() {
     let existing = SourceValue::Json(r#"{"a":{"x":1.50,"y":[1]},"b":1}"#);
-    let merged = merge_source_values(existing, SourceValue::Json(r#"{"c":2,"b":null,"a":{"y":[2]}}"#));
-    assert_eq!(merged.unwrap().unwrap(), r#"{"a":{"x":1.50,"y":[2]},"b":null,"c":2}"#);
-    assert_eq!(merge_source_values(existing, SourceValue::Json("[]")), Ok(None));
+    let merged = merge_source_values(
+        existing,
+        SourceValue::Json(r#"{"c":2,"b":null,"a":{"y":[2]}}"#),
+    );
+    assert_eq!(
+        merged.unwrap().unwrap(),
+        r#"{"a":{"x":1.50,"y":[2]},"b":null,"c":2}"#
+    );
+    assert_eq!(
+        merge_source_values(existing, SourceValue::Json("[]")),
+        Ok(None)
+    );
 }
 
 #[test]
 fn unsupported_mapping_is_refused_by_name() {
-    let many_fields: Vec<_> = (0..1001).map(|index| format!(r#""f{index}":{{"type":"long"}}"#)).collect();
+    let many_fields: Vec<_> = (0..1001)
+        .map(|index| format!(r#""f{index}":{{"type":"long"}}"#))
+        .collect();
     for (properties, cause) in [
         (r#""a":{"type":"geo_point"}"#, "geo_point"),
-        (r#""a":{"type":"keyword","normalizer":"lowercase"}"#, "normalizer"),
+        (
+            r#""a":{"type":"keyword","normalizer":"lowercase"}"#,
+            "normalizer",
+        ),
         (r#""a":{"type":"text","analyzer":"french"}"#, "french"),
-        (r#""a":{"type":"text","search_analyzer":"english"}"#, "search_analyzer"),
-        (r#""a":{"type":"date","format":"epoch_second"}"#, "epoch_second"),
+        (
+            r#""a":{"type":"text","search_analyzer":"english"}"#,
+            "search_analyzer",
+        ),
+        (
+            r#""a":{"type":"date","format":"epoch_second"}"#,
+            "epoch_second",
+        ),
         (r#""a":{"type":"scaled_float"}"#, "needs [scaling_factor]"),
-        (r#""a":{"type":"knn_vector","dimension":16001}"#, "[dimension]"),
-        (r#""a":{"type":"knn_vector","dimension":1,"space_type":"l1"}"#, "[space_type]"),
-        (r#""a":{"properties":{"v":{"type":"knn_vector","dimension":1}}}"#, "top-level"),
-        (r#""a":{"type":"long","copy_to":"v"},"v":{"type":"knn_vector","dimension":1}"#, "[copy_to] target"),
-        (r#""a":{"type":"text","copy_to":"a"}"#, "another mapped leaf"),
+        (
+            r#""a":{"type":"knn_vector","dimension":16001}"#,
+            "[dimension]",
+        ),
+        (
+            r#""a":{"type":"knn_vector","dimension":1,"space_type":"l1"}"#,
+            "[space_type]",
+        ),
+        (
+            r#""a":{"properties":{"v":{"type":"knn_vector","dimension":1}}}"#,
+            "top-level",
+        ),
+        (
+            r#""a":{"type":"long","copy_to":"v"},"v":{"type":"knn_vector","dimension":1}"#,
+            "[copy_to] target",
+        ),
+        (
+            r#""a":{"type":"text","copy_to":"a"}"#,
+            "another mapped leaf",
+        ),
         (r#""a":{"type":"text","copy_to":"absent"}"#, "[absent]"),
-        (r#""a":{"type":"text","fields":{"b":{"type":"text","copy_to":"a"}}}"#, "multi-field"),
-        (r#""a":{"type":"long"},"a.b":{"type":"long"}"#, "both an object and a leaf"),
-        (r#""a":{"properties":{"b":{"type":"long"}}},"a.b":{"type":"long"}"#, "twice"),
+        (
+            r#""a":{"type":"text","fields":{"b":{"type":"text","copy_to":"a"}}}"#,
+            "multi-field",
+        ),
+        (
+            r#""a":{"type":"long"},"a.b":{"type":"long"}"#,
+            "both an object and a leaf",
+        ),
+        (
+            r#""a":{"properties":{"b":{"type":"long"}}},"a.b":{"type":"long"}"#,
+            "twice",
+        ),
         (r#""a":{"dynamic":"strict"}"#, "[dynamic]"),
         (r#""_id":{"type":"keyword"}"#, "reserved"),
         (&many_fields.join(","), "limit of 1000"),
@@ -164,14 +275,23 @@ fn settings_are_parsed_in_flat_and_nested_form() {
     let body =
         br#"{"settings":{"index":{"number_of_shards":"3","knn":true},"index.gc_deletes":"2m","number_of_replicas":0}}"#;
     let definition = parse_index_definition("index", body).unwrap();
-    assert_eq!((definition.shard_count, definition.replica_count), (Some(3), Some(0)));
+    assert_eq!(
+        (definition.shard_count, definition.replica_count),
+        (Some(3), Some(0))
+    );
     assert_eq!(definition.delete_retention.as_secs(), 120);
     for (settings, cause) in [
         (r#"{"number_of_shards":0}"#, "[number_of_shards]"),
         (r#"{"sort.field":"absent"}"#, "[index.sort.field]"),
         (r#"{"gc_deletes":"soon"}"#, "[gc_deletes]"),
-        (r#"{"analysis":{"analyzer":{"default":{"type":"simple"}}}}"#, "index.analysis"),
+        (
+            r#"{"analysis":{"analyzer":{"default":{"type":"simple"}}}}"#,
+            "index.analysis",
+        ),
     ] {
-        assert_error(parse_index_definition("index", format!(r#"{{"settings":{settings}}}"#).as_bytes()), cause);
+        assert_error(
+            parse_index_definition("index", format!(r#"{{"settings":{settings}}}"#).as_bytes()),
+            cause,
+        );
     }
 }

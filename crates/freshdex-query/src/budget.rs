@@ -33,12 +33,16 @@ impl<'a> Budget<'a> {
 
     /// Makes a plan fail at once if its estimate is far above `time_slice`, for a caller that then retries with more.
     pub fn with_time_slice(self, time_slice: Duration) -> Self {
-        Self { reservation_limit_nanos: time_slice.as_nanos() as u64 * MAX_OVERESTIMATE_FACTOR, ..self }
+        Self {
+            reservation_limit_nanos: time_slice.as_nanos() as u64 * MAX_OVERESTIMATE_FACTOR,
+            ..self
+        }
     }
 
     /// Announces work of about `work_nanos` that cannot end early. It is still charged as it is done.
     pub(crate) fn reserve_work(&self, work_nanos: u64) -> Result<()> {
-        self.has_expired.set(self.has_expired.get() || work_nanos > self.reservation_limit_nanos);
+        self.has_expired
+            .set(self.has_expired.get() || work_nanos > self.reservation_limit_nanos);
         self.check_never_exceeded()
     }
 
@@ -55,14 +59,23 @@ impl<'a> Budget<'a> {
     /// Records work with an estimated duration of `work_nanos`. After one failure, every later call fails too.
     #[inline]
     pub(crate) fn charge_work(&self, work_nanos: u64) -> Result<()> {
-        self.unchecked_nanos.set(self.unchecked_nanos.get() + work_nanos);
-        if self.unchecked_nanos.get() >= CHECK_INTERVAL_NANOS { self.check_deadline() } else { Ok(()) }
+        self.unchecked_nanos
+            .set(self.unchecked_nanos.get() + work_nanos);
+        if self.unchecked_nanos.get() >= CHECK_INTERVAL_NANOS {
+            self.check_deadline()
+        } else {
+            Ok(())
+        }
     }
 
     /// Fails if an earlier check has failed. Row predicates cannot return an error and give arbitrary answers after
     /// the deadline, so a search calls this before it returns a result.
     pub(crate) fn check_never_exceeded(&self) -> Result<()> {
-        if self.has_expired.get() { self.check_deadline() } else { Ok(()) }
+        if self.has_expired.get() {
+            self.check_deadline()
+        } else {
+            Ok(())
+        }
     }
 
     /// Checks the deadline now, for an index search that meters its own work.
@@ -70,7 +83,10 @@ impl<'a> Budget<'a> {
     pub(crate) fn check_deadline(&self) -> Result<()> {
         if self.has_expired.get() || (self.is_exceeded)() {
             self.has_expired.set(true);
-            return Err(Error::new(ErrorKind::DeadlineExceeded, "search exceeded its deadline"));
+            return Err(Error::new(
+                ErrorKind::DeadlineExceeded,
+                "search exceeded its deadline",
+            ));
         }
         self.unchecked_nanos.set(0);
         Ok(())

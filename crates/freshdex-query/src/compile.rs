@@ -29,7 +29,10 @@ pub(crate) struct CompiledQuery<'a> {
 
 impl<'a> CompiledQuery<'a> {
     fn from_filter(filter: Filter<'a>) -> Self {
-        Self { filter, scorer: Scorer::Constant(1.0) }
+        Self {
+            filter,
+            scorer: Scorer::Constant(1.0),
+        }
     }
 
     fn from_attribute(filter: AttributeFilter<'a>) -> Self {
@@ -48,24 +51,32 @@ pub(crate) struct Compiler<'a> {
 
 impl<'a> Compiler<'a> {
     pub fn compile_query(self, query: &Query) -> Result<CompiledQuery<'a>> {
-        let SearchContext { snapshot, budget, .. } = self.context;
+        let SearchContext {
+            snapshot, budget, ..
+        } = self.context;
         budget.charge_work(200)?;
         Ok(match query {
             Query::MatchAll => CompiledQuery::from_filter(Filter::ALL),
             Query::MatchNone => CompiledQuery::from_filter(Filter::NONE),
             Query::Ids(keys) => {
-                let row_ids: Vec<_> = keys.iter().filter_map(|key| snapshot.find_row(key)).collect();
+                let row_ids: Vec<_> = keys
+                    .iter()
+                    .filter_map(|key| snapshot.find_row(key))
+                    .collect();
                 CompiledQuery::from_filter(Filter::Rows(Rc::new(ScoredRows::new(
                     snapshot.get_block_count(),
                     &row_ids,
                     &[],
                 ))))
             }
-            Query::Terms { field_id, values } => CompiledQuery::from_attribute(AttributeFilter::from_terms(
-                Attribute::open(snapshot, *field_id)?,
-                values,
-            )?),
-            Query::Range { field_id, lower, upper } => {
+            Query::Terms { field_id, values } => CompiledQuery::from_attribute(
+                AttributeFilter::from_terms(Attribute::open(snapshot, *field_id)?, values)?,
+            ),
+            Query::Range {
+                field_id,
+                lower,
+                upper,
+            } => {
                 let attribute = Attribute::open(snapshot, *field_id)?;
                 CompiledQuery::from_attribute(AttributeFilter::from_range(
                     attribute,
@@ -74,48 +85,86 @@ impl<'a> Compiler<'a> {
                     budget,
                 )?)
             }
-            Query::Exists { field_id } => CompiledQuery::from_filter(self.compile_exists(*field_id)?),
-            Query::Prefix { field_id, prefix } => CompiledQuery::from_filter(self.compile_prefix(*field_id, prefix)?),
-            Query::Match { field_id, tokens, minimum_match_count } => {
-                self.compile_text(*field_id, |searcher| searcher.prepare_match(tokens, *minimum_match_count))?
+            Query::Exists { field_id } => {
+                CompiledQuery::from_filter(self.compile_exists(*field_id)?)
             }
+            Query::Prefix { field_id, prefix } => {
+                CompiledQuery::from_filter(self.compile_prefix(*field_id, prefix)?)
+            }
+            Query::Match {
+                field_id,
+                tokens,
+                minimum_match_count,
+            } => self.compile_text(*field_id, |searcher| {
+                searcher.prepare_match(tokens, *minimum_match_count)
+            })?,
             Query::Phrase { field_id, tokens } => {
                 self.compile_text(*field_id, |searcher| searcher.prepare_phrase(tokens))?
             }
             Query::Bool(bool_query) => self.compile_bool(bool_query)?,
-            Query::DisjunctionMax { queries, tie_breaker } => {
+            Query::DisjunctionMax {
+                queries,
+                tie_breaker,
+            } => {
                 let (filters, scorers) = self.compile_optional_clauses(queries)?;
                 let filter = Filter::from_minimum_matches(1, filters);
-                CompiledQuery { filter, scorer: Scorer::from_combination(*tie_breaker, scorers) }
+                CompiledQuery {
+                    filter,
+                    scorer: Scorer::from_combination(*tie_breaker, scorers),
+                }
             }
-            Query::ConstantScore { filter, score } => {
-                CompiledQuery { filter: self.compile_filter(filter)?, scorer: Scorer::Constant(*score) }
-            }
+            Query::ConstantScore { filter, score } => CompiledQuery {
+                filter: self.compile_filter(filter)?,
+                scorer: Scorer::Constant(*score),
+            },
             Query::Boost { query, factor } => {
                 let CompiledQuery { filter, scorer } = self.compile_query(query)?;
-                CompiledQuery { filter, scorer: scorer.apply_boost(*factor) }
+                CompiledQuery {
+                    filter,
+                    scorer: scorer.apply_boost(*factor),
+                }
             }
-            Query::Knn { field_id, vector, neighbor_count, filter } => {
-                self.compile_knn(*field_id, vector, *neighbor_count, filter.as_deref())?
-            }
-            Query::ExactVector { field_id, vector, space, filter } => {
+            Query::Knn {
+                field_id,
+                vector,
+                neighbor_count,
+                filter,
+            } => self.compile_knn(*field_id, vector, *neighbor_count, filter.as_deref())?,
+            Query::ExactVector {
+                field_id,
+                vector,
+                space,
+                filter,
+            } => {
                 let index = self.open_vector_index(*field_id, vector)?;
                 CompiledQuery {
                     filter: Filter::from_conjuncts([
                         self.compile_filter(filter)?,
                         Filter::HasEntry(index.get_liveness()),
                     ]),
-                    scorer: Scorer::Vector { index, scorer: ExactScorer::new(*space, vector) },
+                    scorer: Scorer::Vector {
+                        index,
+                        scorer: ExactScorer::new(*space, vector),
+                    },
                 }
             }
         })
     }
 
     fn compile_filter(self, query: &Query) -> Result<Filter<'a>> {
-        Ok(Self { needs_scores: false, neighbor_window: None, ..self }.compile_query(query)?.filter)
+        Ok(Self {
+            needs_scores: false,
+            neighbor_window: None,
+            ..self
+        }
+        .compile_query(query)?
+        .filter)
     }
 
-    fn compile_optional_clauses(self, queries: &[Query]) -> Result<(Vec<Filter<'a>>, Vec<Scorer<'a>>)> {
+    fn compile_optional_clauses(
+        self,
+        queries: &[Query],
+    ) -> Result<(Vec<Filter<'a>>, Vec<Scorer<'a>>)> {
         let compile_clause = |query| {
             let CompiledQuery { filter, scorer } = self.compile_query(query)?;
             let scorer = scorer.make_optional(&filter);
@@ -132,8 +181,10 @@ impl<'a> Compiler<'a> {
         let (optional_filters, mut scorers) = self.compile_optional_clauses(&query.should)?;
         // As in Lucene, optional clauses without a required one need one match.
         let implied_match_count = u32::from(!has_required_clause && !query.should.is_empty());
-        let mut conjuncts =
-            vec![Filter::from_minimum_matches(query.minimum_should_match.max(implied_match_count), optional_filters)];
+        let mut conjuncts = vec![Filter::from_minimum_matches(
+            query.minimum_should_match.max(implied_match_count),
+            optional_filters,
+        )];
         for clause in &query.must {
             let CompiledQuery { filter, scorer } = self.compile_query(clause)?;
             conjuncts.push(filter);
@@ -145,21 +196,29 @@ impl<'a> Compiler<'a> {
         for clause in &query.must_not {
             conjuncts.push(self.compile_filter(clause)?.negate_filter());
         }
-        Ok(CompiledQuery { filter: Filter::from_conjuncts(conjuncts), scorer: Scorer::from_combination(1.0, scorers) })
+        Ok(CompiledQuery {
+            filter: Filter::from_conjuncts(conjuncts),
+            scorer: Scorer::from_combination(1.0, scorers),
+        })
     }
 
     fn compile_exists(self, field_id: FieldId) -> Result<Filter<'a>> {
         let field = get_field(self.context.snapshot, field_id)?;
         let liveness = match field.kind {
-            FieldKind::Text { .. } => self.context.snapshot.get_text_index(field_id).map(|index| index.get_liveness()),
-            FieldKind::Vector { .. } => {
-                self.context.snapshot.get_vector_index(field_id).map(|index| index.get_liveness())
-            }
+            FieldKind::Text { .. } => self
+                .context
+                .snapshot
+                .get_text_index(field_id)
+                .map(|index| index.get_liveness()),
+            FieldKind::Vector { .. } => self
+                .context
+                .snapshot
+                .get_vector_index(field_id)
+                .map(|index| index.get_liveness()),
             _ if field.is_attribute() => {
-                return Ok(Filter::from_attribute(AttributeFilter::from_exists(Attribute::open(
-                    self.context.snapshot,
-                    field_id,
-                )?)));
+                return Ok(Filter::from_attribute(AttributeFilter::from_exists(
+                    Attribute::open(self.context.snapshot, field_id)?,
+                )));
             }
             _ => None,
         };
@@ -168,12 +227,21 @@ impl<'a> Compiler<'a> {
     }
 
     fn compile_prefix(self, field_id: FieldId, prefix: &str) -> Result<Filter<'a>> {
-        if matches!(get_field(self.context.snapshot, field_id)?.kind, FieldKind::Text { .. }) {
-            let compiler = Self { needs_scores: false, ..self };
-            return Ok(compiler.compile_text(field_id, |searcher| searcher.prepare_prefix(prefix))?.filter);
+        if matches!(
+            get_field(self.context.snapshot, field_id)?.kind,
+            FieldKind::Text { .. }
+        ) {
+            let compiler = Self {
+                needs_scores: false,
+                ..self
+            };
+            return Ok(compiler
+                .compile_text(field_id, |searcher| searcher.prepare_prefix(prefix))?
+                .filter);
         }
         let attribute = Attribute::open(self.context.snapshot, field_id)?;
-        AttributeFilter::from_keywords(attribute, prefix, |_| true, self.context.budget).map(Filter::from_attribute)
+        AttributeFilter::from_keywords(attribute, prefix, |_| true, self.context.budget)
+            .map(Filter::from_attribute)
     }
 
     fn compile_text(
@@ -182,12 +250,24 @@ impl<'a> Compiler<'a> {
         prepare_query: impl FnOnce(&TextSearcher<'a>) -> TextQuery<'a>,
     ) -> Result<CompiledQuery<'a>> {
         let name = &get_field(self.context.snapshot, field_id)?.name;
-        let index = (self.context.snapshot.get_text_index(field_id))
-            .ok_or_else(|| Error::invalid_request(format!("field [{name}] is not an indexed text field")))?;
+        let index = (self.context.snapshot.get_text_index(field_id)).ok_or_else(|| {
+            Error::invalid_request(format!("field [{name}] is not an indexed text field"))
+        })?;
         self.context.budget.charge_work(10_000)?;
-        let query = prepare_query(&TextSearcher::new(index.get_sources(), self.context.snapshot.get_version()));
-        let clause = Rc::new(TextClause::new(query, index.get_liveness(), self.needs_scores, self.context));
-        Ok(CompiledQuery { filter: Filter::Text(clause.clone()), scorer: Scorer::Text(clause) })
+        let query = prepare_query(&TextSearcher::new(
+            index.get_sources(),
+            self.context.snapshot.get_version(),
+        ));
+        let clause = Rc::new(TextClause::new(
+            query,
+            index.get_liveness(),
+            self.needs_scores,
+            self.context,
+        ));
+        Ok(CompiledQuery {
+            filter: Filter::Text(clause.clone()),
+            scorer: Scorer::Text(clause),
+        })
     }
 
     fn compile_knn(
@@ -198,12 +278,14 @@ impl<'a> Compiler<'a> {
         filter: Option<&Query>,
     ) -> Result<CompiledQuery<'a>> {
         let index = self.open_vector_index(field_id, vector)?;
-        let FieldKind::Vector { space, .. } = get_field(self.context.snapshot, field_id)?.kind else {
+        let FieldKind::Vector { space, .. } = get_field(self.context.snapshot, field_id)?.kind
+        else {
             unreachable!("open_vector_index checks the field's kind")
         };
         let shard_count = self.context.snapshot.get_definition().get_shard_count();
-        let window_share =
-            self.neighbor_window.map_or(u32::MAX, |window| window.min(neighbor_count).div_ceil(shard_count));
+        let window_share = self.neighbor_window.map_or(u32::MAX, |window| {
+            window.min(neighbor_count).div_ceil(shard_count)
+        });
         let search = KnnSearch {
             context: self.context,
             index,
@@ -214,17 +296,26 @@ impl<'a> Compiler<'a> {
         };
         let filter = filter.map_or(Ok(Filter::ALL), |filter| self.compile_filter(filter))?;
         let neighbors = Rc::new(search.find_neighbors(&filter)?);
-        Ok(CompiledQuery { filter: Filter::Rows(neighbors.clone()), scorer: Scorer::Rows(neighbors) })
+        Ok(CompiledQuery {
+            filter: Filter::Rows(neighbors.clone()),
+            scorer: Scorer::Rows(neighbors),
+        })
     }
 
     fn open_vector_index(self, field_id: FieldId, vector: &[f32]) -> Result<VectorIndex<'a>> {
         let field = get_field(self.context.snapshot, field_id)?;
         let message = match (field.kind, self.context.snapshot.get_vector_index(field_id)) {
-            (FieldKind::Vector { dimension, .. }, Some(index)) if dimension as usize == vector.len() => {
+            (FieldKind::Vector { dimension, .. }, Some(index))
+                if dimension as usize == vector.len() =>
+            {
                 return Ok(index);
             }
             (FieldKind::Vector { dimension, .. }, Some(_)) => {
-                format!("query vector has {} dimensions, but field [{}] has {dimension}", vector.len(), field.name)
+                format!(
+                    "query vector has {} dimensions, but field [{}] has {dimension}",
+                    vector.len(),
+                    field.name
+                )
             }
             _ => format!("field [{}] is not an indexed knn_vector field", field.name),
         };

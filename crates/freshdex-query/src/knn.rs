@@ -45,8 +45,13 @@ type Neighbor = (f32, RowId);
 impl KnnSearch<'_, '_> {
     /// Returns the nearest rows among those that match `filter`, with their exact scores.
     pub fn find_neighbors(&self, filter: &Filter<'_>) -> Result<ScoredRows> {
-        let (scores, row_ids): (Vec<_>, Vec<_>) = self.run_cheapest_plan(filter)?.into_iter().unzip();
-        Ok(ScoredRows::new(self.context.snapshot.get_block_count(), &row_ids, &scores))
+        let (scores, row_ids): (Vec<_>, Vec<_>) =
+            self.run_cheapest_plan(filter)?.into_iter().unzip();
+        Ok(ScoredRows::new(
+            self.context.snapshot.get_block_count(),
+            &row_ids,
+            &scores,
+        ))
     }
 
     fn run_cheapest_plan(&self, filter: &Filter<'_>) -> Result<Vec<Neighbor>> {
@@ -55,14 +60,23 @@ impl KnnSearch<'_, '_> {
         }
         let context = self.context;
         let row_count = f64::from(context.snapshot.get_row_count().max(1));
-        let estimate_index_nanos =
-            |selectivity| estimate_search_cost_ns(self.index.get_sources(), self.neighbor_count, selectivity);
-        let estimate_exact_nanos =
-            |selectivity: f64| estimate_exact_cost_ns(self.vector.len() as u32, (selectivity * row_count) as u64);
+        let estimate_index_nanos = |selectivity| {
+            estimate_search_cost_ns(self.index.get_sources(), self.neighbor_count, selectivity)
+        };
+        let estimate_exact_nanos = |selectivity: f64| {
+            estimate_exact_cost_ns(self.vector.len() as u32, (selectivity * row_count) as u64)
+        };
         let access_plan = LazyCell::new(|| AccessPlan::new(context, filter));
 
-        let selectivity = if filter.is_all() { 1.0 } else { estimate_selectivity(context, filter)? };
-        let (index_nanos, mut exact_nanos) = (estimate_index_nanos(selectivity), estimate_exact_nanos(selectivity));
+        let selectivity = if filter.is_all() {
+            1.0
+        } else {
+            estimate_selectivity(context, filter)?
+        };
+        let (index_nanos, mut exact_nanos) = (
+            estimate_index_nanos(selectivity),
+            estimate_exact_nanos(selectivity),
+        );
         if exact_nanos < UNPLANNED_COST_RATIO * index_nanos {
             exact_nanos += access_plan.estimate_cost_nanos() as f64;
         }
@@ -75,7 +89,12 @@ impl KnnSearch<'_, '_> {
     }
 
     /// Returns `None` once the rejected entries have cost `limit_nanos`.
-    fn search_index(&self, filter: &Filter<'_>, selectivity: f64, limit_nanos: f64) -> Result<Option<Vec<Neighbor>>> {
+    fn search_index(
+        &self,
+        filter: &Filter<'_>,
+        selectivity: f64,
+        limit_nanos: f64,
+    ) -> Result<Option<Vec<Neighbor>>> {
         let query = VectorQuery {
             vector: self.vector,
             neighbor_count: self.neighbor_count,
@@ -85,19 +104,34 @@ impl KnnSearch<'_, '_> {
         };
         let rejected_count = Cell::new(0);
         let entry_filter = CountingFilter {
-            filter: LiveMatchFilter { liveness: self.index.get_liveness(), filter },
+            filter: LiveMatchFilter {
+                liveness: self.index.get_liveness(),
+                filter,
+            },
             rejected_count: &rejected_count,
         };
-        let is_abandoned =
-            || !self.context.chooses_index(f64::from(rejected_count.get()) * REJECTION_NANOS < limit_nanos);
+        let is_abandoned = || {
+            !self
+                .context
+                .chooses_index(f64::from(rejected_count.get()) * REJECTION_NANOS < limit_nanos)
+        };
         let check_budget = || match is_abandoned() {
             true => Err(Error::overloaded("the filter rejects too many entries")),
             false => self.context.budget.charge_work(RERANK_BATCH_NANOS),
         };
-        match freshdex_vector::search(self.index.get_sources(), &query, entry_filter, &self.index, &check_budget) {
-            Ok(neighbors) => {
-                Ok(Some(neighbors.iter().map(|neighbor| (neighbor.score, neighbor.entry.row_id)).collect()))
-            }
+        match freshdex_vector::search(
+            self.index.get_sources(),
+            &query,
+            entry_filter,
+            &self.index,
+            &check_budget,
+        ) {
+            Ok(neighbors) => Ok(Some(
+                neighbors
+                    .iter()
+                    .map(|neighbor| (neighbor.score, neighbor.entry.row_id))
+                    .collect(),
+            )),
             Err(_) if is_abandoned() => Ok(None),
             Err(error) => Err(error),
         }
@@ -105,11 +139,17 @@ impl KnnSearch<'_, '_> {
 
     fn search_exactly(&self, matches: &RowSet) -> Result<Vec<Neighbor>> {
         let scorer = ExactScorer::new(self.space, self.vector);
-        let compare = |left: &Neighbor, right: &Neighbor| right.0.total_cmp(&left.0).then(left.1.cmp(&right.1));
+        let compare = |left: &Neighbor, right: &Neighbor| {
+            right.0.total_cmp(&left.0).then(left.1.cmp(&right.1))
+        };
         let mut best = TopBuffer::new(self.neighbor_count);
-        score_rows(self.context, &self.index, &scorer, matches, |row_id, score| {
-            best.offer_item((score, row_id), compare)
-        })?;
+        score_rows(
+            self.context,
+            &self.index,
+            &scorer,
+            matches,
+            |row_id, score| best.offer_item((score, row_id), compare),
+        )?;
         Ok(best.into_sorted_items(compare))
     }
 }

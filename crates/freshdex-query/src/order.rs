@@ -8,27 +8,51 @@ use std::cmp::Ordering;
 use freshdex_core::search::{SearchRequest, SortKey, SortTarget, SortValue};
 use freshdex_core::value::Scalar;
 
-const SCORE_SORT: [SortKey; 1] = [SortKey { target: SortTarget::Score, is_descending: true, is_missing_first: false }];
+const SCORE_SORT: [SortKey; 1] = [SortKey {
+    target: SortTarget::Score,
+    is_descending: true,
+    is_missing_first: false,
+}];
 
 /// Returns the request's sort keys, with the default applied. Never empty.
 pub(crate) fn get_sort_keys(request: &SearchRequest) -> &[SortKey] {
-    if request.sort.is_empty() { &SCORE_SORT } else { &request.sort }
+    if request.sort.is_empty() {
+        &SCORE_SORT
+    } else {
+        &request.sort
+    }
 }
 
 /// Returns whether hits are ordered by descending score and nothing else.
 pub(crate) fn is_sorted_by_score(request: &SearchRequest) -> bool {
-    matches!(get_sort_keys(request), [SortKey { target: SortTarget::Score, is_descending: true, .. }])
+    matches!(
+        get_sort_keys(request),
+        [SortKey {
+            target: SortTarget::Score,
+            is_descending: true,
+            ..
+        }]
+    )
 }
 
 /// Returns whether hits carry a score.
 pub(crate) fn uses_score(request: &SearchRequest) -> bool {
-    get_sort_keys(request).iter().any(|key| key.target == SortTarget::Score)
+    get_sort_keys(request)
+        .iter()
+        .any(|key| key.target == SortTarget::Score)
 }
 
 /// Returns whether ties are ordered by descending row id. They follow the direction of a last sort key that is a
 /// field, so that a backward scan of an attribute index yields the final order, as a forward scan does.
 pub(crate) fn has_descending_ties(sort_keys: &[SortKey]) -> bool {
-    matches!(sort_keys.last(), Some(SortKey { target: SortTarget::Field(_), is_descending: true, .. }))
+    matches!(
+        sort_keys.last(),
+        Some(SortKey {
+            target: SortTarget::Field(_),
+            is_descending: true,
+            ..
+        })
+    )
 }
 
 /// Compares two values of one sort key. The order is total, because extreme boosts can make a score NaN.
@@ -56,9 +80,15 @@ pub(crate) fn compare_by_key<T>(
 }
 
 /// Compares two hits by their sort values; `Less` is returned first.
-pub(crate) fn compare_sort_values(sort_keys: &[SortKey], left: &[SortValue], right: &[SortValue]) -> Ordering {
+pub(crate) fn compare_sort_values(
+    sort_keys: &[SortKey],
+    left: &[SortValue],
+    right: &[SortValue],
+) -> Ordering {
     (sort_keys.iter().zip(left).zip(right))
-        .map(|((key, left), right)| compare_by_key(key, left.as_ref(), right.as_ref(), compare_scalars))
+        .map(|((key, left), right)| {
+            compare_by_key(key, left.as_ref(), right.as_ref(), compare_scalars)
+        })
         .find(|ordering| ordering.is_ne())
         .unwrap_or(Ordering::Equal)
 }

@@ -51,21 +51,38 @@ pub struct MergedResult {
 }
 
 /// Combines one result per shard. The outcome does not depend on the order of `shard_results`.
-pub fn merge_results(request: &SearchRequest, mut shard_results: Vec<ShardResult>) -> Result<MergedResult> {
+pub fn merge_results(
+    request: &SearchRequest,
+    mut shard_results: Vec<ShardResult>,
+) -> Result<MergedResult> {
     shard_results.sort_unstable_by_key(|result| result.shard_id);
     let match_limit = get_neighbor_count(&request.query).map_or(u64::MAX, u64::from);
-    let match_count = shard_results.iter().map(|result| result.match_count).sum::<u64>();
-    let max_score = shard_results.iter().filter_map(|result| result.max_score).reduce(f32::max);
+    let match_count = shard_results
+        .iter()
+        .map(|result| result.match_count)
+        .sum::<u64>();
+    let max_score = shard_results
+        .iter()
+        .filter_map(|result| result.max_score)
+        .reduce(f32::max);
 
-    let mut hits: Vec<_> = shard_results.iter_mut().flat_map(|result| std::mem::take(&mut result.hits)).collect();
+    let mut hits: Vec<_> = shard_results
+        .iter_mut()
+        .flat_map(|result| std::mem::take(&mut result.hits))
+        .collect();
     hits.sort_by(|left, right| compare_hits(request, left, right));
     hits.truncate((u64::from(request.offset) + u64::from(request.limit)).min(match_limit) as usize);
     hits.drain(..hits.len().min(request.offset as usize));
 
-    let partial_aggregations = shard_results.into_iter().map(|result| result.aggregations).collect();
+    let partial_aggregations = shard_results
+        .into_iter()
+        .map(|result| result.aggregations)
+        .collect();
     Ok(MergedResult {
         hits,
-        match_count: match_count.min(match_limit).min(request.count_limit.saturating_add(1)),
+        match_count: match_count
+            .min(match_limit)
+            .min(request.count_limit.saturating_add(1)),
         max_score,
         aggregations: merge_aggregations(&request.aggregations, partial_aggregations)?,
     })
@@ -77,8 +94,13 @@ pub fn select_best_hits<'a>(
     shard_results: &'a [ShardResult],
     row_count: usize,
 ) -> Vec<&'a RankedRow> {
-    let mut hits: Vec<_> = shard_results.iter().flat_map(|result| result.hits.iter().take(row_count)).collect();
-    hits.sort_by(|left, right| compare_hits(request, left, right).then(left.shard_id.cmp(&right.shard_id)));
+    let mut hits: Vec<_> = shard_results
+        .iter()
+        .flat_map(|result| result.hits.iter().take(row_count))
+        .collect();
+    hits.sort_by(|left, right| {
+        compare_hits(request, left, right).then(left.shard_id.cmp(&right.shard_id))
+    });
     hits.truncate(row_count);
     hits
 }
@@ -86,9 +108,16 @@ pub fn select_best_hits<'a>(
 /// Sorts are stable, so ties keep the order of shards and each shard's own order.
 fn compare_hits(request: &SearchRequest, left: &RankedRow, right: &RankedRow) -> Ordering {
     if request.sort.is_empty() {
-        right.score.unwrap_or_default().total_cmp(&left.score.unwrap_or_default())
+        right
+            .score
+            .unwrap_or_default()
+            .total_cmp(&left.score.unwrap_or_default())
     } else {
-        compare_sort_values(get_sort_keys(request), &left.sort_values, &right.sort_values)
+        compare_sort_values(
+            get_sort_keys(request),
+            &left.sort_values,
+            &right.sort_values,
+        )
     }
 }
 

@@ -26,7 +26,9 @@ const SPAN_READ_MIN_ROW_COUNT: usize = 2;
 /// Returns the bits of `mask` whose rows satisfy `predicate`.
 #[inline]
 pub(crate) fn filter_mask(block: u32, mask: u64, mut predicate: impl FnMut(RowId) -> bool) -> u64 {
-    iterate_mask(block, mask).fold(0, |result, row_id| result | u64::from(predicate(row_id)) << (row_id % BLOCK_SIZE))
+    iterate_mask(block, mask).fold(0, |result, row_id| {
+        result | u64::from(predicate(row_id)) << (row_id % BLOCK_SIZE)
+    })
 }
 
 /// Equals `Vec::retain`, without a branch that depends on `predicate`.
@@ -61,7 +63,9 @@ impl RowSet {
     pub fn contains_row(&self, row_id: RowId) -> bool {
         match self {
             Self::Sparse(row_ids) => row_ids.binary_search(&row_id).is_ok(),
-            Self::Dense { masks, .. } => masks[(row_id / BLOCK_SIZE) as usize] >> (row_id % BLOCK_SIZE) & 1 == 1,
+            Self::Dense { masks, .. } => {
+                masks[(row_id / BLOCK_SIZE) as usize] >> (row_id % BLOCK_SIZE) & 1 == 1
+            }
         }
     }
 
@@ -69,8 +73,11 @@ impl RowSet {
     pub fn get_block_mask(&self, block: u32) -> u64 {
         match self {
             Self::Sparse(row_ids) => {
-                let later_rows = &row_ids[row_ids.partition_point(|row_id| row_id / BLOCK_SIZE < block)..];
-                let block_rows = later_rows.iter().take_while(|&row_id| row_id / BLOCK_SIZE == block);
+                let later_rows =
+                    &row_ids[row_ids.partition_point(|row_id| row_id / BLOCK_SIZE < block)..];
+                let block_rows = later_rows
+                    .iter()
+                    .take_while(|&row_id| row_id / BLOCK_SIZE == block);
                 block_rows.fold(0, |mask, row_id| mask | 1 << (row_id % BLOCK_SIZE))
             }
             Self::Dense { masks, .. } => masks[block as usize],
@@ -78,15 +85,23 @@ impl RowSet {
     }
 
     /// Visits all rows in ascending batches of at most [`BATCH_ROW_COUNT`].
-    pub fn visit_batches<B>(&self, mut visit: impl FnMut(&[RowId]) -> ControlFlow<B>) -> ControlFlow<B> {
+    pub fn visit_batches<B>(
+        &self,
+        mut visit: impl FnMut(&[RowId]) -> ControlFlow<B>,
+    ) -> ControlFlow<B> {
         match self {
             Self::Sparse(row_ids) => row_ids.chunks(BATCH_ROW_COUNT).try_for_each(visit),
             Self::Dense { masks, .. } => {
                 let (mut batch, mut buffer) = (Vec::new(), Vec::new());
-                for (first_block, masks) in (0..).step_by(SPAN_BLOCK_COUNT).zip(masks.chunks(SPAN_BLOCK_COUNT)) {
+                for (first_block, masks) in (0..)
+                    .step_by(SPAN_BLOCK_COUNT)
+                    .zip(masks.chunks(SPAN_BLOCK_COUNT))
+                {
                     batch.extend_from_slice(list_set_bits(first_block, masks, &mut buffer));
                     let full_row_count = batch.len() - batch.len() % BATCH_ROW_COUNT;
-                    batch[..full_row_count].chunks(BATCH_ROW_COUNT).try_for_each(&mut visit)?;
+                    batch[..full_row_count]
+                        .chunks(BATCH_ROW_COUNT)
+                        .try_for_each(&mut visit)?;
                     batch.drain(..full_row_count);
                 }
                 visit(&batch)
@@ -107,7 +122,10 @@ impl RowSet {
             && *row_count >= masks.len() * SPAN_READ_MIN_ROW_COUNT
         {
             let mut row_ids = Vec::new();
-            for (first_block, masks) in (0..).step_by(SPAN_BLOCK_COUNT).zip(masks.chunks(SPAN_BLOCK_COUNT)) {
+            for (first_block, masks) in (0..)
+                .step_by(SPAN_BLOCK_COUNT)
+                .zip(masks.chunks(SPAN_BLOCK_COUNT))
+            {
                 let row_ids = list_set_bits(first_block, masks, &mut row_ids);
                 cells.resize(cells.len().max(row_ids.len()), 0);
                 column.read_span_cells(first_block, masks, row_ids, &mut cells);
@@ -143,7 +161,12 @@ impl RowSetBuilder {
     const BLOCKS_PER_SPARSE_ROW: usize = 16;
 
     pub fn new(block_count: u32) -> Self {
-        Self { block_count: block_count as usize, row_ids: Vec::new(), masks: Vec::new(), dense_row_count: 0 }
+        Self {
+            block_count: block_count as usize,
+            row_ids: Vec::new(),
+            masks: Vec::new(),
+            dense_row_count: 0,
+        }
     }
 
     pub fn insert_rows(&mut self, row_ids: impl IntoIterator<Item = RowId>) {
@@ -155,7 +178,10 @@ impl RowSetBuilder {
         } else {
             let masks = &mut self.masks[..];
             let insert_row = |row_id: RowId| {
-                let (mask, bit) = (&mut masks[(row_id / BLOCK_SIZE) as usize], 1 << (row_id % BLOCK_SIZE));
+                let (mask, bit) = (
+                    &mut masks[(row_id / BLOCK_SIZE) as usize],
+                    1 << (row_id % BLOCK_SIZE),
+                );
                 usize::from(std::mem::replace(mask, *mask | bit) & bit == 0)
             };
             self.dense_row_count += row_ids.into_iter().map(insert_row).sum::<usize>();
@@ -165,13 +191,23 @@ impl RowSetBuilder {
     /// Inserts the rows of the span `masks`, which starts at `first_block`.
     pub fn insert_span(&mut self, first_block: u32, masks: &[u64]) {
         if self.masks.is_empty() {
-            return self.insert_rows((first_block..).zip(masks).flat_map(|(block, &mask)| iterate_mask(block, mask)));
+            return self.insert_rows(
+                (first_block..)
+                    .zip(masks)
+                    .flat_map(|(block, &mask)| iterate_mask(block, mask)),
+            );
         }
         let own_masks = &mut self.masks[first_block as usize..];
         let insert_mask = |(own_mask, &mask): (&mut u64, &u64)| {
             (mask & !std::mem::replace(own_mask, *own_mask | mask)).count_ones() as usize
         };
-        self.dense_row_count += run_vectorized(|| own_masks.iter_mut().zip(masks).map(insert_mask).sum::<usize>());
+        self.dense_row_count += run_vectorized(|| {
+            own_masks
+                .iter_mut()
+                .zip(masks)
+                .map(insert_mask)
+                .sum::<usize>()
+        });
     }
 
     /// Returns whether more than `row_count` distinct rows were inserted.
@@ -188,7 +224,10 @@ impl RowSetBuilder {
             self.row_ids.dedup();
             RowSet::Sparse(self.row_ids)
         } else {
-            RowSet::Dense { masks: self.masks, row_count: self.dense_row_count }
+            RowSet::Dense {
+                masks: self.masks,
+                row_count: self.dense_row_count,
+            }
         }
     }
 
@@ -216,12 +255,16 @@ impl ScoredRows {
         builder.insert_rows(row_ids.iter().copied());
         let mut result = Self::from(builder.build_set());
         if let (RowSet::Dense { masks, .. }, false) = (&result.rows, scores.is_empty()) {
-            let advance_rank = |rank: &mut u32, mask: &u64| Some(std::mem::replace(rank, *rank + mask.count_ones()));
+            let advance_rank = |rank: &mut u32, mask: &u64| {
+                Some(std::mem::replace(rank, *rank + mask.count_ones()))
+            };
             result.block_ranks = masks.iter().scan(0, advance_rank).collect();
         }
         result.scores = vec![0.0; scores.len()];
         for (&row_id, &score) in row_ids.iter().zip(scores) {
-            let rank = result.find_rank(row_id).expect("the set was built from row_ids");
+            let rank = result
+                .find_rank(row_id)
+                .expect("the set was built from row_ids");
             result.scores[rank] = score;
         }
         result
@@ -240,7 +283,8 @@ impl ScoredRows {
             RowSet::Dense { masks, .. } => {
                 let (block, bit) = ((row_id / BLOCK_SIZE) as usize, 1 << (row_id % BLOCK_SIZE));
                 let mask = masks[block];
-                (mask & bit != 0).then(|| (self.block_ranks[block] + (mask & (bit - 1)).count_ones()) as usize)
+                (mask & bit != 0)
+                    .then(|| (self.block_ranks[block] + (mask & (bit - 1)).count_ones()) as usize)
             }
         }
     }
@@ -248,7 +292,11 @@ impl ScoredRows {
 
 impl From<RowSet> for ScoredRows {
     fn from(rows: RowSet) -> Self {
-        Self { rows, block_ranks: Vec::new(), scores: Vec::new() }
+        Self {
+            rows,
+            block_ranks: Vec::new(),
+            scores: Vec::new(),
+        }
     }
 }
 
@@ -263,11 +311,17 @@ mod tests {
             let set = ScoredRows::new(block_count, &row_ids, &scores);
             assert_eq!(matches!(set.rows, RowSet::Dense { .. }), is_dense);
             for row_id in 0..192 {
-                let expected = row_ids.iter().position(|&member| member == row_id).map(|index| scores[index]);
+                let expected = row_ids
+                    .iter()
+                    .position(|&member| member == row_id)
+                    .map(|index| scores[index]);
                 assert_eq!(set.get_score(row_id), expected);
                 assert_eq!(set.rows.contains_row(row_id), expected.is_some());
             }
-            assert_eq!([0, 1, 2].map(|block| set.rows.get_block_mask(block)), [1 << 63 | 1 << 3, 1, 1 << 63 | 1 << 2]);
+            assert_eq!(
+                [0, 1, 2].map(|block| set.rows.get_block_mask(block)),
+                [1 << 63 | 1 << 3, 1, 1 << 63 | 1 << 2]
+            );
         }
     }
 

@@ -45,11 +45,16 @@ impl<'a> Scorer<'a> {
         let constants: Option<Vec<f32>> = scorers.iter().map(Self::get_constant).collect();
         match constants {
             Some(constants) => {
-                let sum = constants.into_iter().fold(ScoreCombination::default(), ScoreCombination::add_score);
+                let sum = constants
+                    .into_iter()
+                    .fold(ScoreCombination::default(), ScoreCombination::add_score);
                 Self::Constant(sum.compute_score(tie_breaker))
             }
             None if scorers.len() == 1 => scorers.remove(0),
-            None => Self::Combination { tie_breaker, scorers },
+            None => Self::Combination {
+                tie_breaker,
+                scorers,
+            },
         }
     }
 
@@ -57,7 +62,10 @@ impl<'a> Scorer<'a> {
         match self {
             Self::Constant(score) => Self::Constant(score * factor),
             scorer if factor == 1.0 => scorer,
-            scorer => Self::Boost { factor, scorer: Box::new(scorer) },
+            scorer => Self::Boost {
+                factor,
+                scorer: Box::new(scorer),
+            },
         }
     }
 
@@ -66,12 +74,19 @@ impl<'a> Scorer<'a> {
         if self.is_zero_outside(filter) {
             self
         } else {
-            Self::Optional { filter: filter.clone(), scorer: Box::new(self) }
+            Self::Optional {
+                filter: filter.clone(),
+                scorer: Box::new(self),
+            }
         }
     }
 
     pub fn get_constant(&self) -> Option<f32> {
-        if let Self::Constant(score) = self { Some(*score) } else { None }
+        if let Self::Constant(score) = self {
+            Some(*score)
+        } else {
+            None
+        }
     }
 
     /// Returns the estimated cost of scoring one row.
@@ -80,7 +95,9 @@ impl<'a> Scorer<'a> {
             Self::Constant(_) => 0,
             Self::Text(_) | Self::Rows(_) => 5,
             Self::Vector { .. } => 150,
-            Self::Optional { filter, scorer } => 10 * filter.count_leaves() + scorer.estimate_row_nanos(),
+            Self::Optional { filter, scorer } => {
+                10 * filter.count_leaves() + scorer.estimate_row_nanos()
+            }
             Self::Boost { scorer, .. } => scorer.estimate_row_nanos(),
             Self::Combination { scorers, .. } => scorers.iter().map(Self::estimate_row_nanos).sum(),
         }
@@ -92,16 +109,28 @@ impl<'a> Scorer<'a> {
     }
 
     /// Like [`Self::compute_scores`]. `text_scores`, parallel to `row_ids`, replaces the scores of the only text clause.
-    pub fn compute_scores_from_text(&self, row_ids: &[RowId], text_scores: Option<&[f32]>, scores: &mut [f32]) {
+    pub fn compute_scores_from_text(
+        &self,
+        row_ids: &[RowId],
+        text_scores: Option<&[f32]>,
+        scores: &mut [f32],
+    ) {
         let slots = scores.iter_mut().zip(row_ids);
         match self {
             Self::Constant(score) => scores.fill(*score),
-            Self::Text(_) if let Some(text_scores) = text_scores => scores.copy_from_slice(text_scores),
+            Self::Text(_) if let Some(text_scores) = text_scores => {
+                scores.copy_from_slice(text_scores)
+            }
             Self::Text(clause) => match clause.get_matches_for_probes(row_ids.len() as u64) {
-                Some(set) => slots.for_each(|(score, &row_id)| *score = set.get_score(row_id).unwrap_or(0.0)),
-                None => slots.for_each(|(score, &row_id)| *score = clause.get_score(row_id).unwrap_or(0.0)),
+                Some(set) => {
+                    slots.for_each(|(score, &row_id)| *score = set.get_score(row_id).unwrap_or(0.0))
+                }
+                None => slots
+                    .for_each(|(score, &row_id)| *score = clause.get_score(row_id).unwrap_or(0.0)),
             },
-            Self::Rows(set) => slots.for_each(|(score, &row_id)| *score = set.get_score(row_id).unwrap_or(0.0)),
+            Self::Rows(set) => {
+                slots.for_each(|(score, &row_id)| *score = set.get_score(row_id).unwrap_or(0.0))
+            }
             Self::Vector { index, scorer } => {
                 scores.fill(0.0);
                 visit_row_vectors(index, row_ids, |position, vector| {
@@ -115,42 +144,79 @@ impl<'a> Scorer<'a> {
                 let mut positions = Vec::with_capacity(matching_rows.len());
                 let mut remaining_rows = row_ids.iter().enumerate();
                 for matching_row in &matching_rows {
-                    positions.extend(remaining_rows.find(|(_, row_id)| *row_id == matching_row).map(|pair| pair.0));
+                    positions.extend(
+                        remaining_rows
+                            .find(|(_, row_id)| *row_id == matching_row)
+                            .map(|pair| pair.0),
+                    );
                 }
-                let text_scores: Option<Vec<_>> =
-                    text_scores.map(|text_scores| positions.iter().map(|&position| text_scores[position]).collect());
+                let text_scores: Option<Vec<_>> = text_scores.map(|text_scores| {
+                    positions
+                        .iter()
+                        .map(|&position| text_scores[position])
+                        .collect()
+                });
                 let mut matching_scores = vec![0.0; matching_rows.len()];
-                scorer.compute_scores_from_text(&matching_rows, text_scores.as_deref(), &mut matching_scores);
+                scorer.compute_scores_from_text(
+                    &matching_rows,
+                    text_scores.as_deref(),
+                    &mut matching_scores,
+                );
                 scores.fill(0.0);
-                positions.into_iter().zip(matching_scores).for_each(|(position, score)| scores[position] = score);
+                positions
+                    .into_iter()
+                    .zip(matching_scores)
+                    .for_each(|(position, score)| scores[position] = score);
             }
             Self::Boost { factor, scorer } => {
                 scorer.compute_scores_from_text(row_ids, text_scores, scores);
                 scores.iter_mut().for_each(|score| *score *= factor);
             }
-            Self::Combination { tie_breaker, scorers } => {
+            Self::Combination {
+                tie_breaker,
+                scorers,
+            } => {
                 let mut combinations = vec![ScoreCombination::default(); row_ids.len()];
                 for scorer in scorers {
                     scorer.compute_scores_from_text(row_ids, text_scores, scores);
-                    combinations.iter_mut().zip(&*scores).for_each(|(sum, &score)| *sum = sum.add_score(score));
+                    combinations
+                        .iter_mut()
+                        .zip(&*scores)
+                        .for_each(|(sum, &score)| *sum = sum.add_score(score));
                 }
-                scores.iter_mut().zip(combinations).for_each(|(score, sum)| *score = sum.compute_score(*tie_breaker));
+                scores
+                    .iter_mut()
+                    .zip(combinations)
+                    .for_each(|(score, sum)| *score = sum.compute_score(*tie_breaker));
             }
         }
     }
 
     /// Returns an upper bound on the score, given one for each text clause in order; `None` if the score has other parts.
-    pub fn compute_bound<'s>(&'s self, get_clause_bound: &mut dyn FnMut(&'s Rc<TextClause<'a>>) -> f32) -> Option<f32> {
+    pub fn compute_bound<'s>(
+        &'s self,
+        get_clause_bound: &mut dyn FnMut(&'s Rc<TextClause<'a>>) -> f32,
+    ) -> Option<f32> {
         match self {
             Self::Constant(score) => Some(*score),
             Self::Text(clause) => Some(get_clause_bound(clause)),
             Self::Optional { scorer, .. } => scorer.compute_bound(get_clause_bound),
-            Self::Boost { factor, scorer } if *factor > 0.0 => Some(scorer.compute_bound(get_clause_bound)? * factor),
-            Self::Combination { tie_breaker, scorers } => {
+            Self::Boost { factor, scorer } if *factor > 0.0 => {
+                Some(scorer.compute_bound(get_clause_bound)? * factor)
+            }
+            Self::Combination {
+                tie_breaker,
+                scorers,
+            } => {
                 let add_bound = |sum: ScoreCombination, scorer: &'s Self| {
                     Some(sum.add_score(scorer.compute_bound(get_clause_bound)?))
                 };
-                Some(scorers.iter().try_fold(ScoreCombination::default(), add_bound)?.compute_score(*tie_breaker))
+                Some(
+                    scorers
+                        .iter()
+                        .try_fold(ScoreCombination::default(), add_bound)?
+                        .compute_score(*tie_breaker),
+                )
             }
             Self::Boost { .. } | Self::Rows(_) | Self::Vector { .. } => None,
         }
@@ -176,7 +242,10 @@ struct ScoreCombination {
 impl ScoreCombination {
     #[inline]
     fn add_score(self, score: f32) -> Self {
-        Self { best: self.best.max(score.into()), sum: self.sum + f64::from(score) }
+        Self {
+            best: self.best.max(score.into()),
+            sum: self.sum + f64::from(score),
+        }
     }
 
     #[inline]

@@ -12,7 +12,10 @@ use crate::compile::{CompiledQuery, Compiler};
 use crate::context::SearchContext;
 use crate::filter::access::AccessPlan;
 use crate::order::{is_sorted_by_score, uses_score};
-use crate::rank::{Ranker, rank_by_exact_vector, rank_by_ordered_index, rank_by_text_index, rank_matches, rank_rows};
+use crate::rank::{
+    Ranker, rank_by_exact_vector, rank_by_ordered_index, rank_by_text_index, rank_matches,
+    rank_rows,
+};
 use crate::results::get_neighbor_count;
 use crate::{Budget, PlanHint, ShardResult};
 
@@ -34,8 +37,16 @@ pub fn search_shard_with_hint(
     budget: &Budget<'_>,
     plan_hint: PlanHint,
 ) -> Result<ShardResult> {
-    let context = SearchContext { snapshot, budget, plan_hint };
-    let hit_limit = if request.limit == 0 { 0 } else { request.offset.saturating_add(request.limit) };
+    let context = SearchContext {
+        snapshot,
+        budget,
+        plan_hint,
+    };
+    let hit_limit = if request.limit == 0 {
+        0
+    } else {
+        request.offset.saturating_add(request.limit)
+    };
     let is_plain_knn = get_neighbor_count(&request.query).is_some()
         && is_sorted_by_score(request)
         && request.aggregations.is_empty()
@@ -47,10 +58,14 @@ pub fn search_shard_with_hint(
     };
     let CompiledQuery { filter, scorer } = compiler.compile_query(&request.query)?;
     let access_plan = LazyCell::new(|| AccessPlan::new(context, &filter));
-    let mut result = ShardResult { shard_id, ..ShardResult::default() };
+    let mut result = ShardResult {
+        shard_id,
+        ..ShardResult::default()
+    };
 
-    let mut ranker =
-        (hit_limit > 0).then(|| Ranker::new(snapshot, request, &scorer, hit_limit as usize)).transpose()?;
+    let mut ranker = (hit_limit > 0)
+        .then(|| Ranker::new(snapshot, request, &scorer, hit_limit as usize))
+        .transpose()?;
     let is_ranked = match &mut ranker {
         Some(ranker) => {
             rank_by_exact_vector(context, &filter, ranker)?
@@ -62,8 +77,12 @@ pub fn search_shard_with_hint(
     };
     let mut known_match_count = filter.is_all().then(|| snapshot.get_row_count().into());
     if is_ranked && (request.count_limit > 0 || !request.aggregations.is_empty()) {
-        known_match_count = known_match_count.or(ranker.as_ref().and_then(Ranker::get_complete_match_count));
-        filter.list_text_clauses().iter().for_each(|clause| clause.discard_scores());
+        known_match_count =
+            known_match_count.or(ranker.as_ref().and_then(Ranker::get_complete_match_count));
+        filter
+            .list_text_clauses()
+            .iter()
+            .for_each(|clause| clause.discard_scores());
     }
 
     // The match set is kept if counting or aggregating has produced all of it anyway.
@@ -111,16 +130,26 @@ pub fn classify_request(request: &SearchRequest) -> QueryClass {
 }
 
 fn classify_query(query: &Query) -> QueryClass {
-    let classify_all = |queries: &[Query]| queries.iter().map(classify_query).max().unwrap_or(QueryClass::Filter);
+    let classify_all = |queries: &[Query]| {
+        queries
+            .iter()
+            .map(classify_query)
+            .max()
+            .unwrap_or(QueryClass::Filter)
+    };
     match query {
         Query::Match { .. } | Query::Phrase { .. } => QueryClass::Keyword,
         Query::Knn { .. } => QueryClass::Vector,
         Query::ExactVector { .. } => QueryClass::ExactVector,
         Query::Bool(query) => [&query.must, &query.filter, &query.should, &query.must_not]
             .into_iter()
-            .fold(QueryClass::Filter, |class, clauses| class.max(classify_all(clauses))),
+            .fold(QueryClass::Filter, |class, clauses| {
+                class.max(classify_all(clauses))
+            }),
         Query::DisjunctionMax { queries, .. } => classify_all(queries),
-        Query::ConstantScore { filter: query, .. } | Query::Boost { query, .. } => classify_query(query),
+        Query::ConstantScore { filter: query, .. } | Query::Boost { query, .. } => {
+            classify_query(query)
+        }
         Query::MatchAll
         | Query::MatchNone
         | Query::Ids(_)

@@ -15,14 +15,19 @@ pub(crate) type SpanMasks = SmallVec<[u64; SPAN_BLOCK_COUNT]>;
 /// whose threshold tightens quickly, wastes at most as much work as it has done.
 pub(crate) fn list_spans(block_count: u32) -> impl Iterator<Item = Range<u32>> {
     let create_span = move |start: u32| {
-        (start < block_count).then(|| start..block_count.min(start + start.clamp(1, SPAN_BLOCK_COUNT as u32)))
+        (start < block_count)
+            .then(|| start..block_count.min(start + start.clamp(1, SPAN_BLOCK_COUNT as u32)))
     };
     std::iter::successors(create_span(0), move |span| create_span(span.end))
 }
 
 /// Replaces each mask that is not empty with the result of `filter_block(block, mask)`.
 #[inline]
-pub(crate) fn filter_blocks(first_block: u32, masks: &mut [u64], mut filter_block: impl FnMut(u32, u64) -> u64) {
+pub(crate) fn filter_blocks(
+    first_block: u32,
+    masks: &mut [u64],
+    mut filter_block: impl FnMut(u32, u64) -> u64,
+) {
     for (block, mask) in (first_block..).zip(masks).filter(|(_, mask)| **mask != 0) {
         *mask = filter_block(block, *mask);
     }
@@ -30,8 +35,15 @@ pub(crate) fn filter_blocks(first_block: u32, masks: &mut [u64], mut filter_bloc
 
 /// Replaces each of `masks` with `combine(mask, other_mask)`.
 #[inline]
-pub(crate) fn combine_masks(masks: &mut [u64], other_masks: &[u64], combine: impl Fn(u64, u64) -> u64) {
-    masks.iter_mut().zip(other_masks).for_each(|(mask, &other_mask)| *mask = combine(*mask, other_mask));
+pub(crate) fn combine_masks(
+    masks: &mut [u64],
+    other_masks: &[u64],
+    combine: impl Fn(u64, u64) -> u64,
+) {
+    masks
+        .iter_mut()
+        .zip(other_masks)
+        .for_each(|(mask, &other_mask)| *mask = combine(*mask, other_mask));
 }
 
 #[cfg(test)]
@@ -42,7 +54,9 @@ mod tests {
     fn spans_cover_every_block_once_within_the_maximum_length() {
         for block_count in [0, 1, 2, 63, 64, 65, 1000] {
             assert!(list_spans(block_count).flatten().eq(0..block_count));
-            assert!(list_spans(block_count).all(|span| (1..=SPAN_BLOCK_COUNT).contains(&span.len())));
+            assert!(
+                list_spans(block_count).all(|span| (1..=SPAN_BLOCK_COUNT).contains(&span.len()))
+            );
         }
     }
 }

@@ -23,25 +23,38 @@ pub(crate) fn score_rows(
     rows: &RowSet,
     mut visit: impl FnMut(RowId, f32),
 ) -> Result<()> {
-    let SearchContext { snapshot, budget, .. } = context;
-    let estimate_nanos = |row_count: usize| estimate_exact_cost_ns(scorer.get_dimension(), row_count as u64) as u64;
+    let SearchContext {
+        snapshot, budget, ..
+    } = context;
+    let estimate_nanos =
+        |row_count: usize| estimate_exact_cost_ns(scorer.get_dimension(), row_count as u64) as u64;
     budget.reserve_work(estimate_nanos(rows.get_row_count()))?;
-    if context.chooses_index(rows.get_row_count() * SKIPPED_ENTRIES_PER_LOOKUP < snapshot.get_row_count() as usize) {
+    if context.chooses_index(
+        rows.get_row_count() * SKIPPED_ENTRIES_PER_LOOKUP < snapshot.get_row_count() as usize,
+    ) {
         let _ = rows.visit_batches(|row_ids| {
             visit_row_vectors(index, row_ids, |position, vector| {
                 visit(row_ids[position], scorer.compute_score(vector))
             });
-            budget.charge_work(estimate_nanos(row_ids.len())).map_or(ControlFlow::Break(()), ControlFlow::Continue)
+            budget
+                .charge_work(estimate_nanos(row_ids.len()))
+                .map_or(ControlFlow::Break(()), ControlFlow::Continue)
         });
         return budget.check_never_exceeded();
     }
 
     let (liveness, row_id_bound) = (index.get_liveness(), snapshot.get_row_id_bound());
-    let mut entries =
-        index.scan_vectors().filter(|(entry, _)| entry.row_id < row_id_bound && rows.contains_row(entry.row_id));
+    let mut entries = index
+        .scan_vectors()
+        .filter(|(entry, _)| entry.row_id < row_id_bound && rows.contains_row(entry.row_id));
     let mut batch = Vec::with_capacity(BATCH_ROW_COUNT);
     loop {
-        batch.extend(entries.by_ref().take(BATCH_ROW_COUNT).inspect(|(entry, _)| liveness.prefetch_row(entry.row_id)));
+        batch.extend(
+            entries
+                .by_ref()
+                .take(BATCH_ROW_COUNT)
+                .inspect(|(entry, _)| liveness.prefetch_row(entry.row_id)),
+        );
         if batch.is_empty() {
             return Ok(());
         }
@@ -53,13 +66,21 @@ pub(crate) fn score_rows(
 }
 
 /// Calls `visit` with the position in `row_ids` and the vector of each row that has one.
-pub(crate) fn visit_row_vectors(index: &VectorIndex<'_>, row_ids: &[RowId], mut visit: impl FnMut(usize, &[u8])) {
+pub(crate) fn visit_row_vectors(
+    index: &VectorIndex<'_>,
+    row_ids: &[RowId],
+    mut visit: impl FnMut(usize, &[u8]),
+) {
     let liveness = index.get_liveness();
-    row_ids.iter().for_each(|&row_id| liveness.prefetch_row(row_id));
+    row_ids
+        .iter()
+        .for_each(|&row_id| liveness.prefetch_row(row_id));
     let (positions, entries): (Vec<usize>, Vec<EntryId>) = row_ids
         .iter()
         .enumerate()
         .filter_map(|(position, &row_id)| Some((position, liveness.get_entry(row_id)?)))
         .unzip();
-    index.visit_vectors(&entries, |entry_index, vector| visit(positions[entry_index], vector));
+    index.visit_vectors(&entries, |entry_index, vector| {
+        visit(positions[entry_index], vector)
+    });
 }

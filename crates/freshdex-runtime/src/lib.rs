@@ -81,7 +81,11 @@ impl Runtime {
     }
 
     /// Starts a task that is cancelled when the returned handle is dropped.
-    pub fn spawn(&self, executor: Executor, task: impl Future<Output = ()> + Send + 'static) -> TaskHandle {
+    pub fn spawn(
+        &self,
+        executor: Executor,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> TaskHandle {
         let (task, handle) = futures::future::abortable(task);
         self.spawn_task(executor, task.map(drop).boxed());
         TaskHandle(handle)
@@ -110,8 +114,13 @@ impl Runtime {
     }
 
     /// Returns `None` if `future` is still pending after `timeout`.
-    pub async fn run_with_timeout<T>(&self, timeout: Duration, future: impl Future<Output = T>) -> Option<T> {
-        match futures::future::select(pin!(future), pin!(async { self.sleep(timeout).await })).await {
+    pub async fn run_with_timeout<T>(
+        &self,
+        timeout: Duration,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        match futures::future::select(pin!(future), pin!(async { self.sleep(timeout).await })).await
+        {
             Either::Left((result, _)) => Some(result),
             Either::Right(_) => None,
         }

@@ -19,7 +19,8 @@ const MIN_CPU_TIME_PER_INTERVAL: Duration = Duration::from_millis(50);
 /// Lowers the calling thread's priority to `niceness` below the main thread's.
 pub(crate) fn set_thread_niceness(niceness: i32) {
     // A thread inherits the niceness of the thread that started it and needs privileges to lower it, so this can fail.
-    let _ = getpriority_process(Some(getpid())).and_then(|base| setpriority_process(Some(gettid()), base + niceness));
+    let _ = getpriority_process(Some(getpid()))
+        .and_then(|base| setpriority_process(Some(gettid()), base + niceness));
 }
 
 fn set_policy(thread_id: Pid, policy: libc::c_int) -> bool {
@@ -30,8 +31,14 @@ fn set_policy(thread_id: Pid, policy: libc::c_int) -> bool {
 }
 
 fn read_cpu_time(thread_id: Pid) -> Option<Duration> {
-    let statistics = std::fs::read_to_string(format!("/proc/self/task/{}/schedstat", thread_id.as_raw_pid())).ok()?;
-    Some(Duration::from_nanos(statistics.split(' ').next()?.parse().ok()?))
+    let statistics = std::fs::read_to_string(format!(
+        "/proc/self/task/{}/schedstat",
+        thread_id.as_raw_pid()
+    ))
+    .ok()?;
+    Some(Duration::from_nanos(
+        statistics.split(' ').next()?.parse().ok()?,
+    ))
 }
 
 /// The jobs that run in `SCHED_IDLE`, each with its thread's CPU time at the last check.
@@ -52,11 +59,18 @@ impl IdleJobs {
         let jobs = Arc::new(Self::default());
         let weak_jobs = Arc::downgrade(&jobs);
         let monitor = move || {
-            while weak_jobs.upgrade().map(|jobs| jobs.promote_starving_jobs()).is_some() {
+            while weak_jobs
+                .upgrade()
+                .map(|jobs| jobs.promote_starving_jobs())
+                .is_some()
+            {
                 std::thread::sleep(MONITOR_INTERVAL);
             }
         };
-        std::thread::Builder::new().name("priority".into()).spawn(monitor).ok()?;
+        std::thread::Builder::new()
+            .name("priority".into())
+            .spawn(monitor)
+            .ok()?;
         Some(jobs)
     }
 
@@ -72,7 +86,9 @@ impl IdleJobs {
 
     fn promote_starving_jobs(&self) {
         for (thread_id, previous) in self.0.lock().unwrap().iter_mut() {
-            let Some(thread_id) = Pid::from_raw(*thread_id) else { continue };
+            let Some(thread_id) = Pid::from_raw(*thread_id) else {
+                continue;
+            };
             let current = read_cpu_time(thread_id);
             if let Some((previous, current)) = std::mem::replace(previous, current).zip(current)
                 && current.saturating_sub(previous) < MIN_CPU_TIME_PER_INTERVAL
@@ -104,7 +120,11 @@ mod tests {
             }
         };
         std::thread::scope(|scope| drop(scope.spawn(|| jobs.run_idle_job(job))));
-        let last_policy = if may_leave_idle_class { libc::SCHED_OTHER } else { libc::SCHED_IDLE };
+        let last_policy = if may_leave_idle_class {
+            libc::SCHED_OTHER
+        } else {
+            libc::SCHED_IDLE
+        };
         assert_eq!(policies, [libc::SCHED_IDLE, libc::SCHED_IDLE, last_policy]);
     }
 }

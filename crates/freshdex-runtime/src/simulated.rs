@@ -40,7 +40,11 @@ impl SimulatedEnvironment {
             paused_wakers: Vec::new(),
             tasks: Some(tokio::task::JoinSet::new()),
         };
-        Arc::new(Self { origin: Instant::now(), clock_rate, process: Arc::new(Mutex::new(process)) })
+        Arc::new(Self {
+            origin: Instant::now(),
+            clock_rate,
+            process: Arc::new(Mutex::new(process)),
+        })
     }
 
     fn lock_process(&self) -> MutexGuard<'_, Process> {
@@ -97,7 +101,9 @@ impl Environment for SimulatedEnvironment {
             task.poll_unpin(context)
         });
         let mut process = self.lock_process();
-        let Some(tasks) = &mut process.tasks else { return drop(process) };
+        let Some(tasks) = &mut process.tasks else {
+            return drop(process);
+        };
         while tasks.try_join_next().is_some() {}
         tasks.spawn(pausable_task);
     }
@@ -109,7 +115,10 @@ impl Environment for SimulatedEnvironment {
             Pool::Merge => 400,
         };
         let delay = Duration::from_millis(self.generate_random() % delay_limit_ms);
-        self.spawn_task(Executor::Control, tokio::time::sleep(delay).map(|()| job()).boxed());
+        self.spawn_task(
+            Executor::Control,
+            tokio::time::sleep(delay).map(|()| job()).boxed(),
+        );
     }
 }
 
@@ -125,7 +134,10 @@ mod tests {
         let job_count = Arc::new(AtomicU32::new(0));
         let spawn_counting_job = || {
             let job_count = job_count.clone();
-            environment.spawn_job(Pool::Apply, Box::new(move || _ = job_count.fetch_add(1, Ordering::Relaxed)));
+            environment.spawn_job(
+                Pool::Apply,
+                Box::new(move || _ = job_count.fetch_add(1, Ordering::Relaxed)),
+            );
         };
         let get_count_later = async || {
             tokio::time::sleep(Duration::from_secs(1)).await;

@@ -34,8 +34,11 @@ impl Threads {
     /// Starts threads for `core_count` cores.
     pub fn start(core_count: usize) -> io::Result<Self> {
         let half_count = core_count.div_ceil(2);
-        let executors =
-            [("control", 1, 0), ("request", core_count, REQUEST_NICENESS), ("transfer", core_count.div_ceil(8), 4)];
+        let executors = [
+            ("control", 1, 0),
+            ("request", core_count, REQUEST_NICENESS),
+            ("transfer", core_count.div_ceil(8), 4),
+        ];
         let pools = [
             ("apply", core_count, 0),
             ("query", half_count, 4),
@@ -48,13 +51,24 @@ impl Threads {
         let mut runtimes = Vec::new();
         for (name, thread_count, niceness) in executors {
             let mut builder = Builder::new_multi_thread();
-            runtimes.push(build_runtime(builder.worker_threads(thread_count).enable_all(), name, niceness)?);
+            runtimes.push(build_runtime(
+                builder.worker_threads(thread_count).enable_all(),
+                name,
+                niceness,
+            )?);
         }
         for (name, thread_count, niceness) in pools {
             let mut builder = Builder::new_current_thread();
-            runtimes.push(build_runtime(builder.max_blocking_threads(thread_count), name, niceness)?);
+            runtimes.push(build_runtime(
+                builder.max_blocking_threads(thread_count),
+                name,
+                niceness,
+            )?);
         }
-        let mut handles: Vec<_> = runtimes.iter().map(|runtime| runtime.handle().clone()).collect();
+        let mut handles: Vec<_> = runtimes
+            .iter()
+            .map(|runtime| runtime.handle().clone())
+            .collect();
         let pools = handles.split_off(executors.len());
         Ok(Self {
             runtimes,
@@ -78,11 +92,17 @@ impl Threads {
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        self.runtimes.drain(..).for_each(tokio::runtime::Runtime::shutdown_background);
+        self.runtimes
+            .drain(..)
+            .for_each(tokio::runtime::Runtime::shutdown_background);
     }
 }
 
-fn build_runtime(builder: &mut Builder, name: &str, niceness: i32) -> io::Result<tokio::runtime::Runtime> {
+fn build_runtime(
+    builder: &mut Builder,
+    name: &str,
+    niceness: i32,
+) -> io::Result<tokio::runtime::Runtime> {
     builder
         .thread_name(name)
         .thread_keep_alive(Duration::MAX / 4)
@@ -91,13 +111,21 @@ fn build_runtime(builder: &mut Builder, name: &str, niceness: i32) -> io::Result
 }
 
 /// Starts a thread that runs the future of `create_future` on a Tokio runtime of its own, and ends with it.
-pub fn spawn_http_thread<F: Future<Output = ()>>(create_future: impl FnOnce() -> F + Send + 'static) -> io::Result<()> {
-    let runtime = Builder::new_current_thread().enable_all().thread_name("http-blocking").build()?;
+pub fn spawn_http_thread<F: Future<Output = ()>>(
+    create_future: impl FnOnce() -> F + Send + 'static,
+) -> io::Result<()> {
+    let runtime = Builder::new_current_thread()
+        .enable_all()
+        .thread_name("http-blocking")
+        .build()?;
     let run_thread = move || {
         set_thread_niceness(REQUEST_NICENESS);
         runtime.block_on(create_future());
     };
-    std::thread::Builder::new().name("http".into()).spawn(run_thread).map(drop)
+    std::thread::Builder::new()
+        .name("http".into())
+        .spawn(run_thread)
+        .map(drop)
 }
 
 fn read_clock(clock_id: ClockId) -> Duration {
@@ -117,7 +145,10 @@ impl Environment for ThreadEnvironment {
     }
 
     fn get_wall_clock_micros(&self) -> u64 {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+        SystemTime::UNIX_EPOCH
+            .elapsed()
+            .unwrap_or_default()
+            .as_micros() as u64
     }
 
     fn generate_random(&self) -> u64 {

@@ -82,18 +82,29 @@ impl Write for MemoryFileWriter {
 
 impl Drop for MemoryFileWriter {
     fn drop(&mut self) {
-        self.store.insert_file(&self.name, std::mem::take(&mut self.content).into());
+        self.store
+            .insert_file(&self.name, std::mem::take(&mut self.content).into());
     }
 }
 
 impl FileStore for MemoryFileStore {
     fn create_file(&self, name: &str) -> io::Result<Box<dyn Write + Send>> {
-        let store = Self { files: self.files.clone() };
-        Ok(Box::new(MemoryFileWriter { name: name.to_owned(), content: Vec::new(), store }))
+        let store = Self {
+            files: self.files.clone(),
+        };
+        Ok(Box::new(MemoryFileWriter {
+            name: name.to_owned(),
+            content: Vec::new(),
+            store,
+        }))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Bytes> {
-        self.files.lock().get(name).cloned().ok_or_else(|| io::ErrorKind::NotFound.into())
+        self.files
+            .lock()
+            .get(name)
+            .cloned()
+            .ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 }
 
@@ -125,14 +136,23 @@ pub(crate) fn write_file(
     write_content: impl FnOnce(&mut FileWriter) -> io::Result<()>,
 ) -> Result<FileReference> {
     let result = store.create_file(&name).and_then(|file| {
-        let checksum_writer = ChecksumWriter { file, hasher: crc32fast::Hasher::new(), size_bytes: 0 };
+        let checksum_writer = ChecksumWriter {
+            file,
+            hasher: crc32fast::Hasher::new(),
+            size_bytes: 0,
+        };
         let mut writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, checksum_writer);
         write_content(&mut writer)?;
         writer.flush()?;
         Ok(writer.into_parts().0)
     });
-    let writer = result.map_err(|error| Error::internal(format!("cannot write file {name}: {error}")))?;
-    Ok(FileReference { name, size_bytes: writer.size_bytes, checksum: writer.hasher.finalize() })
+    let writer =
+        result.map_err(|error| Error::internal(format!("cannot write file {name}: {error}")))?;
+    Ok(FileReference {
+        name,
+        size_bytes: writer.size_bytes,
+        checksum: writer.hasher.finalize(),
+    })
 }
 
 /// Opens `file` and decodes it. Every error names the file.
@@ -142,14 +162,19 @@ pub(crate) fn read_file<T>(
     residency: Residency,
     decode_content: impl FnOnce(Bytes) -> Result<T>,
 ) -> Result<T> {
-    let describe_error = |cause: String| Error::internal(format!("cannot open file {}: {cause}", file.name));
+    let describe_error =
+        |cause: String| Error::internal(format!("cannot open file {}: {cause}", file.name));
     let content = match residency {
         Residency::Resident => store.open_file(&file.name),
         Residency::OnDemand => store.open_file_on_demand(&file.name),
     };
     let content = content.map_err(|error| describe_error(error.to_string()))?;
     if content.len() as u64 != file.size_bytes {
-        return Err(describe_error(format!("size is {} bytes, expected {}", content.len(), file.size_bytes)));
+        return Err(describe_error(format!(
+            "size is {} bytes, expected {}",
+            content.len(),
+            file.size_bytes
+        )));
     }
     decode_content(content).map_err(|error| describe_error(error.message))
 }
@@ -168,12 +193,21 @@ impl FileTrailer {
 
     /// Verifies the trailer of `content` and returns the bytes before it.
     pub fn strip_trailer(&self, content: Bytes) -> Result<Bytes> {
-        let Some((body, &version)) = content.strip_suffix(&self.magic).and_then(<[u8]>::split_last_chunk) else {
-            return Err(Error::internal(format!("magic number {} is missing", self.magic.escape_ascii())));
+        let Some((body, &version)) = content
+            .strip_suffix(&self.magic)
+            .and_then(<[u8]>::split_last_chunk)
+        else {
+            return Err(Error::internal(format!(
+                "magic number {} is missing",
+                self.magic.escape_ascii()
+            )));
         };
         match u32::from_le_bytes(version) {
             version if version == self.format_version => Ok(content.slice(..body.len())),
-            version => Err(Error::internal(format!("format version is {version}, expected {}", self.format_version))),
+            version => Err(Error::internal(format!(
+                "format version is {version}, expected {}",
+                self.format_version
+            ))),
         }
     }
 }

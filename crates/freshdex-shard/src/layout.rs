@@ -77,7 +77,10 @@ pub struct Family {
 
 impl Family {
     pub fn is_index(&self) -> bool {
-        !matches!(self.kind, FamilyKind::Rows | FamilyKind::Members { .. } | FamilyKind::Vectors)
+        !matches!(
+            self.kind,
+            FamilyKind::Rows | FamilyKind::Members { .. } | FamilyKind::Vectors
+        )
     }
 }
 
@@ -146,10 +149,22 @@ pub struct Layout {
 impl Layout {
     pub fn new(schema: &Schema) -> Self {
         use ColumnKind::{Address, Wide};
-        let mut layout = Self { columns: vec![Wide, Address, Wide, Wide], ..Self::default() };
-        layout.families.push(Family { name: "rows".into(), kind: FamilyKind::Rows, stamp_column: STATE_COLUMN });
+        let mut layout = Self {
+            columns: vec![Wide, Address, Wide, Wide],
+            ..Self::default()
+        };
+        layout.families.push(Family {
+            name: "rows".into(),
+            kind: FamilyKind::Rows,
+            stamp_column: STATE_COLUMN,
+        });
         layout.add_family("text".into(), FamilyKind::Members { member_count: 0 });
-        layout.add_family("unmapped".into(), FamilyKind::Members { member_count: usize::MAX });
+        layout.add_family(
+            "unmapped".into(),
+            FamilyKind::Members {
+                member_count: usize::MAX,
+            },
+        );
         (0..schema.fields.len()).for_each(|field_id| layout.add_field(schema, field_id as FieldId));
         layout.add_attribute_indexes(schema);
         layout.add_members(schema);
@@ -174,7 +189,9 @@ impl Layout {
 
     /// Iterates over the families that store source members.
     pub fn list_groups(&self) -> impl Iterator<Item = FamilyId> {
-        self.families.iter().positions(|family| matches!(family.kind, FamilyKind::Members { .. }))
+        self.families
+            .iter()
+            .positions(|family| matches!(family.kind, FamilyKind::Members { .. }))
     }
 
     fn add_column(&mut self, kind: ColumnKind) -> ColumnId {
@@ -190,7 +207,11 @@ impl Layout {
                 self.add_column(ColumnKind::Wide)
             }
         };
-        self.families.push(Family { name, kind, stamp_column });
+        self.families.push(Family {
+            name,
+            kind,
+            stamp_column,
+        });
         self.families.len() - 1
     }
 
@@ -198,24 +219,47 @@ impl Layout {
         let field = schema.get_field(field_id);
         let target = match field.kind {
             FieldKind::Text { analyzer } if field.is_indexed => FieldTarget::Text {
-                index: self.add_family(format!("text-index-{field_id}"), FamilyKind::TextIndex { analyzer }),
+                index: self.add_family(
+                    format!("text-index-{field_id}"),
+                    FamilyKind::TextIndex { analyzer },
+                ),
             },
             FieldKind::Vector { dimension, space } => {
                 let vectors = self.add_family(format!("vectors-{field_id}"), FamilyKind::Vectors);
-                let kind = FamilyKind::VectorIndex { dimension, space, vectors };
-                FieldTarget::Vector { vectors, index: self.add_family(format!("vector-index-{field_id}"), kind) }
+                let kind = FamilyKind::VectorIndex {
+                    dimension,
+                    space,
+                    vectors,
+                };
+                FieldTarget::Vector {
+                    vectors,
+                    index: self.add_family(format!("vector-index-{field_id}"), kind),
+                }
             }
             kind if field.is_attribute() => {
                 let is_keyword = matches!(kind, FieldKind::Keyword { .. });
-                let is_narrow = is_keyword || matches!(kind, FieldKind::Integer | FieldKind::Boolean);
-                let cell_column = self.add_column(if is_narrow { ColumnKind::Narrow } else { ColumnKind::Wide });
+                let is_narrow =
+                    is_keyword || matches!(kind, FieldKind::Integer | FieldKind::Boolean);
+                let cell_column = self.add_column(if is_narrow {
+                    ColumnKind::Narrow
+                } else {
+                    ColumnKind::Wide
+                });
                 let list_column = self.add_column(ColumnKind::Address);
-                self.attributes.push(Attribute { is_keyword, cell_column, list_column, indexes: Vec::new() });
+                self.attributes.push(Attribute {
+                    is_keyword,
+                    cell_column,
+                    list_column,
+                    indexes: Vec::new(),
+                });
                 FieldTarget::Attribute(self.attributes.len() - 1)
             }
             _ => FieldTarget::None,
         };
-        self.fields.push(FieldLayout { target, members: Vec::new() });
+        self.fields.push(FieldLayout {
+            target,
+            members: Vec::new(),
+        });
     }
 
     /// Adds the index on `index.sort.field` and one index per other keyword. Numbers change far more often, so they get
@@ -225,7 +269,13 @@ impl Layout {
             FieldTarget::Attribute(attribute_id) => Some((field_id, attribute_id)),
             _ => None,
         };
-        let sort_key: Vec<_> = schema.sort_fields.iter().copied().map_while(resolve_attribute).take(2).collect();
+        let sort_key: Vec<_> = schema
+            .sort_fields
+            .iter()
+            .copied()
+            .map_while(resolve_attribute)
+            .take(2)
+            .collect();
         let needs_index = |field: &Field| match field.kind {
             FieldKind::Keyword { .. } => field.is_indexed,
             FieldKind::Boolean => false,
@@ -237,10 +287,16 @@ impl Layout {
             .filter(|key| sort_key.first() != Some(key))
             .take(MAX_SINGLE_FIELD_INDEX_COUNT)
             .map(|key| vec![key]);
-        let keys: Vec<_> = single_keys.chain((!sort_key.is_empty()).then(|| sort_key.clone())).collect();
+        let keys: Vec<_> = single_keys
+            .chain((!sort_key.is_empty()).then(|| sort_key.clone()))
+            .collect();
         for key in keys {
             let (fields, attributes): (Vec<_>, Vec<_>) = key.into_iter().unzip();
-            attributes.iter().for_each(|&attribute_id| self.attributes[attribute_id].indexes.push(self.families.len()));
+            attributes.iter().for_each(|&attribute_id| {
+                self.attributes[attribute_id]
+                    .indexes
+                    .push(self.families.len())
+            });
             let name = format!("attribute-index-{}", fields.iter().join("-"));
             self.add_family(name, FamilyKind::AttributeIndex { fields, attributes });
         }
@@ -249,16 +305,24 @@ impl Layout {
     fn add_members(&mut self, schema: &Schema) {
         for (member_id, member) in schema.members.iter().enumerate() {
             for field_id in member.inputs.iter().map(|input| input.field_id).unique() {
-                self.fields[usize::from(field_id)].members.push(member_id as MemberId);
+                self.fields[usize::from(field_id)]
+                    .members
+                    .push(member_id as MemberId);
             }
         }
         let mut class_counters = [("stored", 0), ("fallback", 0)];
         for member in &schema.members {
             let all_fields = member.inputs.iter().map(|input| input.field_id).unique();
-            let fields: Vec<_> = all_fields.filter(|&id| self.get_field(id).target != FieldTarget::None).collect();
-            let has_text = fields.iter().any(|&id| matches!(self.get_field(id).target, FieldTarget::Text { .. }));
+            let fields: Vec<_> = all_fields
+                .filter(|&id| self.get_field(id).target != FieldTarget::None)
+                .collect();
+            let has_text = fields
+                .iter()
+                .any(|&id| matches!(self.get_field(id).target, FieldTarget::Text { .. }));
             let mirror_field = (member.inputs.iter())
-                .filter(|input| !has_text && input.path.is_empty() && fields.contains(&input.field_id))
+                .filter(|input| {
+                    !has_text && input.path.is_empty() && fields.contains(&input.field_id)
+                })
                 .map(|input| input.field_id)
                 .find(|&field_id| self.get_field(field_id).members.len() == 1);
             let group = if has_text {
@@ -268,12 +332,15 @@ impl Layout {
                 let name = format!("{class}-{}", *counter % MAX_GROUPS_PER_CLASS);
                 *counter += 1;
                 let existing_group = self.families.iter().position(|family| family.name == name);
-                existing_group.unwrap_or_else(|| self.add_family(name, FamilyKind::Members { member_count: 0 }))
+                existing_group.unwrap_or_else(|| {
+                    self.add_family(name, FamilyKind::Members { member_count: 0 })
+                })
             };
             if let FamilyKind::Members { member_count } = &mut self.families[group].kind {
                 *member_count += 1;
             }
-            let compared_family = match mirror_field.map(|field_id| self.get_field(field_id).target) {
+            let compared_family = match mirror_field.map(|field_id| self.get_field(field_id).target)
+            {
                 Some(FieldTarget::Vector { vectors, .. }) => Some(vectors),
                 _ => has_text.then_some(TEXT_FAMILY),
             };
@@ -290,21 +357,31 @@ impl Layout {
         }
         // The member counts of the groups are final only now.
         for member_index in 0..self.members.len() {
-            self.members[member_index].direct_target = self.find_direct_target(schema, member_index);
+            self.members[member_index].direct_target =
+                self.find_direct_target(schema, member_index);
         }
     }
 
     fn find_direct_target(&self, schema: &Schema, member_index: usize) -> Option<DirectTarget> {
         let member = &self.members[member_index];
         if member.fields.is_empty() {
-            let is_alone = matches!(self.families[member.group].kind, FamilyKind::Members { member_count: 1 });
+            let is_alone = matches!(
+                self.families[member.group].kind,
+                FamilyKind::Members { member_count: 1 }
+            );
             return is_alone.then_some(DirectTarget::Group);
         }
-        let field_id = member.mirror_field.filter(|_| schema.members[member_index].inputs.len() == 1)?;
-        match (schema.get_field(field_id).kind, self.get_field(field_id).target) {
-            (FieldKind::Integer | FieldKind::Long | FieldKind::Date, FieldTarget::Attribute(attribute_id)) => {
-                Some(DirectTarget::Integer(attribute_id))
-            }
+        let field_id = member
+            .mirror_field
+            .filter(|_| schema.members[member_index].inputs.len() == 1)?;
+        match (
+            schema.get_field(field_id).kind,
+            self.get_field(field_id).target,
+        ) {
+            (
+                FieldKind::Integer | FieldKind::Long | FieldKind::Date,
+                FieldTarget::Attribute(attribute_id),
+            ) => Some(DirectTarget::Integer(attribute_id)),
             _ => None,
         }
     }
@@ -319,10 +396,16 @@ impl Layout {
                 }
                 FieldTarget::Attribute(attribute_id) => {
                     columns.push(self.attributes[attribute_id].cell_column);
-                    for index in self.attributes[attribute_id].indexes.iter().map(|&index| &self.families[index]) {
+                    for index in self.attributes[attribute_id]
+                        .indexes
+                        .iter()
+                        .map(|&index| &self.families[index])
+                    {
                         columns.push(index.stamp_column);
                         if let FamilyKind::AttributeIndex { attributes, .. } = &index.kind {
-                            columns.extend(attributes.iter().map(|&id| self.attributes[id].cell_column));
+                            columns.extend(
+                                attributes.iter().map(|&id| self.attributes[id].cell_column),
+                            );
                         }
                     }
                 }

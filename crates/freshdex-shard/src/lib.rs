@@ -26,14 +26,17 @@ mod timeline;
 mod write;
 
 pub use directory::{
-    AttributeColumn, BLOCK_ROW_COUNT, Cell, CellValues, KeyRange, KeywordDictionary, KeywordId, Liveness, MISSING_CELL,
-    MULTIPLE_CELL, SPAN_BLOCK_COUNT, decode_float, encode_float, hash_keyword,
+    AttributeColumn, BLOCK_ROW_COUNT, Cell, CellValues, KeyRange, KeywordDictionary, KeywordId,
+    Liveness, MISSING_CELL, MULTIPLE_CELL, SPAN_BLOCK_COUNT, decode_float, encode_float,
+    hash_keyword,
 };
 pub use file_store::{FileReference, FileStore, MemoryFileStore};
 pub use manifest::{TableEdit, TableManifest};
 pub use merge::{Job, MergeGoal};
 pub use options::{FileLimits, ShardOptions};
 pub use ordered::{IndexEntry, IndexKey};
-pub use read::{AttributeIndex, IndexRanges, IndexScan, Row, RowReader, Snapshot, TextIndex, VectorIndex};
+pub use read::{
+    AttributeIndex, IndexRanges, IndexScan, Row, RowReader, Snapshot, TextIndex, VectorIndex,
+};
 pub use shard::{Shard, ShardOpener, ShardStatistics};
 pub use write::ShardWriter;

@@ -69,23 +69,31 @@ impl Tier {
 impl FamilyManifest {
     fn list_quantizers(&self) -> impl Iterator<Item = &FileReference> {
         let used_quantizers = self.files.iter().flat_map(|file| &file.quantizer);
-        self.quantizer.iter().chain(&self.previous_quantizer).chain(used_quantizers).unique_by(|file| &file.name)
+        self.quantizer
+            .iter()
+            .chain(&self.previous_quantizer)
+            .chain(used_quantizers)
+            .unique_by(|file| &file.name)
     }
 
     /// Returns the indexes of the adjacent files named `inputs`.
     fn find_inputs(&self, inputs: &[String]) -> Result<Range<usize>> {
         let start = (self.files.windows(inputs.len()))
             .position(|files| files.iter().map(|file| &file.file.name).eq(inputs))
-            .ok_or_else(|| Error::unavailable(format!("merge inputs {inputs:?} are not in the manifest")))?;
+            .ok_or_else(|| {
+                Error::unavailable(format!("merge inputs {inputs:?} are not in the manifest"))
+            })?;
         Ok(start..start + inputs.len())
     }
 
     fn verify_quantizer(&self, file: &SourceFile) -> Result<()> {
         match &file.quantizer {
-            Some(quantizer) if !self.list_quantizers().contains(quantizer) => Err(Error::unavailable(format!(
-                "quantizer {} of file {} is no longer in the manifest",
-                quantizer.name, file.file.name
-            ))),
+            Some(quantizer) if !self.list_quantizers().contains(quantizer) => {
+                Err(Error::unavailable(format!(
+                    "quantizer {} of file {} is no longer in the manifest",
+                    quantizer.name, file.file.name
+                )))
+            }
             _ => Ok(()),
         }
     }
@@ -114,10 +122,7 @@ pub(crate) enum TableChange {
         is_base_merge: bool,
     },
     /// Moves the first runs into the base.
-    Promotion {
-        family: String,
-        inputs: Vec<String>,
-    },
+    Promotion { family: String, inputs: Vec<String> },
     Training {
         family: String,
         quantizer: FileReference,
@@ -138,7 +143,13 @@ impl TableEdit {
 
     /// Returns whether the edit changes the base.
     pub fn is_base_merge(&self) -> bool {
-        matches!(self.change, TableChange::Merge { is_base_merge: true, .. } | TableChange::Promotion { .. })
+        matches!(
+            self.change,
+            TableChange::Merge {
+                is_base_merge: true,
+                ..
+            } | TableChange::Promotion { .. }
+        )
     }
 
     /// Returns the time at which the entries that the edit drops were dead. It is the flushed timestamp of the
@@ -150,15 +161,24 @@ impl TableEdit {
 
 impl Default for TableManifest {
     fn default() -> Self {
-        Self { format_version: TABLE_FORMAT_VERSION, flushed: FlushPoint::default(), families: BTreeMap::new() }
+        Self {
+            format_version: TABLE_FORMAT_VERSION,
+            flushed: FlushPoint::default(),
+            families: BTreeMap::new(),
+        }
     }
 }
 
 impl TableManifest {
     /// Iterates over all files, each once.
     pub fn list_files(&self) -> impl Iterator<Item = &FileReference> {
-        (self.families.values())
-            .flat_map(|family| family.files.iter().map(|file| &file.file).chain(family.list_quantizers()))
+        (self.families.values()).flat_map(|family| {
+            family
+                .files
+                .iter()
+                .map(|file| &file.file)
+                .chain(family.list_quantizers())
+        })
     }
 
     /// Returns the timestamp up to which all writes are in files.
@@ -168,19 +188,24 @@ impl TableManifest {
 
     /// Returns the timestamp up to which all writes are in the base.
     pub fn get_merged_timestamp(&self) -> Timestamp {
-        self.get_oldest_run_write().map_or(self.flushed.timestamp, Timestamp::to_previous)
+        self.get_oldest_run_write()
+            .map_or(self.flushed.timestamp, Timestamp::to_previous)
     }
 
     pub(crate) fn get_oldest_run_write(&self) -> Option<Timestamp> {
-        self.families.values().flat_map(|family| &family.files).filter_map(|file| file.tier.get_oldest_write()).min()
+        self.families
+            .values()
+            .flat_map(|family| &family.files)
+            .filter_map(|file| file.tier.get_oldest_write())
+            .min()
     }
 
     pub(crate) fn verify_format_version(&self) -> Result<()> {
         match self.format_version {
             TABLE_FORMAT_VERSION => Ok(()),
-            version => {
-                Err(Error::internal(format!("table format version is {version}, expected {TABLE_FORMAT_VERSION}")))
-            }
+            version => Err(Error::internal(format!(
+                "table format version is {version}, expected {TABLE_FORMAT_VERSION}"
+            ))),
         }
     }
 
@@ -196,7 +221,10 @@ impl TableManifest {
         match &edit.change {
             TableChange::Flush { start, end, runs } => {
                 if *start != self.flushed {
-                    let message = format!("flush starts at {start:?}, but the manifest is at {:?}", self.flushed);
+                    let message = format!(
+                        "flush starts at {start:?}, but the manifest is at {:?}",
+                        self.flushed
+                    );
                     return Err(Error::unavailable(message));
                 }
                 manifest.flushed = *end;
@@ -206,15 +234,26 @@ impl TableManifest {
                     family.files.push(run.clone());
                 }
             }
-            TableChange::Merge { family, inputs, output, .. } => {
+            TableChange::Merge {
+                family,
+                inputs,
+                output,
+                ..
+            } => {
                 let family = manifest.families.entry(family.clone()).or_default();
-                output.iter().try_for_each(|file| family.verify_quantizer(file))?;
-                family.files.splice(family.find_inputs(inputs)?, output.clone());
+                output
+                    .iter()
+                    .try_for_each(|file| family.verify_quantizer(file))?;
+                family
+                    .files
+                    .splice(family.find_inputs(inputs)?, output.clone());
             }
             TableChange::Promotion { family, inputs } => {
                 let family = manifest.families.entry(family.clone()).or_default();
                 let inputs = family.find_inputs(inputs)?;
-                family.files[inputs].iter_mut().for_each(|file| file.tier = Tier::Base);
+                family.files[inputs]
+                    .iter_mut()
+                    .for_each(|file| file.tier = Tier::Base);
             }
             TableChange::Training { family, quantizer } => {
                 let family = manifest.families.entry(family.clone()).or_default();

@@ -61,8 +61,12 @@ impl Default for ShardOptions {
 impl ShardOptions {
     /// Returns limits so low that a few dozen rows reach every tier and every kind of merge.
     pub fn for_tests() -> Self {
-        let limits =
-            FileLimits { max_run_count: 2, max_base_file_count: 2, max_file_bytes: 16 << 10, max_dead_fraction: 0.3 };
+        let limits = FileLimits {
+            max_run_count: 2,
+            max_base_file_count: 2,
+            max_file_bytes: 16 << 10,
+            max_dead_fraction: 0.3,
+        };
         Self {
             base_merge_delay: Duration::from_millis(500),
             stored_limits: limits.clone(),

@@ -24,7 +24,11 @@ fn arrange_columns<const N: usize>(frames: [(i64, u8); N]) -> ([Column; N], usiz
     let mut row_bytes = 0;
     let columns = frames.map(|(minimum, width_bytes)| {
         let mask = !u64::MAX.unbounded_shl(8 * u32::from(width_bytes));
-        let column = Column { minimum, mask, offset_bytes: row_bytes };
+        let column = Column {
+            minimum,
+            mask,
+            offset_bytes: row_bytes,
+        };
         row_bytes += usize::from(width_bytes);
         column
     });
@@ -46,7 +50,10 @@ impl<const N: usize> PackedTable<N> {
         let frames = std::array::from_fn(|_| (footer.get_i64_le(), footer.get_u8()));
         let (row_count, (columns, row_bytes)) = (footer.get_u32_le(), arrange_columns(frames));
         let rows = split_suffix(content, row_count as usize * row_bytes + LOAD_BYTES)?;
-        (frames.iter().all(|frame| usize::from(frame.1) <= LOAD_BYTES)).then_some(Self {
+        (frames
+            .iter()
+            .all(|frame| usize::from(frame.1) <= LOAD_BYTES))
+        .then_some(Self {
             rows,
             row_count,
             row_bytes,
@@ -63,14 +70,22 @@ impl<const N: usize> PackedTable<N> {
     pub fn get_value(&self, row_index: usize, column_index: usize) -> i64 {
         let column = &self.columns[column_index];
         let offset = row_index * self.row_bytes + column.offset_bytes;
-        let bytes = self.rows[offset..offset + LOAD_BYTES].try_into().expect("the length is LOAD_BYTES");
-        column.minimum.wrapping_add_unsigned(u64::from_le_bytes(bytes) & column.mask)
+        let bytes = self.rows[offset..offset + LOAD_BYTES]
+            .try_into()
+            .expect("the length is LOAD_BYTES");
+        column
+            .minimum
+            .wrapping_add_unsigned(u64::from_le_bytes(bytes) & column.mask)
     }
 
     /// Prefetches the start of a row, which need not exist.
     #[inline]
     pub fn prefetch_row(&self, row_index: usize) {
-        prefetch_line(self.rows.as_ptr().wrapping_add(row_index.wrapping_mul(self.row_bytes)));
+        prefetch_line(
+            self.rows
+                .as_ptr()
+                .wrapping_add(row_index.wrapping_mul(self.row_bytes)),
+        );
     }
 }
 
@@ -87,10 +102,19 @@ pub fn write_packed_table<const N: usize>(
 ) -> io::Result<()> {
     const BUFFER_BYTES: usize = 4096;
     let bounds = unordered_rows.fold([(i64::MAX, i64::MIN); N], |bounds, row| {
-        std::array::from_fn(|index| (bounds[index].0.min(row[index]), bounds[index].1.max(row[index])))
+        std::array::from_fn(|index| {
+            (
+                bounds[index].0.min(row[index]),
+                bounds[index].1.max(row[index]),
+            )
+        })
     });
-    let frames = bounds
-        .map(|(minimum, maximum)| (minimum, (u64::BITS - maximum.abs_diff(minimum).leading_zeros()).div_ceil(8) as u8));
+    let frames = bounds.map(|(minimum, maximum)| {
+        (
+            minimum,
+            (u64::BITS - maximum.abs_diff(minimum).leading_zeros()).div_ceil(8) as u8,
+        )
+    });
     let (columns, row_bytes) = arrange_columns(frames);
     let (mut buffer, mut length, mut row_count) = ([0; BUFFER_BYTES], 0, 0u32);
     for row in rows {
@@ -99,7 +123,8 @@ pub fn write_packed_table<const N: usize>(
         }
         for (value, column) in row.into_iter().zip(&columns) {
             let distance = value.wrapping_sub(column.minimum);
-            buffer[length + column.offset_bytes..][..LOAD_BYTES].copy_from_slice(&distance.to_le_bytes());
+            buffer[length + column.offset_bytes..][..LOAD_BYTES]
+                .copy_from_slice(&distance.to_le_bytes());
         }
         (length, row_count) = (length + row_bytes, row_count + 1);
     }
@@ -118,20 +143,40 @@ mod tests {
 
     fn encode_table(rows: &[[i64; 3]]) -> Bytes {
         let mut content = Vec::new();
-        write_packed_table(rows.iter().rev().copied(), rows.iter().copied(), &mut content).unwrap();
+        write_packed_table(
+            rows.iter().rev().copied(),
+            rows.iter().copied(),
+            &mut content,
+        )
+        .unwrap();
         content.into()
     }
 
     #[test]
     fn tables_round_trip_at_every_width() {
-        for (span, row_count) in (0..64).map(|bits| i64::MAX >> bits).zip([1000, 2, 1, 0].into_iter().cycle()) {
+        for (span, row_count) in (0..64)
+            .map(|bits| i64::MAX >> bits)
+            .zip([1000, 2, 1, 0].into_iter().cycle())
+        {
             let rows: Vec<_> = (0..row_count)
-                .map(|index| [-5 + span * (index % 2), 7, [i64::MIN, i64::MAX, index][index as usize % 3]])
+                .map(|index| {
+                    [
+                        -5 + span * (index % 2),
+                        7,
+                        [i64::MIN, i64::MAX, index][index as usize % 3],
+                    ]
+                })
                 .collect();
             let mut content = encode_table(&rows);
             let table = PackedTable::<3>::split_from(&mut content).unwrap();
-            let read_row = |row_index| [0, 1, 2].map(|column_index| table.get_value(row_index, column_index));
-            assert_eq!((0..table.get_row_count() as usize).map(read_row).collect::<Vec<_>>(), rows);
+            let read_row =
+                |row_index| [0, 1, 2].map(|column_index| table.get_value(row_index, column_index));
+            assert_eq!(
+                (0..table.get_row_count() as usize)
+                    .map(read_row)
+                    .collect::<Vec<_>>(),
+                rows
+            );
             assert!(content.is_empty());
         }
     }
@@ -139,6 +184,9 @@ mod tests {
     #[test]
     fn truncated_table_is_refused() {
         let content = encode_table(&[[1, 2, 3], [4, 500, 3]]);
-        assert!((1..content.len()).all(|start| PackedTable::<3>::split_from(&mut content.slice(start..)).is_none()));
+        assert!(
+            (1..content.len())
+                .all(|start| PackedTable::<3>::split_from(&mut content.slice(start..)).is_none())
+        );
     }
 }

@@ -50,12 +50,21 @@ pub(crate) struct Tiers {
 
 impl Tiers {
     fn list_sources(&self) -> SourceLists {
-        let families = self.table.families.iter().enumerate().map(|(family_id, family)| {
-            let frozen = self.frozen.iter().map(|(generation, _)| &generation.memtables[family_id]);
-            let memtables =
-                frozen.filter(|source| source.get_entry_count() > 0).chain([&self.active.memtables[family_id]]);
-            family.list_sources().chain(memtables.cloned()).collect()
-        });
+        let families = self
+            .table
+            .families
+            .iter()
+            .enumerate()
+            .map(|(family_id, family)| {
+                let frozen = self
+                    .frozen
+                    .iter()
+                    .map(|(generation, _)| &generation.memtables[family_id]);
+                let memtables = frozen
+                    .filter(|source| source.get_entry_count() > 0)
+                    .chain([&self.active.memtables[family_id]]);
+                family.list_sources().chain(memtables.cloned()).collect()
+            });
         SourceLists(families.collect())
     }
 }
@@ -95,10 +104,19 @@ impl ShardOpener {
     ) -> Result<Self> {
         let layout = Arc::new(Layout::new(&definition.schema));
         let table = Arc::new(Table::open(&layout, manifest, &*store, None)?);
-        let row_segments = table.families[ROWS_FAMILY].files.iter().map(|file| file.open_row_records(&*store));
+        let row_segments = table.families[ROWS_FAMILY]
+            .files
+            .iter()
+            .map(|file| file.open_row_records(&*store));
         let records = StoredRecords::locate_newest_records(row_segments.collect())?;
         let loader = DirectoryLoader::new(layout, records);
-        Ok(Self { definition, options, store, table, loader })
+        Ok(Self {
+            definition,
+            options,
+            store,
+            table,
+            loader,
+        })
     }
 
     /// Returns the highest number of concurrent calls of [`Self::load_rows`] that all find work.
@@ -113,24 +131,47 @@ impl ShardOpener {
 
     /// Loads the remaining rows and returns the shard. Fails if any row record was malformed.
     pub fn finish_open(self) -> Result<(Arc<Shard>, ShardWriter)> {
-        let Self { definition, options, store, table, loader } = self;
+        let Self {
+            definition,
+            options,
+            store,
+            table,
+            loader,
+        } = self;
         let (mut directory_writer, remembered_deletes) = loader.finish_load()?;
         let flushed = table.manifest.flushed;
         let point = directory_writer.finish_batch(flushed.timestamp, flushed.version);
         let directory = directory_writer.get_directory().clone();
 
         let memtables = Memtables::new(&directory.layout, &table, flushed.version + 1);
-        let active = Generation { memtables: memtables.list_readers(), oldest_write: None };
-        let tiers = Tiers { table, frozen: VecDeque::new(), frozen_point: None, active };
+        let active = Generation {
+            memtables: memtables.list_readers(),
+            oldest_write: None,
+        };
+        let tiers = Tiers {
+            table,
+            frozen: VecDeque::new(),
+            frozen_point: None,
+            active,
+        };
         let shard = Arc::new(Shard {
             planner: JobPlanner::new(options, directory.clone(), store.clone()),
-            context: Arc::new(ShardContext { definition, directory }),
+            context: Arc::new(ShardContext {
+                definition,
+                directory,
+            }),
             store,
             installation: Mutex::new(()),
             timeline: Mutex::new(Timeline::new(point, tiers.list_sources())),
             tiers: Mutex::new(tiers),
         });
-        let writer = ShardWriter::new(shard.clone(), directory_writer, memtables, flushed, remembered_deletes);
+        let writer = ShardWriter::new(
+            shard.clone(),
+            directory_writer,
+            memtables,
+            flushed,
+            remembered_deletes,
+        );
         Ok((shard, writer))
     }
 }
@@ -176,9 +217,18 @@ impl Shard {
     pub fn install_manifest(&self, manifest: &TableManifest) -> Result<()> {
         let _installation = self.installation.lock();
         let previous_table = self.get_table();
-        let table = Table::open(&self.context.directory.layout, manifest, &*self.store, Some(&previous_table))?;
+        let table = Table::open(
+            &self.context.directory.layout,
+            manifest,
+            &*self.store,
+            Some(&previous_table),
+        )?;
         let mut tiers = self.tiers.lock();
-        let flushed_count = match tiers.frozen.iter().position(|(_, point)| *point == manifest.flushed) {
+        let flushed_count = match tiers
+            .frozen
+            .iter()
+            .position(|(_, point)| *point == manifest.flushed)
+        {
             Some(index) => index + 1,
             None if manifest.flushed == previous_table.manifest.flushed => 0,
             None => {
@@ -199,10 +249,23 @@ impl Shard {
     }
 
     pub fn get_statistics(&self, now: Timestamp) -> ShardStatistics {
-        let Tiers { table, frozen, active, .. } = self.tiers.lock().clone();
+        let Tiers {
+            table,
+            frozen,
+            active,
+            ..
+        } = self.tiers.lock().clone();
         let row_count = self.timeline.lock().get_newest_point().row_count.into();
-        let mut tiers = TierStatistics { row_count, ..TierStatistics::default() };
-        let generations = || frozen.iter().map(|(generation, _)| generation).chain([&active]);
+        let mut tiers = TierStatistics {
+            row_count,
+            ..TierStatistics::default()
+        };
+        let generations = || {
+            frozen
+                .iter()
+                .map(|(generation, _)| generation)
+                .chain([&active])
+        };
         let mut source_count = 0;
         for (family_id, family) in self.context.directory.layout.families.iter().enumerate() {
             let files = &table.families[family_id].files;
@@ -224,8 +287,12 @@ impl Shard {
                 source_count = source_count.max((files.len() + memtable_count) as u32);
             }
         }
-        let oldest_write = table.manifest.get_oldest_run_write().or(generations().find_map(|item| item.oldest_write));
-        tiers.merge_lag_seconds = oldest_write.map_or(0.0, |timestamp| now.duration_since(timestamp).as_secs_f64());
+        let oldest_write = table
+            .manifest
+            .get_oldest_run_write()
+            .or(generations().find_map(|item| item.oldest_write));
+        tiers.merge_lag_seconds =
+            oldest_write.map_or(0.0, |timestamp| now.duration_since(timestamp).as_secs_f64());
         ShardStatistics {
             tiers,
             active_memtable_bytes: active.memtables.iter().map(get_memtable_bytes).sum(),
@@ -245,7 +312,13 @@ impl Shard {
     /// Freezes the active memtables at `end`, the writer's current position, and activates `memtables`.
     pub(crate) fn rotate_memtables(&self, end: FlushPoint, memtables: Arc<[Source]>) {
         let mut tiers = self.tiers.lock();
-        let generation = std::mem::replace(&mut tiers.active, Generation { memtables, oldest_write: None });
+        let generation = std::mem::replace(
+            &mut tiers.active,
+            Generation {
+                memtables,
+                oldest_write: None,
+            },
+        );
         tiers.frozen.push_back((generation, end));
         tiers.frozen_point = Some(self.timeline.lock().get_newest_point().clone());
         self.publish_sources(&tiers);
@@ -253,11 +326,17 @@ impl Shard {
 
     fn publish_sources(&self, tiers: &Tiers) {
         let sources = tiers.list_sources();
-        self.timeline.lock().push_sources(tiers.table.manifest.flushed.timestamp, sources);
+        self.timeline
+            .lock()
+            .push_sources(tiers.table.manifest.flushed.timestamp, sources);
     }
 }
 
 /// An empty memtable counts as zero bytes, so that an idle shard reports none.
 fn get_memtable_bytes(memtable: &Source) -> u64 {
-    if memtable.get_entry_count() == 0 { 0 } else { memtable.get_size_bytes() }
+    if memtable.get_entry_count() == 0 {
+        0
+    } else {
+        memtable.get_size_bytes()
+    }
 }

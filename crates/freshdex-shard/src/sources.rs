@@ -30,7 +30,9 @@ impl Source {
     pub fn get_size_bytes(&self) -> u64 {
         match self {
             Self::Stored(source) => source.get_size_bytes(),
-            Self::Ordered(source) => u64::from(source.get_entry_count()) * size_of::<PackedEntry>() as u64,
+            Self::Ordered(source) => {
+                u64::from(source.get_entry_count()) * size_of::<PackedEntry>() as u64
+            }
             Self::Text(source) => source.get_size_bytes(),
             Self::Vector(source) => source.get_size_bytes() as u64,
         }
@@ -40,9 +42,11 @@ impl Source {
     pub fn list_parts(&self) -> Vec<Source> {
         let mut parts = Vec::new();
         match self {
-            Self::Ordered(source) => source.visit_segments([i64::MIN; 2], [i64::MAX; 2], |segment| {
-                parts.push(Self::Ordered(OrderedSource::Segment(segment.clone())));
-            }),
+            Self::Ordered(source) => {
+                source.visit_segments([i64::MIN; 2], [i64::MAX; 2], |segment| {
+                    parts.push(Self::Ordered(OrderedSource::Segment(segment.clone())));
+                })
+            }
             _ => parts.push(self.clone()),
         }
         parts
@@ -53,7 +57,9 @@ impl Source {
         match self {
             Self::Stored(source) => source.get_entry(ordinal),
             Self::Ordered(OrderedSource::Segment(segment)) => segment.get_id(ordinal as usize),
-            Self::Ordered(OrderedSource::Memtable(_)) => unreachable!("only its parts have ordinals"),
+            Self::Ordered(OrderedSource::Memtable(_)) => {
+                unreachable!("only its parts have ordinals")
+            }
             Self::Text(source) => source.get_entry(ordinal),
             Self::Vector(source) => source.get_entry(ordinal),
         }

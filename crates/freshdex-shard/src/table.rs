@@ -31,7 +31,12 @@ impl TableFile {
         let Source::Stored(StoredSource::Segment(segment)) = &self.source else {
             unreachable!("row records are in stored segments");
         };
-        let result = read_file(store, &self.description.file, Residency::Resident, StoredSegment::open);
+        let result = read_file(
+            store,
+            &self.description.file,
+            Residency::Resident,
+            StoredSegment::open,
+        );
         result.map_or_else(|_| segment.clone(), Arc::new)
     }
 }
@@ -52,15 +57,39 @@ fn get_quantizer_name(file: &Option<FileReference>) -> &str {
 }
 
 impl TableFamily {
-    fn open(family: &Family, manifest: &FamilyManifest, store: &dyn FileStore, previous: &Self) -> Result<Self> {
-        let mut opened = Self { quantizer_file: manifest.quantizer.clone(), ..Self::default() };
-        if let FamilyKind::VectorIndex { dimension, space, .. } = family.kind {
-            for file in manifest.files.iter().map(|file| &file.quantizer).chain([&manifest.quantizer]) {
+    fn open(
+        family: &Family,
+        manifest: &FamilyManifest,
+        store: &dyn FileStore,
+        previous: &Self,
+    ) -> Result<Self> {
+        let mut opened = Self {
+            quantizer_file: manifest.quantizer.clone(),
+            ..Self::default()
+        };
+        if let FamilyKind::VectorIndex {
+            dimension, space, ..
+        } = family.kind
+        {
+            for file in manifest
+                .files
+                .iter()
+                .map(|file| &file.quantizer)
+                .chain([&manifest.quantizer])
+            {
                 let name = get_quantizer_name(file);
-                let quantizer = match (opened.quantizers.get(name).or(previous.quantizers.get(name)), file) {
+                let quantizer = match (
+                    opened
+                        .quantizers
+                        .get(name)
+                        .or(previous.quantizers.get(name)),
+                    file,
+                ) {
                     (Some(quantizer), _) => quantizer.clone(),
                     (None, Some(file)) => {
-                        Arc::new(read_file(store, file, Residency::Resident, |content| Quantizer::open(&content))?)
+                        Arc::new(read_file(store, file, Residency::Resident, |content| {
+                            Quantizer::open(&content)
+                        })?)
                     }
                     (None, None) => Arc::new(Quantizer::new_untrained(space, dimension)),
                 };
@@ -68,10 +97,21 @@ impl TableFamily {
             }
         }
         // Only the merge planner reads row records through these mappings, and only a sample of their entries.
-        let residency = if matches!(family.kind, FamilyKind::Rows) { Residency::OnDemand } else { Residency::Resident };
+        let residency = if matches!(family.kind, FamilyKind::Rows) {
+            Residency::OnDemand
+        } else {
+            Residency::Resident
+        };
         for description in &manifest.files {
-            let file = match previous.files.iter().find(|file| file.description.file == description.file) {
-                Some(file) => TableFile { description: description.clone(), ..file.clone() },
+            let file = match previous
+                .files
+                .iter()
+                .find(|file| file.description.file == description.file)
+            {
+                Some(file) => TableFile {
+                    description: description.clone(),
+                    ..file.clone()
+                },
                 None => TableFile {
                     description: description.clone(),
                     source: read_file(store, &description.file, residency, |content| {
@@ -85,18 +125,27 @@ impl TableFamily {
         Ok(opened)
     }
 
-    fn open_source(&self, family: &Family, description: &SourceFile, content: Bytes) -> Result<Source> {
+    fn open_source(
+        &self,
+        family: &Family,
+        description: &SourceFile,
+        content: Bytes,
+    ) -> Result<Source> {
         Ok(match family.kind {
-            FamilyKind::Rows | FamilyKind::Members { .. } | FamilyKind::Vectors => {
-                Source::Stored(StoredSource::Segment(Arc::new(StoredSegment::open(content)?)))
+            FamilyKind::Rows | FamilyKind::Members { .. } | FamilyKind::Vectors => Source::Stored(
+                StoredSource::Segment(Arc::new(StoredSegment::open(content)?)),
+            ),
+            FamilyKind::AttributeIndex { .. } => Source::Ordered(OrderedSource::Segment(Arc::new(
+                OrderedSegment::open(content)?,
+            ))),
+            FamilyKind::TextIndex { .. } => {
+                Source::Text(TextSource::Segment(Arc::new(TextSegment::open(content)?)))
             }
-            FamilyKind::AttributeIndex { .. } => {
-                Source::Ordered(OrderedSource::Segment(Arc::new(OrderedSegment::open(content)?)))
-            }
-            FamilyKind::TextIndex { .. } => Source::Text(TextSource::Segment(Arc::new(TextSegment::open(content)?))),
             FamilyKind::VectorIndex { .. } => {
                 let quantizer = self.quantizers[get_quantizer_name(&description.quantizer)].clone();
-                Source::Vector(VectorSource::Segment(Arc::new(VectorSegment::open(content, quantizer)?)))
+                Source::Vector(VectorSource::Segment(Arc::new(VectorSegment::open(
+                    content, quantizer,
+                )?)))
             }
         })
     }
@@ -128,16 +177,38 @@ impl Table {
         manifest.verify_format_version()?;
         let is_known = |name: &String| layout.families.iter().any(|family| family.name == *name);
         if let Some(name) = manifest.families.keys().find(|name| !is_known(name)) {
-            return Err(Error::internal(format!("manifest has family {name}, which the schema does not define")));
+            return Err(Error::internal(format!(
+                "manifest has family {name}, which the schema does not define"
+            )));
         }
         let (empty_manifest, empty_family) = (FamilyManifest::default(), TableFamily::default());
-        let families = layout.families.iter().enumerate().map(|(family_id, family)| {
-            let previous = previous.map_or(&empty_family, |table| &table.families[family_id]);
-            TableFamily::open(family, manifest.families.get(&family.name).unwrap_or(&empty_manifest), store, previous)
-        });
-        let mut table = Self { manifest: manifest.clone(), families: families.collect::<Result<_>>()? };
-        if previous.is_some_and(|previous| previous.manifest.flushed.version != manifest.flushed.version) {
-            let files = table.families.iter_mut().flat_map(|family| &mut family.files);
+        let families = layout
+            .families
+            .iter()
+            .enumerate()
+            .map(|(family_id, family)| {
+                let previous = previous.map_or(&empty_family, |table| &table.families[family_id]);
+                TableFamily::open(
+                    family,
+                    manifest
+                        .families
+                        .get(&family.name)
+                        .unwrap_or(&empty_manifest),
+                    store,
+                    previous,
+                )
+            });
+        let mut table = Self {
+            manifest: manifest.clone(),
+            families: families.collect::<Result<_>>()?,
+        };
+        if previous
+            .is_some_and(|previous| previous.manifest.flushed.version != manifest.flushed.version)
+        {
+            let files = table
+                .families
+                .iter_mut()
+                .flat_map(|family| &mut family.files);
             files.for_each(|file| file.live_fraction = OnceLock::new());
         }
         Ok(table)
@@ -151,7 +222,16 @@ impl Table {
                 || matches!(layout.families[family_id].kind, FamilyKind::VectorIndex { vectors, .. } if vectors == id)
         };
         let families = self.families.iter().enumerate();
-        let families = families.map(|(id, family)| if is_read(id) { family.clone() } else { TableFamily::default() });
-        Self { manifest: self.manifest.clone(), families: families.collect() }
+        let families = families.map(|(id, family)| {
+            if is_read(id) {
+                family.clone()
+            } else {
+                TableFamily::default()
+            }
+        });
+        Self {
+            manifest: self.manifest.clone(),
+            families: families.collect(),
+        }
     }
 }

@@ -42,7 +42,10 @@ impl Timeline {
                 self.oldest_timestamp
             )));
         }
-        Ok((find_element(&self.points, timestamp).clone(), find_element(&self.source_lists, timestamp).clone()))
+        Ok((
+            find_element(&self.points, timestamp).clone(),
+            find_element(&self.source_lists, timestamp).clone(),
+        ))
     }
 
     pub fn get_newest_point(&self) -> &Arc<CommitPoint> {
@@ -58,7 +61,8 @@ impl Timeline {
     }
 
     pub fn push_sources(&mut self, first_timestamp: Timestamp, sources: SourceLists) {
-        self.source_lists.push_back((first_timestamp, Arc::new(sources)));
+        self.source_lists
+            .push_back((first_timestamp, Arc::new(sources)));
     }
 
     /// Drops some released points that nobody holds, and returns the lowest batch number that remains.
@@ -66,7 +70,10 @@ impl Timeline {
         /// The writer calls this once per batch, under the lock that readers need.
         const MAX_TRIMMED_POINT_COUNT: usize = 32;
         for _ in 0..MAX_TRIMMED_POINT_COUNT {
-            let is_released = self.points.get(1).is_some_and(|(timestamp, _)| *timestamp <= self.oldest_timestamp);
+            let is_released = self
+                .points
+                .get(1)
+                .is_some_and(|(timestamp, _)| *timestamp <= self.oldest_timestamp);
             if !is_released || Arc::get_mut(&mut self.points[0].1).is_none() {
                 break;
             }
@@ -78,12 +85,22 @@ impl Timeline {
     /// Refuses later reads before `timestamp`. Returns the obsolete source lists, to be dropped outside of any lock.
     pub fn release_before(&mut self, timestamp: Timestamp) -> Vec<Arc<SourceLists>> {
         self.oldest_timestamp = self.oldest_timestamp.max(timestamp);
-        let released_count = self.source_lists.partition_point(|(first, _)| *first <= self.oldest_timestamp);
-        let mut lists = self.source_lists.drain(..released_count - 1).map(|(_, sources)| sources).collect::<Vec<_>>();
+        let released_count = self
+            .source_lists
+            .partition_point(|(first, _)| *first <= self.oldest_timestamp);
+        let mut lists = self
+            .source_lists
+            .drain(..released_count - 1)
+            .map(|(_, sources)| sources)
+            .collect::<Vec<_>>();
         // A list that a later one with the same first timestamp shadows is obsolete too.
         for index in (1..self.source_lists.len()).rev() {
             if self.source_lists[index - 1].0 == self.source_lists[index].0 {
-                lists.extend(self.source_lists.remove(index - 1).map(|(_, sources)| sources));
+                lists.extend(
+                    self.source_lists
+                        .remove(index - 1)
+                        .map(|(_, sources)| sources),
+                );
             }
         }
         lists

@@ -38,9 +38,16 @@ pub(crate) fn check_history(
     receipts: &[Document],
     segments: &[(Instant, Bytes)],
 ) -> Result<()> {
-    let (positions, durable_times) =
-        (vec![BTreeMap::new(); history.writes.len()], find_durable_times(history, segments));
-    let mut checker = Checker { history, shards: Vec::new(), positions, durable_times };
+    let (positions, durable_times) = (
+        vec![BTreeMap::new(); history.writes.len()],
+        find_durable_times(history, segments),
+    );
+    let mut checker = Checker {
+        history,
+        shards: Vec::new(),
+        positions,
+        durable_times,
+    };
     for shard_id in 0..definition.get_shard_count() {
         checker.replay_shard(definition, shard_id, receipts)?;
     }
@@ -51,7 +58,9 @@ pub(crate) fn check_history(
 
 /// Returns the write and the shard of the receipt key at the start of `text`.
 fn parse_receipt_key(text: &[u8]) -> Option<(WriteId, ShardId)> {
-    let mut parts = text.strip_prefix(RECEIPT_PREFIX.as_bytes())?.split(|byte| *byte == b'-');
+    let mut parts = text
+        .strip_prefix(RECEIPT_PREFIX.as_bytes())?
+        .split(|byte| *byte == b'-');
     let mut parse_number = || str::from_utf8(parts.next()?).ok()?.parse::<usize>().ok();
     Some((parse_number()?, parse_number()? as ShardId))
 }
@@ -67,20 +76,42 @@ fn find_durable_times(history: &History, segments: &[(Instant, Bytes)]) -> Vec<O
     let writes = history.writes.iter().enumerate();
     writes
         .map(|(write_id, write)| {
-            let times = write.request.parts.keys().map(|shard_id| part_times.get(&(write_id, *shard_id)).copied());
+            let times = write
+                .request
+                .parts
+                .keys()
+                .map(|shard_id| part_times.get(&(write_id, *shard_id)).copied());
             times.collect::<Option<Vec<_>>>()?.into_iter().max()
         })
         .collect()
 }
 
 impl Checker<'_> {
-    fn replay_shard(&mut self, definition: &IndexDefinition, shard_id: ShardId, receipts: &[Document]) -> Result<()> {
-        let mut receipts: Vec<_> = receipts.iter().filter(|row| definition.route_key(&row.key) == shard_id).collect();
+    fn replay_shard(
+        &mut self,
+        definition: &IndexDefinition,
+        shard_id: ShardId,
+        receipts: &[Document],
+    ) -> Result<()> {
+        let mut receipts: Vec<_> = receipts
+            .iter()
+            .filter(|row| definition.route_key(&row.key) == shard_id)
+            .collect();
         receipts.sort_by_key(|receipt| receipt.sequence_number);
-        let (mut write_ids, mut states, mut rows) = (Vec::new(), vec![BTreeMap::new()], BTreeMap::new());
-        for Document { key, document_version, .. } in receipts {
-            let (write_id, _) = parse_receipt_key(key.as_bytes()).with_context(|| format!("{key} is no receipt"))?;
-            ensure!(*document_version == 1, "duplicate write: {write_id} was applied {document_version} times");
+        let (mut write_ids, mut states, mut rows) =
+            (Vec::new(), vec![BTreeMap::new()], BTreeMap::new());
+        for Document {
+            key,
+            document_version,
+            ..
+        } in receipts
+        {
+            let (write_id, _) = parse_receipt_key(key.as_bytes())
+                .with_context(|| format!("{key} is no receipt"))?;
+            ensure!(
+                *document_version == 1,
+                "duplicate write: {write_id} was applied {document_version} times"
+            );
             for operation in &self.history.writes[write_id].request.parts[&shard_id].operations {
                 operation.apply_operation(&mut rows);
             }
@@ -88,7 +119,11 @@ impl Checker<'_> {
             states.push(rows.clone());
             self.positions[write_id].insert(shard_id, write_ids.len());
         }
-        self.shards.push(ShardTimeline { counter_key: find_counter_key(definition, shard_id), write_ids, states });
+        self.shards.push(ShardTimeline {
+            counter_key: find_counter_key(definition, shard_id),
+            write_ids,
+            states,
+        });
         Ok(())
     }
 
@@ -97,7 +132,9 @@ impl Checker<'_> {
     }
 
     fn check_outcomes(&self) -> Result<()> {
-        for (write_id, (write, positions)) in self.history.writes.iter().zip(&self.positions).enumerate() {
+        for (write_id, (write, positions)) in
+            self.history.writes.iter().zip(&self.positions).enumerate()
+        {
             let (applied_count, part_count) = (positions.len(), write.request.parts.len());
             ensure!(
                 applied_count == 0 || applied_count == part_count,
@@ -105,14 +142,23 @@ impl Checker<'_> {
             );
             if let Some((end, _)) = write.get_success() {
                 ensure!(applied_count > 0, "lost write: {write_id} was acknowledged");
-                ensure!(self.is_durable(write_id, end), "early acknowledgement: write {write_id} was not in the WAL");
+                ensure!(
+                    self.is_durable(write_id, end),
+                    "early acknowledgement: write {write_id} was not in the WAL"
+                );
             }
             match write.get_error_kind() {
                 None | Some(ErrorKind::OutcomeUnknown) => {}
                 Some(kind @ (ErrorKind::Overloaded | ErrorKind::Unavailable)) => {
-                    ensure!(applied_count == 0, "refused write applied: {write_id} failed with {kind:?}");
+                    ensure!(
+                        applied_count == 0,
+                        "refused write applied: {write_id} failed with {kind:?}"
+                    );
                 }
-                Some(_) => anyhow::bail!("unexpected error: write {write_id} returned {:?}", write.response),
+                Some(_) => anyhow::bail!(
+                    "unexpected error: write {write_id} returned {:?}",
+                    write.response
+                ),
             }
         }
         Ok(())
@@ -121,26 +167,37 @@ impl Checker<'_> {
     /// Checks the item results, and that each shard's order agrees with real time and with the other shards.
     fn check_results(&self) -> Result<()> {
         for (shard_id, shard) in (0..).zip(&self.shards) {
-            let (mut rows, mut latest_start, mut last_positions) = (BTreeMap::new(), None, BTreeMap::new());
+            let (mut rows, mut latest_start, mut last_positions) =
+                (BTreeMap::new(), None, BTreeMap::new());
             for &write_id in &shard.write_ids {
                 let write = &self.history.writes[write_id];
                 for (other_shard_id, position) in &self.positions[write_id] {
-                    let is_ordered = last_positions.insert(other_shard_id, position) < Some(position);
+                    let is_ordered =
+                        last_positions.insert(other_shard_id, position) < Some(position);
                     ensure!(
                         is_ordered,
                         "write order: shards {shard_id} and {other_shard_id} differ at write {write_id}"
                     );
                 }
                 let operations = write.request.parts[&shard_id].operations.iter();
-                let expected: Vec<_> = operations.map(|operation| operation.apply_operation(&mut rows)).collect();
+                let expected: Vec<_> = operations
+                    .map(|operation| operation.apply_operation(&mut rows))
+                    .collect();
                 if let Some((end, results)) = write.get_success() {
                     ensure!(
                         latest_start < Some(end),
                         "write order: {write_id} follows a write that started after it ended"
                     );
                     let results = &results[write.request.parts.range(..shard_id).count()];
-                    let actual: Vec<_> = results.iter().map(|result| result.status).take(expected.len()).collect();
-                    ensure!(actual == expected, "wrong result: write {write_id} returned {actual:?}, not {expected:?}");
+                    let actual: Vec<_> = results
+                        .iter()
+                        .map(|result| result.status)
+                        .take(expected.len())
+                        .collect();
+                    ensure!(
+                        actual == expected,
+                        "wrong result: write {write_id} returned {actual:?}, not {expected:?}"
+                    );
                 }
                 latest_start = latest_start.max(Some(write.start));
             }
@@ -155,56 +212,108 @@ impl Checker<'_> {
             .collect();
         let mut observations = Vec::new();
         for (read_id, read) in self.history.reads.iter().enumerate() {
-            let is_expected = |kind| matches!(kind, ErrorKind::Unavailable | ErrorKind::DeadlineExceeded);
-            ensure!(read.get_error_kind().is_none_or(is_expected), "unexpected error: {:?}", read.response);
-            let Some((end, documents)) = read.get_success() else { continue };
-            let describe_read = move || format!("read {read_id} ({:?}) through machine {}", read.request, read.machine);
+            let is_expected =
+                |kind| matches!(kind, ErrorKind::Unavailable | ErrorKind::DeadlineExceeded);
+            ensure!(
+                read.get_error_kind().is_none_or(is_expected),
+                "unexpected error: {:?}",
+                read.response
+            );
+            let Some((end, documents)) = read.get_success() else {
+                continue;
+            };
+            let describe_read = move || {
+                format!(
+                    "read {read_id} ({:?}) through machine {}",
+                    read.request, read.machine
+                )
+            };
             let positions = self.check_answer(read.request, end, documents);
-            let positions = positions.map_err(|error| anyhow::anyhow!("{error}, in {}", describe_read()))?;
+            let positions =
+                positions.map_err(|error| anyhow::anyhow!("{error}, in {}", describe_read()))?;
             bounds.push((end, positions.clone()));
             observations.push((read.start, positions, describe_read));
         }
         bounds.sort_by_key(|(end, _)| *end);
-        let (mut bounds, mut minimums) = (bounds.into_iter().peekable(), vec![0; self.shards.len()]);
+        let (mut bounds, mut minimums) =
+            (bounds.into_iter().peekable(), vec![0; self.shards.len()]);
         for (start, positions, describe_read) in observations {
             while let Some((_, bound)) = bounds.next_if(|(end, _)| *end < start) {
                 for (shard_id, position) in bound {
                     minimums[shard_id as usize] = position.max(minimums[shard_id as usize]);
                 }
             }
-            let is_fresh = positions.values().zip(&minimums).all(|(position, minimum)| position >= minimum);
-            ensure!(is_fresh, "stale read: {} saw {positions:?} writes, not at least {minimums:?}", describe_read());
+            let is_fresh = positions
+                .values()
+                .zip(&minimums)
+                .all(|(position, minimum)| position >= minimum);
+            ensure!(
+                is_fresh,
+                "stale read: {} saw {positions:?} writes, not at least {minimums:?}",
+                describe_read()
+            );
         }
         Ok(())
     }
 
     /// Returns how many writes the answer reflects on each shard.
-    fn check_answer(&self, kind: ReadKind, end: EventTime, documents: &[Document]) -> Result<BTreeMap<ShardId, usize>> {
+    fn check_answer(
+        &self,
+        kind: ReadKind,
+        end: EventTime,
+        documents: &[Document],
+    ) -> Result<BTreeMap<ShardId, usize>> {
         let (mut actual, mut distances) = (BTreeMap::new(), Vec::new());
         for document in documents {
             let row: Row = serde_json::from_slice(&document.source_json)?;
             distances.extend(row.embedding.map(|[distance, _]| distance));
-            ensure!(actual.insert(&document.key, row).is_none(), "wrong answer: {} occurs twice", document.key);
+            ensure!(
+                actual.insert(&document.key, row).is_none(),
+                "wrong answer: {} occurs twice",
+                document.key
+            );
         }
-        ensure!(kind != ReadKind::ExactVector || distances.is_sorted(), "wrong answer: distances are {distances:?}");
+        ensure!(
+            kind != ReadKind::ExactVector || distances.is_sorted(),
+            "wrong answer: distances are {distances:?}"
+        );
         let (mut expected, mut positions) = (BTreeMap::new(), BTreeMap::new());
         for (shard_id, shard) in (0..).zip(&self.shards) {
-            let counter = documents.iter().find(|document| document.key == shard.counter_key);
+            let counter = documents
+                .iter()
+                .find(|document| document.key == shard.counter_key);
             let position = counter.map_or(0, |counter| counter.document_version as usize);
-            let state =
-                shard.states.get(position).with_context(|| format!("lost write: shard {shard_id} had {position}"))?;
+            let state = shard
+                .states
+                .get(position)
+                .with_context(|| format!("lost write: shard {shard_id} had {position}"))?;
             expected.extend(state.iter().filter(|(_, row)| kind.matches_row(row)));
             positions.insert(shard_id, position);
         }
-        for key in actual.keys().chain(expected.keys()).collect::<BTreeSet<_>>() {
+        for key in actual
+            .keys()
+            .chain(expected.keys())
+            .collect::<BTreeSet<_>>()
+        {
             let (actual, expected) = (actual.get(key), expected.get(key).copied());
-            ensure!(actual == expected, "wrong answer: {key} is {actual:?}, not {expected:?}");
+            ensure!(
+                actual == expected,
+                "wrong answer: {key} is {actual:?}, not {expected:?}"
+            );
         }
         for (shard, position) in self.shards.iter().zip(positions.values()) {
             for &write_id in &shard.write_ids[..*position] {
-                let is_whole = self.positions[write_id].iter().all(|(shard_id, own)| *own <= positions[shard_id]);
-                ensure!(is_whole, "partial read: write {write_id} is visible on only some of its shards");
-                ensure!(self.is_durable(write_id, end), "dirty read: write {write_id} was not in the WAL");
+                let is_whole = self.positions[write_id]
+                    .iter()
+                    .all(|(shard_id, own)| *own <= positions[shard_id]);
+                ensure!(
+                    is_whole,
+                    "partial read: write {write_id} is visible on only some of its shards"
+                );
+                ensure!(
+                    self.is_durable(write_id, end),
+                    "dirty read: write {write_id} was not in the WAL"
+                );
             }
         }
         Ok(positions)

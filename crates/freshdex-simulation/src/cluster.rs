@@ -43,7 +43,10 @@ pub struct NodeHandle {
 
 impl NodeHandle {
     /// Starts a request inside the node's process. The result is `None` if the process is killed first.
-    pub fn call_node<T, F, C>(&self, create_request: C) -> impl Future<Output = Option<T>> + use<T, F, C>
+    pub fn call_node<T, F, C>(
+        &self,
+        create_request: C,
+    ) -> impl Future<Output = Option<T>> + use<T, F, C>
     where
         T: Send + 'static,
         F: Future<Output = T> + Send + 'static,
@@ -77,8 +80,18 @@ pub struct Cluster {
 impl Cluster {
     /// Starts nodes on the machines `0..node_count`.
     pub fn start(random: Random, config: NodeConfig, node_count: usize) -> Arc<Self> {
-        let (network, store) = (SimulatedNetwork::start(random.clone()), SimulatedStore::new(random.clone()));
-        let cluster = Self { random, network, store, config, machines: Mutex::default(), counters: Mutex::default() };
+        let (network, store) = (
+            SimulatedNetwork::start(random.clone()),
+            SimulatedStore::new(random.clone()),
+        );
+        let cluster = Self {
+            random,
+            network,
+            store,
+            config,
+            machines: Mutex::default(),
+            counters: Mutex::default(),
+        };
         (0..node_count).for_each(|machine| cluster.start_node(machine));
         Arc::new(cluster)
     }
@@ -86,15 +99,36 @@ impl Cluster {
     /// Starts a new process on `machine`, unless one runs there.
     pub fn start_node(&self, machine: usize) {
         let mut machines = self.machines.lock();
-        let Machine { cache, running: running @ None, .. } = machines.entry(machine).or_default() else { return };
-        let (process, id) = (Process::new(machine, &self.random), NodeId(self.random.draw_value(1..u64::MAX)));
+        let Machine {
+            cache,
+            running: running @ None,
+            ..
+        } = machines.entry(machine).or_default()
+        else {
+            return;
+        };
+        let (process, id) = (
+            Process::new(machine, &self.random),
+            NodeId(self.random.draw_value(1..u64::MAX)),
+        );
         tracing::info!(machine, ?id, "starting");
-        let (runtime, counters) = (Runtime::new(process.clone()), Arc::<StoreCounters>::default());
+        let (runtime, counters) = (
+            Runtime::new(process.clone()),
+            Arc::<StoreCounters>::default(),
+        );
         let create_store = |is_control| {
-            Store::new(vec![self.store.create_client(process.clone(), is_control)], runtime.clone(), counters.clone())
+            Store::new(
+                vec![self.store.create_client(process.clone(), is_control)],
+                runtime.clone(),
+                counters.clone(),
+            )
         };
         let resources = NodeResources {
-            member: Member { id, name: machine.to_string(), address: String::new() },
+            member: Member {
+                id,
+                name: machine.to_string(),
+                address: String::new(),
+            },
             runtime: runtime.clone(),
             network: self.network.create_endpoint(id, machine),
             control_store: create_store(true),
@@ -109,7 +143,11 @@ impl Cluster {
     /// Kills the process on `machine`, if there is one. Its cache stays.
     pub fn kill_node(&self, machine: usize) {
         let mut machines = self.machines.lock();
-        let Machine { running, is_draining, .. } = machines.entry(machine).or_default();
+        let Machine {
+            running,
+            is_draining,
+            ..
+        } = machines.entry(machine).or_default();
         let Some(handle) = running.take() else { return };
         tracing::info!(machine, "killing");
         *is_draining = false;
@@ -122,10 +160,14 @@ impl Cluster {
 
     /// Takes `machine` out of [`Self::list_gateways`], and returns when its node has handed over its roles.
     pub async fn drain_node(&self, machine: usize) {
-        let Some(handle) = self.find_node(machine) else { return };
+        let Some(handle) = self.find_node(machine) else {
+            return;
+        };
         tracing::info!(machine, "draining");
         self.machines.lock().entry(machine).or_default().is_draining = true;
-        handle.call_node(|node| async move { node.drain_node().await }).await;
+        handle
+            .call_node(|node| async move { node.drain_node().await })
+            .await;
     }
 
     /// Gives the next process on `machine` an empty cache.
@@ -135,18 +177,37 @@ impl Cluster {
 
     /// Makes the cache of `machine` report no free space, or unlimited space again.
     pub fn set_cache_full(&self, machine: usize, is_full: bool) {
-        self.machines.lock().entry(machine).or_default().cache.is_full.store(is_full, Ordering::Relaxed);
+        self.machines
+            .lock()
+            .entry(machine)
+            .or_default()
+            .cache
+            .is_full
+            .store(is_full, Ordering::Relaxed);
     }
 
     /// Truncates or changes some cached files of a machine whose node is stopped.
     pub(crate) fn corrupt_cache(&self, machine: usize) -> std::io::Result<()> {
-        let cache = self.machines.lock().entry(machine).or_default().cache.clone();
+        let cache = self
+            .machines
+            .lock()
+            .entry(machine)
+            .or_default()
+            .cache
+            .clone();
         for directory_name in cache.list_directories() {
             let directory = cache.open_directory(&directory_name)?;
-            for name in directory.list_cached_files().into_iter().filter(|_| self.random.draw_bool(0.3)) {
+            for name in directory
+                .list_cached_files()
+                .into_iter()
+                .filter(|_| self.random.draw_bool(0.3))
+            {
                 let mut content = directory.open_file(&name)?.to_vec();
                 let offset = self.random.draw_value(0..=content.len());
-                match content.get_mut(offset).filter(|_| self.random.draw_bool(0.7)) {
+                match content
+                    .get_mut(offset)
+                    .filter(|_| self.random.draw_bool(0.7))
+                {
                     Some(byte) => *byte ^= 1,
                     None => content.truncate(offset),
                 }
@@ -169,7 +230,11 @@ impl Cluster {
     /// Returns the nodes that clients send requests to.
     pub fn list_gateways(&self) -> Vec<NodeHandle> {
         let machines = self.machines.lock();
-        machines.values().filter(|machine| !machine.is_draining).filter_map(|machine| machine.running.clone()).collect()
+        machines
+            .values()
+            .filter(|machine| !machine.is_draining)
+            .filter_map(|machine| machine.running.clone())
+            .collect()
     }
 
     /// Returns a random gateway, once there is one.
@@ -187,9 +252,13 @@ impl Cluster {
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         loop {
             let gateway = self.choose_gateway().await;
-            match gateway.call_node(|node| async move { node.get_cluster_status().await }).await {
+            match gateway
+                .call_node(|node| async move { node.get_cluster_status().await })
+                .await
+            {
                 Some(Ok(status))
-                    if status.health == Health::Green && status.nodes.len() == self.list_gateways().len() =>
+                    if status.health == Health::Green
+                        && status.nodes.len() == self.list_gateways().len() =>
                 {
                     return Ok(status);
                 }
@@ -203,7 +272,9 @@ impl Cluster {
 
     /// Kills every node, and returns the sums of the counters of all nodes that have run.
     pub fn kill_all_nodes(&self) -> BTreeMap<&'static str, u64> {
-        self.list_machines().into_iter().for_each(|machine| self.kill_node(machine));
+        self.list_machines()
+            .into_iter()
+            .for_each(|machine| self.kill_node(machine));
         self.counters.lock().clone()
     }
 }

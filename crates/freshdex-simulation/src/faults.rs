@@ -50,17 +50,25 @@ enum FaultKind {
 /// Starts faults for `duration`, and returns when the last one has ended and every machine runs a node.
 pub(crate) async fn inject_faults(workload: &Workload, duration: Duration) -> Result<()> {
     let (random, end_time) = (&workload.cluster.random, Instant::now() + duration);
-    let kinds: Vec<_> = (0..random.draw_value(2..12)).map(|_| random.choose_element(FaultKind::VARIANTS)).collect();
+    let kinds: Vec<_> = (0..random.draw_value(2..12))
+        .map(|_| random.choose_element(FaultKind::VARIANTS))
+        .collect();
     let (max_gap_ms, mut faults) = (random.choose_element(&[400, 1200, 2500]), JoinSet::new());
     loop {
         let is_burst = random.draw_bool(0.3);
         sleep(random.draw_duration(0..if is_burst { 100 } else { max_gap_ms })).await;
-        let Some(remaining) = end_time.checked_duration_since(Instant::now()) else { break };
+        let Some(remaining) = end_time.checked_duration_since(Instant::now()) else {
+            break;
+        };
         // The ranges are below the failure detector's timeout, around the lease, and beyond every retention period.
         let range_ms = random.choose_element(&[10..900, 900..2500, 2000..6000, 4000..16_000]);
         let overrun = Duration::from_secs(random.choose_element(&[1, 1, 1, 6]));
         let duration = random.draw_duration(range_ms).min(remaining + overrun);
-        let injector = Injector { cluster: workload.cluster.clone(), random: random.clone(), duration };
+        let injector = Injector {
+            cluster: workload.cluster.clone(),
+            random: random.clone(),
+            duration,
+        };
         faults.spawn(injector.run_fault(random.choose_element(&kinds), workload.index.clone()));
     }
     let results = faults.join_all().await;
@@ -79,7 +87,11 @@ struct Injector {
 impl Injector {
     /// Prefers the coordinator.
     fn choose_machine(&self) -> usize {
-        let coordinator = self.cluster.list_gateways().into_iter().find(|handle| handle.is_coordinator());
+        let coordinator = self
+            .cluster
+            .list_gateways()
+            .into_iter()
+            .find(|handle| handle.is_coordinator());
         match coordinator.filter(|_| self.random.draw_bool(0.25)) {
             Some(handle) => handle.process.machine,
             None => self.random.choose_element(&self.cluster.list_machines()),
@@ -87,9 +99,17 @@ impl Injector {
     }
 
     async fn run_fault(self, kind: FaultKind, index: Index) -> Result<()> {
-        let Self { cluster, random, duration } = &self;
-        let (machine, machines, duration) = (self.choose_machine(), cluster.list_machines(), *duration);
-        let (process, end_time) = (cluster.find_node(machine).map(|handle| handle.process), Instant::now() + duration);
+        let Self {
+            cluster,
+            random,
+            duration,
+        } = &self;
+        let (machine, machines, duration) =
+            (self.choose_machine(), cluster.list_machines(), *duration);
+        let (process, end_time) = (
+            cluster.find_node(machine).map(|handle| handle.process),
+            Instant::now() + duration,
+        );
         tracing::info!(?kind, machine, ?duration, "fault");
         match (kind, process) {
             (FaultKind::Crash, _) => return self.restart_nodes(&[machine]).await,
@@ -108,66 +128,107 @@ impl Injector {
             (FaultKind::Pause | FaultKind::BlockJobs | FaultKind::MonotonicClockJump, None) => {}
             (FaultKind::PauseAtStoreRequest, _) => {
                 let matches_request = self.generate_request_filter();
-                self.pause_at_request(random.draw_value(0..3), matches_request).await;
+                self.pause_at_request(random.draw_value(0..3), matches_request)
+                    .await;
             }
             (FaultKind::PauseInTakeover, process) => {
                 process.inspect(|process| process.pause_process(Duration::from_millis(1600)));
                 let skipped_count = random.choose_element(&[0, 1, 2, random.draw_value(0..48)]);
-                self.pause_at_request(skipped_count, StoreRequest::is_takeover_step).await;
+                self.pause_at_request(skipped_count, StoreRequest::is_takeover_step)
+                    .await;
             }
             (FaultKind::WallClockJump, _) => {
-                cluster.list_gateways().iter().for_each(|handle| handle.process.randomize_wall_clock(random));
+                cluster
+                    .list_gateways()
+                    .iter()
+                    .for_each(|handle| handle.process.randomize_wall_clock(random));
             }
             (FaultKind::Drain, _) => {
                 let _ = timeout(Duration::from_secs(3), cluster.drain_node(machine)).await;
                 return self.restart_nodes(&[machine]).await;
             }
-            (FaultKind::Join, _) if machines.len() < MAX_MACHINE_COUNT => cluster.start_node(machines.len()),
+            (FaultKind::Join, _) if machines.len() < MAX_MACHINE_COUNT => {
+                cluster.start_node(machines.len())
+            }
             (FaultKind::Join, _) => {}
             (FaultKind::Isolation, _) => self.cut_links(&[machine], &machines),
             (FaultKind::Partition, _) => {
-                let (left, right): (Vec<_>, Vec<_>) = machines.iter().partition(|_| random.draw_bool(0.5));
+                let (left, right): (Vec<_>, Vec<_>) =
+                    machines.iter().partition(|_| random.draw_bool(0.5));
                 self.cut_links(&left, &right);
             }
-            (FaultKind::BrokenLink, _) => self.cut_links(&[machine], &[random.choose_element(&machines)]),
+            (FaultKind::BrokenLink, _) => {
+                self.cut_links(&[machine], &[random.choose_element(&machines)])
+            }
             (FaultKind::UnreliableNetwork, _) => {
                 let probability = random.choose_element(&[0.02, 0.1, 0.4]);
                 let delay = LinkFault::Delay(probability, random.choose_element(&[20, 600, 1500]));
                 let fault = random.choose_element(&[LinkFault::Lose(probability), delay, delay]);
-                cluster.network.add_fault(&machines, &machines, fault, duration);
+                cluster
+                    .network
+                    .add_fault(&machines, &machines, fault, duration);
             }
             (FaultKind::BlockedMessageType, _) => {
-                let receivers = if random.draw_bool(0.5) { &[machine][..] } else { &machines };
+                let receivers = if random.draw_bool(0.5) {
+                    &[machine][..]
+                } else {
+                    &machines
+                };
                 let message_type = Some(random.choose_element(&MESSAGE_TYPES));
-                cluster.network.add_selective_fault(&machines, receivers, message_type, self.choose_cut(), duration);
+                cluster.network.add_selective_fault(
+                    &machines,
+                    receivers,
+                    message_type,
+                    self.choose_cut(),
+                    duration,
+                );
             }
             (FaultKind::StaleState, _) => {
-                let receivers: Vec<_> = machines.iter().copied().filter(|_| random.draw_bool(0.5)).collect();
-                cluster.network.add_selective_fault(&machines, &receivers, Some("State"), self.choose_cut(), duration);
+                let receivers: Vec<_> = machines
+                    .iter()
+                    .copied()
+                    .filter(|_| random.draw_bool(0.5))
+                    .collect();
+                cluster.network.add_selective_fault(
+                    &machines,
+                    &receivers,
+                    Some("State"),
+                    self.choose_cut(),
+                    duration,
+                );
             }
             (FaultKind::UnreliableStore, _) => self.make_store_unreliable(),
-            (FaultKind::StoreOutage, _) => self.block_store_requests(self.generate_request_filter()),
+            (FaultKind::StoreOutage, _) => {
+                self.block_store_requests(self.generate_request_filter())
+            }
             (FaultKind::StorePartition, _) => {
                 self.hide_replacement(machine);
-                let (matches_request, is_total) = (self.generate_request_filter(), random.draw_bool(0.5));
+                let (matches_request, is_total) =
+                    (self.generate_request_filter(), random.draw_bool(0.5));
                 self.block_store_requests(move |request| {
                     request.machine == machine && (is_total || matches_request(request))
                 });
             }
             (FaultKind::PauseMerges, _) => {
                 let is_paused = random.draw_bool(0.7);
-                self.call_gateway(|node| async move { node.set_merges_paused(is_paused).await }).await;
+                self.call_gateway(|node| async move { node.set_merges_paused(is_paused).await })
+                    .await;
             }
             (FaultKind::Maintenance, _) if random.draw_bool(0.5) => {
-                self.call_gateway(|node| async move { node.flush_index(&index).await }).await;
+                self.call_gateway(|node| async move { node.flush_index(&index).await })
+                    .await;
             }
             (FaultKind::Maintenance, _) => {
-                self.call_gateway(|node| async move { node.force_merge(&index).await }).await;
+                self.call_gateway(|node| async move { node.force_merge(&index).await })
+                    .await;
             }
             (FaultKind::RecreateIndex, _) => {
-                let definition = create_definition(TEMPORARY_INDEX_NAME, random.draw_value(1..3), 0);
+                let definition =
+                    create_definition(TEMPORARY_INDEX_NAME, random.draw_value(1..3), 0);
                 let batch = Batch::generate_batch(random, &definition, usize::MAX);
-                self.call_gateway(|node| recreate_index(node, definition, batch)).await.transpose()?;
+                self.call_gateway(|node| recreate_index(node, definition, batch))
+                    .await
+                    .transpose()?;
             }
         }
         sleep_until(end_time).await;
@@ -175,18 +236,34 @@ impl Injector {
     }
 
     /// Returns `None` if the request fails or outlasts the fault.
-    async fn call_gateway<T: Send + 'static, F>(&self, create_request: impl FnOnce(Arc<Node>) -> F) -> Option<T>
+    async fn call_gateway<T: Send + 'static, F>(
+        &self,
+        create_request: impl FnOnce(Arc<Node>) -> F,
+    ) -> Option<T>
     where
         F: Future<Output = Result<T, Error>> + Send + 'static,
     {
         let gateway = self.cluster.choose_gateway().await;
-        gateway.call_node(|node| timeout(self.duration, create_request(node))).await?.ok()?.ok()
+        gateway
+            .call_node(|node| timeout(self.duration, create_request(node)))
+            .await?
+            .ok()?
+            .ok()
     }
 
     async fn restart_nodes(&self, machines: &[usize]) -> Result<()> {
-        machines.iter().for_each(|machine| self.cluster.kill_node(*machine));
-        sleep(self.duration.mul_f64(self.random.choose_element(&[0.02, 0.3, 1.0]))).await;
-        for &machine in machines.iter().filter(|machine| self.cluster.find_node(**machine).is_none()) {
+        machines
+            .iter()
+            .for_each(|machine| self.cluster.kill_node(*machine));
+        sleep(
+            self.duration
+                .mul_f64(self.random.choose_element(&[0.02, 0.3, 1.0])),
+        )
+        .await;
+        for &machine in machines
+            .iter()
+            .filter(|machine| self.cluster.find_node(**machine).is_none())
+        {
             match self.random.draw_value(0..3) {
                 0 => self.cluster.clear_cache(machine),
                 1 => self.cluster.corrupt_cache(machine)?,
@@ -198,13 +275,17 @@ impl Injector {
     }
 
     fn choose_cut(&self) -> LinkFault {
-        self.random.choose_element(&[LinkFault::Lose(1.0), LinkFault::Hold])
+        self.random
+            .choose_element(&[LinkFault::Lose(1.0), LinkFault::Hold])
     }
 
     /// Sometimes keeps `machine` from hearing that it was replaced until after the fault, so that it acts on its roles.
     fn hide_replacement(&self, machine: usize) {
         let message_type = self.random.draw_bool(0.5).then_some("State");
-        let (senders, duration) = (self.cluster.list_machines(), self.duration + self.random.draw_duration(0..1000));
+        let (senders, duration) = (
+            self.cluster.list_machines(),
+            self.duration + self.random.draw_duration(0..1000),
+        );
         if self.random.draw_bool(0.6) {
             self.cluster.network.add_selective_fault(
                 &senders,
@@ -228,8 +309,12 @@ impl Injector {
     /// Matches all requests, or those of one method or for one kind of object.
     fn generate_request_filter(&self) -> impl Fn(&StoreRequest) -> bool + Send + use<> {
         use ObjectKind::{Lease, Manifest, Seal, Segment, TableFile};
-        let object_kind = self.random.choose_element(&[Lease, Manifest, Segment, Segment, Seal, TableFile]);
-        let method = self.random.choose_element(&[Method::Put, Method::Put, Method::Get, Method::Delete]);
+        let object_kind = self
+            .random
+            .choose_element(&[Lease, Manifest, Segment, Segment, Seal, TableFile]);
+        let method =
+            self.random
+                .choose_element(&[Method::Put, Method::Put, Method::Get, Method::Delete]);
         let object_kind = self.random.draw_bool(0.7).then_some(object_kind);
         let method = self.random.draw_bool(0.4).then_some(method);
         tracing::info!(?object_kind, ?method, "store request filter");
@@ -258,7 +343,10 @@ impl Injector {
         sleep(ARMED_PERIOD + self.duration).await;
     }
 
-    fn block_store_requests(&self, matches_request: impl Fn(&StoreRequest) -> bool + Send + 'static) {
+    fn block_store_requests(
+        &self,
+        matches_request: impl Fn(&StoreRequest) -> bool + Send + 'static,
+    ) {
         let fault = self.random.choose_element(&[
             StoreFault::Fail,
             StoreFault::Discard,
@@ -266,13 +354,20 @@ impl Injector {
             StoreFault::LoseReply,
         ]);
         tracing::info!(?fault, "store fault");
-        self.cluster.store.add_rule(self.duration, move |request| matches_request(request).then_some(fault));
+        self.cluster.store.add_rule(self.duration, move |request| {
+            matches_request(request).then_some(fault)
+        });
     }
 
     fn make_store_unreliable(&self) {
-        let (random, probability) = (self.random.clone(), self.random.choose_element(&[0.02, 0.2, 0.6]));
+        let (random, probability) = (
+            self.random.clone(),
+            self.random.choose_element(&[0.02, 0.2, 0.6]),
+        );
         self.cluster.store.add_rule(self.duration, move |_| {
-            let delay = random.draw_bool(probability).then(|| random.draw_duration(50..5000))?;
+            let delay = random
+                .draw_bool(probability)
+                .then(|| random.draw_duration(50..5000))?;
             Some(random.choose_element(&[
                 StoreFault::Fail,
                 StoreFault::Conflict,
@@ -287,17 +382,36 @@ impl Injector {
 }
 
 /// Replaces the temporary index, and checks that the new one has no rows but those of `batch`.
-async fn recreate_index(node: Arc<Node>, definition: IndexDefinition, batch: Batch) -> Result<Result<()>, Error> {
+async fn recreate_index(
+    node: Arc<Node>,
+    definition: IndexDefinition,
+    batch: Batch,
+) -> Result<Result<()>, Error> {
     // The index need not exist.
     drop(node.delete_index(TEMPORARY_INDEX_NAME).await);
     let index = node.create_index(definition).await?;
-    let row_count = read_keys(&node, &index, ReadKind::list_keys(&index.definition)).await?.len();
-    node.write_batch(&index, batch.encode_batch(&index.definition)).await?;
-    let receipt_keys = batch.parts.values().map(|part| part.receipt_key.clone()).collect();
+    let row_count = read_keys(&node, &index, ReadKind::list_keys(&index.definition))
+        .await?
+        .len();
+    node.write_batch(&index, batch.encode_batch(&index.definition))
+        .await?;
+    let receipt_keys = batch
+        .parts
+        .values()
+        .map(|part| part.receipt_key.clone())
+        .collect();
     let receipt_count = read_keys(&node, &index, receipt_keys).await?.len();
     let check_counts = || {
-        ensure!(row_count == 0, "wrong answer: new index {} has {row_count} rows", index.id);
-        ensure!(receipt_count == batch.parts.len(), "stale read: index {} has {receipt_count} receipts", index.id);
+        ensure!(
+            row_count == 0,
+            "wrong answer: new index {} has {row_count} rows",
+            index.id
+        );
+        ensure!(
+            receipt_count == batch.parts.len(),
+            "stale read: index {} has {receipt_count} receipts",
+            index.id
+        );
         Ok(())
     };
     Ok(check_counts())

@@ -36,7 +36,10 @@ impl<Request, Response> Call<Request, Response> {
     }
 
     fn summarize_call(&self) -> CallSummary {
-        let end_time = self.response.as_ref().map_or_else(Instant::now, |(end, _)| end.time);
+        let end_time = self
+            .response
+            .as_ref()
+            .map_or_else(Instant::now, |(end, _)| end.time);
         CallSummary {
             machine: self.machine,
             start_time: self.start.time,
@@ -65,7 +68,10 @@ pub struct History {
 impl History {
     pub(crate) fn record_event(&mut self) -> EventTime {
         self.event_count += 1;
-        EventTime { time: Instant::now(), number: self.event_count }
+        EventTime {
+            time: Instant::now(),
+            number: self.event_count,
+        }
     }
 
     pub fn summarize_writes(&self) -> Vec<CallSummary> {

@@ -40,7 +40,10 @@ struct Totals {
 
 fn main() -> ExitCode {
     let arguments = Arguments::parse();
-    let thread_count = arguments.thread_count.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
+    let thread_count = arguments
+        .thread_count
+        .or(std::thread::available_parallelism().ok())
+        .map_or(1, usize::from);
     let seeds = arguments.first_seed..arguments.first_seed.saturating_add(arguments.seed_count);
     let totals = Mutex::new(Totals::default());
     run_in_parallel(seeds, thread_count, |seed| {
@@ -49,7 +52,10 @@ fn main() -> ExitCode {
         totals.seed_count += 1;
         match result {
             Ok(summary) => {
-                summary.counters.iter().for_each(|(name, count)| *totals.counters.entry(name).or_default() += count);
+                summary
+                    .counters
+                    .iter()
+                    .for_each(|(name, count)| *totals.counters.entry(name).or_default() += count);
             }
             Err(error) => {
                 totals.failure_count += 1;
@@ -57,11 +63,22 @@ fn main() -> ExitCode {
             }
         }
         if totals.seed_count.is_multiple_of(PROGRESS_INTERVAL) {
-            eprintln!("{} seeds so far, {} failed", totals.seed_count, totals.failure_count);
+            eprintln!(
+                "{} seeds so far, {} failed",
+                totals.seed_count, totals.failure_count
+            );
         }
         totals.failure_count < arguments.failure_limit
     });
-    let Totals { seed_count, failure_count, counters } = totals.into_inner();
+    let Totals {
+        seed_count,
+        failure_count,
+        counters,
+    } = totals.into_inner();
     println!("{seed_count} seeds, {failure_count} failed; totals of the others: {counters:?}");
-    if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    if failure_count == 0 {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    }
 }

@@ -32,14 +32,23 @@ pub(crate) const RECEIPT_PREFIX: &str = "receipt-";
 /// The position of a write in its history.
 pub(crate) type WriteId = usize;
 
-pub(crate) fn create_definition(name: &str, shard_count: u32, standby_count: u32) -> IndexDefinition {
+pub(crate) fn create_definition(
+    name: &str,
+    shard_count: u32,
+    standby_count: u32,
+) -> IndexDefinition {
     let body = json!({"mappings": {"properties": {
         "price": {"type": "integer"},
         "title": {"type": "text"},
         "embedding": {"type": "knn_vector", "dimension": 2, "space_type": "l2"},
     }}});
-    let definition = parse_index_definition(name, body.to_string().as_bytes()).expect("the mapping is valid");
-    IndexDefinition { shard_count: Some(shard_count), replica_count: Some(standby_count), ..definition }
+    let definition =
+        parse_index_definition(name, body.to_string().as_bytes()).expect("the mapping is valid");
+    IndexDefinition {
+        shard_count: Some(shard_count),
+        replica_count: Some(standby_count),
+        ..definition
+    }
 }
 
 /// A document or a patch.
@@ -67,7 +76,8 @@ fn format_key(number: usize) -> String {
 /// Returns the first key that starts with `prefix` and belongs to the shard.
 fn find_key(definition: &IndexDefinition, prefix: &str, shard_id: ShardId) -> String {
     let mut keys = (0u32..).map(|suffix| format!("{prefix}-{shard_id}-{suffix}"));
-    keys.find(|key| definition.route_key(key) == shard_id).expect("every shard has keys")
+    keys.find(|key| definition.route_key(key) == shard_id)
+        .expect("every shard has keys")
 }
 
 pub(crate) fn find_counter_key(definition: &IndexDefinition, shard_id: ShardId) -> String {
@@ -86,7 +96,9 @@ impl Operation {
         let patch = self.row.clone();
         match (self.kind, rows.get_mut(&self.key)) {
             (OperationKind::Delete, _) => {
-                return rows.remove(&self.key).map_or(OperationStatus::NotFound, |_| OperationStatus::Deleted);
+                return rows
+                    .remove(&self.key)
+                    .map_or(OperationStatus::NotFound, |_| OperationStatus::Deleted);
             }
             (OperationKind::Update, None) => return OperationStatus::DocumentMissing,
             (_, None) => {
@@ -122,15 +134,22 @@ pub(crate) struct BatchPart {
 }
 
 impl Batch {
-    pub(crate) fn generate_batch(random: &Random, definition: &IndexDefinition, write_id: WriteId) -> Self {
+    pub(crate) fn generate_batch(
+        random: &Random,
+        definition: &IndexDefinition,
+        write_id: WriteId,
+    ) -> Self {
         use OperationKind::{Create, Delete, Index, Update, Upsert};
         let mut parts = BTreeMap::new();
         for _ in 0..random.draw_value(1..=5) {
             let (key, kind) = (
                 format_key(random.draw_value(0..KEY_COUNT)),
-                random.choose_element(&[Index, Index, Create, Update, Update, Upsert, Delete, Delete]),
+                random.choose_element(&[
+                    Index, Index, Create, Update, Update, Upsert, Delete, Delete,
+                ]),
             );
-            let has_field = || kind != Delete && random.draw_bool(if kind == Index { 0.9 } else { 0.4 });
+            let has_field =
+                || kind != Delete && random.draw_bool(if kind == Index { 0.9 } else { 0.4 });
             let row = Row {
                 price: has_field().then(|| random.draw_value(0..VALUE_COUNT)),
                 title: has_field().then(|| format_word(random.draw_value(0..VALUE_COUNT))),
@@ -138,7 +157,9 @@ impl Batch {
                 write_id: (kind != Delete).then_some(write_id),
             };
             let shard_id = definition.route_key(&key);
-            let part = parts.entry(shard_id).or_insert_with(|| BatchPart::new(definition, shard_id, write_id));
+            let part = parts
+                .entry(shard_id)
+                .or_insert_with(|| BatchPart::new(definition, shard_id, write_id));
             part.operations.push(Operation { kind, key, row });
         }
         Self { parts }
@@ -148,14 +169,22 @@ impl Batch {
     pub(crate) fn inflate_batch(&mut self, definition: &IndexDefinition) {
         for (&shard_id, part) in &mut self.parts {
             let key = find_key(definition, &"x".repeat(500), shard_id);
-            let operation = Operation { kind: OperationKind::Delete, key, row: Row::default() };
+            let operation = Operation {
+                kind: OperationKind::Delete,
+                key,
+                row: Row::default(),
+            };
             part.operations.extend(std::iter::repeat_n(operation, 700));
         }
     }
 
     pub(crate) fn encode_batch(&self, definition: &IndexDefinition) -> Vec<ShardOperations> {
         let encode_part = |(&shard_id, part): (&ShardId, &BatchPart)| {
-            let receipt = Operation { kind: OperationKind::Index, key: part.receipt_key.clone(), row: Row::default() };
+            let receipt = Operation {
+                kind: OperationKind::Index,
+                key: part.receipt_key.clone(),
+                row: Row::default(),
+            };
             let mut encoded = Vec::new();
             for Operation { kind, key, row } in part.operations.iter().chain([&receipt]) {
                 let json = serde_json::to_vec(row).expect("a row has finite numbers");
@@ -164,7 +193,11 @@ impl Batch {
                 })
                 .expect("a row matches the mapping");
             }
-            ShardOperations { shard_id, operation_count: part.operations.len() as u32 + 1, encoded: encoded.into() }
+            ShardOperations {
+                shard_id,
+                operation_count: part.operations.len() as u32 + 1,
+                encoded: encoded.into(),
+            }
         };
         self.parts.iter().map(encode_part).collect()
     }
@@ -201,17 +234,28 @@ pub(crate) enum ReadKind {
 impl ReadKind {
     pub(crate) fn generate_read(random: &Random) -> Self {
         let value = random.draw_value(0..VALUE_COUNT);
-        random.choose_element(&[Self::Keys, Self::Filter(value), Self::Keyword(value), Self::ExactVector])
+        random.choose_element(&[
+            Self::Keys,
+            Self::Filter(value),
+            Self::Keyword(value),
+            Self::ExactVector,
+        ])
     }
 
     pub(crate) fn list_keys(definition: &IndexDefinition) -> Vec<String> {
-        let counter_keys = (0..definition.get_shard_count()).map(|shard_id| find_counter_key(definition, shard_id));
+        let counter_keys = (0..definition.get_shard_count())
+            .map(|shard_id| find_counter_key(definition, shard_id));
         (0..KEY_COUNT).map(format_key).chain(counter_keys).collect()
     }
 
     /// Returns `None` for a read by key.
     pub(crate) fn create_search(self, definition: &IndexDefinition) -> Option<SearchRequest> {
-        let find_field = |name| definition.schema.find_field(name).expect("the field is mapped");
+        let find_field = |name| {
+            definition
+                .schema
+                .find_field(name)
+                .expect("the field is mapped")
+        };
         let query = match self {
             Self::Keys => return None,
             Self::Filter(value) => Query::Terms {
@@ -245,10 +289,13 @@ impl ReadKind {
     pub(crate) fn matches_row(self, row: &Row) -> bool {
         match self {
             Self::Keys => true,
-            Self::Filter(value) => row.price.is_some_and(|price| price == value || price == COUNTER_VALUE),
-            Self::Keyword(value) => {
-                row.title.as_ref().is_some_and(|title| [value, COUNTER_VALUE].map(format_word).contains(title))
-            }
+            Self::Filter(value) => row
+                .price
+                .is_some_and(|price| price == value || price == COUNTER_VALUE),
+            Self::Keyword(value) => row
+                .title
+                .as_ref()
+                .is_some_and(|title| [value, COUNTER_VALUE].map(format_word).contains(title)),
             Self::ExactVector => row.embedding.is_some(),
         }
     }

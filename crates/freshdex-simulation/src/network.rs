@@ -47,7 +47,10 @@ fn has_type(message: &Message, message_type: &str) -> bool {
     let mut prefix = [0; 32];
     // The error of the full buffer ends the formatting early.
     drop(write!(&mut prefix[..], "{message:?}"));
-    prefix.split(|byte| *byte == b'(').nth(2).is_some_and(|name| name.starts_with(message_type.as_bytes()))
+    prefix
+        .split(|byte| *byte == b'(')
+        .nth(2)
+        .is_some_and(|name| name.starts_with(message_type.as_bytes()))
 }
 
 struct LinkRule {
@@ -85,26 +88,50 @@ pub struct SimulatedNetwork {
 
 impl SimulatedNetwork {
     pub(crate) fn start(random: Random) -> Arc<Self> {
-        let network = Arc::new(Self { random, state: Mutex::default(), first_message_changed: Notify::new() });
+        let network = Arc::new(Self {
+            random,
+            state: Mutex::default(),
+            first_message_changed: Notify::new(),
+        });
         tokio::spawn(network.clone().deliver_messages());
         network
     }
 
-    pub(crate) fn create_endpoint(self: &Arc<Self>, node_id: NodeId, machine: usize) -> Arc<dyn Network> {
-        Arc::new(Endpoint { network: self.clone(), node_id, machine })
+    pub(crate) fn create_endpoint(
+        self: &Arc<Self>,
+        node_id: NodeId,
+        machine: usize,
+    ) -> Arc<dyn Network> {
+        Arc::new(Endpoint {
+            network: self.clone(),
+            node_id,
+            machine,
+        })
     }
 
     /// Delivers messages to `node` until it is dropped.
     pub(crate) fn attach_node(&self, node_id: NodeId, process: Arc<Process>, node: &Arc<Node>) {
-        self.state.lock().nodes.insert(node_id, (process, Arc::downgrade(node)));
+        self.state
+            .lock()
+            .nodes
+            .insert(node_id, (process, Arc::downgrade(node)));
     }
 
     pub(crate) fn detach_machine(&self, machine: usize) {
-        self.state.lock().nodes.retain(|_, (process, _)| process.machine != machine);
+        self.state
+            .lock()
+            .nodes
+            .retain(|_, (process, _)| process.machine != machine);
     }
 
     /// Applies `fault` in one direction for `duration`.
-    pub fn add_fault(&self, senders: &[usize], receivers: &[usize], fault: LinkFault, duration: Duration) {
+    pub fn add_fault(
+        &self,
+        senders: &[usize],
+        receivers: &[usize],
+        fault: LinkFault,
+        duration: Duration,
+    ) {
         self.add_selective_fault(senders, receivers, None, fault, duration);
     }
 
@@ -117,13 +144,36 @@ impl SimulatedNetwork {
         fault: LinkFault,
         duration: Duration,
     ) {
-        tracing::info!(?senders, ?receivers, message_type, ?fault, ?duration, "network fault");
-        let (senders, receivers, end_time) = (senders.to_vec(), receivers.to_vec(), Instant::now() + duration);
-        self.state.lock().rules.push(LinkRule { senders, receivers, message_type, fault, end_time });
+        tracing::info!(
+            ?senders,
+            ?receivers,
+            message_type,
+            ?fault,
+            ?duration,
+            "network fault"
+        );
+        let (senders, receivers, end_time) = (
+            senders.to_vec(),
+            receivers.to_vec(),
+            Instant::now() + duration,
+        );
+        self.state.lock().rules.push(LinkRule {
+            senders,
+            receivers,
+            message_type,
+            fault,
+            end_time,
+        });
     }
 
     /// Applies `fault` in both directions for `duration`.
-    pub fn add_partition(&self, left: &[usize], right: &[usize], fault: LinkFault, duration: Duration) {
+    pub fn add_partition(
+        &self,
+        left: &[usize],
+        right: &[usize],
+        fault: LinkFault,
+        duration: Duration,
+    ) {
         self.add_fault(left, right, fault, duration);
         self.add_fault(right, left, fault, duration);
     }
@@ -135,7 +185,12 @@ impl SimulatedNetwork {
 
     async fn deliver_messages(self: Arc<Self>) {
         loop {
-            let first_time = self.state.lock().in_flight.first_key_value().map(|((time, _), _)| *time);
+            let first_time = self
+                .state
+                .lock()
+                .in_flight
+                .first_key_value()
+                .map(|((time, _), _)| *time);
             match first_time {
                 None => self.first_message_changed.notified().await,
                 Some(time) if time > Instant::now() => {
@@ -148,11 +203,18 @@ impl SimulatedNetwork {
 
     fn deliver_first_message(&self) {
         let mut state = self.state.lock();
-        let Some((_, Envelope { from, to, encoded })) = state.in_flight.pop_first() else { return };
-        let Some((process, node)) = state.nodes.get(&to).cloned() else { return };
+        let Some((_, Envelope { from, to, encoded })) = state.in_flight.pop_first() else {
+            return;
+        };
+        let Some((process, node)) = state.nodes.get(&to).cloned() else {
+            return;
+        };
         drop(state);
         let message = postcard::from_bytes(&encoded).expect("an encoded message can be decoded");
-        let deliver_message = move || node.upgrade().map(|node| node.receive_message(from, message));
+        let deliver_message = move || {
+            node.upgrade()
+                .map(|node| node.receive_message(from, message))
+        };
         if process.is_paused() {
             drop(process.run_task(async move { deliver_message() }));
         } else {
@@ -171,18 +233,25 @@ impl Network for Endpoint {
     fn send_message(&self, to: NodeId, message: Message) {
         let (random, now) = (&self.network.random, Instant::now());
         let state = &mut *self.network.state.lock();
-        let Some(receiver) = state.nodes.get(&to).map(|(process, _)| process.machine) else { return };
+        let Some(receiver) = state.nodes.get(&to).map(|(process, _)| process.machine) else {
+            return;
+        };
         tracing::trace!(receiver, ?message);
         let encoded = postcard::to_stdvec(&message).expect("every message can be encoded");
         state.digest.update(&encoded);
-        let last_time = state.last_delivery_times.entry((self.machine, receiver)).or_insert(now);
+        let last_time = state
+            .last_delivery_times
+            .entry((self.machine, receiver))
+            .or_insert(now);
         *last_time = (now + random.draw_duration(0..2)).max(*last_time);
         let mut delivery_time = *last_time;
         state.rules.retain(|rule| now < rule.end_time);
         let is_affected = |rule: &&LinkRule| {
             rule.senders.contains(&self.machine)
                 && rule.receivers.contains(&receiver)
-                && rule.message_type.is_none_or(|message_type| has_type(&message, message_type))
+                && rule
+                    .message_type
+                    .is_none_or(|message_type| has_type(&message, message_type))
         };
         for rule in state.rules.iter().filter(is_affected) {
             match rule.fault {
@@ -195,10 +264,21 @@ impl Network for Endpoint {
             }
         }
         state.message_count += 1;
-        if state.in_flight.first_key_value().is_none_or(|((first_time, _), _)| delivery_time < *first_time) {
+        if state
+            .in_flight
+            .first_key_value()
+            .is_none_or(|((first_time, _), _)| delivery_time < *first_time)
+        {
             self.network.first_message_changed.notify_one();
         }
-        state.in_flight.insert((delivery_time, state.message_count), Envelope { from: self.node_id, to, encoded });
+        state.in_flight.insert(
+            (delivery_time, state.message_count),
+            Envelope {
+                from: self.node_id,
+                to,
+                encoded,
+            },
+        );
     }
 
     fn set_members(&self, _members: &[&Member]) {}

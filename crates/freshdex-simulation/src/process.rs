@@ -35,8 +35,10 @@ pub struct Process {
 
 impl Process {
     pub(crate) fn new(machine: usize, random: &Random) -> Arc<Self> {
-        let environment =
-            SimulatedEnvironment::new(random.draw_value(0..u64::MAX), random.choose_element(&CLOCK_RATES));
+        let environment = SimulatedEnvironment::new(
+            random.draw_value(0..u64::MAX),
+            random.choose_element(&CLOCK_RATES),
+        );
         let span = tracing::error_span!(parent: None, "node", machine);
         let process = Self {
             machine,
@@ -54,7 +56,8 @@ impl Process {
     pub(crate) fn randomize_wall_clock(&self, random: &Random) {
         let limit_ms = random.choose_element(&[10, 20_000, 86_400_000]);
         let offset_ms = random.draw_value(-limit_ms..limit_ms);
-        self.environment.set_wall_clock_origin((WALL_CLOCK_ORIGIN_MICROS + offset_ms * 1000) as u64);
+        self.environment
+            .set_wall_clock_origin((WALL_CLOCK_ORIGIN_MICROS + offset_ms * 1000) as u64);
     }
 
     /// Moves the monotonic clock forward, which puts this node's timestamps ahead of the other nodes'.
@@ -66,7 +69,10 @@ impl Process {
     /// Returns whether a clock jump may have made a live lease look expired. That is outside the lease's assumption,
     /// so the store fails this process's lease PUTs meanwhile. Everything else must tolerate any clock.
     pub(crate) fn has_unreliable_lease_timer(&self) -> bool {
-        self.clock_jumps.lock().1.is_some_and(|jump_time| jump_time.elapsed() < LEASE_LIMIT)
+        self.clock_jumps
+            .lock()
+            .1
+            .is_some_and(|jump_time| jump_time.elapsed() < LEASE_LIMIT)
     }
 
     pub fn is_paused(&self) -> bool {
@@ -102,7 +108,10 @@ impl Process {
         F: Future<Output = T> + Send + 'static,
     {
         let (sender, receiver) = oneshot::channel();
-        self.spawn_task(Executor::Request, task.map(|result| drop(sender.send(result))).boxed());
+        self.spawn_task(
+            Executor::Request,
+            task.map(|result| drop(sender.send(result))).boxed(),
+        );
         receiver.map(Result::ok)
     }
 }
@@ -125,7 +134,11 @@ impl Environment for Process {
     }
 
     fn spawn_task(&self, executor: Executor, task: BoxFuture<'static, ()>) {
-        let task = if self.span.is_disabled() { task } else { task.instrument(self.span.clone()).boxed() };
+        let task = if self.span.is_disabled() {
+            task
+        } else {
+            task.instrument(self.span.clone()).boxed()
+        };
         self.environment.spawn_task(executor, task);
     }
 
@@ -137,7 +150,9 @@ impl Environment for Process {
         let environment = self.environment.clone();
         self.spawn_task(
             Executor::Control,
-            sleep_until(start_time).map(move |()| environment.spawn_job(pool, job)).boxed(),
+            sleep_until(start_time)
+                .map(move |()| environment.spawn_job(pool, job))
+                .boxed(),
         );
     }
 }

@@ -38,9 +38,13 @@ fn install_panic_hook() {
 }
 
 fn install_logger() {
-    let Ok(filter) = EnvFilter::try_from_env("FRESHDEX_SIMULATION_LOG") else { return };
+    let Ok(filter) = EnvFilter::try_from_env("FRESHDEX_SIMULATION_LOG") else {
+        return;
+    };
     let format_time: fn(&mut Writer<'_>) -> _ = |writer| match CURRENT_RUN.get() {
-        Some((seed, start_time)) => write!(writer, "{seed} {:8.3}", start_time.elapsed().as_secs_f64()),
+        Some((seed, start_time)) => {
+            write!(writer, "{seed} {:8.3}", start_time.elapsed().as_secs_f64())
+        }
         None => Ok(()),
     };
     tracing_subscriber::fmt()
@@ -59,12 +63,18 @@ pub fn run_simulation<T>(seed: u64, scenario: impl AsyncFnOnce(Random) -> Result
         install_logger();
     });
     let _run_guard = watch_run(seed);
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_time()
+        .start_paused(true)
+        .build()?;
     let result = catch_unwind(AssertUnwindSafe(move || {
         runtime.block_on(async {
             CURRENT_RUN.set(Some((seed, Instant::now())));
-            let result = tokio::time::timeout(VIRTUAL_TIME_LIMIT, scenario(Random::new(seed))).await;
-            result.map_err(|_| anyhow!("liveness: the run did not end within {VIRTUAL_TIME_LIMIT:?}"))?
+            let result =
+                tokio::time::timeout(VIRTUAL_TIME_LIMIT, scenario(Random::new(seed))).await;
+            result.map_err(|_| {
+                anyhow!("liveness: the run did not end within {VIRTUAL_TIME_LIMIT:?}")
+            })?
         })
     }));
     CURRENT_RUN.set(None);
@@ -75,7 +85,11 @@ pub fn run_simulation<T>(seed: u64, scenario: impl AsyncFnOnce(Random) -> Result
 }
 
 /// Calls `run_seed` for each of `seeds` on `thread_count` threads, until a call returns false.
-pub fn run_in_parallel(seeds: Range<u64>, thread_count: usize, run_seed: impl Fn(u64) -> bool + Sync) {
+pub fn run_in_parallel(
+    seeds: Range<u64>,
+    thread_count: usize,
+    run_seed: impl Fn(u64) -> bool + Sync,
+) {
     let remaining_seeds = Mutex::new(seeds);
     let take_seed = || remaining_seeds.lock().next();
     std::thread::scope(|scope| {

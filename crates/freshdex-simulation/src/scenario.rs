@@ -41,8 +41,14 @@ pub fn run_seed(seed: u64) -> Result<RunSummary> {
 }
 
 async fn run_scenario(random: Random, duplicates_wal_puts: bool) -> Result<RunSummary> {
-    let (start_time, node_count) = (Instant::now(), random.choose_element(&[1, 2, 2, 3, 3, 3, 4, 5]));
-    let (shard_count, standby_count) = (random.draw_value(1..=4), random.draw_value(0..node_count.min(3)) as u32);
+    let (start_time, node_count) = (
+        Instant::now(),
+        random.choose_element(&[1, 2, 2, 3, 3, 3, 4, 5]),
+    );
+    let (shard_count, standby_count) = (
+        random.draw_value(1..=4),
+        random.draw_value(0..node_count.min(3)) as u32,
+    );
     let config = NodeConfig {
         freeze_interval: Duration::from_millis(random.choose_element(&[400, 1500, 1500, 4000])),
         freeze_bytes: random.choose_element(&[FREEZE_BYTES, 64 << 20, 64 << 20]),
@@ -52,13 +58,27 @@ async fn run_scenario(random: Random, duplicates_wal_puts: bool) -> Result<RunSu
         duplicates_wal_puts,
         ..create_node_config()
     };
-    let duration = random.draw_duration(if random.draw_bool(0.1) { 12_000..24_000 } else { 2000..9000 });
-    tracing::info!(node_count, shard_count, standby_count, ?duration, ?config, "scenario");
+    let duration = random.draw_duration(if random.draw_bool(0.1) {
+        12_000..24_000
+    } else {
+        2000..9000
+    });
+    tracing::info!(
+        node_count,
+        shard_count,
+        standby_count,
+        ?duration,
+        ?config,
+        "scenario"
+    );
 
     let cluster = Cluster::start(random.clone(), config, node_count);
     let mut workload = Workload::create(cluster.clone(), shard_count, standby_count).await?;
     workload.large_write_probability = if random.draw_bool(0.03) { 0.3 } else { 0.0 };
-    let clients = workload.start_clients(random.draw_value(1..=3), random.choose_element(&[60, 250, 250, 800]));
+    let clients = workload.start_clients(
+        random.draw_value(1..=3),
+        random.choose_element(&[60, 250, 250, 800]),
+    );
     inject_faults(&workload, duration).await?;
     drop(clients);
     tracing::info!("faults have ended");
@@ -71,8 +91,14 @@ async fn run_scenario(random: Random, duplicates_wal_puts: bool) -> Result<RunSu
     let (mut counters, history) = (cluster.kill_all_nodes(), workload.history.lock());
     // CPU time is the one counter that the seed does not fix.
     counters.retain(|name, _| !name.contains("cpu"));
-    for (name, calls) in [("writes", history.summarize_writes()), ("reads", history.summarize_reads())] {
-        counters.insert(name, calls.iter().filter(|call| call.is_success).count() as u64);
+    for (name, calls) in [
+        ("writes", history.summarize_writes()),
+        ("reads", history.summarize_reads()),
+    ] {
+        counters.insert(
+            name,
+            calls.iter().filter(|call| call.is_success).count() as u64,
+        );
     }
     for write in &history.writes {
         let name = match write.get_error_kind() {
@@ -84,7 +110,10 @@ async fn run_scenario(random: Random, duplicates_wal_puts: bool) -> Result<RunSu
         *counters.entry(name).or_default() += 1;
     }
     counters.insert("virtual_seconds", start_time.elapsed().as_secs());
-    Ok(RunSummary { digest: cluster.network.get_digest(), counters })
+    Ok(RunSummary {
+        digest: cluster.network.get_digest(),
+        counters,
+    })
 }
 
 /// Checks that the cluster becomes green and that every node writes and reads.
@@ -102,12 +131,20 @@ async fn check_liveness(workload: &Workload) -> Result<()> {
         }
         Ok(())
     };
-    futures::future::try_join_all(cluster.list_gateways().into_iter().map(check_gateway)).await.map(drop)
+    futures::future::try_join_all(cluster.list_gateways().into_iter().map(check_gateway))
+        .await
+        .map(drop)
 }
 
 async fn resume_merges(cluster: &Cluster) -> Result<()> {
-    let request = cluster.choose_gateway().await.call_node(|node| async move { node.set_merges_paused(false).await });
-    request.await.context("the gateway was killed")?.context("liveness: cannot resume merges")
+    let request = cluster
+        .choose_gateway()
+        .await
+        .call_node(|node| async move { node.set_merges_paused(false).await });
+    request
+        .await
+        .context("the gateway was killed")?
+        .context("liveness: cannot resume merges")
 }
 
 /// Checks that an idle cluster keeps only seals, the end of each log, and the files of its manifests.
@@ -117,21 +154,40 @@ pub async fn check_garbage_collection(workload: &Workload) -> Result<()> {
     let cluster = &workload.cluster;
     resume_merges(cluster).await?;
     sleep(COLLECTION_TIMEOUT).await;
-    let indexes = cluster.choose_gateway().await.call_node(|node| async move { node.list_indexes().await });
+    let indexes = cluster
+        .choose_gateway()
+        .await
+        .call_node(|node| async move { node.list_indexes().await });
     let indexes = indexes.await.context("the gateway was killed")??;
     let (objects, mut segment_counts) = (cluster.store.list_objects(), BTreeMap::<_, usize>::new());
     for (path, content) in &objects {
-        let ["indexes", index_id, shard_id, rest @ ..] = &path.split('/').collect::<Vec<_>>()[..] else { continue };
-        ensure!(indexes.iter().any(|index| index.id.to_string() == *index_id), "leak: {path} is of a deleted index");
+        let ["indexes", index_id, shard_id, rest @ ..] = &path.split('/').collect::<Vec<_>>()[..]
+        else {
+            continue;
+        };
+        ensure!(
+            indexes
+                .iter()
+                .any(|index| index.id.to_string() == *index_id),
+            "leak: {path} is of a deleted index"
+        );
         match ObjectKind::classify_object(path, content.len()) {
             ObjectKind::Segment => {
                 let segment_count = segment_counts.entry((*index_id, *shard_id)).or_default();
                 *segment_count += 1;
-                ensure!(*segment_count <= MAX_SEGMENT_COUNT, "leak: {path} is one of too many WAL segments");
+                ensure!(
+                    *segment_count <= MAX_SEGMENT_COUNT,
+                    "leak: {path} is one of too many WAL segments"
+                );
             }
             ObjectKind::TableFile => {
-                let manifest = String::from_utf8_lossy(&objects[&format!("indexes/{index_id}/{shard_id}/manifest")]);
-                ensure!(manifest.contains(&format!("\"{}\"", rest[1])), "leak: {path} is in no manifest");
+                let manifest = String::from_utf8_lossy(
+                    &objects[&format!("indexes/{index_id}/{shard_id}/manifest")],
+                );
+                ensure!(
+                    manifest.contains(&format!("\"{}\"", rest[1])),
+                    "leak: {path} is in no manifest"
+                );
             }
             _ => {}
         }

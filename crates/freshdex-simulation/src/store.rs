@@ -14,8 +14,9 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    Result,
 };
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -73,7 +74,9 @@ impl StoreRequest {
     /// Returns whether the request claims a manifest, reads or seals a log, or checks the claim afterward.
     pub fn is_takeover_step(&self) -> bool {
         let is_segment_read = (self.method, self.object_kind) == (Method::Get, ObjectKind::Segment);
-        self.is_control && (is_segment_read || matches!(self.object_kind, ObjectKind::Manifest | ObjectKind::Seal))
+        self.is_control
+            && (is_segment_read
+                || matches!(self.object_kind, ObjectKind::Manifest | ObjectKind::Seal))
     }
 }
 
@@ -115,11 +118,23 @@ pub struct SimulatedStore {
 
 impl SimulatedStore {
     pub(crate) fn new(random: Random) -> Arc<Self> {
-        Arc::new(Self { random, bucket: Mutex::default(), rules: Mutex::default() })
+        Arc::new(Self {
+            random,
+            bucket: Mutex::default(),
+            rules: Mutex::default(),
+        })
     }
 
-    pub(crate) fn create_client(self: &Arc<Self>, process: Arc<Process>, is_control: bool) -> Arc<dyn ObjectStore> {
-        Arc::new(Client { store: self.clone(), process, is_control })
+    pub(crate) fn create_client(
+        self: &Arc<Self>,
+        process: Arc<Process>,
+        is_control: bool,
+    ) -> Arc<dyn ObjectStore> {
+        Arc::new(Client {
+            store: self.clone(),
+            process,
+            is_control,
+        })
     }
 
     /// For `duration`, lets `select_fault` choose a fault for each request that no earlier rule has chosen one for.
@@ -128,7 +143,9 @@ impl SimulatedStore {
         duration: Duration,
         select_fault: impl FnMut(&StoreRequest) -> Option<StoreFault> + Send + 'static,
     ) {
-        self.rules.lock().push((Instant::now() + duration, Box::new(select_fault)));
+        self.rules
+            .lock()
+            .push((Instant::now() + duration, Box::new(select_fault)));
     }
 
     pub(crate) fn clear_rules(&self) {
@@ -152,7 +169,9 @@ impl SimulatedStore {
     fn select_fault(&self, request: &StoreRequest) -> Option<(StoreFault, Instant)> {
         let (mut rules, now) = (self.rules.lock(), Instant::now());
         rules.retain(|(end_time, _)| now < *end_time);
-        rules.iter_mut().find_map(|(end_time, select_fault)| Some((select_fault(request)?, *end_time)))
+        rules
+            .iter_mut()
+            .find_map(|(end_time, select_fault)| Some((select_fault(request)?, *end_time)))
     }
 }
 
@@ -160,9 +179,15 @@ impl Bucket {
     fn put_object(&mut self, path: String, content: Bytes, mode: PutMode) -> Result<PutResult> {
         let current_e_tag = self.objects.get(&path).map(compute_e_tag);
         match mode {
-            PutMode::Create if current_e_tag.is_some() => Err(Error::AlreadyExists { path, source: "412".into() }),
+            PutMode::Create if current_e_tag.is_some() => Err(Error::AlreadyExists {
+                path,
+                source: "412".into(),
+            }),
             PutMode::Update(expected) if expected.e_tag != current_e_tag => {
-                Err(Error::Precondition { path, source: "412".into() })
+                Err(Error::Precondition {
+                    path,
+                    source: "412".into(),
+                })
             }
             _ => {
                 if ObjectKind::classify_object(&path, content.len()) == ObjectKind::Segment {
@@ -170,14 +195,23 @@ impl Bucket {
                 }
                 let e_tag = Some(compute_e_tag(&content));
                 self.objects.insert(path, content);
-                Ok(PutResult { e_tag, version: None, extensions: Default::default() })
+                Ok(PutResult {
+                    e_tag,
+                    version: None,
+                    extensions: Default::default(),
+                })
             }
         }
     }
 
     fn list_prefix(&self, prefix: &str) -> Vec<ObjectMeta> {
-        let objects = self.objects.range(prefix.to_owned()..).take_while(|(path, _)| path.starts_with(prefix));
-        objects.map(|(path, content)| describe_object(Path::from(path.as_str()), content, None)).collect()
+        let objects = self
+            .objects
+            .range(prefix.to_owned()..)
+            .take_while(|(path, _)| path.starts_with(prefix));
+        objects
+            .map(|(path, content)| describe_object(Path::from(path.as_str()), content, None))
+            .collect()
     }
 }
 
@@ -186,15 +220,27 @@ fn compute_e_tag(content: &Bytes) -> String {
 }
 
 fn describe_object(location: Path, content: &Bytes, e_tag: Option<String>) -> ObjectMeta {
-    ObjectMeta { location, last_modified: Default::default(), size: content.len() as u64, e_tag, version: None }
+    ObjectMeta {
+        location,
+        last_modified: Default::default(),
+        size: content.len() as u64,
+        e_tag,
+        version: None,
+    }
 }
 
 fn create_failure() -> Error {
-    Error::Generic { store: "simulated", source: "injected failure".into() }
+    Error::Generic {
+        store: "simulated",
+        source: "injected failure".into(),
+    }
 }
 
 fn create_unsupported_error(operation: &str) -> Error {
-    Error::NotImplemented { operation: operation.to_owned(), implementer: "SimulatedStore".to_owned() }
+    Error::NotImplemented {
+        operation: operation.to_owned(),
+        implementer: "SimulatedStore".to_owned(),
+    }
 }
 
 /// One process's connections.
@@ -213,14 +259,29 @@ impl Client {
         (path, size_bytes): (String, usize),
         apply_request: impl FnOnce(&mut Bucket, String) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let Self { store, process, is_control } = self;
+        let Self {
+            store,
+            process,
+            is_control,
+        } = self;
         let object_kind = ObjectKind::classify_object(&path, size_bytes);
-        let request = StoreRequest { machine: process.machine, is_control, method, object_kind };
-        let latency = store.random.draw_duration(if method == Method::Put { 20..80 } else { 10..30 });
+        let request = StoreRequest {
+            machine: process.machine,
+            is_control,
+            method,
+            object_kind,
+        };
+        let latency = store.random.draw_duration(if method == Method::Put {
+            20..80
+        } else {
+            10..30
+        });
         let mut reply_delay = store.random.draw_duration(0..latency.as_millis() as u64);
         let mut apply_time = Instant::now() + latency - reply_delay;
         let (mut fault, rule_end_time) = store.select_fault(&request).unzip();
-        if (method, object_kind) == (Method::Put, ObjectKind::Lease) && process.has_unreliable_lease_timer() {
+        if (method, object_kind) == (Method::Put, ObjectKind::Lease)
+            && process.has_unreliable_lease_timer()
+        {
             fault = Some(StoreFault::Fail);
         }
         tracing::debug!(?method, path, size_bytes, ?fault);
@@ -228,14 +289,20 @@ impl Client {
             Some(StoreFault::Discard) => std::future::pending().await,
             Some(StoreFault::Fail | StoreFault::Conflict) => {
                 sleep(latency).await;
-                let is_conflict = matches!(fault, Some(StoreFault::Conflict)) && method == Method::Put;
+                let is_conflict =
+                    matches!(fault, Some(StoreFault::Conflict)) && method == Method::Put;
                 return Err(if is_conflict {
-                    Error::AlreadyExists { path, source: "409".into() }
+                    Error::AlreadyExists {
+                        path,
+                        source: "409".into(),
+                    }
                 } else {
                     create_failure()
                 });
             }
-            Some(StoreFault::FailAndApplyLate(delay) | StoreFault::DelayRequest(delay)) => apply_time += delay,
+            Some(StoreFault::FailAndApplyLate(delay) | StoreFault::DelayRequest(delay)) => {
+                apply_time += delay
+            }
             Some(StoreFault::DelayReply(delay)) => reply_delay += delay,
             Some(StoreFault::Hold) => apply_time = rule_end_time.unwrap_or(apply_time) + latency,
             Some(StoreFault::PauseSender(duration)) => process.pause_process(duration),
@@ -246,7 +313,10 @@ impl Client {
             sleep_until(apply_time).await;
             drop(sender.send(apply_request(&mut store.bucket.lock(), path)));
         });
-        if matches!(fault, Some(StoreFault::LoseReply | StoreFault::FailAndApplyLate(_))) {
+        if matches!(
+            fault,
+            Some(StoreFault::LoseReply | StoreFault::FailAndApplyLate(_))
+        ) {
             sleep(latency).await;
             return Err(create_failure());
         }
@@ -254,27 +324,50 @@ impl Client {
         receiver.await.unwrap_or_else(|_| Err(create_failure()))
     }
 
-    fn list_prefix(&self, prefix: Option<&Path>) -> impl Future<Output = Result<Vec<ObjectMeta>>> + use<> {
+    fn list_prefix(
+        &self,
+        prefix: Option<&Path>,
+    ) -> impl Future<Output = Result<Vec<ObjectMeta>>> + use<> {
         let prefix = prefix.map_or(String::new(), |prefix| format!("{prefix}/"));
-        self.clone().send_request(Method::List, (prefix, 0), |bucket, prefix| Ok(bucket.list_prefix(&prefix)))
+        self.clone()
+            .send_request(Method::List, (prefix, 0), |bucket, prefix| {
+                Ok(bucket.list_prefix(&prefix))
+            })
     }
 }
 
 #[async_trait]
 impl ObjectStore for Client {
-    async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+    async fn put_opts(
+        &self,
+        location: &Path,
+        payload: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
         let (content, path) = (Bytes::from(payload), location.as_ref().to_owned());
         let target = (path, content.len());
         self.clone()
-            .send_request(Method::Put, target, |bucket, path| bucket.put_object(path, content, options.mode))
+            .send_request(Method::Put, target, |bucket, path| {
+                bucket.put_object(path, content, options.mode)
+            })
             .await
     }
 
     async fn get_opts(&self, location: &Path, _options: GetOptions) -> Result<GetResult> {
         let find_object = |bucket: &mut Bucket, path: String| {
-            bucket.objects.get(&path).cloned().ok_or_else(|| Error::NotFound { path, source: "404".into() })
+            bucket
+                .objects
+                .get(&path)
+                .cloned()
+                .ok_or_else(|| Error::NotFound {
+                    path,
+                    source: "404".into(),
+                })
         };
-        let content = self.clone().send_request(Method::Get, (location.as_ref().to_owned(), 0), find_object).await?;
+        let content = self
+            .clone()
+            .send_request(Method::Get, (location.as_ref().to_owned(), 0), find_object)
+            .await?;
         Ok(GetResult {
             meta: describe_object(location.clone(), &content, Some(compute_e_tag(&content))),
             range: 0..content.len() as u64,
@@ -284,35 +377,58 @@ impl ObjectStore for Client {
         })
     }
 
-    fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+    fn delete_stream(
+        &self,
+        locations: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
         let client = self.clone();
         let delete_objects = async move {
             let locations: Vec<_> = locations.collect().await;
             let paths: Vec<_> = locations.iter().flatten().map(Path::to_string).collect();
             let target = (paths.first().cloned().unwrap_or_default(), 0);
             let remove_objects = move |bucket: &mut Bucket, _| {
-                paths.iter().for_each(|path| drop(bucket.objects.remove(path)));
+                paths
+                    .iter()
+                    .for_each(|path| drop(bucket.objects.remove(path)));
                 Ok(stream::iter(locations))
             };
-            client.send_request(Method::Delete, target, remove_objects).await
+            client
+                .send_request(Method::Delete, target, remove_objects)
+                .await
         };
         delete_objects.try_flatten_stream().boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        self.list_prefix(prefix).map_ok(|objects| stream::iter(objects).map(Ok)).try_flatten_stream().boxed()
+        self.list_prefix(prefix)
+            .map_ok(|objects| stream::iter(objects).map(Ok))
+            .try_flatten_stream()
+            .boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
         let depth = prefix.map_or(0, |prefix| prefix.parts().count()) + 1;
-        let (objects, nested): (Vec<_>, Vec<_>) =
-            self.list_prefix(prefix).await?.into_iter().partition(|object| object.location.parts().count() == depth);
-        let directories: BTreeSet<Path> =
-            nested.iter().map(|object| object.location.parts().take(depth).collect()).collect();
-        Ok(ListResult { common_prefixes: directories.into_iter().collect(), objects, extensions: Default::default() })
+        let (objects, nested): (Vec<_>, Vec<_>) = self
+            .list_prefix(prefix)
+            .await?
+            .into_iter()
+            .partition(|object| object.location.parts().count() == depth);
+        let directories: BTreeSet<Path> = nested
+            .iter()
+            .map(|object| object.location.parts().take(depth).collect())
+            .collect();
+        Ok(ListResult {
+            common_prefixes: directories.into_iter().collect(),
+            objects,
+            extensions: Default::default(),
+        })
     }
 
-    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
         Err(create_unsupported_error("put_multipart_opts"))
     }
 
@@ -323,7 +439,11 @@ impl ObjectStore for Client {
 
 impl fmt::Debug for Client {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "simulated store of machine {}", self.process.machine)
+        write!(
+            formatter,
+            "simulated store of machine {}",
+            self.process.machine
+        )
     }
 }
 

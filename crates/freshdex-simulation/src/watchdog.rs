@@ -15,7 +15,10 @@ const REAL_TIME_LIMIT: Duration = Duration::from_secs(120);
 const BASE_MEMORY_LIMIT_MIB: usize = 1024;
 const MEMORY_LIMIT_PER_RUN_MIB: usize = 128;
 
-static WATCHDOG: Mutex<Watchdog> = Mutex::new(Watchdog { runs: Vec::new(), peak_run_count: 0 });
+static WATCHDOG: Mutex<Watchdog> = Mutex::new(Watchdog {
+    runs: Vec::new(),
+    peak_run_count: 0,
+});
 
 #[derive(Default)]
 struct Watchdog {
@@ -44,7 +47,10 @@ pub(crate) fn watch_run(seed: u64) -> RunGuard {
 
 impl Drop for RunGuard {
     fn drop(&mut self) {
-        WATCHDOG.lock().runs.retain(|run| run.thread_id != thread::current().id());
+        WATCHDOG
+            .lock()
+            .runs
+            .retain(|run| run.thread_id != thread::current().id());
     }
 }
 
@@ -62,22 +68,39 @@ fn run_watchdog() {
 
 fn read_resident_mib() -> Option<usize> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let size_kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?.split_whitespace().next()?;
+    let size_kib = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmRSS:"))?
+        .split_whitespace()
+        .next()?;
     Some(size_kib.parse::<usize>().ok()? >> 10)
 }
 
 impl Watchdog {
     fn add_run(&mut self, seed: u64) {
-        self.runs.push(Run { thread_id: thread::current().id(), seed, real_time: Duration::ZERO });
+        self.runs.push(Run {
+            thread_id: thread::current().id(),
+            seed,
+            real_time: Duration::ZERO,
+        });
         self.peak_run_count = self.peak_run_count.max(self.runs.len());
     }
 
     /// Adds `elapsed` to each run. Memory is not known per run, so the message names the oldest and lists the others.
     fn find_violation(&mut self, elapsed: Duration, resident_mib: usize) -> Option<String> {
-        self.runs.iter_mut().for_each(|run| run.real_time += elapsed);
-        let (Run { seed, real_time, .. }, other_runs) = self.runs.split_first()?;
+        self.runs
+            .iter_mut()
+            .for_each(|run| run.real_time += elapsed);
+        let (
+            Run {
+                seed, real_time, ..
+            },
+            other_runs,
+        ) = self.runs.split_first()?;
         if *real_time > REAL_TIME_LIMIT {
-            return Some(format!("seed {seed}: watchdog: the run did not end within {REAL_TIME_LIMIT:?} of real time"));
+            return Some(format!(
+                "seed {seed}: watchdog: the run did not end within {REAL_TIME_LIMIT:?} of real time"
+            ));
         }
         let limit_mib = BASE_MEMORY_LIMIT_MIB + MEMORY_LIMIT_PER_RUN_MIB * self.peak_run_count;
         (resident_mib > limit_mib).then(|| {
@@ -95,10 +118,21 @@ mod tests {
     fn violation_names_oldest_run_above_either_limit() {
         let mut watchdog = Watchdog::default();
         watchdog.add_run(7);
-        assert_eq!(watchdog.find_violation(REAL_TIME_LIMIT, read_resident_mib().unwrap()), None);
+        assert_eq!(
+            watchdog.find_violation(REAL_TIME_LIMIT, read_resident_mib().unwrap()),
+            None
+        );
         watchdog.add_run(8);
         let message = watchdog.find_violation(Duration::ZERO, 2000).unwrap();
-        assert_eq!(message, "seed 7: watchdog: 2000 MiB exceed 1280 MiB; also running: [8]");
-        assert!(watchdog.find_violation(CHECK_INTERVAL, 0).unwrap().starts_with("seed 7: watchdog: the run did not"));
+        assert_eq!(
+            message,
+            "seed 7: watchdog: 2000 MiB exceed 1280 MiB; also running: [8]"
+        );
+        assert!(
+            watchdog
+                .find_violation(CHECK_INTERVAL, 0)
+                .unwrap()
+                .starts_with("seed 7: watchdog: the run did not")
+        );
     }
 }

@@ -30,13 +30,24 @@ pub struct Workload {
 
 impl Workload {
     /// Creates the index, once the cluster is green.
-    pub async fn create(cluster: Arc<Cluster>, shard_count: u32, standby_count: u32) -> Result<Self> {
+    pub async fn create(
+        cluster: Arc<Cluster>,
+        shard_count: u32,
+        standby_count: u32,
+    ) -> Result<Self> {
         cluster.wait_until_green().await?;
         let definition = create_definition("listings", shard_count, standby_count);
-        let creation =
-            cluster.choose_gateway().await.call_node(|node| async move { node.create_index(definition).await });
+        let creation = cluster
+            .choose_gateway()
+            .await
+            .call_node(|node| async move { node.create_index(definition).await });
         let index = creation.await.context("the gateway was killed")??;
-        Ok(Self { cluster, index, history: Arc::default(), large_write_probability: 0.0 })
+        Ok(Self {
+            cluster,
+            index,
+            history: Arc::default(),
+            large_write_probability: 0.0,
+        })
     }
 
     /// Starts a random write. The result tells whether it was acknowledged.
@@ -47,13 +58,25 @@ impl Workload {
         if self.cluster.random.draw_bool(self.large_write_probability) {
             request.inflate_batch(definition);
         }
-        let (operations, machine, start) =
-            (request.encode_batch(definition), gateway.process.machine, history.record_event());
+        let (operations, machine, start) = (
+            request.encode_batch(definition),
+            gateway.process.machine,
+            history.record_event(),
+        );
         tracing::debug!(write_id, machine, shards = ?request.parts.keys(), "write started");
-        history.writes.push(Call { request, machine, start, response: None });
+        history.writes.push(Call {
+            request,
+            machine,
+            start,
+            response: None,
+        });
         let (history, name) = (self.history.clone(), definition.name.clone());
         let call = gateway.call_node(move |node| async move {
-            let response = async { node.write_batch(&node.find_index(&name).await?, operations).await }.await;
+            let response = async {
+                node.write_batch(&node.find_index(&name).await?, operations)
+                    .await
+            }
+            .await;
             tracing::debug!(write_id, error = ?response.as_ref().err(), "write ended");
             let (mut history, is_success) = (history.lock(), response.is_ok());
             history.writes[write_id].response = Some((history.record_event(), response));
@@ -67,11 +90,24 @@ impl Workload {
         self.send_read_of_kind(gateway, ReadKind::generate_read(&self.cluster.random))
     }
 
-    fn send_read_of_kind(&self, gateway: &NodeHandle, kind: ReadKind) -> impl Future<Output = bool> + use<> {
+    fn send_read_of_kind(
+        &self,
+        gateway: &NodeHandle,
+        kind: ReadKind,
+    ) -> impl Future<Output = bool> + use<> {
         let mut history = self.history.lock();
-        let (read_id, machine, start) = (history.reads.len(), gateway.process.machine, history.record_event());
+        let (read_id, machine, start) = (
+            history.reads.len(),
+            gateway.process.machine,
+            history.record_event(),
+        );
         tracing::debug!(read_id, machine, "read started");
-        history.reads.push(Call { request: kind, machine, start, response: None });
+        history.reads.push(Call {
+            request: kind,
+            machine,
+            start,
+            response: None,
+        });
         let (history, name) = (self.history.clone(), self.index.definition.name.clone());
         let call = gateway.call_node(move |node| async move {
             let response = execute_read(&node, &name, kind).await;
@@ -93,10 +129,18 @@ impl Workload {
                 loop {
                     sleep(cluster.random.draw_duration(1..max_delay_ms)).await;
                     if !is_writer
-                        || timeout(CLIENT_TIMEOUT, workload.send_write(&cluster.choose_gateway().await)).await
+                        || timeout(
+                            CLIENT_TIMEOUT,
+                            workload.send_write(&cluster.choose_gateway().await),
+                        )
+                        .await
                             == Ok(true)
                     {
-                        let _ = timeout(CLIENT_TIMEOUT / 4, workload.send_read(&cluster.choose_gateway().await)).await;
+                        let _ = timeout(
+                            CLIENT_TIMEOUT / 4,
+                            workload.send_read(&cluster.choose_gateway().await),
+                        )
+                        .await;
                     }
                 }
             });
@@ -114,24 +158,57 @@ impl Workload {
         }
         cluster.wait_until_green().await?;
         let gateway = cluster.choose_gateway().await;
-        for kind in [ReadKind::Keys, ReadKind::Filter(0), ReadKind::Keyword(0), ReadKind::ExactVector] {
-            ensure!(self.send_read_of_kind(&gateway, kind).await, "liveness: a read failed after the final restart");
+        for kind in [
+            ReadKind::Keys,
+            ReadKind::Filter(0),
+            ReadKind::Keyword(0),
+            ReadKind::ExactVector,
+        ] {
+            ensure!(
+                self.send_read_of_kind(&gateway, kind).await,
+                "liveness: a read failed after the final restart"
+            );
         }
         let receipt_keys: Vec<_> = (self.history.lock().writes.iter())
-            .flat_map(|write| write.request.parts.values().map(|part| part.receipt_key.clone()))
+            .flat_map(|write| {
+                write
+                    .request
+                    .parts
+                    .values()
+                    .map(|part| part.receipt_key.clone())
+            })
             .collect();
         let index = self.index.clone();
-        let receipts = gateway.call_node(|node| async move { read_keys(&node, &index, receipt_keys).await });
+        let receipts =
+            gateway.call_node(|node| async move { read_keys(&node, &index, receipt_keys).await });
         let receipts = receipts.await.context("the gateway was killed")??;
-        check_history(&self.index.definition, &self.history.lock(), &receipts, &cluster.store.list_stored_segments())
+        check_history(
+            &self.index.definition,
+            &self.history.lock(),
+            &receipts,
+            &cluster.store.list_stored_segments(),
+        )
     }
 }
 
-pub(crate) async fn read_keys(node: &Node, index: &Index, keys: Vec<String>) -> Result<Vec<Document>, Error> {
-    Ok(node.get_documents(index, keys, Default::default()).await?.into_iter().flatten().collect())
+pub(crate) async fn read_keys(
+    node: &Node,
+    index: &Index,
+    keys: Vec<String>,
+) -> Result<Vec<Document>, Error> {
+    Ok(node
+        .get_documents(index, keys, Default::default())
+        .await?
+        .into_iter()
+        .flatten()
+        .collect())
 }
 
-async fn execute_read(node: &Node, index_name: &str, kind: ReadKind) -> Result<Vec<Document>, Error> {
+async fn execute_read(
+    node: &Node,
+    index_name: &str,
+    kind: ReadKind,
+) -> Result<Vec<Document>, Error> {
     let index = node.find_index(index_name).await?;
     let Some(request) = kind.create_search(&index.definition) else {
         return read_keys(node, &index, ReadKind::list_keys(&index.definition)).await;
@@ -139,7 +216,10 @@ async fn execute_read(node: &Node, index_name: &str, kind: ReadKind) -> Result<V
     let response = node.search(&index, request).await?;
     let (match_count, hit_count) = (response.match_count, response.hits.len() as u64);
     if match_count != hit_count {
-        return Err(Error::new(ErrorKind::Internal, format!("match_count is {match_count} for {hit_count} hits")));
+        return Err(Error::new(
+            ErrorKind::Internal,
+            format!("match_count is {match_count} for {hit_count} hits"),
+        ));
     }
     Ok(response.hits.into_iter().map(|hit| hit.document).collect())
 }

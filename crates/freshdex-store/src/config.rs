@@ -14,7 +14,12 @@ pub const DEFAULT_BUCKET: &str = "freshdex";
 #[derive(Clone, Debug, clap::Args)]
 pub struct StoreArgs {
     /// Address to serve the S3 API on
-    #[arg(long, env = "FRESHDEX_STORE_LISTEN", value_name = "ADDR", default_value = "127.0.0.1:9000")]
+    #[arg(
+        long,
+        env = "FRESHDEX_STORE_LISTEN",
+        value_name = "ADDR",
+        default_value = "127.0.0.1:9000"
+    )]
     pub listen: SocketAddr,
 
     /// Directory for the objects; created if it is absent
@@ -22,7 +27,12 @@ pub struct StoreArgs {
     pub data_dir: PathBuf,
 
     /// Bucket to serve; repeat the flag for several
-    #[arg(long = "bucket", env = "FRESHDEX_STORE_BUCKET", value_name = "NAME", value_delimiter = ',')]
+    #[arg(
+        long = "bucket",
+        env = "FRESHDEX_STORE_BUCKET",
+        value_name = "NAME",
+        value_delimiter = ','
+    )]
     #[arg(default_value = DEFAULT_BUCKET)]
     pub buckets: Vec<String>,
 
@@ -64,7 +74,11 @@ impl Credentials {
             std::env::var(name)
                 .ok()
                 .filter(|value| !value.is_empty())
-                .with_context(|| format!("{name} is not set: the store needs the keys that its clients sign with"))
+                .with_context(|| {
+                    format!(
+                        "{name} is not set: the store needs the keys that its clients sign with"
+                    )
+                })
         };
         Ok(Self {
             access_key_id: read_variable("AWS_ACCESS_KEY_ID")?,

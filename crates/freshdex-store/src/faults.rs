@@ -24,43 +24,93 @@ const COMMIT_MARGIN: Duration = Duration::from_millis(15);
 #[command(next_help_heading = "Latency and faults", about = None, long_about = None)]
 pub struct Faults {
     /// Total latency of each write (PUT, multipart, DELETE), uniform in this range
-    #[arg(long, env = "FRESHDEX_PUT_LATENCY", value_name = "MIN..MAX", default_value = "20ms..80ms")]
+    #[arg(
+        long,
+        env = "FRESHDEX_PUT_LATENCY",
+        value_name = "MIN..MAX",
+        default_value = "20ms..80ms"
+    )]
     pub put_latency: DurationRange,
 
     /// Time to the first byte of each read (GET, HEAD, LIST), uniform in this range
-    #[arg(long, env = "FRESHDEX_GET_LATENCY", value_name = "MIN..MAX", default_value = "10ms..30ms")]
+    #[arg(
+        long,
+        env = "FRESHDEX_GET_LATENCY",
+        value_name = "MIN..MAX",
+        default_value = "10ms..30ms"
+    )]
     pub get_latency: DurationRange,
 
     /// Fraction of writes that take --slow-put-latency instead of --put-latency
-    #[arg(long, env = "FRESHDEX_SLOW_PUT_FRACTION", value_name = "FRACTION", default_value = "0")]
+    #[arg(
+        long,
+        env = "FRESHDEX_SLOW_PUT_FRACTION",
+        value_name = "FRACTION",
+        default_value = "0"
+    )]
     pub slow_put_fraction: Fraction,
 
     /// Total latency of a slow write
-    #[arg(long, env = "FRESHDEX_SLOW_PUT_LATENCY", value_name = "MIN..MAX", default_value = "500ms..2s")]
+    #[arg(
+        long,
+        env = "FRESHDEX_SLOW_PUT_LATENCY",
+        value_name = "MIN..MAX",
+        default_value = "500ms..2s"
+    )]
     pub slow_put_latency: DurationRange,
 
     /// Fraction of requests that return 500 InternalError and have no effect
-    #[arg(long, env = "FRESHDEX_ERROR_500_FRACTION", value_name = "FRACTION", default_value = "0")]
+    #[arg(
+        long,
+        env = "FRESHDEX_ERROR_500_FRACTION",
+        value_name = "FRACTION",
+        default_value = "0"
+    )]
     pub error_500_fraction: Fraction,
 
     /// Fraction of requests that return 503 SlowDown and have no effect
-    #[arg(long, env = "FRESHDEX_ERROR_503_FRACTION", value_name = "FRACTION", default_value = "0")]
+    #[arg(
+        long,
+        env = "FRESHDEX_ERROR_503_FRACTION",
+        value_name = "FRACTION",
+        default_value = "0"
+    )]
     pub error_503_fraction: Fraction,
 
     /// Fraction of writes that commit, after which the connection closes without a reply
-    #[arg(long, env = "FRESHDEX_LOST_REPLY_FRACTION", value_name = "FRACTION", default_value = "0")]
+    #[arg(
+        long,
+        env = "FRESHDEX_LOST_REPLY_FRACTION",
+        value_name = "FRACTION",
+        default_value = "0"
+    )]
     pub lost_reply_fraction: Fraction,
 
     /// Fraction of writes whose connection closes without a reply, and that commit --late-put-delay afterward
-    #[arg(long, env = "FRESHDEX_LATE_PUT_FRACTION", value_name = "FRACTION", default_value = "0")]
+    #[arg(
+        long,
+        env = "FRESHDEX_LATE_PUT_FRACTION",
+        value_name = "FRACTION",
+        default_value = "0"
+    )]
     pub late_put_fraction: Fraction,
 
     /// Time from the closed connection to the commit of a late write
-    #[arg(long, env = "FRESHDEX_LATE_PUT_DELAY", value_name = "MIN..MAX", default_value = "500ms..5s")]
+    #[arg(
+        long,
+        env = "FRESHDEX_LATE_PUT_DELAY",
+        value_name = "MIN..MAX",
+        default_value = "500ms..5s"
+    )]
     pub late_put_delay: DurationRange,
 
     /// How every new S3 request fails
-    #[arg(long, env = "FRESHDEX_OUTAGE", value_name = "MODE", default_value = "none")]
+    #[arg(
+        long,
+        env = "FRESHDEX_OUTAGE",
+        value_name = "MODE",
+        default_value = "none"
+    )]
     pub outage: Outage,
 }
 
@@ -88,7 +138,10 @@ impl TryFrom<f64> for Fraction {
     type Error = anyhow::Error;
 
     fn try_from(value: f64) -> anyhow::Result<Self> {
-        ensure!((0.0..=1.0).contains(&value), "fraction {value} is not between 0 and 1");
+        ensure!(
+            (0.0..=1.0).contains(&value),
+            "fraction {value} is not between 0 and 1"
+        );
         Ok(Self(value))
     }
 }
@@ -120,20 +173,32 @@ impl FromStr for DurationRange {
 
     fn from_str(text: &str) -> anyhow::Result<Self> {
         let parse_bound = |bound: &str| {
-            humantime::parse_duration(bound.trim())
-                .with_context(|| format!("{text:?} is neither a duration such as 50ms nor a range such as 20ms..80ms"))
+            humantime::parse_duration(bound.trim()).with_context(|| {
+                format!(
+                    "{text:?} is neither a duration such as 50ms nor a range such as 20ms..80ms"
+                )
+            })
         };
         let (min, max) = text.split_once("..").unwrap_or((text, text));
         let (min, max) = (parse_bound(min)?, parse_bound(max)?);
         ensure!(min <= max, "the minimum of {text:?} exceeds its maximum");
-        ensure!(max <= MAX_DELAY, "{text:?} exceeds the limit of {}", humantime::format_duration(MAX_DELAY));
+        ensure!(
+            max <= MAX_DELAY,
+            "{text:?} exceeds the limit of {}",
+            humantime::format_duration(MAX_DELAY)
+        );
         Ok(Self { min, max })
     }
 }
 
 impl fmt::Display for DurationRange {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}..{}", humantime::format_duration(self.min), humantime::format_duration(self.max))
+        write!(
+            formatter,
+            "{}..{}",
+            humantime::format_duration(self.min),
+            humantime::format_duration(self.max)
+        )
     }
 }
 
@@ -175,12 +240,18 @@ pub(crate) struct Schedule {
 impl Faults {
     /// Returns a copy in which the fields of the JSON object `overrides` replace those of `self`.
     pub(crate) fn apply_overrides(&self, overrides: &[u8]) -> serde_json::Result<Self> {
-        let mut fields: serde_json::Map<_, _> = serde_json::from_value(serde_json::to_value(self)?)?;
+        let mut fields: serde_json::Map<_, _> =
+            serde_json::from_value(serde_json::to_value(self)?)?;
         fields.append(&mut serde_json::from_slice(overrides)?);
         serde_json::from_value(fields.into())
     }
 
-    pub(crate) fn draw_schedule(&self, is_write: bool, start_time: Instant, rng: &mut impl Rng) -> Schedule {
+    pub(crate) fn draw_schedule(
+        &self,
+        is_write: bool,
+        start_time: Instant,
+        rng: &mut impl Rng,
+    ) -> Schedule {
         let candidates = [
             (Fault::Error500, self.error_500_fraction, true),
             (Fault::Error503, self.error_503_fraction, true),
@@ -206,7 +277,11 @@ impl Faults {
             Some(Fault::LatePut) => latency + self.late_put_delay.draw_duration(rng),
             _ => latency.saturating_sub(COMMIT_MARGIN).mul_f64(rng.random()),
         };
-        Schedule { fault, effect_time: start_time + effect_delay, reply_time: start_time + latency }
+        Schedule {
+            fault,
+            effect_time: start_time + effect_delay,
+            reply_time: start_time + latency,
+        }
     }
 }
 
@@ -217,7 +292,8 @@ pub(crate) async fn sleep_precisely_until(deadline: Instant) {
         tokio::time::sleep_until((deadline - TIMER_RESOLUTION).into()).await;
     }
     if deadline > Instant::now() {
-        let sleep_remainder = move || std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+        let sleep_remainder =
+            move || std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
         // The task fails only when the runtime shuts down.
         let _ = tokio::task::spawn_blocking(sleep_remainder).await;
     }
@@ -232,7 +308,8 @@ mod tests {
 
     #[test]
     fn schedules_follow_the_configured_ranges_and_fractions() {
-        let overrides = br#"{"put_latency": "20ms..80ms", "slow_put_fraction": 0.1, "slow_put_latency": "1s"}"#;
+        let overrides =
+            br#"{"put_latency": "20ms..80ms", "slow_put_fraction": 0.1, "slow_put_latency": "1s"}"#;
         let faults = Faults::default().apply_overrides(overrides).unwrap();
         let (mut rng, start_time) = (StdRng::seed_from_u64(1), Instant::now());
         let mut slow_count = 0;
@@ -246,17 +323,32 @@ mod tests {
             } else {
                 assert!((20..=80).contains(&latency_ms));
             }
-            assert_eq!(faults.draw_schedule(false, start_time, &mut rng).reply_time, start_time);
+            assert_eq!(
+                faults.draw_schedule(false, start_time, &mut rng).reply_time,
+                start_time
+            );
         }
-        assert!((900..1100).contains(&slow_count), "slow_count is {slow_count}");
+        assert!(
+            (900..1100).contains(&slow_count),
+            "slow_count is {slow_count}"
+        );
     }
 
     #[test]
     fn duration_range_accepts_constants_and_rejects_invalid_ranges() {
-        assert_eq!("0".parse::<DurationRange>().unwrap(), DurationRange::default());
-        assert_eq!("50ms".parse::<DurationRange>().unwrap().to_string(), "50ms..50ms");
+        assert_eq!(
+            "0".parse::<DurationRange>().unwrap(),
+            DurationRange::default()
+        );
+        assert_eq!(
+            "50ms".parse::<DurationRange>().unwrap().to_string(),
+            "50ms..50ms"
+        );
         for text in ["", "80ms..20ms", "20..80", "1ms..2h", "fast"] {
-            assert!(text.parse::<DurationRange>().is_err(), "{text:?} was accepted");
+            assert!(
+                text.parse::<DurationRange>().is_err(),
+                "{text:?} was accepted"
+            );
         }
     }
 }

@@ -28,7 +28,11 @@ pub async fn run(args: StoreArgs) -> anyhow::Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let store = start(args, Credentials::read_from_environment()?).await?;
-    tracing::info!(endpoint = store.get_endpoint(), object_count = store.get_stats().object_count, "store is ready");
+    tracing::info!(
+        endpoint = store.get_endpoint(),
+        object_count = store.get_stats().object_count,
+        "store is ready"
+    );
     tokio::select! {
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}

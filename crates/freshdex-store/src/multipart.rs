@@ -37,27 +37,50 @@ pub(crate) struct Uploads(HashMap<UploadKey, Upload>);
 impl Uploads {
     /// Returns the id of a new upload.
     pub fn create_upload(&mut self, name: String, attributes: Attributes) -> String {
-        self.0.retain(|_, upload| upload.last_activity.elapsed() < IDLE_TIMEOUT);
+        self.0
+            .retain(|_, upload| upload.last_activity.elapsed() < IDLE_TIMEOUT);
         let upload_id = attributes.etag.clone();
-        let upload = Upload { attributes, parts: HashMap::new(), last_activity: Instant::now() };
+        let upload = Upload {
+            attributes,
+            parts: HashMap::new(),
+            last_activity: Instant::now(),
+        };
         self.0.insert((name, upload_id.clone()), upload);
         upload_id
     }
 
     /// Adds or replaces a part, and returns its ETag.
-    pub fn add_part(&mut self, key: &UploadKey, part_number: i32, extent: Option<Arc<Extent>>) -> S3Result<String> {
+    pub fn add_part(
+        &mut self,
+        key: &UploadKey,
+        part_number: i32,
+        extent: Option<Arc<Extent>>,
+    ) -> S3Result<String> {
         if !(1..=MAX_PART_NUMBER).contains(&part_number) {
-            return Err(s3_error!(InvalidArgument, "partNumber {part_number} is not between 1 and {MAX_PART_NUMBER}"));
+            return Err(s3_error!(
+                InvalidArgument,
+                "partNumber {part_number} is not between 1 and {MAX_PART_NUMBER}"
+            ));
         }
         let upload = self.0.get_mut(key).ok_or_else(|| s3_error!(NoSuchUpload))?;
         let etag = format!("{:032x}", rand::random::<u128>());
-        upload.parts.insert(part_number, Part { etag: etag.clone(), extent });
+        upload.parts.insert(
+            part_number,
+            Part {
+                etag: etag.clone(),
+                extent,
+            },
+        );
         upload.last_activity = Instant::now();
         Ok(etag)
     }
 
     /// Returns the object that consists of `completed_parts`.
-    pub fn assemble_object(&self, key: &UploadKey, completed_parts: &[CompletedPart]) -> S3Result<Object> {
+    pub fn assemble_object(
+        &self,
+        key: &UploadKey,
+        completed_parts: &[CompletedPart],
+    ) -> S3Result<Object> {
         let upload = self.0.get(key).ok_or_else(|| s3_error!(NoSuchUpload))?;
         if completed_parts.is_empty() {
             return Err(s3_error!(MalformedXML, "the list of parts is empty"));
@@ -71,8 +94,18 @@ impl Uploads {
             let part = upload
                 .parts
                 .get(&part_number)
-                .filter(|part| completed_part.e_tag.as_ref().is_some_and(|etag| etag.value() == part.etag))
-                .ok_or_else(|| s3_error!(InvalidPart, "part {part_number} is absent or has another ETag"))?;
+                .filter(|part| {
+                    completed_part
+                        .e_tag
+                        .as_ref()
+                        .is_some_and(|etag| etag.value() == part.etag)
+                })
+                .ok_or_else(|| {
+                    s3_error!(
+                        InvalidPart,
+                        "part {part_number} is absent or has another ETag"
+                    )
+                })?;
             let size = part.extent.as_ref().map_or(0, |extent| extent.get_size());
             if size < MIN_PART_SIZE_BYTES && index + 1 < completed_parts.len() {
                 return Err(s3_error!(
@@ -82,8 +115,14 @@ impl Uploads {
             }
             extents.extend(part.extent.clone());
         }
-        let attributes = Attributes { last_modified: SystemTime::now(), ..upload.attributes.clone() };
-        Ok(Object { attributes, extents })
+        let attributes = Attributes {
+            last_modified: SystemTime::now(),
+            ..upload.attributes.clone()
+        };
+        Ok(Object {
+            attributes,
+            extents,
+        })
     }
 
     /// Returns whether the upload existed.

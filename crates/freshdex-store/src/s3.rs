@@ -68,13 +68,19 @@ impl From<CommitError> for S3Error {
     }
 }
 
-fn parse_write_condition(if_match: Option<ETagCondition>, if_none_match: Option<ETagCondition>) -> S3Result<Condition> {
+fn parse_write_condition(
+    if_match: Option<ETagCondition>,
+    if_none_match: Option<ETagCondition>,
+) -> S3Result<Condition> {
     match (if_match, if_none_match) {
         (None, None) => Ok(Condition::None),
         (None, Some(ETagCondition::Any)) => Ok(Condition::Absent),
         (Some(ETagCondition::Any), None) => Ok(Condition::Present),
         (Some(ETagCondition::ETag(etag)), None) => Ok(Condition::ETag(etag.into_value())),
-        _ => Err(s3_error!(NotImplemented, "a write accepts either If-Match or If-None-Match: *")),
+        _ => Err(s3_error!(
+            NotImplemented,
+            "a write accepts either If-Match or If-None-Match: *"
+        )),
     }
 }
 
@@ -88,18 +94,32 @@ struct ReadConditions {
 impl Backend {
     fn get_object_name(&self, bucket: &str, key: &str) -> S3Result<String> {
         if !self.buckets.iter().any(|name| name == bucket) {
-            return Err(s3_error!(NoSuchBucket, "bucket {bucket:?} is not one of {:?}", self.buckets));
+            return Err(s3_error!(
+                NoSuchBucket,
+                "bucket {bucket:?} is not one of {:?}",
+                self.buckets
+            ));
         }
         Ok(format!("{bucket}/{key}"))
     }
 
     fn find_object(&self, name: &str, conditions: ReadConditions) -> S3Result<Arc<Object>> {
         if conditions.has_date_condition {
-            return Err(s3_error!(NotImplemented, "If-Modified-Since and If-Unmodified-Since are not supported"));
+            return Err(s3_error!(
+                NotImplemented,
+                "If-Modified-Since and If-Unmodified-Since are not supported"
+            ));
         }
-        let object = self.disk.read_index().get_object(name).ok_or_else(|| s3_error!(NoSuchKey))?;
-        let is_match =
-            |condition: ETagCondition| condition.as_etag().is_none_or(|etag| etag.value() == object.attributes.etag);
+        let object = self
+            .disk
+            .read_index()
+            .get_object(name)
+            .ok_or_else(|| s3_error!(NoSuchKey))?;
+        let is_match = |condition: ETagCondition| {
+            condition
+                .as_etag()
+                .is_none_or(|etag| etag.value() == object.attributes.etag)
+        };
         if !conditions.if_match.is_none_or(is_match) {
             return Err(s3_error!(PreconditionFailed));
         }
@@ -109,13 +129,25 @@ impl Backend {
         Ok(object)
     }
 
-    async fn write_body(&self, body: Option<StreamingBlob>, size: Option<i64>) -> S3Result<Option<Arc<Extent>>> {
+    async fn write_body(
+        &self,
+        body: Option<StreamingBlob>,
+        size: Option<i64>,
+    ) -> S3Result<Option<Arc<Extent>>> {
         let size = size.ok_or_else(|| s3_error!(MissingContentLength))?;
         if size > MAX_BODY_SIZE_BYTES {
-            return Err(s3_error!(EntityTooLarge, "Content-Length {size} exceeds {MAX_BODY_SIZE_BYTES}"));
+            return Err(s3_error!(
+                EntityTooLarge,
+                "Content-Length {size} exceeds {MAX_BODY_SIZE_BYTES}"
+            ));
         }
         let Some(body) = body else { return Ok(None) };
-        let extent = match self.disk.get_packs().write_body(body.map_err(TransferError::Client)).await {
+        let extent = match self
+            .disk
+            .get_packs()
+            .write_body(body.map_err(TransferError::Client))
+            .await
+        {
             Ok(extent) => extent,
             Err(TransferError::Client(error)) => return Err(s3_error!(IncompleteBody, "{error}")),
             Err(TransferError::Disk(error)) => return Err(report_disk_error(&error)),
@@ -127,7 +159,10 @@ impl Backend {
 
 #[async_trait::async_trait]
 impl S3 for Backend {
-    async fn put_object(&self, request: S3Request<dto::PutObjectInput>) -> S3Result<S3Response<dto::PutObjectOutput>> {
+    async fn put_object(
+        &self,
+        request: S3Request<dto::PutObjectInput>,
+    ) -> S3Result<S3Response<dto::PutObjectOutput>> {
         let input = request.input;
         let name = self.get_object_name(&input.bucket, &input.key)?;
         let condition = parse_write_condition(input.if_match, input.if_none_match)?;
@@ -135,17 +170,36 @@ impl S3 for Backend {
         wait_for_effect_time(&request.extensions).await;
         let attributes = Attributes::new(input.content_type, input.metadata);
         let e_tag = Some(ETag::Strong(attributes.etag.clone()));
-        let object = Some(Arc::new(Object { attributes, extents }));
-        self.disk.commit_mutation(Mutation { name, condition, object }).await?;
-        Ok(S3Response::new(dto::PutObjectOutput { e_tag, ..Default::default() }))
+        let object = Some(Arc::new(Object {
+            attributes,
+            extents,
+        }));
+        self.disk
+            .commit_mutation(Mutation {
+                name,
+                condition,
+                object,
+            })
+            .await?;
+        Ok(S3Response::new(dto::PutObjectOutput {
+            e_tag,
+            ..Default::default()
+        }))
     }
 
-    async fn get_object(&self, request: S3Request<dto::GetObjectInput>) -> S3Result<S3Response<dto::GetObjectOutput>> {
+    async fn get_object(
+        &self,
+        request: S3Request<dto::GetObjectInput>,
+    ) -> S3Result<S3Response<dto::GetObjectOutput>> {
         let input = request.input;
         let name = self.get_object_name(&input.bucket, &input.key)?;
-        let has_date_condition = input.if_modified_since.is_some() || input.if_unmodified_since.is_some();
-        let conditions =
-            ReadConditions { if_match: input.if_match, if_none_match: input.if_none_match, has_date_condition };
+        let has_date_condition =
+            input.if_modified_since.is_some() || input.if_unmodified_since.is_some();
+        let conditions = ReadConditions {
+            if_match: input.if_match,
+            if_none_match: input.if_none_match,
+            has_date_condition,
+        };
         wait_for_effect_time(&request.extensions).await;
         let object = self.find_object(&name, conditions)?;
         let size = object.get_size();
@@ -154,9 +208,13 @@ impl S3 for Backend {
         let body = self.disk.get_packs().read_body(&object, range.clone());
         let attributes = object.attributes.clone();
         Ok(S3Response::new(dto::GetObjectOutput {
-            body: Some(StreamingBlob::wrap(body.map_err(|error| report_disk_error(&error)))),
+            body: Some(StreamingBlob::wrap(
+                body.map_err(|error| report_disk_error(&error)),
+            )),
             content_length: Some((range.end - range.start) as i64),
-            content_range: input.range.map(|_| format!("bytes {}-{}/{size}", range.start, range.end - 1)),
+            content_range: input
+                .range
+                .map(|_| format!("bytes {}-{}/{size}", range.start, range.end - 1)),
             content_type: attributes.content_type,
             e_tag: Some(ETag::Strong(attributes.etag)),
             last_modified: Some(attributes.last_modified.into()),
@@ -171,9 +229,13 @@ impl S3 for Backend {
     ) -> S3Result<S3Response<dto::HeadObjectOutput>> {
         let input = request.input;
         let name = self.get_object_name(&input.bucket, &input.key)?;
-        let has_date_condition = input.if_modified_since.is_some() || input.if_unmodified_since.is_some();
-        let conditions =
-            ReadConditions { if_match: input.if_match, if_none_match: input.if_none_match, has_date_condition };
+        let has_date_condition =
+            input.if_modified_since.is_some() || input.if_unmodified_since.is_some();
+        let conditions = ReadConditions {
+            if_match: input.if_match,
+            if_none_match: input.if_none_match,
+            has_date_condition,
+        };
         wait_for_effect_time(&request.extensions).await;
         let object = self.find_object(&name, conditions)?;
         let attributes = object.attributes.clone();
@@ -203,15 +265,24 @@ impl S3 for Backend {
         let bucket_prefix = self.get_object_name(&input.bucket, "")?;
         let prefix = format!("{bucket_prefix}{}", input.prefix.as_deref().unwrap_or(""));
         // A continuation token is the last key or common prefix of the previous page.
-        let start_after = input.continuation_token.as_ref().or(input.start_after.as_ref());
+        let start_after = input
+            .continuation_token
+            .as_ref()
+            .or(input.start_after.as_ref());
         let start_after = start_after.map_or(String::new(), |key| format!("{bucket_prefix}{key}"));
         let max_keys = input.max_keys.map_or(Ok(MAX_KEY_COUNT), usize::try_from);
-        let max_keys = max_keys.map_err(|_| s3_error!(InvalidArgument, "max-keys is negative"))?.min(MAX_KEY_COUNT);
+        let max_keys = max_keys
+            .map_err(|_| s3_error!(InvalidArgument, "max-keys is negative"))?
+            .min(MAX_KEY_COUNT);
         let delimiter = input.delimiter.as_deref().unwrap_or("");
 
         wait_for_effect_time(&request.extensions).await;
-        let mut entries: Vec<_> =
-            self.disk.read_index().list_entries(&prefix, delimiter, &start_after).take(max_keys + 1).collect();
+        let mut entries: Vec<_> = self
+            .disk
+            .read_index()
+            .list_entries(&prefix, delimiter, &start_after)
+            .take(max_keys + 1)
+            .collect();
         let is_truncated = entries.len() > max_keys && max_keys > 0;
         entries.truncate(max_keys);
 
@@ -219,7 +290,9 @@ impl S3 for Backend {
         let (mut contents, mut common_prefixes) = (Vec::new(), Vec::new());
         for entry in &entries {
             match &entry.object {
-                None => common_prefixes.push(dto::CommonPrefix { prefix: Some(get_key(entry)) }),
+                None => common_prefixes.push(dto::CommonPrefix {
+                    prefix: Some(get_key(entry)),
+                }),
                 Some(object) => contents.push(dto::Object {
                     key: Some(get_key(entry)),
                     size: Some(object.get_size() as i64),
@@ -252,7 +325,13 @@ impl S3 for Backend {
         let name = self.get_object_name(&request.input.bucket, &request.input.key)?;
         let condition = parse_write_condition(request.input.if_match, None)?;
         wait_for_effect_time(&request.extensions).await;
-        self.disk.commit_mutation(Mutation { name, condition, object: None }).await?;
+        self.disk
+            .commit_mutation(Mutation {
+                name,
+                condition,
+                object: None,
+            })
+            .await?;
         Ok(S3Response::new(dto::DeleteObjectOutput::default()))
     }
 
@@ -263,21 +342,37 @@ impl S3 for Backend {
         let bucket_prefix = self.get_object_name(&request.input.bucket, "")?;
         let dto::Delete { objects, quiet } = request.input.delete;
         if objects.len() > MAX_KEY_COUNT {
-            return Err(s3_error!(MalformedXML, "{} keys exceed the limit of {MAX_KEY_COUNT}", objects.len()));
+            return Err(s3_error!(
+                MalformedXML,
+                "{} keys exceed the limit of {MAX_KEY_COUNT}",
+                objects.len()
+            ));
         }
         if objects.iter().any(|object| object.e_tag.is_some()) {
-            return Err(s3_error!(NotImplemented, "DeleteObjects does not support ETag conditions"));
+            return Err(s3_error!(
+                NotImplemented,
+                "DeleteObjects does not support ETag conditions"
+            ));
         }
         wait_for_effect_time(&request.extensions).await;
         let commits = objects.iter().map(|object| {
             let name = format!("{bucket_prefix}{}", object.key);
-            self.disk.commit_mutation(Mutation { name, condition: Condition::None, object: None })
+            self.disk.commit_mutation(Mutation {
+                name,
+                condition: Condition::None,
+                object: None,
+            })
         });
         futures::future::try_join_all(commits).await?;
-        let deleted =
-            objects.into_iter().map(|object| dto::DeletedObject { key: Some(object.key), ..Default::default() });
+        let deleted = objects.into_iter().map(|object| dto::DeletedObject {
+            key: Some(object.key),
+            ..Default::default()
+        });
         let deleted = (quiet != Some(true)).then(|| deleted.collect());
-        Ok(S3Response::new(dto::DeleteObjectsOutput { deleted, ..Default::default() }))
+        Ok(S3Response::new(dto::DeleteObjectsOutput {
+            deleted,
+            ..Default::default()
+        }))
     }
 
     async fn create_multipart_upload(
@@ -286,7 +381,10 @@ impl S3 for Backend {
     ) -> S3Result<S3Response<dto::CreateMultipartUploadOutput>> {
         let input = request.input;
         let name = self.get_object_name(&input.bucket, &input.key)?;
-        let upload_id = self.uploads.lock().create_upload(name, Attributes::new(input.content_type, input.metadata));
+        let upload_id = self
+            .uploads
+            .lock()
+            .create_upload(name, Attributes::new(input.content_type, input.metadata));
         Ok(S3Response::new(dto::CreateMultipartUploadOutput {
             bucket: Some(input.bucket),
             key: Some(input.key),
@@ -300,11 +398,20 @@ impl S3 for Backend {
         request: S3Request<dto::UploadPartInput>,
     ) -> S3Result<S3Response<dto::UploadPartOutput>> {
         let input = request.input;
-        let upload_key = (self.get_object_name(&input.bucket, &input.key)?, input.upload_id);
+        let upload_key = (
+            self.get_object_name(&input.bucket, &input.key)?,
+            input.upload_id,
+        );
         let extent = self.write_body(input.body, input.content_length).await?;
         // A part has no effect time: a late duplicate would replace the ETag of its own retry.
-        let etag = self.uploads.lock().add_part(&upload_key, input.part_number, extent)?;
-        Ok(S3Response::new(dto::UploadPartOutput { e_tag: Some(ETag::Strong(etag)), ..Default::default() }))
+        let etag = self
+            .uploads
+            .lock()
+            .add_part(&upload_key, input.part_number, extent)?;
+        Ok(S3Response::new(dto::UploadPartOutput {
+            e_tag: Some(ETag::Strong(etag)),
+            ..Default::default()
+        }))
     }
 
     async fn complete_multipart_upload(
@@ -315,14 +422,23 @@ impl S3 for Backend {
         let name = self.get_object_name(&input.bucket, &input.key)?;
         let upload_key = (name.clone(), input.upload_id.clone());
         let condition = parse_write_condition(input.if_match, input.if_none_match)?;
-        let parts = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
+        let parts = input
+            .multipart_upload
+            .and_then(|upload| upload.parts)
+            .unwrap_or_default();
         wait_for_effect_time(&request.extensions).await;
 
         let assembled = self.uploads.lock().assemble_object(&upload_key, &parts);
         // As on S3, repeating a completion whose reply was lost succeeds.
         let current = self.disk.read_index().get_object(&name);
         if current.is_none_or(|object| object.attributes.etag != input.upload_id) {
-            self.disk.commit_mutation(Mutation { name, condition, object: Some(Arc::new(assembled?)) }).await?;
+            self.disk
+                .commit_mutation(Mutation {
+                    name,
+                    condition,
+                    object: Some(Arc::new(assembled?)),
+                })
+                .await?;
             self.uploads.lock().remove_upload(&upload_key);
         }
         Ok(S3Response::new(dto::CompleteMultipartUploadOutput {
@@ -338,7 +454,10 @@ impl S3 for Backend {
         request: S3Request<dto::AbortMultipartUploadInput>,
     ) -> S3Result<S3Response<dto::AbortMultipartUploadOutput>> {
         let input = request.input;
-        let upload_key = (self.get_object_name(&input.bucket, &input.key)?, input.upload_id);
+        let upload_key = (
+            self.get_object_name(&input.bucket, &input.key)?,
+            input.upload_id,
+        );
         if !self.uploads.lock().remove_upload(&upload_key) {
             return Err(s3_error!(NoSuchUpload));
         }

@@ -46,19 +46,38 @@ pub struct StoreHandle {
 
 /// Starts a store on the current Tokio runtime, and returns once it accepts requests.
 pub async fn start(args: StoreArgs, credentials: Credentials) -> anyhow::Result<StoreHandle> {
-    let StoreArgs { listen, data_dir, buckets, seed, faults } = args;
+    let StoreArgs {
+        listen,
+        data_dir,
+        buckets,
+        seed,
+        faults,
+    } = args;
     for bucket in &buckets {
-        ensure!(s3s::path::check_bucket_name(bucket), "--bucket {bucket:?} is not a valid S3 bucket name");
+        ensure!(
+            s3s::path::check_bucket_name(bucket),
+            "--bucket {bucket:?} is not a valid S3 bucket name"
+        );
     }
     let listener = bind_listener(listen).with_context(|| format!("cannot listen on {listen}"))?;
-    let open_disk =
-        move || Disk::open(&data_dir).with_context(|| format!("cannot open data directory {}", data_dir.display()));
+    let open_disk = move || {
+        Disk::open(&data_dir)
+            .with_context(|| format!("cannot open data directory {}", data_dir.display()))
+    };
     let disk = Arc::new(spawn_blocking(open_disk).await??);
 
     let stats = Arc::<Mutex<Stats>>::default();
-    let backend = Backend { disk: disk.clone(), buckets, stats: stats.clone(), uploads: Mutex::default() };
+    let backend = Backend {
+        disk: disk.clone(),
+        buckets,
+        stats: stats.clone(),
+        uploads: Mutex::default(),
+    };
     let mut builder = S3ServiceBuilder::new(backend);
-    builder.set_auth(SimpleAuth::from_single(credentials.access_key_id, credentials.secret_access_key.as_str()));
+    builder.set_auth(SimpleAuth::from_single(
+        credentials.access_key_id,
+        credentials.secret_access_key.as_str(),
+    ));
     let server = Arc::new(Server {
         s3_service: builder.build(),
         disk,
@@ -70,7 +89,11 @@ pub async fn start(args: StoreArgs, credentials: Credentials) -> anyhow::Result<
     });
     let address = listener.local_addr()?;
     let accept_task = tokio::spawn(accept_connections(listener, server.clone()));
-    Ok(StoreHandle { address, server, accept_task })
+    Ok(StoreHandle {
+        address,
+        server,
+        accept_task,
+    })
 }
 
 impl StoreHandle {
@@ -110,7 +133,11 @@ impl Drop for StoreHandle {
 }
 
 fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
@@ -129,8 +156,12 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>) {
             }
         };
         let server = server.clone();
-        let service = service_fn(move |request| server.clone().route_request(request, peer_address));
-        connections.spawn(http1::Builder::new().serve_connection(TokioIo::new(configure_connection(stream)), service));
+        let service =
+            service_fn(move |request| server.clone().route_request(request, peer_address));
+        connections.spawn(
+            http1::Builder::new()
+                .serve_connection(TokioIo::new(configure_connection(stream)), service),
+        );
     }
 }
 
@@ -151,10 +182,18 @@ impl Server {
     fn get_stats(&self) -> Stats {
         let counters = self.stats.lock().clone();
         let index = self.disk.read_index();
-        Stats { stored_bytes: index.get_stored_bytes(), object_count: index.get_object_count() as u64, ..counters }
+        Stats {
+            stored_bytes: index.get_stored_bytes(),
+            object_count: index.get_object_count() as u64,
+            ..counters
+        }
     }
 
-    async fn route_request(self: Arc<Self>, request: Request<Incoming>, peer_address: SocketAddr) -> Reply {
+    async fn route_request(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+        peer_address: SocketAddr,
+    ) -> Reply {
         if !request.uri().path().starts_with("/_store/") {
             return self.serve_s3_request(request).await;
         }
@@ -162,7 +201,9 @@ impl Server {
             Ok(body) => (StatusCode::OK, body),
             Err((status, message)) => (status, json!({ "error": message })),
         };
-        let response = Response::builder().status(status).header(CONTENT_TYPE, "application/json");
+        let response = Response::builder()
+            .status(status)
+            .header(CONTENT_TYPE, "application/json");
         Ok(response.body(format!("{body}\n").into())?)
     }
 
@@ -172,49 +213,76 @@ impl Server {
         peer_address: SocketAddr,
     ) -> Result<serde_json::Value, (StatusCode, String)> {
         let (head, body) = request.into_parts();
-        let authorization = head.headers.get(AUTHORIZATION).map_or(&[][..], HeaderValue::as_bytes);
+        let authorization = head
+            .headers
+            .get(AUTHORIZATION)
+            .map_or(&[][..], HeaderValue::as_bytes);
         let is_authorized = bool::from(authorization.ct_eq(self.control_authorization.as_bytes()));
         match (&head.method, head.uri.path()) {
             (&Method::GET, "/_store/stats") if is_authorized || peer_address.ip().is_loopback() => {
                 Ok(json!(self.get_stats()))
             }
-            _ if !is_authorized => {
-                Err((StatusCode::UNAUTHORIZED, "expected the secret access key as a Bearer token".into()))
-            }
+            _ if !is_authorized => Err((
+                StatusCode::UNAUTHORIZED,
+                "expected the secret access key as a Bearer token".into(),
+            )),
             (&Method::GET, "/_store/faults") => Ok(json!(*self.faults.borrow())),
             (&Method::PUT, "/_store/faults") => {
                 let body = Limited::new(body, MAX_CONTROL_BODY_BYTES).collect().await;
                 let faults = body
                     .and_then(|body| Ok(self.initial_faults.apply_overrides(&body.to_bytes())?))
-                    .map_err(|error| (StatusCode::BAD_REQUEST, format!("invalid faults: {error}")))?;
+                    .map_err(|error| {
+                        (StatusCode::BAD_REQUEST, format!("invalid faults: {error}"))
+                    })?;
                 let response = json!(faults);
                 tracing::info!(faults = %response, "faults changed");
                 self.faults.send_replace(faults);
                 Ok(response)
             }
-            (method, path) => Err((StatusCode::NOT_FOUND, format!("there is no endpoint {method} {path}"))),
+            (method, path) => Err((
+                StatusCode::NOT_FOUND,
+                format!("there is no endpoint {method} {path}"),
+            )),
         }
     }
 
     async fn serve_s3_request(&self, mut request: Request<Incoming>) -> Reply {
         self.count_request(&request);
-        let faults = self.faults.subscribe().wait_for(|faults| faults.outage != Outage::Hang).await?.clone();
-        let schedule = faults.draw_schedule(!request.method().is_safe(), Instant::now(), &mut *self.rng.lock());
+        let faults = self
+            .faults
+            .subscribe()
+            .wait_for(|faults| faults.outage != Outage::Hang)
+            .await?
+            .clone();
+        let schedule = faults.draw_schedule(
+            !request.method().is_safe(),
+            Instant::now(),
+            &mut *self.rng.lock(),
+        );
         if schedule.fault.is_some() {
             self.stats.lock().injected_faults += 1;
         }
 
         let reply = match schedule.fault {
-            Some(Fault::Error500) => reject_request(request, s3_error!(InternalError, "injected fault")).await,
-            Some(Fault::Error503) => reject_request(request, s3_error!(SlowDown, "injected fault")).await,
+            Some(Fault::Error500) => {
+                reject_request(request, s3_error!(InternalError, "injected fault")).await
+            }
+            Some(Fault::Error503) => {
+                reject_request(request, s3_error!(SlowDown, "injected fault")).await
+            }
             Some(Fault::Disconnect) => Err("injected outage".into()),
             None | Some(Fault::SlowPut | Fault::LostReply | Fault::LatePut) => {
-                let gate = Arc::new(EffectGate { effect_time: schedule.effect_time, received: Notify::new() });
+                let gate = Arc::new(EffectGate {
+                    effect_time: schedule.effect_time,
+                    received: Notify::new(),
+                });
                 request.extensions_mut().insert(gate.clone());
                 // As on S3, a request that has arrived in full takes effect even if its client disconnects.
                 let service = self.s3_service.clone();
-                let operation = tokio::spawn(async move { service.call(request.map(Body::from)).await });
-                let is_reply_lost = matches!(schedule.fault, Some(Fault::LostReply | Fault::LatePut));
+                let operation =
+                    tokio::spawn(async move { service.call(request.map(Body::from)).await });
+                let is_reply_lost =
+                    matches!(schedule.fault, Some(Fault::LostReply | Fault::LatePut));
                 tokio::select! {
                     () = gate.received.notified(), if schedule.fault == Some(Fault::LatePut) => {
                         Err("injected late write".into())
@@ -232,7 +300,9 @@ impl Server {
     fn count_request(&self, request: &Request<Incoming>) {
         let has_parameter = |name| {
             let parameters = request.uri().query().unwrap_or("").split('&');
-            parameters.filter_map(|parameter| parameter.split('=').next()).any(|key| key == name)
+            parameters
+                .filter_map(|parameter| parameter.split('=').next())
+                .any(|key| key == name)
         };
         let mut stats = self.stats.lock();
         match *request.method() {

@@ -42,8 +42,14 @@ struct Corpus {
 
 impl Corpus {
     fn new(entry_count: u32) -> Self {
-        let build_zipf =
-            |size: u32| WeightedAliasIndex::new((1..=size.into()).map(|rank: u64| (1 << 32) / rank).collect()).unwrap();
+        let build_zipf = |size: u32| {
+            WeightedAliasIndex::new(
+                (1..=size.into())
+                    .map(|rank: u64| (1 << 32) / rank)
+                    .collect(),
+            )
+            .unwrap()
+        };
         Self {
             entry_count,
             categories: build_zipf(2_000),
@@ -55,7 +61,10 @@ impl Corpus {
     /// Row ids are scattered, so that the filter misses the cache.
     fn get_entry(&self, index: u32) -> EntryId {
         let row_id = (u64::from(index) * 2_654_435_761 % u64::from(self.entry_count)) as u32;
-        EntryId { row_id, version: 4 * u64::from(index) + 1 }
+        EntryId {
+            row_id,
+            version: 4 * u64::from(index) + 1,
+        }
     }
 
     /// Returns the word ranks of the title and of the description.
@@ -79,7 +88,12 @@ fn format_word(rank: u32) -> String {
     let syllables = [rank % 100, rank / 100 % 100, rank / 10_000];
     let letters = syllables[..if rank < 10_000 { 2 } else { 3 }]
         .iter()
-        .flat_map(|&syllable| [b"bcdfghjklmnpqrstvwxz"[syllable as usize / 5], b"aeiou"[syllable as usize % 5]]);
+        .flat_map(|&syllable| {
+            [
+                b"bcdfghjklmnpqrstvwxz"[syllable as usize / 5],
+                b"aeiou"[syllable as usize % 5],
+            ]
+        });
     letters.map(char::from).collect()
 }
 
@@ -88,22 +102,42 @@ fn format_word(rank: u32) -> String {
 struct Timings(BTreeMap<String, Vec<(Duration, u32)>>);
 
 impl Timings {
-    fn measure_operation<T>(&mut self, names: &[&str], item_count: u32, operation: impl FnOnce() -> T) -> T {
+    fn measure_operation<T>(
+        &mut self,
+        names: &[&str],
+        item_count: u32,
+        operation: impl FnOnce() -> T,
+    ) -> T {
         let start = get_thread_cpu_time();
         let result = black_box(operation());
         let duration = get_thread_cpu_time() - start;
-        names.iter().for_each(|&name| self.0.entry(name.into()).or_default().push((duration, item_count)));
+        names.iter().for_each(|&name| {
+            self.0
+                .entry(name.into())
+                .or_default()
+                .push((duration, item_count))
+        });
         result
     }
 
     fn print_table(self) {
-        println!("{:28} {:>9} {:>9} {:>9} {:>9}", "µs per entry or query", "count", "mean", "p50", "p99");
+        println!(
+            "{:28} {:>9} {:>9} {:>9} {:>9}",
+            "µs per entry or query", "count", "mean", "p50", "p99"
+        );
         for (name, samples) in self.0 {
             let item_count: u32 = samples.iter().map(|sample| sample.1).sum();
-            let mean =
-                samples.iter().map(|sample| sample.0).sum::<Duration>().as_secs_f64() * 1e6 / f64::from(item_count);
-            let mut values: Vec<_> =
-                samples.iter().map(|(total, count)| total.as_secs_f64() * 1e6 / f64::from(*count)).collect();
+            let mean = samples
+                .iter()
+                .map(|sample| sample.0)
+                .sum::<Duration>()
+                .as_secs_f64()
+                * 1e6
+                / f64::from(item_count);
+            let mut values: Vec<_> = samples
+                .iter()
+                .map(|(total, count)| total.as_secs_f64() * 1e6 / f64::from(*count))
+                .collect();
             values.sort_by(f64::total_cmp);
             let (p50, p99) = (values[values.len() / 2], values[values.len() * 99 / 100]);
             println!("{name:28} {item_count:9} {mean:9.2} {p50:9.2} {p99:9.2}");
@@ -112,8 +146,17 @@ impl Timings {
 }
 
 fn build_memtable(corpus: &Corpus, indexes: Range<u32>, timings: &mut Timings) -> TextSource {
-    let format_text = |words: Vec<u32>| words.into_iter().map(format_word).collect::<Vec<_>>().join(" ");
-    let texts: Vec<_> = indexes.clone().map(|index| corpus.generate_words(index).map(format_text)).collect();
+    let format_text = |words: Vec<u32>| {
+        words
+            .into_iter()
+            .map(format_word)
+            .collect::<Vec<_>>()
+            .join(" ")
+    };
+    let texts: Vec<_> = indexes
+        .clone()
+        .map(|index| corpus.generate_words(index).map(format_text))
+        .collect();
     timings.measure_operation(&["append"], indexes.len() as u32, || {
         let mut writer = TextMemtableWriter::new(Analyzer::Standard);
         for (index, [title, description]) in indexes.zip(&texts) {
@@ -126,9 +169,14 @@ fn build_memtable(corpus: &Corpus, indexes: Range<u32>, timings: &mut Timings) -
 fn merge_sources(name: &str, sources: Vec<TextSource>, timings: &mut Timings) -> Vec<u8> {
     let entry_count: u32 = sources.iter().map(TextSource::get_entry_count).sum();
     let bitmap = vec![u64::MAX; entry_count as usize / 64 + 1];
-    let inputs: Vec<_> = sources.into_iter().map(|source| (source, &bitmap[..])).collect();
+    let inputs: Vec<_> = sources
+        .into_iter()
+        .map(|source| (source, &bitmap[..]))
+        .collect();
     let mut bytes = Vec::with_capacity(400 * entry_count as usize);
-    timings.measure_operation(&[name], entry_count, || write_segment(&inputs, &mut bytes)).unwrap();
+    timings
+        .measure_operation(&[name], entry_count, || write_segment(&inputs, &mut bytes))
+        .unwrap();
     bytes
 }
 
@@ -139,19 +187,40 @@ fn open_segment(bytes: Bytes) -> TextSource {
 /// Builds a segment as a shard does: by flushing memtables and merging up to 8 segments at a time.
 fn build_segment(corpus: &Corpus, indexes: Range<u32>, timings: &mut Timings) -> Vec<u8> {
     if indexes.len() <= MEMTABLE_ENTRY_COUNT as usize {
-        return merge_sources("flush", vec![build_memtable(corpus, indexes, timings)], timings);
+        return merge_sources(
+            "flush",
+            vec![build_memtable(corpus, indexes, timings)],
+            timings,
+        );
     }
-    let part_length = if indexes.len() as u32 > 8 * MEMTABLE_ENTRY_COUNT { 8 } else { 1 } * MEMTABLE_ENTRY_COUNT;
-    let parts = indexes.clone().step_by(part_length as usize).map(|start| start..indexes.end.min(start + part_length));
-    let parts = parts.map(|part| open_segment(build_segment(corpus, part, timings).into())).collect();
+    let part_length = if indexes.len() as u32 > 8 * MEMTABLE_ENTRY_COUNT {
+        8
+    } else {
+        1
+    } * MEMTABLE_ENTRY_COUNT;
+    let parts = indexes
+        .clone()
+        .step_by(part_length as usize)
+        .map(|start| start..indexes.end.min(start + part_length));
+    let parts = parts
+        .map(|part| open_segment(build_segment(corpus, part, timings).into()))
+        .collect();
     merge_sources(
-        if part_length == MEMTABLE_ENTRY_COUNT { "merge of flushes" } else { "merge of runs" },
+        if part_length == MEMTABLE_ENTRY_COUNT {
+            "merge of flushes"
+        } else {
+            "merge of runs"
+        },
         parts,
         timings,
     )
 }
 
-fn build_sources(corpus: &Corpus, directory: &Path, timings: &mut Timings) -> Result<Vec<TextSource>, Box<dyn Error>> {
+fn build_sources(
+    corpus: &Corpus,
+    directory: &Path,
+    timings: &mut Timings,
+) -> Result<Vec<TextSource>, Box<dyn Error>> {
     let base_count = corpus
         .entry_count
         .checked_sub(6 * MEMTABLE_ENTRY_COUNT)
@@ -168,7 +237,9 @@ fn build_sources(corpus: &Corpus, directory: &Path, timings: &mut Timings) -> Re
         }
         // SAFETY: the file is private to this benchmark, which does not modify it after creation.
         sources.push(open_segment(Bytes::from_owner(unsafe {
-            memmap2::MmapOptions::new().populate().map(&File::open(path)?)
+            memmap2::MmapOptions::new()
+                .populate()
+                .map(&File::open(path)?)
         }?)));
         start = end;
     }
@@ -184,7 +255,8 @@ struct Rows {
 
 impl EntryFilter for &Rows {
     fn accept_candidate(&mut self, entry: EntryId, _score: f32) -> bool {
-        self.versions[entry.row_id as usize] == entry.version && self.stocks[entry.row_id as usize] > 0
+        self.versions[entry.row_id as usize] == entry.version
+            && self.stocks[entry.row_id as usize] > 0
     }
 
     fn prefetch_candidate(&mut self, row_id: freshdex_core::RowId) {
@@ -198,12 +270,21 @@ impl EntryFilter for &Rows {
 fn search_exhaustively(query: &TextQuery, mut rows: &Rows) -> Vec<ScoredEntry> {
     let mut matches = Vec::new();
     let sink = |entries: &[EntryId], scores: &[f32]| {
-        matches.extend(entries.iter().zip(scores).map(|(&entry, &score)| ScoredEntry { score, entry }));
+        matches.extend(
+            entries
+                .iter()
+                .zip(scores)
+                .map(|(&entry, &score)| ScoredEntry { score, entry }),
+        );
         ControlFlow::Continue(())
     };
     query.for_each_match(true, &|| false, sink).unwrap();
     matches.sort_by(|left, right| right.score.total_cmp(&left.score));
-    matches.into_iter().filter(|scored| rows.accept_candidate(scored.entry, scored.score)).take(TOP_K).collect()
+    matches
+        .into_iter()
+        .filter(|scored| rows.accept_candidate(scored.entry, scored.score))
+        .take(TOP_K)
+        .collect()
 }
 
 fn count_matches(query: &TextQuery, needs_scores: bool) -> usize {
@@ -220,14 +301,23 @@ fn run_queries(corpus: &Corpus, sources: &[TextSource], query_count: u32, timing
     let mut rng = SmallRng::seed_from_u64(u64::MAX);
     let mut rows = Rows {
         versions: vec![0; corpus.entry_count as usize],
-        stocks: (0..corpus.entry_count).map(|_| rng.random_range(0..10)).collect(),
+        stocks: (0..corpus.entry_count)
+            .map(|_| rng.random_range(0..10))
+            .collect(),
     };
-    for entry in (0..corpus.entry_count).filter(|_| rng.random_bool(0.7)).map(|index| corpus.get_entry(index)) {
+    for entry in (0..corpus.entry_count)
+        .filter(|_| rng.random_bool(0.7))
+        .map(|index| corpus.get_entry(index))
+    {
         rows.versions[entry.row_id as usize] = entry.version;
     }
     for query_index in 0..query_count {
         let [title, _] = corpus.generate_words(rng.random_range(0..corpus.entry_count));
-        let mut words: Vec<u32> = title.iter().copied().filter(|&word| word >= COMMON_WORD_COUNT).collect();
+        let mut words: Vec<u32> = title
+            .iter()
+            .copied()
+            .filter(|&word| word >= COMMON_WORD_COUNT)
+            .collect();
         words.sort_unstable();
         words.dedup();
         words.shuffle(&mut rng);
@@ -236,27 +326,45 @@ fn run_queries(corpus: &Corpus, sources: &[TextSource], query_count: u32, timing
             continue;
         }
         let tokens: Vec<String> = words.into_iter().map(format_word).collect();
-        let (operator, minimum_match_count) =
-            if tokens.len() == 1 || rng.random_bool(0.7) { ("AND", tokens.len()) } else { ("OR", 1) };
+        let (operator, minimum_match_count) = if tokens.len() == 1 || rng.random_bool(0.7) {
+            ("AND", tokens.len())
+        } else {
+            ("OR", 1)
+        };
         let create_searcher = || TextSearcher::new(sources, u64::MAX);
         let prepare_query = || create_searcher().prepare_match(&tokens, minimum_match_count as u32);
         let search_top = |query: TextQuery| query.search_top(TOP_K, &mut &rows, &|| false).unwrap();
 
         let name = format!("top 10, {operator} of {}", tokens.len());
-        let top = timings.measure_operation(&[&name, "top 10, reference mix"], 1, || search_top(prepare_query()));
+        let top = timings.measure_operation(&[&name, "top 10, reference mix"], 1, || {
+            search_top(prepare_query())
+        });
         // The last queries also verify the result and measure the other operations.
         match (query_count - query_index < 1000).then_some(query_index % 4) {
             Some(0) => {
-                let mut filter =
-                    |entry: EntryId, score| (&rows).accept_candidate(entry, score) && entry.row_id.is_multiple_of(100);
+                let mut filter = |entry: EntryId, score| {
+                    (&rows).accept_candidate(entry, score) && entry.row_id.is_multiple_of(100)
+                };
                 timings.measure_operation(&["top 10, 1% filter"], 1, || {
-                    prepare_query().search_top(TOP_K, &mut filter, &|| false).unwrap()
+                    prepare_query()
+                        .search_top(TOP_K, &mut filter, &|| false)
+                        .unwrap()
                 });
-                assert_eq!(top, search_exhaustively(&prepare_query(), &rows), "tokens {tokens:?}");
+                assert_eq!(
+                    top,
+                    search_exhaustively(&prepare_query(), &rows),
+                    "tokens {tokens:?}"
+                );
             }
-            Some(1) => _ = timings.measure_operation(&["all matches"], 1, || count_matches(&prepare_query(), false)),
+            Some(1) => {
+                _ = timings.measure_operation(&["all matches"], 1, || {
+                    count_matches(&prepare_query(), false)
+                })
+            }
             Some(2) => {
-                _ = timings.measure_operation(&["all matches with scores"], 1, || count_matches(&prepare_query(), true))
+                _ = timings.measure_operation(&["all matches with scores"], 1, || {
+                    count_matches(&prepare_query(), true)
+                })
             }
             Some(_) => {
                 let tokens: Vec<String> = title.into_iter().map(format_word).collect();
@@ -273,7 +381,11 @@ fn run_queries(corpus: &Corpus, sources: &[TextSource], query_count: u32, timing
     }
 }
 
-fn run_merges(corpus: &Corpus, sources: &[TextSource], timings: &mut Timings) -> std::io::Result<()> {
+fn run_merges(
+    corpus: &Corpus,
+    sources: &[TextSource],
+    timings: &mut Timings,
+) -> std::io::Result<()> {
     let mut rng = SmallRng::seed_from_u64(0);
     let generate_word = |_| (0..64).fold(0, |word, _| word << 1 | u64::from(rng.random_bool(0.7)));
     let bitmap: Vec<u64> = (0..=corpus.entry_count / 64).map(generate_word).collect();
@@ -284,9 +396,14 @@ fn run_merges(corpus: &Corpus, sources: &[TextSource], timings: &mut Timings) ->
             ("merge runs, 30% dead", &sources[4..7]),
             ("merge base, 30% dead", &sources[3..5]),
         ] {
-            let inputs: Vec<_> = sources.iter().map(|source| (source.clone(), &bitmap[..])).collect();
+            let inputs: Vec<_> = sources
+                .iter()
+                .map(|source| (source.clone(), &bitmap[..]))
+                .collect();
             let entry_count = sources.iter().map(TextSource::get_entry_count).sum();
-            timings.measure_operation(&[name], entry_count, || write_segment(&inputs, &mut std::io::sink()))?;
+            timings.measure_operation(&[name], entry_count, || {
+                write_segment(&inputs, &mut std::io::sink())
+            })?;
         }
     }
     Ok(())
@@ -300,10 +417,16 @@ fn main() -> Result<(), Box<dyn Error>> {
     let corpus = Corpus::new(entry_count.parse()?);
     let mut timings = Timings::default();
     let sources = build_sources(&corpus, Path::new(directory), &mut timings)?;
-    let sizes = sources
-        .iter()
-        .map(|source| (source.get_entry_count(), source.get_size_bytes() / u64::from(source.get_entry_count().max(1))));
-    println!("sources as (entries, bytes per entry): {:?}", sizes.collect::<Vec<_>>());
+    let sizes = sources.iter().map(|source| {
+        (
+            source.get_entry_count(),
+            source.get_size_bytes() / u64::from(source.get_entry_count().max(1)),
+        )
+    });
+    println!(
+        "sources as (entries, bytes per entry): {:?}",
+        sizes.collect::<Vec<_>>()
+    );
     match optional.first().map_or(Ok(50_000), |count| count.parse())? {
         0 => run_merges(&corpus, &sources, &mut timings)?,
         query_count => run_queries(&corpus, &sources, query_count, &mut timings),

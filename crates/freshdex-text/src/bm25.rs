@@ -18,7 +18,11 @@ pub struct FieldStatistics {
 impl FieldStatistics {
     /// Returns the mean number of tokens per document, or 1 if there is no document.
     pub(crate) fn compute_average_length(self) -> f32 {
-        if self.document_count == 0 { 1.0 } else { (self.token_count as f64 / self.document_count as f64) as f32 }
+        if self.document_count == 0 {
+            1.0
+        } else {
+            (self.token_count as f64 / self.document_count as f64) as f32
+        }
     }
 }
 
@@ -40,12 +44,16 @@ pub struct Bm25 {
 
 impl Bm25 {
     pub fn new(statistics: FieldStatistics) -> Self {
-        Self { document_count: statistics.document_count, average_length: statistics.compute_average_length() }
+        Self {
+            document_count: statistics.document_count,
+            average_length: statistics.compute_average_length(),
+        }
     }
 
     /// Returns the inverse document frequency of a term.
     pub fn compute_weight(&self, document_frequency: u64) -> f32 {
-        let (document_count, document_frequency) = (self.document_count as f64, document_frequency as f64);
+        let (document_count, document_frequency) =
+            (self.document_count as f64, document_frequency as f64);
         (1.0 + (document_count - document_frequency + 0.5) / (document_frequency + 0.5)).ln() as f32
     }
 
@@ -56,14 +64,18 @@ impl Bm25 {
 
     #[inline]
     pub(crate) fn compute_score_from_norm(&self, weight: f32, frequency: u32, norm: u8) -> f32 {
-        let norm_inverse = 1.0 / (K1 * ((1.0 - B) + B * decode_norm(norm) as f32 / self.average_length));
+        let norm_inverse =
+            1.0 / (K1 * ((1.0 - B) + B * decode_norm(norm) as f32 / self.average_length));
         weight - weight / (1.0 + frequency as f32 * norm_inverse)
     }
 }
 
 /// Rounds a length down to one of 256 values, as Lucene's `SmallFloat.intToByte4`.
 pub(crate) fn encode_norm(token_count: u32) -> u8 {
-    let Some(excess) = token_count.min(i32::MAX as u32).checked_sub(EXACT_LENGTH_COUNT) else {
+    let Some(excess) = token_count
+        .min(i32::MAX as u32)
+        .checked_sub(EXACT_LENGTH_COUNT)
+    else {
         return token_count as u8;
     };
     let shift = (u32::BITS - excess.leading_zeros()).saturating_sub(4);
@@ -94,8 +106,15 @@ mod tests {
 
     #[test]
     fn norm_rounds_length_down_like_lucene() {
-        for (length, expected) in [(0, 0), (39, 39), (41, 40), (57, 56), (63, 60), (1000, 984), (u32::MAX, 2013265944)]
-        {
+        for (length, expected) in [
+            (0, 0),
+            (39, 39),
+            (41, 40),
+            (57, 56),
+            (63, 60),
+            (1000, 984),
+            (u32::MAX, 2013265944),
+        ] {
             assert_eq!(decode_norm(encode_norm(length)), expected);
         }
         assert!((0..=255).all(|norm| encode_norm(decode_norm(norm)) == norm));

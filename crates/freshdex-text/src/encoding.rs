@@ -28,7 +28,9 @@ pub fn read_varint(bytes: &[u8], offset: &mut usize) -> usize {
 /// Returns the `N` bytes at `offset`.
 #[inline(always)]
 pub fn read_array<const N: usize>(bytes: &[u8], offset: usize) -> [u8; N] {
-    bytes[offset..offset + N].try_into().expect("the range has length N")
+    bytes[offset..offset + N]
+        .try_into()
+        .expect("the range has length N")
 }
 
 /// Returns the array of `count` elements of `N` bytes that starts at `offset`.
@@ -43,7 +45,10 @@ pub const PREFIX_BYTES: usize = 16;
 /// Returns the first bytes of `term` as a little-endian integer, padded with zeros. No indexed term contains a 0.
 #[inline]
 pub fn load_prefix(term: &[u8]) -> u128 {
-    term.iter().take(PREFIX_BYTES).rev().fold(0, |prefix, &byte| prefix << 8 | u128::from(byte))
+    term.iter()
+        .take(PREFIX_BYTES)
+        .rev()
+        .fold(0, |prefix, &byte| prefix << 8 | u128::from(byte))
 }
 
 /// Returns the hash that selects a term's slot in a segment's dictionary.

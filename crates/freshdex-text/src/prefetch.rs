@@ -15,5 +15,8 @@ pub fn prefetch_element<T>(slice: &[T], index: usize) {
 #[inline]
 pub fn prefetch_range(bytes: &[u8], range: RangeInclusive<usize>) {
     let (first, last) = range.into_inner();
-    (first..last).step_by(CACHE_LINE_BYTES).chain([last]).for_each(|offset| prefetch_element(bytes, offset));
+    (first..last)
+        .step_by(CACHE_LINE_BYTES)
+        .chain([last])
+        .for_each(|offset| prefetch_element(bytes, offset));
 }

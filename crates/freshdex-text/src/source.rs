@@ -33,7 +33,9 @@ impl TextSource {
     /// Appends the entry of each of `ordinals`.
     pub(crate) fn read_entries(&self, ordinals: &[u32], entries: &mut Vec<EntryId>) {
         match self {
-            Self::Memtable(memtable) => entries.extend(ordinals.iter().map(|&ordinal| memtable.get_entry(ordinal))),
+            Self::Memtable(memtable) => {
+                entries.extend(ordinals.iter().map(|&ordinal| memtable.get_entry(ordinal)))
+            }
             Self::Segment(segment) => segment.read_entries(ordinals, entries),
         }
     }
@@ -64,7 +66,9 @@ impl TextSource {
     #[inline]
     pub(crate) fn prefetch_entries(&self, ordinals: &[u32]) {
         if let Self::Segment(segment) = self {
-            ordinals.iter().for_each(|&ordinal| segment.prefetch_entry(ordinal));
+            ordinals
+                .iter()
+                .for_each(|&ordinal| segment.prefetch_entry(ordinal));
         }
     }
 
@@ -96,7 +100,9 @@ impl TextSource {
             let fraction = if step_count % 3 == 0 { 0.5 } else { fraction };
             let middle = (low + (f64::from(high - low) * fraction) as u32).min(high - 1);
             match get_version(middle) {
-                middle_version if middle_version <= version => (low, low_version) = (middle + 1, middle_version),
+                middle_version if middle_version <= version => {
+                    (low, low_version) = (middle + 1, middle_version)
+                }
                 middle_version => (high, high_version) = (middle, middle_version),
             }
         }

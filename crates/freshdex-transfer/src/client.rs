@@ -18,7 +18,13 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct ConnectionArgs {
     /// URL of any node; repeat it to spread the requests over several nodes
-    #[arg(long = "url", value_name = "URL", env = "FRESHDEX_URL", value_delimiter = ',', hide_env_values = true)]
+    #[arg(
+        long = "url",
+        value_name = "URL",
+        env = "FRESHDEX_URL",
+        value_delimiter = ',',
+        hide_env_values = true
+    )]
     #[arg(default_value = "http://127.0.0.1:9200")]
     urls: Vec<String>,
 
@@ -31,7 +37,12 @@ pub struct ConnectionArgs {
     ca_cert: Option<std::path::PathBuf>,
 
     /// Seconds for which a refused request (429, 503 or no connection) is repeated
-    #[arg(long, value_name = "SECONDS", env = "FRESHDEX_RETRY_TIMEOUT", default_value_t = 300)]
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        env = "FRESHDEX_RETRY_TIMEOUT",
+        default_value_t = 300
+    )]
     retry_timeout: u64,
 
     /// Name of the index
@@ -63,22 +74,38 @@ impl Response {
         }
         let body = serde_json::from_slice::<serde_json::Value>(&self.body).unwrap_or_default();
         let text = String::from_utf8_lossy(&self.body);
-        bail!("the server returned {}: {:.1000}", self.status, body["error"]["reason"].as_str().unwrap_or(text.trim()))
+        bail!(
+            "the server returned {}: {:.1000}",
+            self.status,
+            body["error"]["reason"].as_str().unwrap_or(text.trim())
+        )
     }
 }
 
 impl Client {
     /// A URL without a scheme means `http://`.
     pub fn new(args: &ConnectionArgs) -> Result<Self> {
-        let mut builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+        let mut builder = reqwest::Client::builder()
+            .no_proxy()
+            .connect_timeout(CONNECT_TIMEOUT);
         if let Some(path) = &args.ca_cert {
-            let pem = std::fs::read(path).with_context(|| format!("cannot read --ca-cert {}", path.display()))?;
+            let pem = std::fs::read(path)
+                .with_context(|| format!("cannot read --ca-cert {}", path.display()))?;
             let certificates = Certificate::from_pem_bundle(&pem)?;
-            ensure!(!certificates.is_empty(), "--ca-cert {} has no PEM certificate", path.display());
+            ensure!(
+                !certificates.is_empty(),
+                "--ca-cert {} has no PEM certificate",
+                path.display()
+            );
             builder = builder.tls_certs_only(certificates);
         }
-        let complete_url =
-            |url: &String| format!("{}{}", if url.contains("://") { "" } else { "http://" }, url.trim_end_matches('/'));
+        let complete_url = |url: &String| {
+            format!(
+                "{}{}",
+                if url.contains("://") { "" } else { "http://" },
+                url.trim_end_matches('/')
+            )
+        };
         Ok(Self {
             http_client: builder.timeout(RESPONSE_TIMEOUT).build()?,
             base_urls: args.urls.iter().map(complete_url).collect(),
@@ -99,11 +126,15 @@ impl Client {
             let is_repeatable = match &result {
                 Ok(response) => {
                     self.has_connected.store(true, Relaxed);
-                    matches!(response.status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE)
+                    matches!(
+                        response.status,
+                        StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE
+                    )
                 }
                 Err(error) => {
                     (error.is_connect() || method == Method::GET)
-                        && (self.has_connected.load(Relaxed) || attempt_count < self.base_urls.len())
+                        && (self.has_connected.load(Relaxed)
+                            || attempt_count < self.base_urls.len())
                 }
             };
             if !is_repeatable || start_time.elapsed() >= self.retry_timeout {
@@ -115,15 +146,31 @@ impl Client {
     }
 
     /// Sends one request to the next node.
-    async fn send_once(&self, method: Method, path: &str, body: Bytes) -> reqwest::Result<Response> {
-        let base_url = &self.base_urls[self.request_count.fetch_add(1, Relaxed) % self.base_urls.len()];
-        let mut request = self.http_client.request(method, format!("{base_url}{path}"));
+    async fn send_once(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+    ) -> reqwest::Result<Response> {
+        let base_url =
+            &self.base_urls[self.request_count.fetch_add(1, Relaxed) % self.base_urls.len()];
+        let mut request = self
+            .http_client
+            .request(method, format!("{base_url}{path}"));
         if let Some(api_key) = &self.api_key {
             request = request.bearer_auth(api_key);
         }
-        let mut response = request.header(CONTENT_TYPE, "application/json").body(body).send().await?;
+        let mut response = request
+            .header(CONTENT_TYPE, "application/json")
+            .body(body)
+            .send()
+            .await?;
         let (status, headers) = (response.status(), std::mem::take(response.headers_mut()));
-        Ok(Response { status, headers, body: response.bytes().await? })
+        Ok(Response {
+            status,
+            headers,
+            body: response.bytes().await?,
+        })
     }
 }
 
@@ -140,16 +187,36 @@ mod tests {
         let urls = vec![listener.local_addr().unwrap().to_string()];
         tokio::spawn(async move {
             for status in statuses {
-                let (mut stream, mut head) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
+                let (mut stream, mut head) = (
+                    BufReader::new(listener.accept().await.unwrap().0),
+                    String::new(),
+                );
                 while stream.read_line(&mut head).await.unwrap() > 2 {}
-                let status = if head.contains("authorization: Bearer key\r\n") { *status } else { 401 };
-                let response = format!("HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+                let status = if head.contains("authorization: Bearer key\r\n") {
+                    *status
+                } else {
+                    401
+                };
+                let response =
+                    format!("HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
                 stream.write_all(response.as_bytes()).await.unwrap();
             }
         });
         let api_key = Some("key".to_owned());
-        let client = Client::new(&ConnectionArgs { urls, api_key, ca_cert: None, retry_timeout, index: String::new() });
-        client.unwrap().send_request(Method::POST, "/", Bytes::new()).await.unwrap().status.as_u16()
+        let client = Client::new(&ConnectionArgs {
+            urls,
+            api_key,
+            ca_cert: None,
+            retry_timeout,
+            index: String::new(),
+        });
+        client
+            .unwrap()
+            .send_request(Method::POST, "/", Bytes::new())
+            .await
+            .unwrap()
+            .status
+            .as_u16()
     }
 
     #[tokio::test]

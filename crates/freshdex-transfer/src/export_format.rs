@@ -28,18 +28,27 @@ struct ExportMetadata<T> {
 }
 
 pub fn encode_metadata(index: &IndexBody) -> Result<String> {
-    Ok(serde_json::to_string(&ExportMetadata { format_version: FORMAT_VERSION, index })?)
+    Ok(serde_json::to_string(&ExportMetadata {
+        format_version: FORMAT_VERSION,
+        index,
+    })?)
 }
 
 /// Returns the body of the `PUT /{index}` that recreates the exported index.
 pub fn decode_metadata(text: &str) -> Result<String> {
-    let ExportMetadata::<Option<&RawValue>> { format_version, index } =
-        serde_json::from_str(text).with_context(|| format!("metadata [{METADATA_KEY}] is malformed"))?;
+    let ExportMetadata::<Option<&RawValue>> {
+        format_version,
+        index,
+    } = serde_json::from_str(text)
+        .with_context(|| format!("metadata [{METADATA_KEY}] is malformed"))?;
     ensure!(
         format_version == FORMAT_VERSION,
         "the export has format version {format_version}, and this release reads version {FORMAT_VERSION}"
     );
-    Ok(index.with_context(|| format!("metadata [{METADATA_KEY}] has no [index]"))?.get().to_owned())
+    Ok(index
+        .with_context(|| format!("metadata [{METADATA_KEY}] has no [index]"))?
+        .get()
+        .to_owned())
 }
 
 #[cfg(test)]

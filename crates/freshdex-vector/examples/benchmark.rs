@@ -18,8 +18,8 @@ use freshdex_core::EntryId;
 use freshdex_core::schema::VectorSpace;
 use freshdex_runtime::get_thread_cpu_time;
 use freshdex_vector::{
-    EntryFilter, Neighbor, Quantizer, VectorQuery, VectorSource, VectorStore, estimate_search_cost_ns, prefetch_bytes,
-    search,
+    EntryFilter, Neighbor, Quantizer, VectorQuery, VectorSource, VectorStore,
+    estimate_search_cost_ns, prefetch_bytes, search,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -85,14 +85,28 @@ fn load_dataset(arguments: &Arguments) -> Dataset {
     let (dimension, count) = (arguments.dimension, arguments.rows + arguments.queries);
     let vectors = match &arguments.file {
         Some(path) => {
-            let components: Vec<f32> = bytemuck::pod_collect_to_vec(&std::fs::read(path).expect("--file is readable"));
+            let components: Vec<f32> =
+                bytemuck::pod_collect_to_vec(&std::fs::read(path).expect("--file is readable"));
             let mut rows: Vec<&[f32]> = components.chunks_exact(dimension).collect();
-            assert!(count <= rows.len(), "--rows plus --queries exceeds the {} vectors of --file", rows.len());
-            rand::seq::SliceRandom::shuffle(&mut rows[..], &mut SmallRng::seed_from_u64(arguments.seed));
+            assert!(
+                count <= rows.len(),
+                "--rows plus --queries exceeds the {} vectors of --file",
+                rows.len()
+            );
+            rand::seq::SliceRandom::shuffle(
+                &mut rows[..],
+                &mut SmallRng::seed_from_u64(arguments.seed),
+            );
             rows[..count].concat()
         }
         None => {
-            let &Arguments { latent_dimension, cluster_deviation, noise_norm, log_norm_deviation, .. } = arguments;
+            let &Arguments {
+                latent_dimension,
+                cluster_deviation,
+                noise_norm,
+                log_norm_deviation,
+                ..
+            } = arguments;
             let distribution = Distribution {
                 dimension,
                 latent_dimension,
@@ -102,7 +116,11 @@ fn load_dataset(arguments: &Arguments) -> Dataset {
                 ..Distribution::REFERENCE
             };
             let drifted_count = (arguments.rows as f64 * arguments.drifted_share) as usize;
-            let drifted_count = if drifted_count > 0 { drifted_count + arguments.queries } else { 0 };
+            let drifted_count = if drifted_count > 0 {
+                drifted_count + arguments.queries
+            } else {
+                0
+            };
             let mut vectors = distribution.generate_vectors(count - drifted_count, arguments.seed);
             vectors.extend(distribution.generate_vectors(drifted_count, arguments.seed + 2));
             vectors
@@ -113,7 +131,11 @@ fn load_dataset(arguments: &Arguments) -> Dataset {
         "cosinesimil" => VectorSpace::Cosine,
         _ => VectorSpace::InnerProduct,
     };
-    Dataset { space, dimension, vectors }
+    Dataset {
+        space,
+        dimension,
+        vectors,
+    }
 }
 
 /// Copies `bytes` to page-aligned memory without huge pages, like a mapped file.
@@ -123,12 +145,20 @@ fn map_bytes(bytes: &[u8]) -> Bytes {
     Bytes::from_owner(mapping)
 }
 
-fn build_shard(dataset: &Dataset, rows: Range<usize>, trained_share: f64, is_reported: bool) -> Vec<VectorSource> {
+fn build_shard(
+    dataset: &Dataset,
+    rows: Range<usize>,
+    trained_share: f64,
+    is_reported: bool,
+) -> Vec<VectorSource> {
     let row_count = rows.len() as f64;
     let trained_rows = rows.start..rows.start + (row_count * trained_share) as usize;
     let (quantizer, training_us) = measure_cpu_time(|| {
         if trained_rows.is_empty() {
-            Arc::new(Quantizer::new_untrained(dataset.space, dataset.dimension as u32))
+            Arc::new(Quantizer::new_untrained(
+                dataset.space,
+                dataset.dimension as u32,
+            ))
         } else {
             dataset.train_quantizer(trained_rows)
         }
@@ -136,8 +166,12 @@ fn build_shard(dataset: &Dataset, rows: Range<usize>, trained_share: f64, is_rep
     let (mut sources, mut start, mut append_us) = (Vec::new(), rows.start, 0.0);
     for share in SEGMENT_SHARES {
         let end = start + (row_count * share) as usize;
-        let (memtable, elapsed_us) = measure_cpu_time(|| dataset.build_memtable(&quantizer, start..end));
-        sources.push(open_segment(map_bytes(&dataset.encode_segment(&quantizer, &[memtable])), &quantizer));
+        let (memtable, elapsed_us) =
+            measure_cpu_time(|| dataset.build_memtable(&quantizer, start..end));
+        sources.push(open_segment(
+            map_bytes(&dataset.encode_segment(&quantizer, &[memtable])),
+            &quantizer,
+        ));
         (start, append_us) = (end, append_us + elapsed_us);
     }
     sources.push(dataset.build_memtable(&quantizer, start..rows.end));
@@ -171,7 +205,13 @@ impl Table {
         let vector_bytes = 4 * dataset.dimension;
         Self {
             versions: (1..=row_count as u64)
-                .map(|version| if random.random_bool(DEAD_SHARE) { 0 } else { version })
+                .map(|version| {
+                    if random.random_bool(DEAD_SHARE) {
+                        0
+                    } else {
+                        version
+                    }
+                })
                 .collect(),
             attributes: (0..row_count).map(|_| random.random()).collect(),
             vector_offsets: (0..row_count).map(|row| row * vector_bytes).collect(),
@@ -185,7 +225,9 @@ impl Table {
 impl VectorStore for Table {
     fn get_vectors<'a>(&'a self, entries: &[EntryId], vectors: &mut Vec<Option<&'a [u8]>>) {
         self.reranked_count.update(|count| count + entries.len());
-        let locate = |entry: &EntryId| &self.vectors[self.vector_offsets[entry.row_id as usize]..][..self.vector_bytes];
+        let locate = |entry: &EntryId| {
+            &self.vectors[self.vector_offsets[entry.row_id as usize]..][..self.vector_bytes]
+        };
         vectors.extend(entries.iter().map(locate).map(Some));
     }
 }
@@ -210,9 +252,14 @@ impl EntryFilter for RowFilter<'_> {
 }
 
 /// Returns the exact neighbors of each query. Reads the rows in chunks that stay in the cache for all queries.
-fn compute_ground_truth(dataset: &Dataset, arguments: &Arguments, mut filter: RowFilter) -> Vec<Vec<Neighbor>> {
-    let rows: Vec<usize> =
-        (0..arguments.rows).filter(|row| filter.accept_candidate(dataset::create_entry(*row))).collect();
+fn compute_ground_truth(
+    dataset: &Dataset,
+    arguments: &Arguments,
+    mut filter: RowFilter,
+) -> Vec<Vec<Neighbor>> {
+    let rows: Vec<usize> = (0..arguments.rows)
+        .filter(|row| filter.accept_candidate(dataset::create_entry(*row)))
+        .collect();
     let mut results = vec![Vec::new(); arguments.queries];
     let mut tasks: Vec<_> = (arguments.rows..).zip(&mut results).collect();
     std::thread::scope(|scope| {
@@ -220,9 +267,15 @@ fn compute_ground_truth(dataset: &Dataset, arguments: &Arguments, mut filter: Ro
             scope.spawn(|| {
                 for chunk in rows.chunks((1 << 17) / dataset.dimension) {
                     for (query_row, neighbors) in tasks.iter_mut() {
-                        let rows = neighbors.iter().map(|neighbor: &Neighbor| neighbor.entry.row_id as usize);
+                        let rows = neighbors
+                            .iter()
+                            .map(|neighbor: &Neighbor| neighbor.entry.row_id as usize);
                         let rows = rows.chain(chunk.iter().copied());
-                        **neighbors = dataset.search_exactly(dataset.get_vector(*query_row), arguments.neighbors, rows);
+                        **neighbors = dataset.search_exactly(
+                            dataset.get_vector(*query_row),
+                            arguments.neighbors,
+                            rows,
+                        );
                     }
                 }
             });
@@ -249,7 +302,11 @@ fn main() {
         .collect();
 
     for &selectivity in &arguments.selectivities {
-        let filter = RowFilter { versions: &table.versions, attributes: &table.attributes, selectivity };
+        let filter = RowFilter {
+            versions: &table.versions,
+            attributes: &table.attributes,
+            selectivity,
+        };
         let ground_truth = compute_ground_truth(&dataset, &arguments, filter);
         let search_shards = |query_index: usize| {
             let query = VectorQuery {
@@ -259,26 +316,39 @@ fn main() {
                 expected_result_count: arguments.neighbors.div_ceil(arguments.shards),
                 max_version: u64::MAX,
             };
-            let search_shard =
-                |sources: &Vec<_>| search(sources, &query, filter, &table, &|| Ok(())).expect("the query is valid");
+            let search_shard = |sources: &Vec<_>| {
+                search(sources, &query, filter, &table, &|| Ok(())).expect("the query is valid")
+            };
             let mut neighbors: Vec<Neighbor> = shards.iter().flat_map(search_shard).collect();
             neighbors.sort_by(|left, right| right.score.total_cmp(&left.score));
             neighbors
         };
         table.reranked_count.set(0);
-        let (results, mut times_us): (Vec<_>, Vec<_>) =
-            (0..arguments.queries).map(|index| measure_cpu_time(|| search_shards(index))).unzip();
+        let (results, mut times_us): (Vec<_>, Vec<_>) = (0..arguments.queries)
+            .map(|index| measure_cpu_time(|| search_shards(index)))
+            .unzip();
         let reranked_count = table.reranked_count.get();
         let measure_cold_query = |index| {
-            std::hint::black_box(eviction_buffer.iter().step_by(64).map(|byte| u64::from(*byte)).sum::<u64>());
+            std::hint::black_box(
+                eviction_buffer
+                    .iter()
+                    .step_by(64)
+                    .map(|byte| u64::from(*byte))
+                    .sum::<u64>(),
+            );
             measure_cpu_time(|| search_shards(index)).1
         };
         let cold_query_count = arguments.queries.min(100);
-        let cold_us = (0..cold_query_count).map(measure_cold_query).sum::<f64>() / cold_query_count as f64;
-        let recall_sum: f64 =
-            results.iter().zip(&ground_truth).map(|(actual, expected)| compute_recall(actual, expected)).sum();
-        let estimate_ns =
-            |sources: &Vec<_>| estimate_search_cost_ns(sources, arguments.neighbors, f64::from(selectivity));
+        let cold_us =
+            (0..cold_query_count).map(measure_cold_query).sum::<f64>() / cold_query_count as f64;
+        let recall_sum: f64 = results
+            .iter()
+            .zip(&ground_truth)
+            .map(|(actual, expected)| compute_recall(actual, expected))
+            .sum();
+        let estimate_ns = |sources: &Vec<_>| {
+            estimate_search_cost_ns(sources, arguments.neighbors, f64::from(selectivity))
+        };
         times_us.sort_by(f64::total_cmp);
         println!(
             "selectivity {selectivity}: recall {:.3}, mean {:.0} us, p99 {:.0} us, cold cache {cold_us:.0} us, \

@@ -4,7 +4,9 @@
 
 use freshdex_core::schema::VectorSpace;
 
-use crate::kernels::distance::{compute_inner_product, compute_squared_distance, compute_squared_norm};
+use crate::kernels::distance::{
+    compute_inner_product, compute_squared_distance, compute_squared_norm,
+};
 use crate::kernels::prefetch_bytes;
 use crate::kernels::select::clamp_key;
 use crate::store::compute_prefetch_distance;
@@ -40,16 +42,26 @@ impl ExactScorer {
 
     /// Converts the score of a `knn` query to that of the script, which differs only for cosine similarity: `1 + cos`.
     pub fn convert_to_script_score(&self, score: f32) -> f32 {
-        score * if self.space == VectorSpace::Cosine { 2.0 } else { 1.0 }
+        score
+            * if self.space == VectorSpace::Cosine {
+                2.0
+            } else {
+                1.0
+            }
     }
 
     /// Calls `visit` with the label and the [`Self::compute_score`] of each of `vectors`, which it prefetches.
     #[inline]
     pub fn score_vectors<T: Copy>(&self, vectors: &[(T, &[u8])], mut visit: impl FnMut(T, f32)) {
         let prefetch_distance = compute_prefetch_distance(self.query.len());
-        vectors.iter().take(prefetch_distance).for_each(|(_, vector)| prefetch_bytes(vector));
+        vectors
+            .iter()
+            .take(prefetch_distance)
+            .for_each(|(_, vector)| prefetch_bytes(vector));
         for (index, &(label, vector)) in vectors.iter().enumerate() {
-            vectors.get(index + prefetch_distance).inspect(|(_, later_vector)| prefetch_bytes(later_vector));
+            vectors
+                .get(index + prefetch_distance)
+                .inspect(|(_, later_vector)| prefetch_bytes(later_vector));
             visit(label, self.compute_score(vector));
         }
     }
@@ -89,7 +101,11 @@ impl ExactScorer {
 }
 
 pub(crate) fn decode_components(vector: &[u8]) -> impl Iterator<Item = f32> {
-    vector.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes))
+    vector
+        .as_chunks()
+        .0
+        .iter()
+        .map(|bytes| f32::from_le_bytes(*bytes))
 }
 
 /// Scales `vector` to unit length, unless it is zero.
@@ -100,9 +116,15 @@ pub(crate) fn normalize_vector(vector: &mut [f32]) {
         return vector.iter_mut().for_each(|component| *component *= factor);
     }
     // The squares overflowed or underflowed in `f32`.
-    let norm = vector.iter().map(|component| f64::from(*component) * f64::from(*component)).sum::<f64>().sqrt();
+    let norm = vector
+        .iter()
+        .map(|component| f64::from(*component) * f64::from(*component))
+        .sum::<f64>()
+        .sqrt();
     if norm > 0.0 {
-        vector.iter_mut().for_each(|component| *component = (f64::from(*component) / norm) as f32);
+        vector
+            .iter_mut()
+            .for_each(|component| *component = (f64::from(*component) / norm) as f32);
     }
 }
 
@@ -116,22 +138,50 @@ mod tests {
 
     #[test]
     fn scores_follow_the_opensearch_formulas() {
-        assert_eq!(compute_score(VectorSpace::L2, [1.0, 2.0], [2.0, 4.0]), 1.0 / 6.0);
-        assert_eq!(compute_score(VectorSpace::InnerProduct, [1.0, 2.0], [2.0, 4.0]), 11.0);
-        assert_eq!(compute_score(VectorSpace::InnerProduct, [1.0, 2.0], [-1.0, -1.0]), 0.25);
-        assert_eq!(compute_score(VectorSpace::Cosine, [2.0, 0.0], [3.0, 4.0]), 0.8);
+        assert_eq!(
+            compute_score(VectorSpace::L2, [1.0, 2.0], [2.0, 4.0]),
+            1.0 / 6.0
+        );
+        assert_eq!(
+            compute_score(VectorSpace::InnerProduct, [1.0, 2.0], [2.0, 4.0]),
+            11.0
+        );
+        assert_eq!(
+            compute_score(VectorSpace::InnerProduct, [1.0, 2.0], [-1.0, -1.0]),
+            0.25
+        );
+        assert_eq!(
+            compute_score(VectorSpace::Cosine, [2.0, 0.0], [3.0, 4.0]),
+            0.8
+        );
         let scorer = ExactScorer::new(VectorSpace::Cosine, &[2.0, 0.0]);
-        assert_eq!(scorer.compute_script_score(bytemuck::cast_slice(&[3.0f32, 4.0])), 1.6);
+        assert_eq!(
+            scorer.compute_script_score(bytemuck::cast_slice(&[3.0f32, 4.0])),
+            1.6
+        );
     }
 
     #[test]
     fn scores_are_finite_for_zero_tiny_and_huge_vectors() {
-        assert_eq!(compute_score(VectorSpace::Cosine, [1.0, 0.0], [0.0, 0.0]), 0.5);
-        assert_eq!(compute_score(VectorSpace::Cosine, [1e-30, 0.0], [1e30, 0.0]), 1.0);
+        assert_eq!(
+            compute_score(VectorSpace::Cosine, [1.0, 0.0], [0.0, 0.0]),
+            0.5
+        );
+        assert_eq!(
+            compute_score(VectorSpace::Cosine, [1e-30, 0.0], [1e30, 0.0]),
+            1.0
+        );
         for space in [VectorSpace::L2, VectorSpace::InnerProduct] {
-            for vector in [[f32::MAX, f32::MAX], [f32::MAX, f32::MIN], [f32::MIN, f32::MIN]] {
+            for vector in [
+                [f32::MAX, f32::MAX],
+                [f32::MAX, f32::MIN],
+                [f32::MIN, f32::MIN],
+            ] {
                 let score = compute_score(space, [f32::MAX, f32::MAX], vector);
-                assert!(score.is_finite() && score >= 0.0, "score {score} in {space:?}");
+                assert!(
+                    score.is_finite() && score >= 0.0,
+                    "score {score} in {space:?}"
+                );
             }
         }
     }

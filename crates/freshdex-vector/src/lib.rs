@@ -21,7 +21,9 @@ pub use kernels::prefetch_bytes;
 pub use memtable::{VectorMemtable, VectorMemtableWriter};
 pub use merge::write_segment;
 pub use quantizer::{MIN_TRAINING_ROW_COUNT, Quantizer};
-pub use search::{EntryFilter, Neighbor, VectorQuery, estimate_exact_cost_ns, estimate_search_cost_ns, search};
+pub use search::{
+    EntryFilter, Neighbor, VectorQuery, estimate_exact_cost_ns, estimate_search_cost_ns, search,
+};
 pub use segment::VectorSegment;
 pub use source::VectorSource;
 pub use store::VectorStore;

@@ -36,7 +36,10 @@ pub struct VectorMemtable {
 fn locate_node(position: u32) -> (usize, usize) {
     let position = position as usize + FIRST_CHUNK_NODE_COUNT;
     let chunk_index = (position / FIRST_CHUNK_NODE_COUNT).ilog2() as usize;
-    (chunk_index, position - (FIRST_CHUNK_NODE_COUNT << chunk_index))
+    (
+        chunk_index,
+        position - (FIRST_CHUNK_NODE_COUNT << chunk_index),
+    )
 }
 
 impl VectorMemtable {
@@ -47,7 +50,8 @@ impl VectorMemtable {
 
     /// Returns the entry at `ordinal`, which is below the entry count.
     pub fn get_entry(&self, ordinal: u32) -> EntryId {
-        let words = &self.get_node(ordinal * self.copy_count)[self.node_word_count - ENTRY_WORD_COUNT..];
+        let words =
+            &self.get_node(ordinal * self.copy_count)[self.node_word_count - ENTRY_WORD_COUNT..];
         decode_entry(std::array::from_fn(|index| words[index].load(Relaxed)))
     }
 
@@ -63,7 +67,9 @@ impl VectorMemtable {
 
     fn get_node(&self, position: u32) -> &[AtomicU32] {
         let (chunk_index, node_index) = locate_node(position);
-        let chunk = self.chunks[chunk_index].get().expect("a published position has an allocated chunk");
+        let chunk = self.chunks[chunk_index]
+            .get()
+            .expect("a published position has an allocated chunk");
         &chunk[node_index * self.node_word_count..][..self.node_word_count]
     }
 
@@ -88,7 +94,9 @@ impl VectorMemtable {
     }
 
     pub(crate) fn read_record(&self, position: u32) -> impl Iterator<Item = u32> {
-        self.get_node(position)[1..self.node_word_count - ENTRY_WORD_COUNT].iter().map(|word| word.load(Relaxed))
+        self.get_node(position)[1..self.node_word_count - ENTRY_WORD_COUNT]
+            .iter()
+            .map(|word| word.load(Relaxed))
     }
 
     /// Returns the ordinal of the entry whose node is at `position`.
@@ -102,7 +110,9 @@ impl VectorMemtable {
 
     fn allocate_words(&self, word_count: usize) -> Box<[AtomicU32]> {
         self.size_bytes.fetch_add(4 * word_count, Relaxed);
-        std::iter::repeat_with(AtomicU32::default).take(word_count).collect()
+        std::iter::repeat_with(AtomicU32::default)
+            .take(word_count)
+            .collect()
     }
 }
 
@@ -124,7 +134,10 @@ impl VectorMemtableWriter {
             entry_count: AtomicU32::new(0),
             size_bytes: AtomicUsize::new(0),
         };
-        Self { memtable: Arc::new(memtable), encoder: None }
+        Self {
+            memtable: Arc::new(memtable),
+            encoder: None,
+        }
     }
 
     /// Returns the memtable, which sees every append as soon as it completes.
@@ -140,18 +153,30 @@ impl VectorMemtableWriter {
     /// Appends a vector that is given as unaligned little-endian `f32`.
     pub fn append_bytes(&mut self, entry: EntryId, vector: &[u8]) {
         let memtable = &*self.memtable;
-        let encoder = self.encoder.get_or_insert_with(|| Encoder::new(&memtable.quantizer));
-        let heads = memtable.heads.get_or_init(|| memtable.allocate_words(memtable.quantizer.get_cell_count()));
+        let encoder = self
+            .encoder
+            .get_or_insert_with(|| Encoder::new(&memtable.quantizer));
+        let heads = memtable
+            .heads
+            .get_or_init(|| memtable.allocate_words(memtable.quantizer.get_cell_count()));
         let ordinal = memtable.entry_count.load(Relaxed);
-        for (position, cell) in (ordinal * memtable.copy_count..).zip(encoder.assign_cells(&memtable.quantizer, vector))
+        for (position, cell) in
+            (ordinal * memtable.copy_count..).zip(encoder.assign_cells(&memtable.quantizer, vector))
         {
             let record = encoder.encode_record(&memtable.quantizer, cell);
             let (chunk_index, _) = locate_node(position);
-            let chunk_word_count = (FIRST_CHUNK_NODE_COUNT << chunk_index) * memtable.node_word_count;
+            let chunk_word_count =
+                (FIRST_CHUNK_NODE_COUNT << chunk_index) * memtable.node_word_count;
             memtable.chunks[chunk_index].get_or_init(|| memtable.allocate_words(chunk_word_count));
-            let words =
-                [heads[cell].load(Relaxed)].into_iter().chain(record.iter().copied()).chain(encode_entry(entry));
-            memtable.get_node(position).iter().zip(words).for_each(|(target, word)| target.store(word, Relaxed));
+            let words = [heads[cell].load(Relaxed)]
+                .into_iter()
+                .chain(record.iter().copied())
+                .chain(encode_entry(entry));
+            memtable
+                .get_node(position)
+                .iter()
+                .zip(words)
+                .for_each(|(target, word)| target.store(word, Relaxed));
             heads[cell].store(position + 1, Release);
         }
         memtable.entry_count.store(ordinal + 1, Release);

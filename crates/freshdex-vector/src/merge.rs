@@ -32,7 +32,9 @@ pub fn write_segment(
         recent_ordinals: Vec::new(),
         entry_count: 0,
     };
-    inputs.iter().for_each(|(source, bitmap)| merge.add_input(source, bitmap, vectors));
+    inputs
+        .iter()
+        .for_each(|(source, bitmap)| merge.add_input(source, bitmap, vectors));
 
     let mut header = Header::new(quantizer, merge.entry_count);
     let mut cell_starts = vec![0u32; quantizer.get_cell_count() + 1];
@@ -56,11 +58,16 @@ pub fn write_segment(
     for entry in merge.inputs.iter().flat_map(Input::list_entries) {
         output.write_all(bytemuck::bytes_of(&encode_entry(entry)))?;
     }
-    output.into_inner().map(drop).map_err(io::IntoInnerError::into_error)
+    output
+        .into_inner()
+        .map(drop)
+        .map_err(io::IntoInnerError::into_error)
 }
 
 fn is_set(bitmap: &[u64], index: u32) -> bool {
-    bitmap.get(index as usize / 64).is_some_and(|word| word >> (index % 64) & 1 == 1)
+    bitmap
+        .get(index as usize / 64)
+        .is_some_and(|word| word >> (index % 64) & 1 == 1)
 }
 
 fn set_bit(bitmap: &mut Vec<u64>, index: u32) {
@@ -77,8 +84,8 @@ struct Input<'a> {
 
 impl Input<'_> {
     fn list_entries(&self) -> impl Iterator<Item = EntryId> {
-        let ordinals =
-            (0..64 * self.kept_ordinals.len() as u32).filter(|ordinal| is_set(&self.kept_ordinals, *ordinal));
+        let ordinals = (0..64 * self.kept_ordinals.len() as u32)
+            .filter(|ordinal| is_set(&self.kept_ordinals, *ordinal));
         ordinals.map(|ordinal| self.source.get_entry(ordinal))
     }
 
@@ -107,20 +114,32 @@ impl<'a> Merge<'a> {
     }
 
     fn add_input(&mut self, source: &'a VectorSource, bitmap: &[u64], vectors: &dyn VectorStore) {
-        let mut input = Input { source, kept_ordinals: Vec::new(), first_output_ordinals: Vec::new() };
+        let mut input = Input {
+            source,
+            kept_ordinals: Vec::new(),
+            first_output_ordinals: Vec::new(),
+        };
         let ordinals = (0..source.get_entry_count()).filter(|ordinal| is_set(bitmap, *ordinal));
         if self.is_reencoded(source) {
-            let (ordinals, entries): (Vec<u32>, Vec<EntryId>) =
-                ordinals.map(|ordinal| (ordinal, source.get_entry(ordinal))).unzip();
-            self.reencoded_cells.resize(self.quantizer.get_cell_count(), Vec::new());
+            let (ordinals, entries): (Vec<u32>, Vec<EntryId>) = ordinals
+                .map(|ordinal| (ordinal, source.get_entry(ordinal)))
+                .unzip();
+            self.reencoded_cells
+                .resize(self.quantizer.get_cell_count(), Vec::new());
             let mut encoder = Encoder::new(self.quantizer);
-            visit_vectors(vectors, self.quantizer.get_dimension(), &entries, |index, vector| {
-                for cell in encoder.assign_cells(self.quantizer, vector) {
-                    self.reencoded_cells[cell].push(self.entry_count);
-                    self.reencoded_cells[cell].extend_from_slice(encoder.encode_record(self.quantizer, cell));
-                }
-                self.keep_entry(&mut input, ordinals[index]);
-            });
+            visit_vectors(
+                vectors,
+                self.quantizer.get_dimension(),
+                &entries,
+                |index, vector| {
+                    for cell in encoder.assign_cells(self.quantizer, vector) {
+                        self.reencoded_cells[cell].push(self.entry_count);
+                        self.reencoded_cells[cell]
+                            .extend_from_slice(encoder.encode_record(self.quantizer, cell));
+                    }
+                    self.keep_entry(&mut input, ordinals[index]);
+                },
+            );
         } else {
             ordinals.for_each(|ordinal| self.keep_entry(&mut input, ordinal));
         }
@@ -130,7 +149,9 @@ impl<'a> Merge<'a> {
     /// Assigns the next output ordinal. `ordinal` ascends within an input.
     fn keep_entry(&mut self, input: &mut Input, ordinal: u32) {
         set_bit(&mut input.kept_ordinals, ordinal);
-        input.first_output_ordinals.resize(input.kept_ordinals.len(), self.entry_count);
+        input
+            .first_output_ordinals
+            .resize(input.kept_ordinals.len(), self.entry_count);
         if input.source.get_entry(ordinal).version > self.quantizer.get_trained_version() {
             set_bit(&mut self.recent_ordinals, self.entry_count);
         }
@@ -139,7 +160,8 @@ impl<'a> Merge<'a> {
 
     /// Writes the records in blocks of `block_width` and returns their ordinals.
     fn write_records(&self, block_width: usize, output: &mut impl Write) -> io::Result<Vec<u32>> {
-        let mut ordinals = Vec::with_capacity(self.entry_count as usize * self.quantizer.get_copy_count());
+        let mut ordinals =
+            Vec::with_capacity(self.entry_count as usize * self.quantizer.get_copy_count());
         let mut block = vec![0u32; block_width * self.quantizer.get_record_word_count()];
         self.visit_records(|_, ordinal, record| {
             let lane = ordinals.len() & (block_width - 1);
@@ -160,14 +182,23 @@ impl<'a> Merge<'a> {
     }
 
     /// Calls `visit` with the cell, the output ordinal and the words of each output record, in output order.
-    fn visit_records(&self, mut visit: impl FnMut(usize, u32, &[u32]) -> io::Result<()>) -> io::Result<()> {
+    fn visit_records(
+        &self,
+        mut visit: impl FnMut(usize, u32, &[u32]) -> io::Result<()>,
+    ) -> io::Result<()> {
         let mut record = vec![0; self.quantizer.get_record_word_count()];
         for cell in 0..self.quantizer.get_cell_count() {
-            for input in self.inputs.iter().filter(|input| !self.is_reencoded(input.source)) {
+            for input in self
+                .inputs
+                .iter()
+                .filter(|input| !self.is_reencoded(input.source))
+            {
                 match input.source {
                     VectorSource::Segment(segment) => {
                         for position in segment.get_cell_range(cell) {
-                            let Some(ordinal) = input.get_output_ordinal(segment.get_ordinal(position)) else {
+                            let Some(ordinal) =
+                                input.get_output_ordinal(segment.get_ordinal(position))
+                            else {
                                 continue;
                             };
                             segment.read_record(position, &mut record);
@@ -176,8 +207,12 @@ impl<'a> Merge<'a> {
                     }
                     VectorSource::Memtable(memtable) => {
                         let get_next = |position: &u32| memtable.get_next_position(*position);
-                        for position in std::iter::successors(memtable.get_first_position(cell), get_next) {
-                            let Some(ordinal) = input.get_output_ordinal(memtable.get_ordinal(position)) else {
+                        for position in
+                            std::iter::successors(memtable.get_first_position(cell), get_next)
+                        {
+                            let Some(ordinal) =
+                                input.get_output_ordinal(memtable.get_ordinal(position))
+                            else {
                                 continue;
                             };
                             record
@@ -189,7 +224,12 @@ impl<'a> Merge<'a> {
                     }
                 }
             }
-            for words in self.reencoded_cells.get(cell).map_or(&[][..], Vec::as_slice).chunks_exact(1 + record.len()) {
+            for words in self
+                .reencoded_cells
+                .get(cell)
+                .map_or(&[][..], Vec::as_slice)
+                .chunks_exact(1 + record.len())
+            {
                 visit(cell, words[0], &words[1..])?;
             }
         }

@@ -38,8 +38,8 @@ pub(crate) struct Header {
 
 impl Header {
     pub fn new(quantizer: &Quantizer, entry_count: u32) -> Self {
-        let is_blocked =
-            entry_count as usize * quantizer.get_copy_count() >= MIN_BLOCKED_CELL_SIZE * quantizer.get_cell_count();
+        let is_blocked = entry_count as usize * quantizer.get_copy_count()
+            >= MIN_BLOCKED_CELL_SIZE * quantizer.get_cell_count();
         Self {
             magic: MAGIC,
             format_version: FORMAT_VERSION,
@@ -72,14 +72,23 @@ impl VectorSegment {
             return create_error("does not start with a header and the magic bytes FDVS".into());
         }
         let header: Header = bytemuck::pod_read_unaligned(&bytes.split_to(size_of::<Header>()));
-        let Header { format_version, quantizer_id, entry_count, block_width, .. } = header;
+        let Header {
+            format_version,
+            quantizer_id,
+            entry_count,
+            block_width,
+            ..
+        } = header;
         if format_version != FORMAT_VERSION {
             return create_error(format!(
                 "has format version {format_version}, but this build reads version {FORMAT_VERSION}"
             ));
         }
         if quantizer_id != quantizer.get_id() {
-            return create_error(format!("was written with quantizer {quantizer_id:x}, not {:x}", quantizer.get_id()));
+            return create_error(format!(
+                "was written with quantizer {quantizer_id:x}, not {:x}",
+                quantizer.get_id()
+            ));
         }
         if ![1, LANE_COUNT].contains(&(block_width as usize)) {
             return create_error(format!("is corrupt: block_width is {block_width}"));
@@ -88,16 +97,37 @@ impl VectorSegment {
         let record_count = entry_count as usize * quantizer.get_copy_count();
         let records_size = record_count.next_multiple_of(block_width as usize) * record_bytes;
         let cell_starts_size = 4 * (quantizer.get_cell_count() + 1);
-        let expected_size = records_size + cell_starts_size + 4 * record_count + entry_count as usize * ENTRY_BYTES;
+        let expected_size =
+            records_size + cell_starts_size + 4 * record_count + entry_count as usize * ENTRY_BYTES;
         if bytes.len() != expected_size {
-            return create_error(format!("is corrupt: its body has {} bytes, expected {expected_size}", bytes.len()));
+            return create_error(format!(
+                "is corrupt: its body has {} bytes, expected {expected_size}",
+                bytes.len()
+            ));
         }
-        let (records, cell_starts) = (bytes.split_to(records_size), bytes.split_to(cell_starts_size));
-        if !read_words(&cell_starts).map(|start| start as usize).chain([record_count]).is_sorted() {
-            return create_error(format!("is corrupt: cell starts do not ascend to record_count {record_count}"));
+        let (records, cell_starts) = (
+            bytes.split_to(records_size),
+            bytes.split_to(cell_starts_size),
+        );
+        if !read_words(&cell_starts)
+            .map(|start| start as usize)
+            .chain([record_count])
+            .is_sorted()
+        {
+            return create_error(format!(
+                "is corrupt: cell starts do not ascend to record_count {record_count}"
+            ));
         }
         let ordinals = bytes.split_to(4 * record_count);
-        Ok(Self { quantizer, header, record_bytes, records, cell_starts, ordinals, entries: bytes })
+        Ok(Self {
+            quantizer,
+            header,
+            record_bytes,
+            records,
+            cell_starts,
+            ordinals,
+            entries: bytes,
+        })
     }
 
     /// Returns the number of entries, live or dead.
@@ -112,7 +142,11 @@ impl VectorSegment {
 
     /// Returns the file size.
     pub fn get_size_bytes(&self) -> usize {
-        size_of::<Header>() + self.records.len() + self.cell_starts.len() + self.ordinals.len() + self.entries.len()
+        size_of::<Header>()
+            + self.records.len()
+            + self.cell_starts.len()
+            + self.ordinals.len()
+            + self.entries.len()
     }
 
     /// Returns the quantizer that encoded the entries.
@@ -122,7 +156,10 @@ impl VectorSegment {
 
     /// Returns the number of records that are newer than the quantizer, and the sum of their scales.
     pub(crate) fn get_recent_statistics(&self) -> (u32, f64) {
-        (self.header.recent_record_count, self.header.recent_scale_sum)
+        (
+            self.header.recent_record_count,
+            self.header.recent_scale_sum,
+        )
     }
 
     pub(crate) fn is_blocked(&self) -> bool {
@@ -158,13 +195,16 @@ impl VectorSegment {
 
     /// Returns the bytes of the records at `positions`, whose bounds are multiples of the block width.
     pub(crate) fn get_record_bytes(&self, positions: Range<u32>) -> &[u8] {
-        &self.records[positions.start as usize * self.record_bytes..positions.end as usize * self.record_bytes]
+        &self.records[positions.start as usize * self.record_bytes
+            ..positions.end as usize * self.record_bytes]
     }
 
     pub(crate) fn read_record(&self, position: u32, record: &mut [u32]) {
         let block_width = self.header.block_width;
         let lane = position & (block_width - 1);
-        let (words, _) = self.get_record_bytes(position - lane..position - lane + block_width).as_chunks();
+        let (words, _) = self
+            .get_record_bytes(position - lane..position - lane + block_width)
+            .as_chunks();
         for (index, word) in record.iter_mut().enumerate() {
             *word = u32::from_le_bytes(words[index * block_width as usize + lane as usize]);
         }
@@ -172,5 +212,9 @@ impl VectorSegment {
 }
 
 pub(crate) fn read_words(bytes: &[u8]) -> impl Iterator<Item = u32> {
-    bytes.as_chunks().0.iter().map(|word| u32::from_le_bytes(*word))
+    bytes
+        .as_chunks()
+        .0
+        .iter()
+        .map(|word| u32::from_le_bytes(*word))
 }

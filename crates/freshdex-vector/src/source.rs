@@ -9,11 +9,18 @@ use crate::{Quantizer, VectorMemtable, VectorSegment};
 pub(crate) const ENTRY_WORD_COUNT: usize = 3;
 
 pub(crate) fn encode_entry(entry: EntryId) -> [u32; ENTRY_WORD_COUNT] {
-    [entry.row_id, entry.version as u32, (entry.version >> 32) as u32]
+    [
+        entry.row_id,
+        entry.version as u32,
+        (entry.version >> 32) as u32,
+    ]
 }
 
 pub(crate) fn decode_entry([row_id, low_word, high_word]: [u32; ENTRY_WORD_COUNT]) -> EntryId {
-    EntryId { row_id, version: u64::from(high_word) << 32 | u64::from(low_word) }
+    EntryId {
+        row_id,
+        version: u64::from(high_word) << 32 | u64::from(low_word),
+    }
 }
 
 /// A memtable or a segment.

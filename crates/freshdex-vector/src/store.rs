@@ -31,7 +31,11 @@ pub(crate) fn visit_vectors(
     for (batch_index, batch) in entries.chunks(BATCH_SIZE).enumerate() {
         vectors.clear();
         store.get_vectors(batch, &mut vectors);
-        vectors.iter().take(prefetch_distance).flatten().for_each(|vector| prefetch_bytes(vector));
+        vectors
+            .iter()
+            .take(prefetch_distance)
+            .flatten()
+            .for_each(|vector| prefetch_bytes(vector));
         for (index, vector) in vectors.iter().enumerate() {
             if let Some(Some(later_vector)) = vectors.get(index + prefetch_distance) {
                 prefetch_bytes(later_vector);

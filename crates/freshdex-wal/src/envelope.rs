@@ -18,7 +18,11 @@ impl Format {
     /// Fills in the first [`HEADER_BYTES`] of `object`, which the caller has reserved ahead of the body.
     pub fn finish_object(self, mut object: Vec<u8>) -> Bytes {
         let checksum = crc32fast::hash(&object[HEADER_BYTES..]);
-        let header = [self.magic, self.version.to_le_bytes(), checksum.to_le_bytes()];
+        let header = [
+            self.magic,
+            self.version.to_le_bytes(),
+            checksum.to_le_bytes(),
+        ];
         object[..HEADER_BYTES].copy_from_slice(header.as_flattened());
         object.into()
     }
@@ -26,11 +30,16 @@ impl Format {
     /// Returns the body of the object at `path` after checking its header.
     pub fn open_object(self, path: &str, object: &Bytes) -> Result<Bytes> {
         let ([magic, version, checksum, ..], _) = object.as_chunks::<4>() else {
-            return Err(Error::internal(format!("object {path} is corrupt: it has only {} bytes", object.len())));
+            return Err(Error::internal(format!(
+                "object {path} is corrupt: it has only {} bytes",
+                object.len()
+            )));
         };
         let (version, body) = (u32::from_le_bytes(*version), object.slice(HEADER_BYTES..));
         if *magic != self.magic || u32::from_le_bytes(*checksum) != crc32fast::hash(&body) {
-            return Err(Error::internal(format!("object {path} is corrupt: its magic number or checksum is wrong")));
+            return Err(Error::internal(format!(
+                "object {path} is corrupt: its magic number or checksum is wrong"
+            )));
         }
         if version != self.version {
             let supported_version = self.version;
@@ -48,7 +57,8 @@ pub trait Record: Serialize + DeserializeOwned {
 
     fn encode_record(&self) -> Bytes {
         let mut object = vec![0; HEADER_BYTES];
-        serde_json::to_writer(&mut object, self).expect("records have string or integer keys and finite numbers");
+        serde_json::to_writer(&mut object, self)
+            .expect("records have string or integer keys and finite numbers");
         Self::FORMAT.finish_object(object)
     }
 
@@ -64,16 +74,33 @@ mod tests {
 
     #[test]
     fn open_object_refuses_every_flipped_bit_and_truncation() {
-        let format = Format { magic: *b"TEST", version: 1 };
+        let format = Format {
+            magic: *b"TEST",
+            version: 1,
+        };
         let object = format.finish_object([&[0; HEADER_BYTES][..], b"body"].concat());
         assert_eq!(format.open_object("path", &object).unwrap(), "body");
         for bit in 0..object.len() * 8 {
             let mut corrupt = object.to_vec();
             corrupt[bit / 8] ^= 1 << (bit % 8);
-            assert!(format.open_object("path", &corrupt.into()).is_err(), "bit {bit}");
-            assert!(format.open_object("path", &object.slice(..bit / 8)).is_err(), "length {}", bit / 8);
+            assert!(
+                format.open_object("path", &corrupt.into()).is_err(),
+                "bit {bit}"
+            );
+            assert!(
+                format
+                    .open_object("path", &object.slice(..bit / 8))
+                    .is_err(),
+                "length {}",
+                bit / 8
+            );
         }
-        let error = Format { version: 2, ..format }.open_object("path", &object).unwrap_err();
+        let error = Format {
+            version: 2,
+            ..format
+        }
+        .open_object("path", &object)
+        .unwrap_err();
         assert!(error.message.contains("format version 1"), "{error}");
     }
 }

@@ -18,17 +18,24 @@ pub(crate) struct HedgeBudget {
 
 impl HedgeBudget {
     pub(crate) fn new() -> Self {
-        Self { balance_bytes: AtomicUsize::new(MAX_BALANCE_BYTES) }
+        Self {
+            balance_bytes: AtomicUsize::new(MAX_BALANCE_BYTES),
+        }
     }
 
     pub(crate) fn record_request(&self, size_bytes: usize) {
-        let add_share = |balance: usize| MAX_BALANCE_BYTES.min(balance + size_bytes / REQUEST_BYTES_PER_HEDGE_BYTE);
+        let add_share = |balance: usize| {
+            MAX_BALANCE_BYTES.min(balance + size_bytes / REQUEST_BYTES_PER_HEDGE_BYTE)
+        };
         self.balance_bytes.update(Relaxed, Relaxed, add_share);
     }
 
     /// Returns whether a copy of `size_bytes` may be sent.
     pub(crate) fn charge_hedge(&self, size_bytes: usize) -> bool {
         size_bytes < MIN_CHARGED_BYTES
-            || self.balance_bytes.try_update(Relaxed, Relaxed, |balance| balance.checked_sub(size_bytes)).is_ok()
+            || self
+                .balance_bytes
+                .try_update(Relaxed, Relaxed, |balance| balance.checked_sub(size_bytes))
+                .is_ok()
     }
 }

@@ -32,22 +32,46 @@ pub async fn seal_and_replay(
     new_epoch: Epoch,
 ) -> Result<Vec<(LogPosition, Bytes)>> {
     stream::iter(start.epoch..new_epoch)
-        .map(|epoch| seal_epoch(store, directory, start.max(LogPosition { epoch, sequence: 0 })))
+        .map(|epoch| {
+            seal_epoch(
+                store,
+                directory,
+                start.max(LogPosition { epoch, sequence: 0 }),
+            )
+        })
         .buffered(CONCURRENT_EPOCHS)
         .try_concat()
         .await
 }
 
-async fn seal_epoch(store: &Store, directory: &str, start: LogPosition) -> Result<Vec<(LogPosition, Bytes)>> {
+async fn seal_epoch(
+    store: &Store,
+    directory: &str,
+    start: LogPosition,
+) -> Result<Vec<(LogPosition, Bytes)>> {
     let get_position = |sequence| LogPosition { sequence, ..start };
-    let mut replay = EpochReplay { directory, next_position: start, records: Vec::new() };
+    let mut replay = EpochReplay {
+        directory,
+        next_position: start,
+        records: Vec::new(),
+    };
 
     let read_segment = |sequence| async move {
-        store.get_object(&get_position(sequence).to_path(directory), TYPICAL_SEGMENT_BYTES).await
+        store
+            .get_object(
+                &get_position(sequence).to_path(directory),
+                TYPICAL_SEGMENT_BYTES,
+            )
+            .await
     };
-    let read_segments = |sequences: Range<u64>| stream::iter(sequences).map(read_segment).buffered(CONCURRENT_READS);
+    let read_segments = |sequences: Range<u64>| {
+        stream::iter(sequences)
+            .map(read_segment)
+            .buffered(CONCURRENT_READS)
+    };
     let initial_end = start.sequence + INITIAL_READ_COUNT;
-    let mut objects = read_segments(start.sequence..initial_end).chain(read_segments(initial_end..u64::MAX));
+    let mut objects =
+        read_segments(start.sequence..initial_end).chain(read_segments(initial_end..u64::MAX));
     while let Some(Some(object)) = objects.next().await {
         if replay.push_segment(&object.value)? == SegmentKind::Seal {
             return Ok(replay.records);
@@ -73,10 +97,15 @@ async fn seal_epoch(store: &Store, directory: &str, start: LogPosition) -> Resul
 /// Returns the object that occupies `position` afterward: a seal, or a segment that its owner created first.
 async fn create_seal(store: &Store, directory: &str, position: LogPosition) -> Bytes {
     let seal = SegmentBuilder::new(position, 0).finish_segment();
-    match store.put_object_if(&position.to_path(directory), seal.clone(), None).await {
+    match store
+        .put_object_if(&position.to_path(directory), seal.clone(), None)
+        .await
+    {
         PutOutcome::Conflict(Some(segment)) => segment.value,
         PutOutcome::Written(_) => seal,
-        PutOutcome::Conflict(None) => unreachable!("put_object_if retries while the object is absent as expected"),
+        PutOutcome::Conflict(None) => {
+            unreachable!("put_object_if retries while the object is absent as expected")
+        }
     }
 }
 
@@ -96,8 +125,13 @@ impl EpochReplay<'_> {
     fn push_segment(&mut self, object: &Bytes) -> Result<SegmentKind> {
         let position = self.next_position;
         let records = decode_segment(&position.to_path(self.directory), position, object)?;
-        let kind = if records.is_empty() { SegmentKind::Seal } else { SegmentKind::Records };
-        self.records.extend(records.into_iter().map(|record| (position, record)));
+        let kind = if records.is_empty() {
+            SegmentKind::Seal
+        } else {
+            SegmentKind::Records
+        };
+        self.records
+            .extend(records.into_iter().map(|record| (position, record)));
         self.next_position.sequence += 1;
         Ok(kind)
     }
@@ -110,6 +144,10 @@ pub async fn delete_segments_before(store: &Store, directory: &str, replay_point
             && LogPosition::parse_path(path).is_some_and(|position| position < replay_point)
     };
     let objects = store.list_objects(directory).await;
-    let paths: Vec<_> = objects.into_iter().filter(is_obsolete).map(|(path, _)| path).collect();
+    let paths: Vec<_> = objects
+        .into_iter()
+        .filter(is_obsolete)
+        .map(|(path, _)| path)
+        .collect();
     store.delete_objects(&paths).await;
 }

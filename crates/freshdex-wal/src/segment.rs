@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::envelope::{Format, HEADER_BYTES};
 
-const FORMAT: Format = Format { magic: *b"FDXW", version: 1 };
+const FORMAT: Format = Format {
+    magic: *b"FDXW",
+    version: 1,
+};
 
 /// The size of a seal. Every other segment is larger.
 pub(crate) const SEAL_BYTES: usize = HEADER_BYTES + 16;
@@ -25,7 +28,10 @@ pub struct LogPosition {
 
 impl LogPosition {
     /// The first segment of a log.
-    pub const START: Self = Self { epoch: 1, sequence: 0 };
+    pub const START: Self = Self {
+        epoch: 1,
+        sequence: 0,
+    };
 
     pub(crate) fn to_path(self, directory: &str) -> String {
         format!("{directory}/{:010}/{:012}", self.epoch, self.sequence)
@@ -34,7 +40,10 @@ impl LogPosition {
     pub(crate) fn parse_path(path: &str) -> Option<Self> {
         let mut components = path.rsplit('/');
         let sequence = components.next()?.parse().ok()?;
-        Some(Self { epoch: components.next()?.parse().ok()?, sequence })
+        Some(Self {
+            epoch: components.next()?.parse().ok()?,
+            sequence,
+        })
     }
 }
 
@@ -67,16 +76,29 @@ impl SegmentBuilder {
 }
 
 /// Returns the records of the segment at `position`; none for a seal.
-pub(crate) fn decode_segment(path: &str, position: LogPosition, object: &Bytes) -> Result<Vec<Bytes>> {
+pub(crate) fn decode_segment(
+    path: &str,
+    position: LogPosition,
+    object: &Bytes,
+) -> Result<Vec<Bytes>> {
     let mut body = FORMAT.open_object(path, object)?;
-    if (body.try_get_u64_le(), body.try_get_u64_le()) != (Ok(position.epoch), Ok(position.sequence)) {
-        return Err(Error::internal(format!("WAL segment {path} was written for another position")));
+    if (body.try_get_u64_le(), body.try_get_u64_le()) != (Ok(position.epoch), Ok(position.sequence))
+    {
+        return Err(Error::internal(format!(
+            "WAL segment {path} was written for another position"
+        )));
     }
     let mut records = Vec::new();
     while !body.is_empty() {
         match body.try_get_u32_le() {
-            Ok(length) if length as usize <= body.len() => records.push(body.split_to(length as usize)),
-            _ => return Err(Error::internal(format!("WAL segment {path} has a truncated record"))),
+            Ok(length) if length as usize <= body.len() => {
+                records.push(body.split_to(length as usize))
+            }
+            _ => {
+                return Err(Error::internal(format!(
+                    "WAL segment {path} has a truncated record"
+                )));
+            }
         }
     }
     Ok(records)

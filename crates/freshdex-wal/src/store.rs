@@ -78,14 +78,33 @@ pub struct Store {
 
 impl Store {
     /// `endpoints` must not be empty, and must not retry by themselves.
-    pub fn new(endpoints: Vec<Arc<dyn ObjectStore>>, runtime: Runtime, counters: Arc<StoreCounters>) -> Self {
-        let (median_put_micros, hedge_budget) = (Arc::new(AtomicU64::new(50_000)), Arc::new(HedgeBudget::new()));
-        Self { endpoints: endpoints.into(), runtime, counters, median_put_micros, hedge_budget }
+    pub fn new(
+        endpoints: Vec<Arc<dyn ObjectStore>>,
+        runtime: Runtime,
+        counters: Arc<StoreCounters>,
+    ) -> Self {
+        let (median_put_micros, hedge_budget) = (
+            Arc::new(AtomicU64::new(50_000)),
+            Arc::new(HedgeBudget::new()),
+        );
+        Self {
+            endpoints: endpoints.into(),
+            runtime,
+            counters,
+            median_put_micros,
+            hedge_budget,
+        }
     }
 
     /// Returns one store per endpoint, for objects that every endpoint holds.
     pub fn split_endpoints(&self) -> Vec<Self> {
-        self.endpoints.iter().map(|endpoint| Self { endpoints: Arc::new([endpoint.clone()]), ..self.clone() }).collect()
+        self.endpoints
+            .iter()
+            .map(|endpoint| Self {
+                endpoints: Arc::new([endpoint.clone()]),
+                ..self.clone()
+            })
+            .collect()
     }
 
     pub fn get_counters(&self) -> &StoreCounters {
@@ -110,19 +129,35 @@ impl Store {
                 Err(StoreError::NotFound { .. }) => return Ok(None),
                 response => response?,
             };
-            let version = UpdateVersion { e_tag: response.meta.e_tag.clone(), version: response.meta.version.clone() };
+            let version = UpdateVersion {
+                e_tag: response.meta.e_tag.clone(),
+                version: response.meta.version.clone(),
+            };
             let value = response.bytes().await?;
-            self.counters.get_bytes.fetch_add(value.len() as u64, Relaxed);
+            self.counters
+                .get_bytes
+                .fetch_add(value.len() as u64, Relaxed);
             Ok(Some(Versioned { value, version }))
         };
-        let object = self.run_hedged(path, expected_bytes, self.get_hedge_delay(expected_bytes), attempt).await?;
+        let object = self
+            .run_hedged(
+                path,
+                expected_bytes,
+                self.get_hedge_delay(expected_bytes),
+                attempt,
+            )
+            .await?;
         self.hedge_budget.record_request(object.value.len());
         Some(object)
     }
 
     /// Writes an object whose path is never written with other content.
     pub async fn put_object(&self, path: &str, content: Bytes) {
-        while self.send_put(path, &content, PutMode::Overwrite).await.is_none() {
+        while self
+            .send_put(path, &content, PutMode::Overwrite)
+            .await
+            .is_none()
+        {
             self.runtime.sleep(MAX_RETRY_DELAY).await;
         }
     }
@@ -140,7 +175,9 @@ impl Store {
                 return PutOutcome::Written(version);
             }
             match self.get_object(path, content.len()).await {
-                Some(current) if current.value == content => return PutOutcome::Written(current.version),
+                Some(current) if current.value == content => {
+                    return PutOutcome::Written(current.version);
+                }
                 // A 409 reports a concurrent request, which may not have changed the object.
                 current if current.as_ref().map(|current| &current.version) == expected => {
                     self.runtime.sleep(MIN_HEDGE_DELAY).await;
@@ -155,7 +192,14 @@ impl Store {
         let attempt = || self.attempt_put(path, content.clone(), mode.clone());
         let start_time = self.runtime.get_time();
         self.hedge_budget.record_request(content.len());
-        let version = self.run_hedged(path, content.len(), self.get_hedge_delay(content.len()), attempt).await;
+        let version = self
+            .run_hedged(
+                path,
+                content.len(),
+                self.get_hedge_delay(content.len()),
+                attempt,
+            )
+            .await;
         self.record_put_latency(self.runtime.get_elapsed(start_time));
         version
     }
@@ -167,40 +211,69 @@ impl Store {
         mode: PutMode,
     ) -> object_store::Result<Option<UpdateVersion>> {
         self.counters.put_requests.fetch_add(1, Relaxed);
-        self.counters.put_bytes.fetch_add(content.len() as u64, Relaxed);
-        match self.endpoints[self.route_path(path)].put_opts(&Path::from(path), content.into(), mode.into()).await {
+        self.counters
+            .put_bytes
+            .fetch_add(content.len() as u64, Relaxed);
+        match self.endpoints[self.route_path(path)]
+            .put_opts(&Path::from(path), content.into(), mode.into())
+            .await
+        {
             Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(None),
             result => Ok(Some(result?.into())),
         }
     }
 
     /// Like [`Self::put_object_if`] for an absent object, but starts with two PUTs at once, of which one may be slow.
-    pub(crate) async fn create_object_twice(&self, path: &str, content: Bytes) -> PutOutcome<Bytes> {
+    pub(crate) async fn create_object_twice(
+        &self,
+        path: &str,
+        content: Bytes,
+    ) -> PutOutcome<Bytes> {
         let send_copy = || {
             let (sender, receiver) = oneshot::channel();
             // A task of its own lets the slower copy finish, because cancelling a request closes its connection.
-            let put = self.clone().put_copy(path.to_owned(), content.clone(), sender);
-            self.runtime.spawn_task(Executor::Control, put.map(drop).boxed());
+            let put = self
+                .clone()
+                .put_copy(path.to_owned(), content.clone(), sender);
+            self.runtime
+                .spawn_task(Executor::Control, put.map(drop).boxed());
             receiver
         };
-        let mut versions = FuturesUnordered::from_iter([send_copy(), send_copy()]).filter_map(|sent| ready(sent.ok()));
+        let mut versions = FuturesUnordered::from_iter([send_copy(), send_copy()])
+            .filter_map(|sent| ready(sent.ok()));
         let timeout = self.get_hedge_delay(content.len());
-        match self.runtime.run_with_timeout(timeout, versions.next()).await.flatten() {
+        match self
+            .runtime
+            .run_with_timeout(timeout, versions.next())
+            .await
+            .flatten()
+        {
             Some(version) => PutOutcome::Written(version),
             None => self.put_object_if(path, content, None).await,
         }
     }
 
     /// Tries once to create an object, and sends its version if it then holds `content`.
-    async fn put_copy(self, path: String, content: Bytes, sender: oneshot::Sender<UpdateVersion>) -> Option<()> {
+    async fn put_copy(
+        self,
+        path: String,
+        content: Bytes,
+        sender: oneshot::Sender<UpdateVersion>,
+    ) -> Option<()> {
         let start_time = self.runtime.get_time();
-        let mut version = self.attempt_put(&path, content.clone(), PutMode::Create).await.ok()?;
+        let mut version = self
+            .attempt_put(&path, content.clone(), PutMode::Create)
+            .await
+            .ok()?;
         self.record_answer();
         self.record_put_latency(self.runtime.get_elapsed(start_time));
         // The copy that created the object can be the slow one.
         if version.is_none() && !sender.is_canceled() {
             let read = self.get_object(&path, content.len());
-            let current = self.runtime.run_with_timeout(self.get_hedge_delay(content.len()), read).await??;
+            let current = self
+                .runtime
+                .run_with_timeout(self.get_hedge_delay(content.len()), read)
+                .await??;
             version = (current.value == content).then_some(current.version);
         }
         sender.send(version?).ok()
@@ -218,10 +291,17 @@ impl Store {
         record: &T,
         expected: Option<&UpdateVersion>,
     ) -> Result<PutOutcome<T>> {
-        Ok(match self.put_object_if(path, record.encode_record(), expected).await {
-            PutOutcome::Written(version) => PutOutcome::Written(version),
-            PutOutcome::Conflict(current) => PutOutcome::Conflict(decode_versioned(path, current)?),
-        })
+        Ok(
+            match self
+                .put_object_if(path, record.encode_record(), expected)
+                .await
+            {
+                PutOutcome::Written(version) => PutOutcome::Written(version),
+                PutOutcome::Conflict(current) => {
+                    PutOutcome::Conflict(decode_versioned(path, current)?)
+                }
+            },
+        )
     }
 
     /// Lists the path and size of every object below `directory`, in no particular order.
@@ -230,8 +310,14 @@ impl Store {
         let mut objects = Vec::new();
         for endpoint in self.endpoints.iter() {
             let attempt = || endpoint.list(Some(&prefix)).try_collect::<Vec<_>>();
-            let listed = self.run_hedged(directory, 0, SERIES_HEDGE_DELAY, attempt).await;
-            objects.extend(listed.into_iter().map(|object| (object.location.into(), object.size)));
+            let listed = self
+                .run_hedged(directory, 0, SERIES_HEDGE_DELAY, attempt)
+                .await;
+            objects.extend(
+                listed
+                    .into_iter()
+                    .map(|object| (object.location.into(), object.size)),
+            );
         }
         objects
     }
@@ -242,8 +328,16 @@ impl Store {
         let mut names = Vec::new();
         for endpoint in self.endpoints.iter() {
             let attempt = || endpoint.list_with_delimiter(Some(&prefix));
-            let listed = self.run_hedged(directory, 0, SERIES_HEDGE_DELAY, attempt).await;
-            names.extend(listed.common_prefixes.iter().filter_map(Path::filename).map(str::to_owned));
+            let listed = self
+                .run_hedged(directory, 0, SERIES_HEDGE_DELAY, attempt)
+                .await;
+            names.extend(
+                listed
+                    .common_prefixes
+                    .iter()
+                    .filter_map(Path::filename)
+                    .map(str::to_owned),
+            );
         }
         names
     }
@@ -251,11 +345,18 @@ impl Store {
     /// Deletes objects. A missing object is not an error.
     pub async fn delete_objects(&self, paths: &[String]) {
         for (endpoint_index, endpoint) in self.endpoints.iter().enumerate() {
-            let own_paths: Vec<_> = paths.iter().filter(|path| self.route_path(path) == endpoint_index).collect();
+            let own_paths: Vec<_> = paths
+                .iter()
+                .filter(|path| self.route_path(path) == endpoint_index)
+                .collect();
             for chunk in own_paths.chunks(1000) {
                 let attempt = || async {
-                    let locations: Vec<_> = chunk.iter().map(|path| Ok(Path::from(path.as_str()))).collect();
-                    let mut results = endpoint.delete_stream(futures::stream::iter(locations).boxed());
+                    let locations: Vec<_> = chunk
+                        .iter()
+                        .map(|path| Ok(Path::from(path.as_str())))
+                        .collect();
+                    let mut results =
+                        endpoint.delete_stream(futures::stream::iter(locations).boxed());
                     while let Some(result) = results.next().await {
                         if !matches!(result, Err(StoreError::NotFound { .. })) {
                             result?;
@@ -263,7 +364,8 @@ impl Store {
                     }
                     Ok(())
                 };
-                self.run_hedged(chunk[0], 0, SERIES_HEDGE_DELAY, attempt).await;
+                self.run_hedged(chunk[0], 0, SERIES_HEDGE_DELAY, attempt)
+                    .await;
             }
         }
     }
@@ -280,7 +382,14 @@ impl Store {
         let median = self.median_put_micros.load(Relaxed);
         let step = median / 128 + 1;
         let is_slower = latency.as_micros() > u128::from(median);
-        self.median_put_micros.store(if is_slower { median + step } else { median.saturating_sub(step) }, Relaxed);
+        self.median_put_micros.store(
+            if is_slower {
+                median + step
+            } else {
+                median.saturating_sub(step)
+            },
+            Relaxed,
+        );
     }
 
     /// Starts attempts until one succeeds: after a backoff when one fails, after `hedge_delay` when none answers.
@@ -295,15 +404,20 @@ impl Store {
         F: Future<Output = object_store::Result<T>>,
     {
         let is_bulk = hedge_delay >= BULK_HEDGE_DELAY;
-        let (attempt_limit, delay_limit) =
-            if is_bulk { (2, MAX_BULK_HEDGE_DELAY) } else { (MAX_CONCURRENT_ATTEMPTS, MAX_RETRY_DELAY * 2) };
+        let (attempt_limit, delay_limit) = if is_bulk {
+            (2, MAX_BULK_HEDGE_DELAY)
+        } else {
+            (MAX_CONCURRENT_ATTEMPTS, MAX_RETRY_DELAY * 2)
+        };
         let mut attempts = vec![Box::pin(start_attempt())];
         let mut timer = self.runtime.sleep(hedge_delay);
         let (mut retry_delay, mut denied_count) = (Duration::from_millis(5), 0);
         std::future::poll_fn(|context| {
             loop {
-                let finished =
-                    attempts.iter_mut().enumerate().find_map(|(index, attempt)| match attempt.poll_unpin(context) {
+                let finished = attempts
+                    .iter_mut()
+                    .enumerate()
+                    .find_map(|(index, attempt)| match attempt.poll_unpin(context) {
                         Poll::Ready(result) => Some((index, result)),
                         Poll::Pending => None,
                     });
@@ -325,11 +439,14 @@ impl Store {
                             && denied_count < MAX_DENIED_HEDGE_COUNT
                             && !self.hedge_budget.charge_hedge(size_bytes)
                         {
-                            (denied_count, timer) = (denied_count + 1, self.runtime.sleep(hedge_delay));
+                            (denied_count, timer) =
+                                (denied_count + 1, self.runtime.sleep(hedge_delay));
                             continue;
                         }
                         denied_count = 0;
-                        self.counters.hedged_requests.fetch_add(u64::from(is_hedge), Relaxed);
+                        self.counters
+                            .hedged_requests
+                            .fetch_add(u64::from(is_hedge), Relaxed);
                         if attempts.len() == attempt_limit {
                             // The first attempt stays, so that a store that is slow for every request still answers.
                             drop(attempts.remove(1));
@@ -345,20 +462,33 @@ impl Store {
     }
 
     fn record_answer(&self) {
-        self.counters.last_answer_micros.store(self.runtime.get_time().as_micros() as u64, Relaxed);
+        self.counters
+            .last_answer_micros
+            .store(self.runtime.get_time().as_micros() as u64, Relaxed);
     }
 
     fn report_failure(&self, path: &str, error: &StoreError) {
         self.counters.failed_requests.fetch_add(1, Relaxed);
-        let last_warning_time = Duration::from_micros(self.counters.last_warning_micros.load(Relaxed));
+        let last_warning_time =
+            Duration::from_micros(self.counters.last_warning_micros.load(Relaxed));
         if self.runtime.get_elapsed(last_warning_time) >= WARNING_INTERVAL {
-            self.counters.last_warning_micros.store(self.runtime.get_time().as_micros() as u64, Relaxed);
+            self.counters
+                .last_warning_micros
+                .store(self.runtime.get_time().as_micros() as u64, Relaxed);
             tracing::warn!(path, %error, "object store request failed; retrying");
         }
     }
 }
 
-fn decode_versioned<T: Record>(path: &str, object: Option<Versioned<Bytes>>) -> Result<Option<Versioned<T>>> {
-    let Some(Versioned { value, version }) = object else { return Ok(None) };
-    Ok(Some(Versioned { value: T::decode_record(path, &value)?, version }))
+fn decode_versioned<T: Record>(
+    path: &str,
+    object: Option<Versioned<Bytes>>,
+) -> Result<Option<Versioned<T>>> {
+    let Some(Versioned { value, version }) = object else {
+        return Ok(None);
+    };
+    Ok(Some(Versioned {
+        value: T::decode_record(path, &value)?,
+        version,
+    }))
 }

@@ -90,7 +90,10 @@ impl WalWriter {
 
     /// Sets whether each segment is sent twice at once. The stored log is the same either way.
     pub fn with_duplicate_puts(self, duplicates_puts: bool) -> Self {
-        Self { duplicates_puts, ..self }
+        Self {
+            duplicates_puts,
+            ..self
+        }
     }
 
     /// Appends the record that `encode_record` adds to the buffer, and returns its segment's position.
@@ -106,18 +109,24 @@ impl WalWriter {
             Urgency::Immediate => self.next_upload_time.max(now),
             Urgency::Deferred => now + DEFERRED_RECORD_DELAY.max(self.interval),
         };
-        self.upload_deadline = Some(self.upload_deadline.map_or(deadline, |earlier| earlier.min(deadline)));
+        self.upload_deadline = Some(
+            self.upload_deadline
+                .map_or(deadline, |earlier| earlier.min(deadline)),
+        );
         self.open_position
     }
 
     /// Returns when [`Self::poll_segment`] next has a segment, unless that depends on an append or an upload.
     pub fn get_upload_deadline(&self) -> Option<Time> {
-        self.upload_deadline.filter(|_| self.uploads.len() < MAX_SEGMENTS_IN_FLIGHT)
+        self.upload_deadline
+            .filter(|_| self.uploads.len() < MAX_SEGMENTS_IN_FLIGHT)
     }
 
     /// Closes the open segment if it is due.
     pub fn poll_segment(&mut self, now: Time) -> Option<SegmentUpload> {
-        let deadline = self.get_upload_deadline().filter(|&deadline| deadline <= now)?;
+        let deadline = self
+            .get_upload_deadline()
+            .filter(|&deadline| deadline <= now)?;
         // Counting from the deadline keeps timer lateness from lengthening the interval.
         self.next_upload_time = deadline.max(now.saturating_sub(self.interval / 2)) + self.interval;
         self.upload_deadline = None;
@@ -125,8 +134,10 @@ impl WalWriter {
         let position = self.open_position;
         self.open_position.sequence += 1;
         let capacity_bytes = (self.open_segment.get_size_bytes() * 3 / 2).min(TARGET_SEGMENT_BYTES);
-        let segment =
-            std::mem::replace(&mut self.open_segment, SegmentBuilder::new(self.open_position, capacity_bytes));
+        let segment = std::mem::replace(
+            &mut self.open_segment,
+            SegmentBuilder::new(self.open_position, capacity_bytes),
+        );
         Some(SegmentUpload {
             position,
             path: position.to_path(&self.directory),
@@ -139,12 +150,19 @@ impl WalWriter {
     pub fn complete_upload(&mut self, position: LogPosition) {
         let index = position.sequence - self.get_durable_end().sequence;
         self.uploads[index as usize] = None;
-        while self.uploads.pop_front_if(|start_time| start_time.is_none()).is_some() {}
+        while self
+            .uploads
+            .pop_front_if(|start_time| start_time.is_none())
+            .is_some()
+        {}
     }
 
     /// Returns the first position that is not durable.
     pub fn get_durable_end(&self) -> LogPosition {
-        LogPosition { sequence: self.open_position.sequence - self.uploads.len() as u64, ..self.open_position }
+        LogPosition {
+            sequence: self.open_position.sequence - self.uploads.len() as u64,
+            ..self.open_position
+        }
     }
 
     /// Returns when the oldest unfinished upload started.

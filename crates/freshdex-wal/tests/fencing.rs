@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use freshdex_runtime::{Runtime, SimulatedEnvironment};
 use freshdex_wal::{
-    LogPosition, SegmentUpload, Store, UploadOutcome, Urgency, WalWriter, delete_segments_before, seal_and_replay,
+    LogPosition, SegmentUpload, Store, UploadOutcome, Urgency, WalWriter, delete_segments_before,
+    seal_and_replay,
 };
 use object_store::memory::InMemory;
 
@@ -13,20 +14,30 @@ const INTERVAL: Duration = Duration::from_millis(10);
 
 fn create_store() -> Store {
     let runtime = Runtime::new(SimulatedEnvironment::new(1, 1.0));
-    Store::new(vec![Arc::new(InMemory::new()), Arc::new(InMemory::new())], runtime, Arc::default())
+    Store::new(
+        vec![Arc::new(InMemory::new()), Arc::new(InMemory::new())],
+        runtime,
+        Arc::default(),
+    )
 }
 
 /// Returns one closed segment per element of `records`.
 fn close_segments(writer: &mut WalWriter, records: &[&str]) -> Vec<SegmentUpload> {
     let close_segment = |record: &&str| {
-        writer.append_record(Duration::ZERO, Urgency::Immediate, |buffer| buffer.extend(record.as_bytes()));
-        writer.poll_segment(writer.get_upload_deadline().unwrap()).unwrap()
+        writer.append_record(Duration::ZERO, Urgency::Immediate, |buffer| {
+            buffer.extend(record.as_bytes())
+        });
+        writer
+            .poll_segment(writer.get_upload_deadline().unwrap())
+            .unwrap()
     };
     records.iter().map(close_segment).collect()
 }
 
 async fn replay_log(store: &Store, new_epoch: u64) -> Vec<bytes::Bytes> {
-    let records = seal_and_replay(store, "wal", LogPosition::START, new_epoch).await.unwrap();
+    let records = seal_and_replay(store, "wal", LogPosition::START, new_epoch)
+        .await
+        .unwrap();
     records.into_iter().map(|(_, record)| record).collect()
 }
 
@@ -60,13 +71,19 @@ fn writer_closes_one_segment_per_interval_and_none_when_idle() {
 #[tokio::test(start_paused = true)]
 async fn replay_ends_at_first_gap_and_former_owner_cannot_fill_it() {
     let store = create_store();
-    let mut segments = close_segments(&mut WalWriter::new("wal".into(), 1, INTERVAL), &["a", "b", "c"]);
+    let mut segments = close_segments(
+        &mut WalWriter::new("wal".into(), 1, INTERVAL),
+        &["a", "b", "c"],
+    );
     let delayed_segment = segments.remove(1);
     for segment in segments {
         assert_eq!(segment.upload_segment(&store).await, UploadOutcome::Stored);
     }
     assert_eq!(replay_log(&store, 2).await, ["a"]);
-    assert_eq!(delayed_segment.upload_segment(&store).await, UploadOutcome::Fenced);
+    assert_eq!(
+        delayed_segment.upload_segment(&store).await,
+        UploadOutcome::Fenced
+    );
     assert_eq!(replay_log(&store, 3).await, ["a"]);
 }
 
@@ -74,19 +91,37 @@ async fn replay_ends_at_first_gap_and_former_owner_cannot_fill_it() {
 async fn former_owner_stays_fenced_after_garbage_collection() {
     let store = create_store();
     let mut writer = WalWriter::new("wal".into(), 1, INTERVAL);
-    close_segments(&mut writer, &["a"]).remove(0).upload_segment(&store).await;
+    close_segments(&mut writer, &["a"])
+        .remove(0)
+        .upload_segment(&store)
+        .await;
     replay_log(&store, 2).await;
     let object_count = store.list_objects("wal").await.len();
-    delete_segments_before(&store, "wal", LogPosition { epoch: 2, sequence: 0 }).await;
+    delete_segments_before(
+        &store,
+        "wal",
+        LogPosition {
+            epoch: 2,
+            sequence: 0,
+        },
+    )
+    .await;
     assert_eq!(store.list_objects("wal").await.len(), object_count - 1);
-    assert_eq!(close_segments(&mut writer, &["b"]).remove(0).upload_segment(&store).await, UploadOutcome::Fenced);
+    assert_eq!(
+        close_segments(&mut writer, &["b"])
+            .remove(0)
+            .upload_segment(&store)
+            .await,
+        UploadOutcome::Fenced
+    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn upload_recognizes_its_own_earlier_attempt() {
     let store = create_store();
     for _attempt in 0..2 {
-        let segment = close_segments(&mut WalWriter::new("wal".into(), 1, INTERVAL), &["a"]).remove(0);
+        let segment =
+            close_segments(&mut WalWriter::new("wal".into(), 1, INTERVAL), &["a"]).remove(0);
         assert_eq!(segment.upload_segment(&store).await, UploadOutcome::Stored);
     }
 }
@@ -109,11 +144,19 @@ async fn duplicated_upload_is_stored_once_and_fenced_by_a_seal() {
 #[tokio::test(start_paused = true)]
 async fn replay_reports_corrupt_segment() {
     let store = create_store();
-    close_segments(&mut WalWriter::new("wal".into(), 1, INTERVAL), &["record"]).remove(0).upload_segment(&store).await;
+    close_segments(&mut WalWriter::new("wal".into(), 1, INTERVAL), &["record"])
+        .remove(0)
+        .upload_segment(&store)
+        .await;
     let (path, _) = store.list_objects("wal").await.remove(0);
     let mut content = store.get_object(&path, 0).await.unwrap().value.to_vec();
     *content.last_mut().unwrap() ^= 1;
     store.put_object(&path, content.into()).await;
-    let error = seal_and_replay(&store, "wal", LogPosition::START, 2).await.unwrap_err();
-    assert!(error.message.contains(&path) && error.message.contains("corrupt"), "{error}");
+    let error = seal_and_replay(&store, "wal", LogPosition::START, 2)
+        .await
+        .unwrap_err();
+    assert!(
+        error.message.contains(&path) && error.message.contains("corrupt"),
+        "{error}"
+    );
 }

@@ -13,9 +13,19 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 const CHUNK_BYTES: usize = 8 << 20;
 
 fn create_store(put_latency: Duration) -> (Store, Arc<ThrottledStore<InMemory>>) {
-    let config = ThrottleConfig { wait_put_per_call: put_latency, ..ThrottleConfig::default() };
+    let config = ThrottleConfig {
+        wait_put_per_call: put_latency,
+        ..ThrottleConfig::default()
+    };
     let endpoint = Arc::new(ThrottledStore::new(InMemory::new(), config));
-    (Store::new(vec![endpoint.clone()], Runtime::new(SimulatedEnvironment::new(1, 1.0)), Arc::default()), endpoint)
+    (
+        Store::new(
+            vec![endpoint.clone()],
+            Runtime::new(SimulatedEnvironment::new(1, 1.0)),
+            Arc::default(),
+        ),
+        endpoint,
+    )
 }
 
 async fn put_chunks(store: &Store, chunk_count: usize) {
@@ -30,7 +40,10 @@ async fn hedges_add_few_bytes_when_every_request_is_slow() {
     let (store, _) = create_store(Duration::from_secs(3));
     put_chunks(&store, 100).await;
     let hedge_count = store.get_counters().hedged_requests.load(Relaxed);
-    assert!((2..=7).contains(&hedge_count), "{hedge_count} hedges for 100 requests");
+    assert!(
+        (2..=7).contains(&hedge_count),
+        "{hedge_count} hedges for 100 requests"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -58,5 +71,8 @@ async fn unanswered_request_is_repeated_without_budget() {
     let start_time = tokio::time::Instant::now();
     futures::join!(put_chunks(&store, 1), restore_endpoint);
     let elapsed_seconds = start_time.elapsed().as_secs();
-    assert!((4..10).contains(&elapsed_seconds), "the request took {elapsed_seconds} s");
+    assert!(
+        (4..10).contains(&elapsed_seconds),
+        "the request took {elapsed_seconds} s"
+    );
 }

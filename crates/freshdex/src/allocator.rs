@@ -41,7 +41,10 @@ fn spawn_purge_thread(interval: Duration) -> io::Result<()> {
             unsafe { mi_collect(true) };
         }
     };
-    thread::Builder::new().name("purge".into()).spawn(run_thread).map(drop)
+    thread::Builder::new()
+        .name("purge".into())
+        .spawn(run_thread)
+        .map(drop)
 }
 
 #[cfg(test)]
@@ -55,7 +58,12 @@ mod tests {
     /// Runs an ignored test as the only one of its process, and returns its standard output.
     fn run_child_test(name: &str, purge_delay: Option<&str>) -> String {
         let output = Command::new(std::env::current_exe().unwrap())
-            .args([&format!("allocator::tests::{name}"), "--exact", "--ignored", "--nocapture"])
+            .args([
+                &format!("allocator::tests::{name}"),
+                "--exact",
+                "--ignored",
+                "--nocapture",
+            ])
             .env_remove("MIMALLOC_PURGE_DELAY")
             .envs(purge_delay.map(|value| ("MIMALLOC_PURGE_DELAY", value)))
             .output()
@@ -65,7 +73,10 @@ mod tests {
 
     fn read_anonymous_mib() -> usize {
         let status = std::fs::read_to_string("/proc/self/status").unwrap();
-        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+        let line = status
+            .lines()
+            .find_map(|line| line.strip_prefix("RssAnon:"))
+            .unwrap();
         line.trim_end_matches("kB").trim().parse::<usize>().unwrap() / 1024
     }
 
@@ -74,7 +85,9 @@ mod tests {
     fn print_purge_delay() {
         extend_purge_delay();
         // SAFETY: the call takes no pointer, and this is the only test of its process.
-        println!("purge_delay={};", unsafe { libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION) });
+        println!("purge_delay={};", unsafe {
+            libmimalloc_sys::mi_option_get(PURGE_DELAY_OPTION)
+        });
     }
 
     /// The override also shows that `PURGE_DELAY_OPTION` names the right option in this version of mimalloc.
@@ -82,7 +95,10 @@ mod tests {
     fn purge_delay_is_extended_unless_the_environment_sets_it() {
         for (variable, expected) in [(None, PURGE_DELAY_MILLIS), (Some("7"), 7)] {
             let stdout = run_child_test("print_purge_delay", variable);
-            assert!(stdout.contains(&format!("purge_delay={expected};")), "{stdout}");
+            assert!(
+                stdout.contains(&format!("purge_delay={expected};")),
+                "{stdout}"
+            );
         }
     }
 

@@ -28,8 +28,15 @@ impl NodeClient {
     pub fn new(url: &str, api_key: Option<String>) -> anyhow::Result<Self> {
         let scheme = if url.contains("://") { "" } else { "http://" };
         let base_url = format!("{scheme}{}", url.trim_end_matches('/'));
-        let http_client = reqwest::Client::builder().no_proxy().timeout(REQUEST_TIMEOUT).build()?;
-        Ok(Self { http_client, base_url, api_key })
+        let http_client = reqwest::Client::builder()
+            .no_proxy()
+            .timeout(REQUEST_TIMEOUT)
+            .build()?;
+        Ok(Self {
+            http_client,
+            base_url,
+            api_key,
+        })
     }
 
     pub async fn get_health(&self) -> anyhow::Result<ClusterHealth> {
@@ -49,7 +56,12 @@ impl NodeClient {
         // The parsed URL has no password, unlike `base_url`.
         let (url, status) = (response.url().clone(), response.status());
         let body = response.text().await?;
-        ensure!(status.is_success(), "GET {url} returned {status}: {}", body.trim());
-        serde_json::from_str(&body).with_context(|| format!("GET {url} did not return a Freshdex response"))
+        ensure!(
+            status.is_success(),
+            "GET {url} returned {status}: {}",
+            body.trim()
+        );
+        serde_json::from_str(&body)
+            .with_context(|| format!("GET {url} did not return a Freshdex response"))
     }
 }

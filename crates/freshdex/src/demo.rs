@@ -35,13 +35,19 @@ pub struct DemoArgs {
 
 pub async fn run(args: DemoArgs, core_count: usize, logging: &LogArgs) -> anyhow::Result<()> {
     let stop_signal = listen_for_stop_signal()?;
-    let directory = tempfile::Builder::new().prefix("freshdex-demo-").tempdir()?;
+    let directory = tempfile::Builder::new()
+        .prefix("freshdex-demo-")
+        .tempdir()?;
     let mut cluster = Cluster::spawn(&args.cluster, 0, directory.path(), logging).await?;
 
     let sizing_core_count = core_count.min(MAX_SIZING_CORE_COUNT);
     let bench_args = BenchArgs {
-        rows: args.rows.unwrap_or(ROWS_PER_CORE * sizing_core_count as u32),
-        write_rate: args.write_rate.unwrap_or(WRITE_RATE_PER_CORE * sizing_core_count as u64),
+        rows: args
+            .rows
+            .unwrap_or(ROWS_PER_CORE * sizing_core_count as u32),
+        write_rate: args
+            .write_rate
+            .unwrap_or(WRITE_RATE_PER_CORE * sizing_core_count as u64),
         duration: args.duration,
         api_key: args.cluster.api_key,
         ..BenchArgs::new(cluster.list_node_urls())
@@ -60,7 +66,9 @@ pub async fn run(args: DemoArgs, core_count: usize, logging: &LogArgs) -> anyhow
     };
     cluster.kill().await;
     result?;
-    directory.close().context("cannot delete the temporary directory")?;
+    directory
+        .close()
+        .context("cannot delete the temporary directory")?;
     eprintln!("The temporary cluster is deleted. `freshdex dev` starts one that keeps its data.");
     Ok(())
 }

@@ -21,7 +21,13 @@ enum LogFormat {
 #[command(next_help_heading = "Logging", about = None, long_about = None)]
 pub struct LogArgs {
     /// Format of the log on standard error
-    #[arg(long, global = true, env = "FRESHDEX_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    #[arg(
+        long,
+        global = true,
+        env = "FRESHDEX_LOG_FORMAT",
+        value_name = "FORMAT",
+        default_value = "text"
+    )]
     log_format: LogFormat,
 
     /// Log level or filter, such as debug or info,freshdex_wal=debug [default: info; warn for the processes that dev
@@ -37,7 +43,12 @@ impl LogArgs {
             LogFormat::Text => "text",
             LogFormat::Json => "json",
         };
-        ["--log-format", format, "--log-level", self.log_level.as_deref().unwrap_or("warn")]
+        [
+            "--log-format",
+            format,
+            "--log-level",
+            self.log_level.as_deref().unwrap_or("warn"),
+        ]
     }
 }
 
@@ -45,7 +56,9 @@ pub fn initialize_logging(args: &LogArgs) -> anyhow::Result<()> {
     let level = args.log_level.as_deref().unwrap_or("info");
     let filter = EnvFilter::try_new(format!("{LIBRARY_DIRECTIVES},{level}"))
         .with_context(|| format!("--log-level {level:?} is not a valid filter"))?;
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let builder = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr);
     match args.log_format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().flatten_event(true).init(),

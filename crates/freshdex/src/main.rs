@@ -78,17 +78,29 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         Command::Demo(args) => run_async(core_count, demo::run(args, core_count, &cli.logging)),
         Command::Dev(args) => run_async(1, dev::run(args, &cli.logging)),
         Command::Node(args) => node::run(*args, core_count),
-        Command::Store(args) => run_async(core_count.min(MAX_STORE_WORKER_COUNT), freshdex_store::run(*args)),
+        Command::Store(args) => run_async(
+            core_count.min(MAX_STORE_WORKER_COUNT),
+            freshdex_store::run(*args),
+        ),
         Command::Bench(args) => run_async(core_count, freshdex_bench::run(*args)),
-        Command::Check(args) => run_async(core_count.min(MAX_CHECK_WORKER_COUNT), freshdex_check::run(*args)),
+        Command::Check(args) => run_async(
+            core_count.min(MAX_CHECK_WORKER_COUNT),
+            freshdex_check::run(*args),
+        ),
         Command::Import(args) => run_async(core_count, freshdex_transfer::run_import(args)),
         Command::Export(args) => run_async(core_count, freshdex_transfer::run_export(args)),
         Command::Status(args) => run_async(1, status::run(args)),
     }
 }
 
-fn run_async(worker_count: usize, command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(worker_count).enable_all().build()?;
+fn run_async(
+    worker_count: usize,
+    command: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(worker_count)
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(command);
     // An interrupted command may leave blocking tasks behind, and the exit does not wait for them.
     runtime.shutdown_background();
@@ -106,9 +118,20 @@ mod tests {
         Cli::command().debug_assert();
         let root = Cli::command();
         for command in root.get_subcommands().chain([&root]) {
-            for flag in command.get_arguments().filter(|flag| !flag.is_positional() && !flag.is_hide_set()) {
-                assert!(flag.get_help().is_some(), "{command} {} has no help text", flag.get_id());
-                assert!(flag.get_env().is_some(), "{command} {} has no environment variable", flag.get_id());
+            for flag in command
+                .get_arguments()
+                .filter(|flag| !flag.is_positional() && !flag.is_hide_set())
+            {
+                assert!(
+                    flag.get_help().is_some(),
+                    "{command} {} has no help text",
+                    flag.get_id()
+                );
+                assert!(
+                    flag.get_env().is_some(),
+                    "{command} {} has no environment variable",
+                    flag.get_id()
+                );
             }
         }
     }

@@ -11,7 +11,13 @@ const DESCRIPTOR_TABLE_SIZE: u64 = 65_536;
 /// Raises the soft limit on open files, often 1,024, to the hard limit: every connection needs a descriptor.
 pub fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
         tracing::debug!(%error, "cannot raise the limit on open files");
     }
 }
@@ -19,8 +25,14 @@ pub fn raise_open_file_limit() {
 /// Grows the table of file descriptors to its working size. Call it before any thread starts: in a process with
 /// threads, each doubling waits for an RCU grace period, during which no thread can open a file or a connection.
 pub fn grow_descriptor_table() {
-    let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(DESCRIPTOR_TABLE_SIZE);
-    drop(rustix::io::fcntl_dupfd_cloexec(io::stderr(), descriptor_count as i32 - 1));
+    let descriptor_count = getrlimit(Resource::Nofile)
+        .current
+        .unwrap_or(u64::MAX)
+        .min(DESCRIPTOR_TABLE_SIZE);
+    drop(rustix::io::fcntl_dupfd_cloexec(
+        io::stderr(),
+        descriptor_count as i32 - 1,
+    ));
 }
 
 /// Exits when standard input closes. If it is a pipe from the parent, that happens however the parent ends, even by
@@ -52,7 +64,17 @@ mod tests {
     fn descriptor_table_grows_to_limit_on_open_files() {
         grow_descriptor_table();
         let status = std::fs::read_to_string("/proc/self/status").unwrap();
-        let table_size = status.lines().find_map(|line| line.strip_prefix("FDSize:")?.trim().parse().ok());
-        assert!(table_size >= Some(getrlimit(Resource::Nofile).current.unwrap().min(DESCRIPTOR_TABLE_SIZE)));
+        let table_size = status
+            .lines()
+            .find_map(|line| line.strip_prefix("FDSize:")?.trim().parse().ok());
+        assert!(
+            table_size
+                >= Some(
+                    getrlimit(Resource::Nofile)
+                        .current
+                        .unwrap()
+                        .min(DESCRIPTOR_TABLE_SIZE)
+                )
+        );
     }
 }

@@ -22,7 +22,9 @@ pub struct StatusArgs {
 }
 
 pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
-    let status = NodeClient::new(&args.url, args.api_key)?.get_cluster_status().await?;
+    let status = NodeClient::new(&args.url, args.api_key)?
+        .get_cluster_status()
+        .await?;
     Ok(std::io::stdout().write_all(format_status(&status).as_bytes())?)
 }
 
@@ -33,13 +35,19 @@ fn format_status(status: &ClusterStatus) -> String {
         status.nodes.join(", "),
         status.coordinator,
         status.term,
-        if status.merges_paused { "paused" } else { "enabled" }
+        if status.merges_paused {
+            "paused"
+        } else {
+            "enabled"
+        }
     );
     if status.shards.is_empty() {
         return summary;
     }
     let mut table = Table::new();
-    table.load_preset(presets::NOTHING).set_header(TEXT_COLUMNS.iter().chain(&NUMBER_COLUMNS));
+    table
+        .load_preset(presets::NOTHING)
+        .set_header(TEXT_COLUMNS.iter().chain(&NUMBER_COLUMNS));
     table.add_rows(status.shards.iter().map(format_shard));
     for (index, column) in table.column_iter_mut().enumerate() {
         column.set_padding((0, 2));
@@ -51,7 +59,10 @@ fn format_status(status: &ClusterStatus) -> String {
 }
 
 fn format_shard(shard: &ShardStatus) -> [String; TEXT_COLUMNS.len() + NUMBER_COLUMNS.len()] {
-    let recovering = shard.recovering_standbys.iter().map(|node_id| format!("{node_id} (recovering)"));
+    let recovering = shard
+        .recovering_standbys
+        .iter()
+        .map(|node_id| format!("{node_id} (recovering)"));
     let standbys: Vec<_> = shard.standbys.iter().cloned().chain(recovering).collect();
     let format_size = |bytes: u64| format!("{:.1} MiB", bytes as f64 / f64::from(1 << 20));
     [
@@ -59,7 +70,11 @@ fn format_shard(shard: &ShardStatus) -> [String; TEXT_COLUMNS.len() + NUMBER_COL
         shard.shard.to_string(),
         format_health(shard.health).to_owned(),
         shard.owner.clone().unwrap_or_else(|| "-".to_owned()),
-        if standbys.is_empty() { "-".to_owned() } else { standbys.join(", ") },
+        if standbys.is_empty() {
+            "-".to_owned()
+        } else {
+            standbys.join(", ")
+        },
         shard.epoch.to_string(),
         shard.tiers.row_count.to_string(),
         format_size(shard.tiers.memtable_bytes),

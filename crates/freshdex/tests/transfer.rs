@@ -29,21 +29,51 @@ impl Cluster {
     fn start() -> Self {
         let directory = tempfile::tempdir().unwrap();
         let mut command = Command::new(BINARY);
-        command.env_clear().args(["dev", "--port", "0", "--put-latency", "1ms..3ms", "--data-dir"]);
-        let mut process = command.arg(directory.path().join("data")).stdout(Stdio::piped()).spawn().unwrap();
-        let lines = BufReader::new(process.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
-        let node_lines = lines.take_while(|line| !line.contains("is ready")).filter(|line| line.starts_with("node-"));
-        let urls = node_lines.map(|line| line.split_whitespace().nth(1).unwrap().to_owned()).collect();
-        Self { process, directory, urls, client: reqwest::Client::builder().no_proxy().build().unwrap() }
+        command.env_clear().args([
+            "dev",
+            "--port",
+            "0",
+            "--put-latency",
+            "1ms..3ms",
+            "--data-dir",
+        ]);
+        let mut process = command
+            .arg(directory.path().join("data"))
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let lines = BufReader::new(process.stdout.as_mut().unwrap())
+            .lines()
+            .map(Result::unwrap);
+        let node_lines = lines
+            .take_while(|line| !line.contains("is ready"))
+            .filter(|line| line.starts_with("node-"));
+        let urls = node_lines
+            .map(|line| line.split_whitespace().nth(1).unwrap().to_owned())
+            .collect();
+        Self {
+            process,
+            directory,
+            urls,
+            client: reqwest::Client::builder().no_proxy().build().unwrap(),
+        }
     }
 
     /// Returns the standard output, or the standard error of a failure.
     async fn run_command(&self, arguments: &[&str]) -> Result<String, String> {
         let mut command = tokio::process::Command::new(BINARY);
-        command.env_clear().env("FRESHDEX_URL", self.urls.join(",")).current_dir(self.directory.path());
+        command
+            .env_clear()
+            .env("FRESHDEX_URL", self.urls.join(","))
+            .current_dir(self.directory.path());
         let output = command.args(arguments).output().await.unwrap();
-        let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-        if output.status.success() { Ok(stdout) } else { Err(stderr) }
+        let [stdout, stderr] =
+            [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        if output.status.success() {
+            Ok(stdout)
+        } else {
+            Err(stderr)
+        }
     }
 
     fn write_file(&self, name: &str, content: &str) {
@@ -51,14 +81,24 @@ impl Cluster {
     }
 
     async fn send_request(&self, method: Method, path: &str, body: &str) -> reqwest::Response {
-        let request = self.client.request(method, format!("{}{path}", self.urls[0])).body(body.to_owned());
-        request.header("content-type", "application/json").send().await.unwrap()
+        let request = self
+            .client
+            .request(method, format!("{}{path}", self.urls[0]))
+            .body(body.to_owned());
+        request
+            .header("content-type", "application/json")
+            .send()
+            .await
+            .unwrap()
     }
 
     async fn fetch_text(&self, method: Method, path: &str, body: &str) -> String {
         let response = self.send_request(method, path, body).await;
         let (status, text) = (response.status(), response.text().await.unwrap());
-        assert!(status.is_success() && !text.contains(r#""errors":true"#), "{path}: {status} {text:.2000}");
+        assert!(
+            status.is_success() && !text.contains(r#""errors":true"#),
+            "{path}: {status} {text:.2000}"
+        );
         text
     }
 
@@ -67,8 +107,19 @@ impl Cluster {
     }
 
     async fn list_sources(&self, index_name: &str) -> Vec<Value> {
-        let response = self.fetch_json(Method::GET, &format!("/{index_name}/_search?size=10000"), "").await;
-        response["hits"]["hits"].as_array().unwrap().iter().map(|hit| hit["_source"].clone()).collect()
+        let response = self
+            .fetch_json(
+                Method::GET,
+                &format!("/{index_name}/_search?size=10000"),
+                "",
+            )
+            .await;
+        response["hits"]["hits"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|hit| hit["_source"].clone())
+            .collect()
     }
 }
 
@@ -87,7 +138,9 @@ async fn check_round_trip(cluster: &Cluster) {
     let definition = r#"{"settings":{"number_of_shards":5,"index.sort.field":"price"},"mappings":{"properties":{
         "title":{"type":"text"},"price":{"type":"float"},"tags":{"type":"keyword"},"day":{"type":"date"},
         "size":{"properties":{"width":{"type":"integer"}}},"vector":{"type":"knn_vector","dimension":2}}}}"#;
-    cluster.fetch_text(Method::PUT, "/original", definition).await;
+    cluster
+        .fetch_text(Method::PUT, "/original", definition)
+        .await;
     let documents = [
         r#"{"title":"a \"b\"\n","price":1.5,"tags":["x","y"],"day":"2026-01-02T03:04:05Z","vector":[0.1,-2e-9]}"#,
         r#"{"title":["a",7],"price":"1.50","tags":"x","day":1700000000000,"size.width":"3","vector":null}"#,
@@ -95,56 +148,165 @@ async fn check_round_trip(cluster: &Cluster) {
         "{}",
     ];
     for (index, document) in documents.iter().enumerate() {
-        let path = format!("/original/_doc/é{index}?version={}&version_type=external", index * 100);
+        let path = format!(
+            "/original/_doc/é{index}?version={}&version_type=external",
+            index * 100
+        );
         cluster.fetch_text(Method::PUT, &path, document).await;
     }
-    cluster.fetch_text(Method::PUT, "/original/_doc/deleted", "{}").await;
-    cluster.fetch_text(Method::DELETE, "/original/_doc/deleted?version=9&version_type=external", "").await;
-    cluster.fetch_text(Method::PUT, "/original/_doc/indented", "{\"other\":[\r\n1]}").await;
+    cluster
+        .fetch_text(Method::PUT, "/original/_doc/deleted", "{}")
+        .await;
+    cluster
+        .fetch_text(
+            Method::DELETE,
+            "/original/_doc/deleted?version=9&version_type=external",
+            "",
+        )
+        .await;
+    cluster
+        .fetch_text(
+            Method::PUT,
+            "/original/_doc/indented",
+            "{\"other\":[\r\n1]}",
+        )
+        .await;
 
-    assert!(cluster.run_command(&["export", "original", "a.parquet"]).await.unwrap().starts_with("exported 5 rows"));
-    assert!(cluster.run_command(&["import", "copy", "a.parquet"]).await.unwrap().contains("imported 5 rows"));
+    assert!(
+        cluster
+            .run_command(&["export", "original", "a.parquet"])
+            .await
+            .unwrap()
+            .starts_with("exported 5 rows")
+    );
+    assert!(
+        cluster
+            .run_command(&["import", "copy", "a.parquet"])
+            .await
+            .unwrap()
+            .contains("imported 5 rows")
+    );
     let describe_index = async |name: &str| {
         let mut texts = Vec::new();
         for index in 0..documents.len() {
-            texts.push(cluster.fetch_text(Method::GET, &format!("/{name}/_source/é{index}"), "").await);
             texts.push(
-                cluster.fetch_text(Method::GET, &format!("/{name}/_doc/é{index}?filter_path=_version"), "").await,
+                cluster
+                    .fetch_text(Method::GET, &format!("/{name}/_source/é{index}"), "")
+                    .await,
+            );
+            texts.push(
+                cluster
+                    .fetch_text(
+                        Method::GET,
+                        &format!("/{name}/_doc/é{index}?filter_path=_version"),
+                        "",
+                    )
+                    .await,
             );
         }
-        let filter = "filter_path=*.mappings,*.settings.index.number_of_shards,*.settings.index.sort";
-        texts.push(cluster.fetch_text(Method::GET, &format!("/{name}?{filter}"), "").await.replace(name, ""));
+        let filter =
+            "filter_path=*.mappings,*.settings.index.number_of_shards,*.settings.index.sort";
+        texts.push(
+            cluster
+                .fetch_text(Method::GET, &format!("/{name}?{filter}"), "")
+                .await
+                .replace(name, ""),
+        );
         texts
     };
-    assert_eq!(describe_index("copy").await, describe_index("original").await);
-    assert_eq!(cluster.fetch_json(Method::GET, "/copy/_source/indented", "").await, json!({"other": [1]}));
+    assert_eq!(
+        describe_index("copy").await,
+        describe_index("original").await
+    );
+    assert_eq!(
+        cluster
+            .fetch_json(Method::GET, "/copy/_source/indented", "")
+            .await,
+        json!({"other": [1]})
+    );
 
-    let list_files = || std::fs::read_dir(cluster.directory.path()).unwrap().map(|entry| entry.unwrap().file_name());
-    let error = cluster.run_command(&["export", "absent", "b.parquet"]).await.unwrap_err();
+    let list_files = || {
+        std::fs::read_dir(cluster.directory.path())
+            .unwrap()
+            .map(|entry| entry.unwrap().file_name())
+    };
+    let error = cluster
+        .run_command(&["export", "absent", "b.parquet"])
+        .await
+        .unwrap_err();
     assert!(error.contains("no such index [absent]"), "{error}");
-    assert_eq!(list_files().collect::<BTreeSet<_>>(), ["a.parquet".into(), "data".into()].into());
+    assert_eq!(
+        list_files().collect::<BTreeSet<_>>(),
+        ["a.parquet".into(), "data".into()].into()
+    );
 }
 
 async fn check_last_duplicate_wins(cluster: &Cluster) {
     const KEY_COUNT: u64 = 100;
-    let format_line =
-        |number| format!("{}\n", json!({"sku": number % KEY_COUNT, "number": number, "note": "-".repeat(200)}));
-    cluster.write_file("first.jsonl", &(0..30_000).map(format_line).collect::<String>());
-    cluster.write_file("second.jsonl", &(30_000..30_050).map(format_line).collect::<String>());
-    let arguments = ["import", "--id-field", "sku", "--connections", "3", "duplicates", "first.jsonl", "second.jsonl"];
-    assert!(cluster.run_command(&arguments).await.unwrap().contains(r#""number": {"type": "long"}"#));
+    let format_line = |number| {
+        format!(
+            "{}\n",
+            json!({"sku": number % KEY_COUNT, "number": number, "note": "-".repeat(200)})
+        )
+    };
+    cluster.write_file(
+        "first.jsonl",
+        &(0..30_000).map(format_line).collect::<String>(),
+    );
+    cluster.write_file(
+        "second.jsonl",
+        &(30_000..30_050).map(format_line).collect::<String>(),
+    );
+    let arguments = [
+        "import",
+        "--id-field",
+        "sku",
+        "--connections",
+        "3",
+        "duplicates",
+        "first.jsonl",
+        "second.jsonl",
+    ];
+    assert!(
+        cluster
+            .run_command(&arguments)
+            .await
+            .unwrap()
+            .contains(r#""number": {"type": "long"}"#)
+    );
     let sources = cluster.list_sources("duplicates").await;
-    let numbers: BTreeSet<_> = sources.iter().map(|source| source["number"].as_u64().unwrap()).collect();
+    let numbers: BTreeSet<_> = sources
+        .iter()
+        .map(|source| source["number"].as_u64().unwrap())
+        .collect();
     assert_eq!(numbers, (30_050 - KEY_COUNT..30_050).collect());
 }
 
 async fn check_row_errors(cluster: &Cluster) {
-    cluster.write_file("mapping.json", r#"{"properties":{"price":{"type":"integer"}}}"#);
-    cluster.write_file("bad.jsonl", "{\"id\":1,\"price\":1}\n\n{\"id\":2,\"price\":\"low\"}\n{\"id\":3}\n");
-    let error = cluster.run_command(&["import", "--mapping", "mapping.json", "bad", "bad.jsonl"]).await.unwrap_err();
-    assert!(error.contains("bad.jsonl: line 3: failed to parse field [price]"), "{error}");
-    let output = cluster.run_command(&["import", "--max-errors", "1", "bad", "bad.jsonl"]).await.unwrap();
-    assert!(output.starts_with("imported 2 rows") && output.ends_with("skipped 1\n"), "{output}");
+    cluster.write_file(
+        "mapping.json",
+        r#"{"properties":{"price":{"type":"integer"}}}"#,
+    );
+    cluster.write_file(
+        "bad.jsonl",
+        "{\"id\":1,\"price\":1}\n\n{\"id\":2,\"price\":\"low\"}\n{\"id\":3}\n",
+    );
+    let error = cluster
+        .run_command(&["import", "--mapping", "mapping.json", "bad", "bad.jsonl"])
+        .await
+        .unwrap_err();
+    assert!(
+        error.contains("bad.jsonl: line 3: failed to parse field [price]"),
+        "{error}"
+    );
+    let output = cluster
+        .run_command(&["import", "--max-errors", "1", "bad", "bad.jsonl"])
+        .await
+        .unwrap();
+    assert!(
+        output.starts_with("imported 2 rows") && output.ends_with("skipped 1\n"),
+        "{output}"
+    );
 }
 
 /// Each batch gives all rows of one group a new generation, deletes the group's marker row and creates another.
@@ -156,25 +318,38 @@ async fn check_snapshot_under_writes(cluster: &Cluster) {
     let write_group = async |group: u64, generation: u64| {
         // The padding gives each shard more than one page.
         let source = json!({"group": group, "generation": generation, "padding": generation.to_string().repeat(6000)});
-        let keys = (1..GROUP_ROW_COUNT).map(|row| format!("{group}-{row}")).chain([format!("{group}:{generation}")]);
-        let mut body: String = keys.map(|key| format!("{}\n{source}\n", json!({"index": {"_id": key}}))).collect();
-        body += &format!("{}\n", json!({"delete": {"_id": format!("{group}:{}", generation - 1)}}));
+        let keys = (1..GROUP_ROW_COUNT)
+            .map(|row| format!("{group}-{row}"))
+            .chain([format!("{group}:{generation}")]);
+        let mut body: String = keys
+            .map(|key| format!("{}\n{source}\n", json!({"index": {"_id": key}})))
+            .collect();
+        body += &format!(
+            "{}\n",
+            json!({"delete": {"_id": format!("{group}:{}", generation - 1)}})
+        );
         cluster.fetch_text(Method::POST, "/live/_bulk", &body).await;
     };
     futures::future::join_all((0..GROUP_COUNT).map(|group| write_group(group, 1))).await;
     let (is_stopped, acknowledged_generation) = (AtomicBool::new(false), AtomicU64::new(1));
     let write_generations = async {
         for generation in (2..).take_while(|_| !is_stopped.load(Relaxed)) {
-            futures::future::join_all((0..GROUP_COUNT).map(|group| write_group(group, generation))).await;
+            futures::future::join_all((0..GROUP_COUNT).map(|group| write_group(group, generation)))
+                .await;
             acknowledged_generation.store(generation, Relaxed);
         }
     };
     let export_snapshots = async {
         let mut exports = Vec::new();
         while exports.len() < 3 || acknowledged_generation.load(Relaxed) < 4 {
-            let (name, lowest_generation) =
-                (format!("snapshot-{}", exports.len()), acknowledged_generation.load(Relaxed));
-            cluster.run_command(&["export", "live", &name]).await.unwrap();
+            let (name, lowest_generation) = (
+                format!("snapshot-{}", exports.len()),
+                acknowledged_generation.load(Relaxed),
+            );
+            cluster
+                .run_command(&["export", "live", &name])
+                .await
+                .unwrap();
             exports.push((name, lowest_generation));
         }
         is_stopped.store(true, Relaxed);
@@ -186,29 +361,77 @@ async fn check_snapshot_under_writes(cluster: &Cluster) {
         let mut row_counts = BTreeMap::new();
         for source in cluster.list_sources(name).await {
             let generation = source["generation"].as_u64().unwrap();
-            assert!(generation >= *lowest_generation && source["padding"] == generation.to_string().repeat(6000));
-            *row_counts.entry((source["group"].as_u64().unwrap(), generation)).or_insert(0) += 1;
+            assert!(
+                generation >= *lowest_generation
+                    && source["padding"] == generation.to_string().repeat(6000)
+            );
+            *row_counts
+                .entry((source["group"].as_u64().unwrap(), generation))
+                .or_insert(0) += 1;
         }
-        assert!(row_counts.values().eq(&[GROUP_ROW_COUNT; GROUP_COUNT as usize]), "{name}: {row_counts:?}");
+        assert!(
+            row_counts
+                .values()
+                .eq(&[GROUP_ROW_COUNT; GROUP_COUNT as usize]),
+            "{name}: {row_counts:?}"
+        );
     }
 }
 
 /// An open export outlives a merge and its index, counts against the limit, and is gone once it is closed.
 async fn check_export_limit(cluster: &Cluster) {
-    cluster.fetch_text(Method::PUT, "/pinned", r#"{"settings":{"number_of_shards":1,"number_of_replicas":0}}"#).await;
-    cluster.fetch_text(Method::PUT, "/pinned/_doc/1", r#"{"state":"old"}"#).await;
+    cluster
+        .fetch_text(
+            Method::PUT,
+            "/pinned",
+            r#"{"settings":{"number_of_shards":1,"number_of_replicas":0}}"#,
+        )
+        .await;
+    cluster
+        .fetch_text(Method::PUT, "/pinned/_doc/1", r#"{"state":"old"}"#)
+        .await;
     let mut export = Value::Null;
     for _ in 0..4 {
-        export = cluster.fetch_json(Method::POST, "/_freshdex/export/pinned", "").await;
+        export = cluster
+            .fetch_json(Method::POST, "/_freshdex/export/pinned", "")
+            .await;
     }
-    let refusal = cluster.send_request(Method::POST, "/_freshdex/export/pinned", "").await;
+    let refusal = cluster
+        .send_request(Method::POST, "/_freshdex/export/pinned", "")
+        .await;
     assert_eq!(refusal.status(), StatusCode::TOO_MANY_REQUESTS);
-    cluster.fetch_text(Method::PUT, "/pinned/_doc/1", r#"{"state":"new"}"#).await;
-    cluster.fetch_text(Method::POST, "/pinned/_forcemerge", "").await;
+    cluster
+        .fetch_text(Method::PUT, "/pinned/_doc/1", r#"{"state":"new"}"#)
+        .await;
+    cluster
+        .fetch_text(Method::POST, "/pinned/_forcemerge", "")
+        .await;
     cluster.fetch_text(Method::DELETE, "/pinned", "").await;
-    let page_path = format!("/_freshdex/export/{}", export["cursors"][0].as_str().unwrap());
-    assert!(cluster.fetch_text(Method::GET, &page_path, "").await.ends_with("\n{\"state\":\"old\"}\n"));
-    cluster.fetch_text(Method::DELETE, &format!("/_freshdex/export/{}", export["id"].as_str().unwrap()), "").await;
-    assert_eq!(cluster.send_request(Method::GET, &page_path, "").await.status(), StatusCode::BAD_REQUEST);
-    cluster.fetch_text(Method::POST, "/_freshdex/export/copy", "").await;
+    let page_path = format!(
+        "/_freshdex/export/{}",
+        export["cursors"][0].as_str().unwrap()
+    );
+    assert!(
+        cluster
+            .fetch_text(Method::GET, &page_path, "")
+            .await
+            .ends_with("\n{\"state\":\"old\"}\n")
+    );
+    cluster
+        .fetch_text(
+            Method::DELETE,
+            &format!("/_freshdex/export/{}", export["id"].as_str().unwrap()),
+            "",
+        )
+        .await;
+    assert_eq!(
+        cluster
+            .send_request(Method::GET, &page_path, "")
+            .await
+            .status(),
+        StatusCode::BAD_REQUEST
+    );
+    cluster
+        .fetch_text(Method::POST, "/_freshdex/export/copy", "")
+        .await;
 }

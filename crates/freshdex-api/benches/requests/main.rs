@@ -32,10 +32,18 @@ const ROUND_CPU_TIME: Duration = Duration::from_millis(300);
 
 /// Prints the lowest, median and highest of the nanoseconds that `run_round` returns.
 fn report_case(name: &str, mut run_round: impl FnMut() -> f64) {
-    if std::env::args().skip(1).all(|filter| filter.starts_with('-') || name.contains(&filter)) {
+    if std::env::args()
+        .skip(1)
+        .all(|filter| filter.starts_with('-') || name.contains(&filter))
+    {
         let mut nanos: Vec<f64> = (0..ROUND_COUNT).map(|_| run_round()).collect();
         nanos.sort_by(f64::total_cmp);
-        println!("{name:<48} {:>8.0} ns  ({:.0} to {:.0})", nanos[ROUND_COUNT / 2], nanos[0], nanos[ROUND_COUNT - 1]);
+        println!(
+            "{name:<48} {:>8.0} ns  ({:.0} to {:.0})",
+            nanos[ROUND_COUNT / 2],
+            nanos[0],
+            nanos[ROUND_COUNT - 1]
+        );
     }
 }
 
@@ -44,10 +52,13 @@ fn measure_function<I, O>(name: &str, inputs: &[I], unit_count: usize, process: 
     report_case(name, || {
         let (start_time, mut pass_count) = (get_thread_cpu_time(), 0);
         while get_thread_cpu_time() - start_time < ROUND_CPU_TIME {
-            inputs.iter().for_each(|input| drop(black_box(process(black_box(input)))));
+            inputs
+                .iter()
+                .for_each(|input| drop(black_box(process(black_box(input)))));
             pass_count += 1;
         }
-        (get_thread_cpu_time() - start_time).as_nanos() as f64 / (pass_count * inputs.len() * unit_count) as f64
+        (get_thread_cpu_time() - start_time).as_nanos() as f64
+            / (pass_count * inputs.len() * unit_count) as f64
     });
 }
 
@@ -68,11 +79,24 @@ fn measure_server(
     let run_connection = async |address, first_index| {
         let socket = TcpStream::connect(address).await.unwrap();
         socket.set_nodelay(true).unwrap();
-        let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(socket)).await.unwrap();
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(socket))
+            .await
+            .unwrap();
         tokio::spawn(connection);
-        for body in bodies.iter().cycle().skip(first_index).take(request_count / connection_count) {
-            let builder = http::Request::builder().method(method).uri(path).header("host", "localhost");
-            let request = builder.header("content-type", "application/json").body(Full::new(body.clone())).unwrap();
+        for body in bodies
+            .iter()
+            .cycle()
+            .skip(first_index)
+            .take(request_count / connection_count)
+        {
+            let builder = http::Request::builder()
+                .method(method)
+                .uri(path)
+                .header("host", "localhost");
+            let request = builder
+                .header("content-type", "application/json")
+                .body(Full::new(body.clone()))
+                .unwrap();
             sender.ready().await.unwrap();
             let response = sender.send_request(request).await.unwrap();
             assert_eq!(response.status(), 200);
@@ -84,23 +108,34 @@ fn measure_server(
         let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
         let address = listener.local_addr().unwrap();
         let (shutdown_sender, shutdown_receiver) = tokio::sync::oneshot::channel::<()>();
-        let get_process_cpu_time = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap();
+        let get_process_cpu_time =
+            || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap();
         let start_time = get_process_cpu_time();
         let client_cpu_time = std::thread::scope(|scope| {
             let client = scope.spawn(|| {
-                let connections = (0..connection_count).map(|first_index| run_connection(address, first_index));
+                let connections =
+                    (0..connection_count).map(|first_index| run_connection(address, first_index));
                 create_runtime().block_on(futures::future::join_all(connections));
                 drop(shutdown_sender);
                 get_thread_cpu_time()
             });
-            let (service, shutdown) =
-                (Arc::new(NullService::new(index.clone())), async { _ = shutdown_receiver.await });
+            let (service, shutdown) = (Arc::new(NullService::new(index.clone())), async {
+                _ = shutdown_receiver.await
+            });
             runtime
-                .block_on(serve(listener, service, &ApiArgs::default(), NonZeroUsize::MIN, shutdown, async {}))
+                .block_on(serve(
+                    listener,
+                    service,
+                    &ApiArgs::default(),
+                    NonZeroUsize::MIN,
+                    shutdown,
+                    async {},
+                ))
                 .unwrap();
             client.join().unwrap()
         });
-        (get_process_cpu_time() - start_time - client_cpu_time).as_nanos() as f64 / request_count as f64
+        (get_process_cpu_time() - start_time - client_cpu_time).as_nanos() as f64
+            / request_count as f64
     });
 }
 
@@ -111,11 +146,21 @@ fn main() {
     let parse_body = |body: &Bytes| {
         let mut batch = parse_bulk(definition, Some("listings"), body).unwrap();
         let shards = batch.take_operations();
-        assert_eq!(shards.iter().map(|shard| shard.operation_count as usize).sum::<usize>(), BULK_ITEM_COUNT);
+        assert_eq!(
+            shards
+                .iter()
+                .map(|shard| shard.operation_count as usize)
+                .sum::<usize>(),
+            BULK_ITEM_COUNT
+        );
         (batch, shards)
     };
     let mixed_bulks = workload.create_bulks(0..100);
-    let long_bulks = Workload { has_long_components: true, ..Workload::new() }.create_bulks(92..97);
+    let long_bulks = Workload {
+        has_long_components: true,
+        ..Workload::new()
+    }
+    .create_bulks(92..97);
     for (name, bulks) in [
         ("price patch", &workload.create_bulks(0..70)),
         ("description patch", &workload.create_bulks(70..92)),
@@ -123,16 +168,39 @@ fn main() {
         ("full upsert, 17 digits", &long_bulks),
         ("reference mix", &mixed_bulks),
     ] {
-        measure_function(&format!("parse item: {name}"), bulks, BULK_ITEM_COUNT, parse_body);
-        measure_function(&format!("serde_json::Value item: {name}"), bulks, BULK_ITEM_COUNT, |body| {
-            serde_json::Deserializer::from_slice(body).into_iter::<serde_json::Value>().map(Result::unwrap).count()
-        });
+        measure_function(
+            &format!("parse item: {name}"),
+            bulks,
+            BULK_ITEM_COUNT,
+            parse_body,
+        );
+        measure_function(
+            &format!("serde_json::Value item: {name}"),
+            bulks,
+            BULK_ITEM_COUNT,
+            |body| {
+                serde_json::Deserializer::from_slice(body)
+                    .into_iter::<serde_json::Value>()
+                    .map(Result::unwrap)
+                    .count()
+            },
+        );
     }
-    let batches: Vec<_> =
-        mixed_bulks.iter().map(parse_body).map(|(batch, shards)| (batch, create_results(&shards))).collect();
-    measure_function("write response item", &batches, BULK_ITEM_COUNT, |(batch, results)| {
-        batch.write_bulk_response(results, ResponseFormat::default(), Duration::ZERO).unwrap()
-    });
+    let batches: Vec<_> = mixed_bulks
+        .iter()
+        .map(parse_body)
+        .map(|(batch, shards)| (batch, create_results(&shards)))
+        .collect();
+    measure_function(
+        "write response item",
+        &batches,
+        BULK_ITEM_COUNT,
+        |(batch, results)| {
+            batch
+                .write_bulk_response(results, ResponseFormat::default(), Duration::ZERO)
+                .unwrap()
+        },
+    );
     let searches = workload.create_searches();
     for (name, bodies) in &searches {
         measure_function(&format!("parse search: {name}"), bodies, 1, |body| {
@@ -140,9 +208,23 @@ fn main() {
         });
     }
     let patches = workload.create_patches();
-    measure_server("HTTP: bulk of 100", &index, "POST /listings/_bulk", &mixed_bulks, 32, 3200);
+    measure_server(
+        "HTTP: bulk of 100",
+        &index,
+        "POST /listings/_bulk",
+        &mixed_bulks,
+        32,
+        3200,
+    );
     let request_line = "POST /listings/_bulk?filter_path=errors,items.*.error";
-    measure_server("HTTP: bulk of 100 with filter_path", &index, request_line, &mixed_bulks, 32, 3200);
+    measure_server(
+        "HTTP: bulk of 100 with filter_path",
+        &index,
+        request_line,
+        &mixed_bulks,
+        32,
+        3200,
+    );
     measure_server(
         "HTTP: patch, 400 connections",
         &index,
@@ -159,5 +241,12 @@ fn main() {
         32,
         32_000,
     );
-    measure_server("HTTP: filter search, 20 hits", &index, "POST /listings/_search", &searches[0].1, 32, 16_000);
+    measure_server(
+        "HTTP: filter search, 20 hits",
+        &index,
+        "POST /listings/_search",
+        &searches[0].1,
+        32,
+        16_000,
+    );
 }

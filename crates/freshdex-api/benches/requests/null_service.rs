@@ -16,20 +16,32 @@ pub struct NullService {
 impl NullService {
     pub fn new(index: Index) -> Self {
         let source_json = format!(r#"{{"description":"{}"}}"#, "a".repeat(650)).into();
-        let document =
-            Document { key: "listing-1234567".into(), document_version: 12, sequence_number: 123_456_789, source_json };
+        let document = Document {
+            key: "listing-1234567".into(),
+            document_version: 12,
+            sequence_number: 123_456_789,
+            source_json,
+        };
         Self { index, document }
     }
 }
 
 pub fn create_results(shards: &[ShardOperations]) -> Vec<Vec<OperationResult>> {
-    let result =
-        OperationResult { status: OperationStatus::Updated, document_version: 12, sequence_number: 123_456_789 };
-    shards.iter().map(|shard| vec![result; shard.operation_count as usize]).collect()
+    let result = OperationResult {
+        status: OperationStatus::Updated,
+        document_version: 12,
+        sequence_number: 123_456_789,
+    };
+    shards
+        .iter()
+        .map(|shard| vec![result; shard.operation_count as usize])
+        .collect()
 }
 
 fn refuse_request<T>() -> Result<T> {
-    Err(Error::invalid_request("the benchmark serves only data requests"))
+    Err(Error::invalid_request(
+        "the benchmark serves only data requests",
+    ))
 }
 
 #[async_trait]
@@ -38,17 +50,33 @@ impl Service for NullService {
         Ok(self.index.clone())
     }
 
-    async fn write_batch(&self, _: &Index, shards: Vec<ShardOperations>) -> Result<Vec<Vec<OperationResult>>> {
+    async fn write_batch(
+        &self,
+        _: &Index,
+        shards: Vec<ShardOperations>,
+    ) -> Result<Vec<Vec<OperationResult>>> {
         Ok(create_results(&shards))
     }
 
-    async fn get_documents(&self, _: &Index, keys: Vec<String>, _: SourceFilter) -> Result<Vec<Option<Document>>> {
+    async fn get_documents(
+        &self,
+        _: &Index,
+        keys: Vec<String>,
+        _: SourceFilter,
+    ) -> Result<Vec<Option<Document>>> {
         Ok(vec![Some(self.document.clone()); keys.len()])
     }
 
     async fn search(&self, _: &Index, request: SearchRequest) -> Result<SearchResponse> {
-        let hit = Hit { document: self.document.clone(), score: None, sort_values: vec![Some(Scalar::Integer(1999))] };
-        Ok(SearchResponse { hits: vec![hit; request.limit as usize], ..SearchResponse::default() })
+        let hit = Hit {
+            document: self.document.clone(),
+            score: None,
+            sort_values: vec![Some(Scalar::Integer(1999))],
+        };
+        Ok(SearchResponse {
+            hits: vec![hit; request.limit as usize],
+            ..SearchResponse::default()
+        })
     }
 
     async fn create_index(&self, _: IndexDefinition) -> Result<Index> {

@@ -27,12 +27,18 @@ pub struct Workload {
 
 impl Workload {
     pub fn new() -> Self {
-        let definition = Arc::new(parse_index_definition("listings", DEFINITION.as_bytes()).unwrap());
-        Self { index: Index { id: 1, definition }, has_long_components: false, random: StdRng::seed_from_u64(1) }
+        let definition =
+            Arc::new(parse_index_definition("listings", DEFINITION.as_bytes()).unwrap());
+        Self {
+            index: Index { id: 1, definition },
+            has_long_components: false,
+            random: StdRng::seed_from_u64(1),
+        }
     }
 
     fn create_words(&mut self, counts: Range<usize>) -> String {
-        let words = (0..self.random.random_range(counts)).map(|_| Alphanumeric.sample_string(&mut self.random, 6));
+        let words = (0..self.random.random_range(counts))
+            .map(|_| Alphanumeric.sample_string(&mut self.random, 6));
         words.collect::<Vec<_>>().join(" ")
     }
 
@@ -45,7 +51,10 @@ impl Workload {
     }
 
     fn create_offer(&mut self) -> String {
-        let (price, stock) = (self.random.random_range(100..100_000), self.random.random_range(0..500));
+        let (price, stock) = (
+            self.random.random_range(100..100_000),
+            self.random.random_range(0..500),
+        );
         format!(
             r#""price":{price},"stock":{stock},"change_note":"{}""#,
             Alphanumeric.sample_string(&mut self.random, 250)
@@ -55,36 +64,60 @@ impl Workload {
     /// Draws each item's percentile of the write mix from `percentiles`.
     pub fn create_bulks(&mut self, percentiles: Range<u32>) -> Vec<Bytes> {
         let mut create_item = || {
-            let metadata = format!(r#"{{"_id":"listing-{}"}}"#, self.random.random_range(0..60_000_000));
+            let metadata = format!(
+                r#"{{"_id":"listing-{}"}}"#,
+                self.random.random_range(0..60_000_000)
+            );
             let (action, source) = match self.random.random_range(percentiles.clone()) {
-                0..70 => ("update", format!(r#"{{"doc":{{{}}}}}"#, self.create_offer())),
+                0..70 => (
+                    "update",
+                    format!(r#"{{"doc":{{{}}}}}"#, self.create_offer()),
+                ),
                 70..92 => {
                     let (description, note) = (self.create_words(20..51), self.create_words(3..4));
-                    ("update", format!(r#"{{"doc":{{"description":"{description}","change_note":"{note}"}}}}"#))
+                    (
+                        "update",
+                        format!(
+                            r#"{{"doc":{{"description":"{description}","change_note":"{note}"}}}}"#
+                        ),
+                    )
                 }
                 92..97 => {
                     let keywords = r#""category":"category-17","brand":"brand-1234","seller_id":"seller-12345""#;
-                    let (title, description) = (self.create_words(5..12), self.create_words(20..51));
+                    let (title, description) =
+                        (self.create_words(5..12), self.create_words(20..51));
                     let texts = format!(r#""title":"{title}","description":"{description}""#);
                     let (offer, vector) = (self.create_offer(), self.create_vector());
                     (
                         "index",
-                        format!(r#"{{{keywords},"updated_at":1767225600000,{offer},{texts},"embedding":{vector}}}"#),
+                        format!(
+                            r#"{{{keywords},"updated_at":1767225600000,{offer},{texts},"embedding":{vector}}}"#
+                        ),
                     )
                 }
                 _ => return format!("{{\"delete\":{metadata}}}\n"),
             };
             format!("{{\"{action}\":{metadata}}}\n{source}\n")
         };
-        (0..BODY_COUNT).map(|_| (0..BULK_ITEM_COUNT).map(|_| create_item()).collect::<String>().into()).collect()
+        (0..BODY_COUNT)
+            .map(|_| {
+                (0..BULK_ITEM_COUNT)
+                    .map(|_| create_item())
+                    .collect::<String>()
+                    .into()
+            })
+            .collect()
     }
 
     pub fn create_patches(&mut self) -> Vec<Bytes> {
-        (0..BODY_COUNT).map(|_| format!(r#"{{"doc":{{{}}}}}"#, self.create_offer()).into()).collect()
+        (0..BODY_COUNT)
+            .map(|_| format!(r#"{{"doc":{{{}}}}}"#, self.create_offer()).into())
+            .collect()
     }
 
     pub fn create_searches(&mut self) -> [(&'static str, Vec<Bytes>); 3] {
-        const OPTIONS: &str = r#""size":20,"track_total_hits":false,"_source":{"excludes":["embedding"]}"#;
+        const OPTIONS: &str =
+            r#""size":20,"track_total_hits":false,"_source":{"excludes":["embedding"]}"#;
         const IN_STOCK: &str = r#"{"range":{"stock":{"gte":1}}}"#;
         let mut create_query = |name| match name {
             "filter" => format!(
@@ -97,11 +130,19 @@ impl Workload {
                 self.create_words(1..4)
             ),
             _ => {
-                format!(r#"{{"knn":{{"embedding":{{"k":10,"vector":{},"filter":{IN_STOCK}}}}}}}"#, self.create_vector())
+                format!(
+                    r#"{{"knn":{{"embedding":{{"k":10,"vector":{},"filter":{IN_STOCK}}}}}}}"#,
+                    self.create_vector()
+                )
             }
         };
         ["filter", "keyword", "knn"].map(|name| {
-            (name, (0..BODY_COUNT).map(|_| format!(r#"{{{OPTIONS},"query":{}}}"#, create_query(name)).into()).collect())
+            (
+                name,
+                (0..BODY_COUNT)
+                    .map(|_| format!(r#"{{{OPTIONS},"query":{}}}"#, create_query(name)).into())
+                    .collect(),
+            )
         })
     }
 }

@@ -12,61 +12,117 @@ use crate::limits::{MAX_PATTERN_COUNT, check_limit};
 use crate::response::{Response, create_json_response, create_response};
 use crate::route::Endpoint;
 
-const INDEX_COLUMNS: [&str; 8] = ["health", "status", "index", "uuid", "pri", "rep", "docs.count", "store.size"];
+const INDEX_COLUMNS: [&str; 8] = [
+    "health",
+    "status",
+    "index",
+    "uuid",
+    "pri",
+    "rep",
+    "docs.count",
+    "store.size",
+];
 const SHARD_COLUMNS: [&str; 7] = ["index", "shard", "prirep", "state", "docs", "store", "node"];
 const SIZE_UNITS: [&str; 5] = ["b", "kb", "mb", "gb", "tb"];
 
 pub async fn list_table(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let parameters = &request.parameters;
     let size_unit = parameters.find_text("bytes").map(|name| {
-        SIZE_UNITS.iter().position(|unit| *unit == name).ok_or_else(|| create_unsupported_error(name, "bytes"))
+        SIZE_UNITS
+            .iter()
+            .position(|unit| *unit == name)
+            .ok_or_else(|| create_unsupported_error(name, "bytes"))
     });
     let size_unit = size_unit.transpose()?;
     let is_index_table = request.route.endpoint == Endpoint::CatIndices;
-    let all_columns: &[&str] = if is_index_table { &INDEX_COLUMNS } else { &SHARD_COLUMNS };
-    let columns: Vec<&str> = parameters.find_text("h").map_or(all_columns.to_vec(), |names| names.split(',').collect());
+    let all_columns: &[&str] = if is_index_table {
+        &INDEX_COLUMNS
+    } else {
+        &SHARD_COLUMNS
+    };
+    let columns: Vec<&str> = parameters
+        .find_text("h")
+        .map_or(all_columns.to_vec(), |names| names.split(',').collect());
     check_limit("columns of [h]", columns.len(), MAX_PATTERN_COUNT)?;
     let find_position = |name: &&str| {
-        all_columns.iter().position(|column| column == name).ok_or_else(|| create_unsupported_error(name, "h"))
+        all_columns
+            .iter()
+            .position(|column| column == name)
+            .ok_or_else(|| create_unsupported_error(name, "h"))
     };
-    let positions = columns.iter().map(find_position).collect::<Result<Vec<_>, _>>()?;
+    let positions = columns
+        .iter()
+        .map(find_position)
+        .collect::<Result<Vec<_>, _>>()?;
 
     let indexes = request.list_indexes().await?;
     let service = &request.api.service;
     let mut status = service.get_cluster_status().await?;
     let mut rows = Vec::new();
     for index in &indexes {
-        let shards = status.shards.iter_mut().filter(|shard| shard.index == index.definition.name);
+        let shards = status
+            .shards
+            .iter_mut()
+            .filter(|shard| shard.index == index.definition.name);
         let shards = join_all(shards.map(|shard| async move {
-            shard.tiers = service.read_shard_tiers(index, shard.shard).await.unwrap_or(shard.tiers);
+            shard.tiers = service
+                .read_shard_tiers(index, shard.shard)
+                .await
+                .unwrap_or(shard.tiers);
             &*shard
         }))
         .await;
         if is_index_table {
             rows.push(create_index_row(index, &shards, size_unit));
         } else {
-            rows.extend(shards.iter().flat_map(|shard| create_shard_rows(shard, size_unit)));
+            rows.extend(
+                shards
+                    .iter()
+                    .flat_map(|shard| create_shard_rows(shard, size_unit)),
+            );
         }
     }
-    let mut rows: Vec<Vec<&str>> =
-        rows.iter().map(|row| positions.iter().map(|&position| row[position].as_str()).collect()).collect();
+    let mut rows: Vec<Vec<&str>> = rows
+        .iter()
+        .map(|row| {
+            positions
+                .iter()
+                .map(|&position| row[position].as_str())
+                .collect()
+        })
+        .collect();
     match parameters.find_text("format").unwrap_or("text") {
         "json" => {
-            let to_object = |row: Vec<&str>| -> Value { columns.iter().copied().zip(row).collect() };
-            Ok(create_json_response(&rows.into_iter().map(to_object).collect()))
+            let to_object =
+                |row: Vec<&str>| -> Value { columns.iter().copied().zip(row).collect() };
+            Ok(create_json_response(
+                &rows.into_iter().map(to_object).collect(),
+            ))
         }
         "text" | "txt" => {
             if parameters.get_flag("v")? {
                 rows.insert(0, columns);
             }
-            Ok(create_response(StatusCode::OK, "text/plain; charset=UTF-8", align_columns(&rows)))
+            Ok(create_response(
+                StatusCode::OK,
+                "text/plain; charset=UTF-8",
+                align_columns(&rows),
+            ))
         }
         format => Err(create_unsupported_error(format, "format").into()),
     }
 }
 
-fn create_index_row(index: &Index, shards: &[&ShardStatus], size_unit: Option<usize>) -> Vec<String> {
-    let health = shards.iter().map(|shard| shard.health).min().unwrap_or(Health::Red);
+fn create_index_row(
+    index: &Index,
+    shards: &[&ShardStatus],
+    size_unit: Option<usize>,
+) -> Vec<String> {
+    let health = shards
+        .iter()
+        .map(|shard| shard.health)
+        .min()
+        .unwrap_or(Health::Red);
     vec![
         json!(health).as_str().unwrap_or_default().to_owned(),
         "open".to_owned(),
@@ -74,19 +130,52 @@ fn create_index_row(index: &Index, shards: &[&ShardStatus], size_unit: Option<us
         index.id.to_string(),
         index.definition.get_shard_count().to_string(),
         index.definition.replica_count.unwrap_or(1).to_string(),
-        shards.iter().map(|shard| shard.tiers.row_count).sum::<u64>().to_string(),
-        format_size(shards.iter().map(|shard| get_stored_bytes(shard)).sum(), size_unit),
+        shards
+            .iter()
+            .map(|shard| shard.tiers.row_count)
+            .sum::<u64>()
+            .to_string(),
+        format_size(
+            shards.iter().map(|shard| get_stored_bytes(shard)).sum(),
+            size_unit,
+        ),
     ]
 }
 
-fn create_shard_rows(shard: &ShardStatus, size_unit: Option<usize>) -> impl Iterator<Item = Vec<String>> {
-    let owner = shard.owner.as_deref().map_or(("p", "UNASSIGNED", ""), |node| ("p", "STARTED", node));
-    let standbys = shard.standbys.iter().map(|node| ("r", "STARTED", node.as_str()));
-    let recovering_standbys = shard.recovering_standbys.iter().map(|node| ("r", "INITIALIZING", node.as_str()));
-    std::iter::once(owner).chain(standbys).chain(recovering_standbys).map(move |(role, state, node)| {
-        let (row_count, size) = (shard.tiers.row_count.to_string(), format_size(get_stored_bytes(shard), size_unit));
-        vec![shard.index.clone(), shard.shard.to_string(), role.into(), state.into(), row_count, size, node.into()]
-    })
+fn create_shard_rows(
+    shard: &ShardStatus,
+    size_unit: Option<usize>,
+) -> impl Iterator<Item = Vec<String>> {
+    let owner = shard
+        .owner
+        .as_deref()
+        .map_or(("p", "UNASSIGNED", ""), |node| ("p", "STARTED", node));
+    let standbys = shard
+        .standbys
+        .iter()
+        .map(|node| ("r", "STARTED", node.as_str()));
+    let recovering_standbys = shard
+        .recovering_standbys
+        .iter()
+        .map(|node| ("r", "INITIALIZING", node.as_str()));
+    std::iter::once(owner)
+        .chain(standbys)
+        .chain(recovering_standbys)
+        .map(move |(role, state, node)| {
+            let (row_count, size) = (
+                shard.tiers.row_count.to_string(),
+                format_size(get_stored_bytes(shard), size_unit),
+            );
+            vec![
+                shard.index.clone(),
+                shard.shard.to_string(),
+                role.into(),
+                state.into(),
+                row_count,
+                size,
+                node.into(),
+            ]
+        })
 }
 
 fn get_stored_bytes(shard: &ShardStatus) -> u64 {
@@ -95,18 +184,31 @@ fn get_stored_bytes(shard: &ShardStatus) -> u64 {
 
 /// Formats a count of `SIZE_UNITS[unit]`, or without `unit` a size with the largest unit that fits.
 fn format_size(size_bytes: u64, unit: Option<usize>) -> String {
-    match (unit, (size_bytes.max(1).ilog2() as usize / 10).min(SIZE_UNITS.len() - 1)) {
+    match (
+        unit,
+        (size_bytes.max(1).ilog2() as usize / 10).min(SIZE_UNITS.len() - 1),
+    ) {
         (Some(unit), _) => (size_bytes >> (10 * unit)).to_string(),
         (None, 0) => format!("{size_bytes}b"),
-        (None, unit) => format!("{:.1}{}", size_bytes as f64 / (1_u64 << (10 * unit)) as f64, SIZE_UNITS[unit]),
+        (None, unit) => format!(
+            "{:.1}{}",
+            size_bytes as f64 / (1_u64 << (10 * unit)) as f64,
+            SIZE_UNITS[unit]
+        ),
     }
 }
 
 fn align_columns(rows: &[Vec<&str>]) -> String {
     let get_width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-    let widths: Vec<usize> = (0..rows.first().map_or(0, Vec::len)).map(get_width).collect();
+    let widths: Vec<usize> = (0..rows.first().map_or(0, Vec::len))
+        .map(get_width)
+        .collect();
     let format_row = |row: &Vec<&str>| {
-        let line: String = row.iter().zip(&widths).map(|(cell, width)| format!("{cell:width$} ")).collect();
+        let line: String = row
+            .iter()
+            .zip(&widths)
+            .map(|(cell, width)| format!("{cell:width$} "))
+            .collect();
         format!("{}\n", line.trim_end())
     };
     rows.iter().map(format_row).collect()

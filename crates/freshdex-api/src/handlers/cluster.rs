@@ -50,21 +50,40 @@ pub async fn get_health(request: &Request<'_>) -> Result<Response, ApiError> {
     let parameters = &request.parameters;
     let required_health = match parameters.find_text("wait_for_status") {
         None => None,
-        Some(text) => Some(serde_json::from_value::<Health>(text.to_ascii_lowercase().into()).map_err(|_| {
-            ApiError::illegal_argument(format!("[wait_for_status] must be green, yellow or red, found [{text:.100}]"))
-        })?),
+        Some(text) => Some(
+            serde_json::from_value::<Health>(text.to_ascii_lowercase().into()).map_err(|_| {
+                ApiError::illegal_argument(format!(
+                    "[wait_for_status] must be green, yellow or red, found [{text:.100}]"
+                ))
+            })?,
+        ),
     };
-    let required_node_counts = parameters.find_text("wait_for_nodes").map(parse_node_counts).transpose()?;
-    let wait_timeout = parameters.find_text("timeout").map(|text| parse_duration("timeout", text)).transpose()?;
-    let index_patterns = request.route.index_name.as_deref().filter(|name| *name != "_all");
+    let required_node_counts = parameters
+        .find_text("wait_for_nodes")
+        .map(parse_node_counts)
+        .transpose()?;
+    let wait_timeout = parameters
+        .find_text("timeout")
+        .map(|text| parse_duration("timeout", text))
+        .transpose()?;
+    let index_patterns = request
+        .route
+        .index_name
+        .as_deref()
+        .filter(|name| *name != "_all");
     let has_condition = required_health.is_some() || required_node_counts.is_some();
     loop {
-        let status = fetch_status(request).await.map(|status| select_indexes(status, index_patterns));
+        let status = fetch_status(request)
+            .await
+            .map(|status| select_indexes(status, index_patterns));
         let is_satisfied = status.as_ref().is_ok_and(|status| {
             required_health.is_none_or(|health| status.health >= health)
-                && required_node_counts.as_ref().is_none_or(|counts| counts.contains(&status.nodes.len()))
+                && required_node_counts
+                    .as_ref()
+                    .is_none_or(|counts| counts.contains(&status.nodes.len()))
         });
-        let is_timed_out = request.start_time.elapsed() >= wait_timeout.unwrap_or(DEFAULT_HEALTH_TIMEOUT);
+        let is_timed_out =
+            request.start_time.elapsed() >= wait_timeout.unwrap_or(DEFAULT_HEALTH_TIMEOUT);
         if is_satisfied || is_timed_out || !has_condition {
             return Ok(create_health_response(&status?, !is_satisfied));
         }
@@ -87,43 +106,81 @@ pub async fn get_readiness(request: &Request<'_>) -> Response {
 async fn fetch_status_as_member(request: &Request<'_>) -> freshdex_core::Result<ClusterStatus> {
     let status = fetch_status(request).await?;
     if status.nodes.is_empty() {
-        return Err(Error::unavailable("the node has not joined the cluster, or reaches no coordinator"));
+        return Err(Error::unavailable(
+            "the node has not joined the cluster, or reaches no coordinator",
+        ));
     }
     Ok(status)
 }
 
 async fn fetch_status(request: &Request<'_>) -> freshdex_core::Result<ClusterStatus> {
-    let create_error = |_| Error::unavailable(format!("the cluster status is not available within {STATUS_TIMEOUT:?}"));
-    timeout(STATUS_TIMEOUT, request.api.service.get_cluster_status()).await.map_err(create_error)?
+    let create_error = |_| {
+        Error::unavailable(format!(
+            "the cluster status is not available within {STATUS_TIMEOUT:?}"
+        ))
+    };
+    timeout(STATUS_TIMEOUT, request.api.service.get_cluster_status())
+        .await
+        .map_err(create_error)?
 }
 
 /// Restricts `status` to the indexes that match `patterns`. Without such an index, the health is red.
 fn select_indexes(mut status: ClusterStatus, patterns: Option<&str>) -> ClusterStatus {
     if let Some(patterns) = patterns {
-        status.shards.retain(|shard| patterns.split(',').any(|pattern| matches_wildcard(pattern, &shard.index)));
-        status.health = status.shards.iter().map(|shard| shard.health).min().unwrap_or(Health::Red);
+        status.shards.retain(|shard| {
+            patterns
+                .split(',')
+                .any(|pattern| matches_wildcard(pattern, &shard.index))
+        });
+        status.health = status
+            .shards
+            .iter()
+            .map(|shard| shard.health)
+            .min()
+            .unwrap_or(Health::Red);
     }
     status
 }
 
 /// Parses `3`, `>=3`, `<3`, `ge(3)` and the like.
 fn parse_node_counts(text: &str) -> Result<RangeInclusive<usize>, ApiError> {
-    let (operator, operand) = text.split_at(text.find(|character: char| character.is_ascii_digit()).unwrap_or(0));
-    match (operator, operand.trim_end_matches(')').parse::<u32>().map(|count| count as usize)) {
+    let (operator, operand) = text.split_at(
+        text.find(|character: char| character.is_ascii_digit())
+            .unwrap_or(0),
+    );
+    match (
+        operator,
+        operand
+            .trim_end_matches(')')
+            .parse::<u32>()
+            .map(|count| count as usize),
+    ) {
         ("", Ok(count)) => Ok(count..=count),
         (">=" | "ge(", Ok(count)) => Ok(count..=usize::MAX),
         (">" | "gt(", Ok(count)) => Ok(count + 1..=usize::MAX),
         ("<=" | "le(", Ok(count)) => Ok(0..=count),
         ("<" | "lt(", Ok(count)) => Ok(0..=count.saturating_sub(1)),
-        _ => Err(ApiError::illegal_argument(format!("[wait_for_nodes] must be like 3 or >=3, found [{text:.100}]"))),
+        _ => Err(ApiError::illegal_argument(format!(
+            "[wait_for_nodes] must be like 3 or >=3, found [{text:.100}]"
+        ))),
     }
 }
 
 fn create_health_response(status: &ClusterStatus, is_timed_out: bool) -> Response {
     let shards = &status.shards;
-    let owner_count = shards.iter().filter(|shard| shard.health > Health::Red).count();
-    let active_count = owner_count + shards.iter().map(|shard| shard.standbys.len()).sum::<usize>();
-    let recovering_count: usize = shards.iter().map(|shard| shard.recovering_standbys.len()).sum();
+    let owner_count = shards
+        .iter()
+        .filter(|shard| shard.health > Health::Red)
+        .count();
+    let active_count = owner_count
+        + shards
+            .iter()
+            .map(|shard| shard.standbys.len())
+            .sum::<usize>();
+    let recovering_count: usize = shards
+        .iter()
+        .map(|shard| shard.recovering_standbys.len())
+        .sum();
     let unassigned_count = shards.len() - owner_count;
     let total_count = active_count + recovering_count + unassigned_count;
     let mut response = create_json_response(&json!({
@@ -151,12 +208,19 @@ fn create_health_response(status: &ClusterStatus, is_timed_out: bool) -> Respons
 }
 
 pub async fn get_shards(request: &Request<'_>) -> Result<Response, ApiError> {
-    Ok(create_json_response(&json!(request.api.service.get_cluster_status().await?)))
+    Ok(create_json_response(&json!(
+        request.api.service.get_cluster_status().await?
+    )))
 }
 
-pub async fn set_merges_paused(request: &Request<'_>, is_paused: bool) -> Result<Response, ApiError> {
+pub async fn set_merges_paused(
+    request: &Request<'_>,
+    is_paused: bool,
+) -> Result<Response, ApiError> {
     request.api.service.set_merges_paused(is_paused).await?;
-    Ok(create_json_response(&json!({"acknowledged": true, "merges_paused": is_paused})))
+    Ok(create_json_response(
+        &json!({"acknowledged": true, "merges_paused": is_paused}),
+    ))
 }
 
 pub fn get_statistics(request: &Request<'_>) -> Response {
@@ -167,5 +231,9 @@ pub fn get_statistics(request: &Request<'_>) -> Response {
 pub async fn get_metrics(request: &Request<'_>) -> Response {
     let status = fetch_status_as_member(request).await.ok();
     let text = format_prometheus(&Report::collect_from(request.api), status.as_ref());
-    create_response(StatusCode::OK, "text/plain; version=0.0.4; charset=utf-8", text)
+    create_response(
+        StatusCode::OK,
+        "text/plain; version=0.0.4; charset=utf-8",
+        text,
+    )
 }

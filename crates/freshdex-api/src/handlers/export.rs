@@ -16,30 +16,66 @@ const NEXT_CURSOR_HEADER: &str = "freshdex-next-cursor";
 pub async fn open_export(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let index = request.find_index().await?;
     let export = request.api.service.open_export(&index).await?;
-    let field_ids = export.shards.iter().flat_map(|shard| &shard.multi_valued_fields);
-    let field_names: BTreeSet<_> = field_ids.map(|&id| &index.definition.schema.get_field(id).name).collect();
-    let cursors: Vec<_> = export.shards.iter().map(|shard| shard.first_cursor.to_string()).collect();
+    let field_ids = export
+        .shards
+        .iter()
+        .flat_map(|shard| &shard.multi_valued_fields);
+    let field_names: BTreeSet<_> = field_ids
+        .map(|&id| &index.definition.schema.get_field(id).name)
+        .collect();
+    let cursors: Vec<_> = export
+        .shards
+        .iter()
+        .map(|shard| shard.first_cursor.to_string())
+        .collect();
     let mut output = JsonBuffer::with_capacity(4096);
-    output.push_raw(r#"{"id":"#).push_string(&export.id.to_string());
+    output
+        .push_raw(r#"{"id":"#)
+        .push_string(&export.id.to_string());
     output.push_raw(r#","row_count":"#);
-    output.push_integer(export.shards.iter().map(|shard| u64::from(shard.row_count)).sum::<u64>());
-    output.push_raw(r#","cursors":"#).push_raw(json!(cursors).to_string());
-    output.push_raw(r#","multi_valued_fields":"#).push_raw(json!(field_names).to_string());
-    output.push_raw(r#","settings":"#).push_raw(describe_settings(&index).to_string());
-    output.push_raw(r#","mappings":"#).push_raw(&index.definition.mappings_json).push_raw("}");
+    output.push_integer(
+        export
+            .shards
+            .iter()
+            .map(|shard| u64::from(shard.row_count))
+            .sum::<u64>(),
+    );
+    output
+        .push_raw(r#","cursors":"#)
+        .push_raw(json!(cursors).to_string());
+    output
+        .push_raw(r#","multi_valued_fields":"#)
+        .push_raw(json!(field_names).to_string());
+    output
+        .push_raw(r#","settings":"#)
+        .push_raw(describe_settings(&index).to_string());
+    output
+        .push_raw(r#","mappings":"#)
+        .push_raw(&index.definition.mappings_json)
+        .push_raw("}");
     Ok(output.into_response(StatusCode::OK))
 }
 
 /// A page is a `_bulk` body that restores its rows with their versions.
 pub async fn read_export_page(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let cursor = request.route.key.as_deref().unwrap_or_default().parse()?;
-    let ExportPage { documents, next_cursor } = request.api.service.read_export_page(cursor).await?;
-    let size_bytes = documents.iter().map(|document| 96 + document.key.len() + document.source_json.len()).sum();
+    let ExportPage {
+        documents,
+        next_cursor,
+    } = request.api.service.read_export_page(cursor).await?;
+    let size_bytes = documents
+        .iter()
+        .map(|document| 96 + document.key.len() + document.source_json.len())
+        .sum();
     let write_page = move || {
         let mut output = JsonBuffer::with_capacity(size_bytes);
         for document in &documents {
-            output.push_raw(r#"{"index":{"_id":"#).push_string(&document.key);
-            output.push_raw(r#","version":"#).push_integer(document.document_version);
+            output
+                .push_raw(r#"{"index":{"_id":"#)
+                .push_string(&document.key);
+            output
+                .push_raw(r#","version":"#)
+                .push_integer(document.document_version);
             output.push_raw(",\"version_type\":\"external_gte\"}}\n");
             // A source keeps the line breaks that it was sent with. They can only be between tokens.
             let mut start_offset = 0;
@@ -47,20 +83,29 @@ pub async fn read_export_page(request: &mut Request<'_>) -> Result<Response, Api
                 output.push_raw(&document.source_json[start_offset..offset]);
                 start_offset = offset + 1;
             }
-            output.push_raw(&document.source_json[start_offset..]).push_raw("\n");
+            output
+                .push_raw(&document.source_json[start_offset..])
+                .push_raw("\n");
         }
         Ok(output.into_bytes())
     };
-    let body = request.api.body_reader.run_sized_work(size_bytes, write_page).await?;
+    let body = request
+        .api
+        .body_reader
+        .run_sized_work(size_bytes, write_page)
+        .await?;
     let mut response = create_response(StatusCode::OK, "application/x-ndjson", body);
-    response.extra_headers.extend(next_cursor.map(|cursor| (NEXT_CURSOR_HEADER, cursor.to_string().into())));
+    response
+        .extra_headers
+        .extend(next_cursor.map(|cursor| (NEXT_CURSOR_HEADER, cursor.to_string().into())));
     Ok(response)
 }
 
 pub async fn close_export(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let text = request.route.key.as_deref().unwrap_or_default();
-    let export_id =
-        text.parse().map_err(|_| ApiError::illegal_argument(format!("[{text:.100}] is not an export id")))?;
+    let export_id = text
+        .parse()
+        .map_err(|_| ApiError::illegal_argument(format!("[{text:.100}] is not an export id")))?;
     request.api.service.close_export(export_id).await;
     Ok(create_json_response(&json!({"acknowledged": true})))
 }

@@ -34,17 +34,41 @@ pub async fn get_document(request: &mut Request<'_>) -> Result<Response, ApiErro
     let index = request.find_index().await?;
     let key = request.route.key.as_deref().unwrap_or_default();
     let mut quota = SourceQuota::new(&request.api.response_budget, 1)?;
-    let document = fetch_documents(request.api, &index, &[key], &filter, &mut quota, &mut 0).await?.pop().flatten();
+    let document = fetch_documents(request.api, &index, &[key], &filter, &mut quota, &mut 0)
+        .await?
+        .pop()
+        .flatten();
     if request.route.endpoint == Endpoint::GetSource {
-        let reason = || format!("document [{key:.600}] of index [{}] is not found", index.definition.name);
-        let document =
-            document.ok_or_else(|| ApiError::new(StatusCode::NOT_FOUND, "resource_not_found_exception", reason()))?;
-        let source = if document.source_json.is_empty() { "{}".into() } else { document.source_json };
+        let reason = || {
+            format!(
+                "document [{key:.600}] of index [{}] is not found",
+                index.definition.name
+            )
+        };
+        let document = document.ok_or_else(|| {
+            ApiError::new(
+                StatusCode::NOT_FOUND,
+                "resource_not_found_exception",
+                reason(),
+            )
+        })?;
+        let source = if document.source_json.is_empty() {
+            "{}".into()
+        } else {
+            document.source_json
+        };
         return Ok(create_response(StatusCode::OK, JSON_CONTENT_TYPE, source));
     }
     let mut output = JsonBuffer::with_capacity(estimate_size(document.as_ref()));
-    write_document(output.push_identity(&index.definition.name, key), document.as_ref());
-    Ok(output.into_response(if document.is_some() { StatusCode::OK } else { StatusCode::NOT_FOUND }))
+    write_document(
+        output.push_identity(&index.definition.name, key),
+        document.as_ref(),
+    );
+    Ok(output.into_response(if document.is_some() {
+        StatusCode::OK
+    } else {
+        StatusCode::NOT_FOUND
+    }))
 }
 
 pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, ApiError> {
@@ -52,17 +76,26 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
     let url_filter = parse_source_parameters(request)?;
     let default_name = request.route.index_name.as_deref().map(str::to_owned);
     let body = std::mem::take(&mut request.body);
-    let entries =
-        api.body_reader.run_sized_work(body.len(), move || parse_entries(&body, default_name.as_deref())).await?;
+    let entries = api
+        .body_reader
+        .run_sized_work(body.len(), move || {
+            parse_entries(&body, default_name.as_deref())
+        })
+        .await?;
     // Each index is read once, and so at one timestamp. If entries have their own filters, they are applied here.
-    let filters_locally = entries.iter().any(|entry| entry.filter != entries[0].filter);
+    let filters_locally = entries
+        .iter()
+        .any(|entry| entry.filter != entries[0].filter);
     let shared_filter = match filters_locally {
         true => SourceFilter::default(),
         false => entries[0].filter.as_ref().unwrap_or(&url_filter).clone(),
     };
     let mut quota = SourceQuota::new(&api.response_budget, entries.len())?;
     let results = fetch_entries(api, &entries, &shared_filter, &mut quota).await?;
-    let size_bytes = results.iter().map(|result| estimate_size(result.as_ref().ok().and_then(Option::as_ref))).sum();
+    let size_bytes = results
+        .iter()
+        .map(|result| estimate_size(result.as_ref().ok().and_then(Option::as_ref)))
+        .sum();
     let write = move || {
         let mut output = JsonBuffer::with_capacity(size_bytes);
         output.push_raw(r#"{"docs":["#);
@@ -70,7 +103,9 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
             if let (true, Ok(Some(document))) = (filters_locally, &mut result) {
                 filter_source(document, entry.filter.as_ref().unwrap_or(&url_filter))?;
             }
-            output.push_separator().push_identity(&entry.index_name, &entry.key);
+            output
+                .push_separator()
+                .push_identity(&entry.index_name, &entry.key);
             match result {
                 Ok(document) => write_document(&mut output, document.as_ref()),
                 Err(error) => {
@@ -96,13 +131,27 @@ async fn fetch_documents(
 ) -> Result<Vec<Option<Document>>, ApiError> {
     loop {
         let limit_bytes = quota.get_limit_bytes() - *used_bytes;
-        let filter = SourceFilter { limit_bytes: Some(limit_bytes), ..filter.clone() };
-        match api.service.get_documents(index, keys.iter().map(|&key| key.to_owned()).collect(), filter).await {
+        let filter = SourceFilter {
+            limit_bytes: Some(limit_bytes),
+            ..filter.clone()
+        };
+        match api
+            .service
+            .get_documents(
+                index,
+                keys.iter().map(|&key| key.to_owned()).collect(),
+                filter,
+            )
+            .await
+        {
             Err(error) if error.kind == ErrorKind::SourceLimitExceeded => quota.raise_limit()?,
             result => {
                 let documents = result?;
-                *used_bytes +=
-                    documents.iter().flatten().map(|document| document.source_json.len() as u64).sum::<u64>();
+                *used_bytes += documents
+                    .iter()
+                    .flatten()
+                    .map(|document| document.source_json.len() as u64)
+                    .sum::<u64>();
                 return Ok(quota.reserve_sources(*used_bytes).map(|()| documents)?);
             }
         }
@@ -118,18 +167,30 @@ async fn fetch_entries(
 ) -> Result<Vec<EntryResult>, ApiError> {
     let mut positions_by_index = BTreeMap::<&str, Vec<usize>>::new();
     for (position, entry) in entries.iter().enumerate() {
-        positions_by_index.entry(&entry.index_name).or_default().push(position);
+        positions_by_index
+            .entry(&entry.index_name)
+            .or_default()
+            .push(position);
     }
     let (mut results, mut used_bytes) = (vec![Ok(None); entries.len()], 0);
     for (index_name, positions) in positions_by_index {
         match api.find_index(Some(index_name)).await {
             Err(error) if error.status == StatusCode::NOT_FOUND => {
-                positions.into_iter().for_each(|position| results[position] = Err(error.clone()));
+                positions
+                    .into_iter()
+                    .for_each(|position| results[position] = Err(error.clone()));
             }
             index => {
-                let keys: Vec<_> = positions.iter().map(|&position| entries[position].key.as_str()).collect();
-                let documents = fetch_documents(api, &index?, &keys, filter, quota, &mut used_bytes).await?;
-                positions.into_iter().zip(documents).for_each(|(position, document)| results[position] = Ok(document));
+                let keys: Vec<_> = positions
+                    .iter()
+                    .map(|&position| entries[position].key.as_str())
+                    .collect();
+                let documents =
+                    fetch_documents(api, &index?, &keys, filter, quota, &mut used_bytes).await?;
+                positions
+                    .into_iter()
+                    .zip(documents)
+                    .for_each(|(position, document)| results[position] = Ok(document));
             }
         }
     }
@@ -141,12 +202,18 @@ fn parse_entries(body: &[u8], default_name: Option<&str>) -> Result<Vec<Entry>, 
         return Err(ApiError::missing_body());
     }
     let mut entries = Vec::new();
-    for (list_name, list) in JsonValue::parse_text(decode_text(body)?)?.expect_object("request body")? {
+    for (list_name, list) in
+        JsonValue::parse_text(decode_text(body)?)?.expect_object("request body")?
+    {
         if !matches!(list_name, "ids" | "docs") {
             return Err(create_unsupported_error(list_name, "_mget").into());
         }
         for element in list.expect_array(list_name)? {
-            check_limit("documents of [_mget]", entries.len() + 1, MAX_MULTI_GET_COUNT)?;
+            check_limit(
+                "documents of [_mget]",
+                entries.len() + 1,
+                MAX_MULTI_GET_COUNT,
+            )?;
             let (mut index_name, mut key, mut filter) = (default_name, None, None);
             if list_name == "ids" {
                 key = Some(element.expect_text(list_name)?);
@@ -155,22 +222,40 @@ fn parse_entries(body: &[u8], default_name: Option<&str>) -> Result<Vec<Entry>, 
                     match name {
                         "_index" => index_name = Some(value.expect_text(name)?),
                         "_id" => key = Some(value.expect_text(name)?),
-                        "_source" => apply_source_option(filter.insert(SourceFilter::default()), name, value, false)?,
+                        "_source" => apply_source_option(
+                            filter.insert(SourceFilter::default()),
+                            name,
+                            value,
+                            false,
+                        )?,
                         _ => return Err(create_unsupported_error(name, "_mget").into()),
                     }
                 }
             }
-            let index_name = index_name.ok_or_else(|| ApiError::failed_validation("[_index] is missing"))?;
+            let index_name =
+                index_name.ok_or_else(|| ApiError::failed_validation("[_index] is missing"))?;
             let key = key.ok_or_else(|| ApiError::failed_validation("[_id] is missing"))?;
-            entries.push(Entry { index_name: format!("{index_name:.300}"), key: key.to_owned(), filter });
+            entries.push(Entry {
+                index_name: format!("{index_name:.300}"),
+                key: key.to_owned(),
+                filter,
+            });
         }
     }
-    if entries.is_empty() { Err(ApiError::failed_validation("no documents to get")) } else { Ok(entries) }
+    if entries.is_empty() {
+        Err(ApiError::failed_validation("no documents to get"))
+    } else {
+        Ok(entries)
+    }
 }
 
 fn parse_source_parameters(request: &Request<'_>) -> Result<SourceFilter, ApiError> {
     let mut filter = SourceFilter::default();
-    for (name, value) in request.parameters.list_values().filter(|(name, _)| name.starts_with("_source")) {
+    for (name, value) in request
+        .parameters
+        .list_values()
+        .filter(|(name, _)| name.starts_with("_source"))
+    {
         apply_source_option(&mut filter, name, value, true)?;
     }
     Ok(filter)
@@ -180,7 +265,9 @@ fn filter_source(document: &mut Document, filter: &SourceFilter) -> freshdex_cor
     let mut filtered = Vec::new();
     if !filter.is_disabled {
         filtered.push(b'{');
-        for (name, value) in JsonValue::parse_text(decode_text(&document.source_json)?)?.expect_object("_source")? {
+        for (name, value) in
+            JsonValue::parse_text(decode_text(&document.source_json)?)?.expect_object("_source")?
+        {
             filter.write_member(
                 &mut filtered,
                 name,
@@ -195,7 +282,9 @@ fn filter_source(document: &mut Document, filter: &SourceFilter) -> freshdex_cor
 }
 
 fn estimate_size(document: Option<&Document>) -> usize {
-    192 + document.map_or(0, |document| document.key.len() + document.source_json.len())
+    192 + document.map_or(0, |document| {
+        document.key.len() + document.source_json.len()
+    })
 }
 
 /// Completes the object that [`JsonBuffer::push_identity`] opened.
@@ -204,10 +293,16 @@ fn write_document(output: &mut JsonBuffer, document: Option<&Document>) {
         output.push_raw(r#","found":false}"#);
         return;
     };
-    output.push_raw(r#","_version":"#).push_integer(document.document_version);
-    output.push_sequence_number(document.sequence_number).push_raw(r#","found":true"#);
+    output
+        .push_raw(r#","_version":"#)
+        .push_integer(document.document_version);
+    output
+        .push_sequence_number(document.sequence_number)
+        .push_raw(r#","found":true"#);
     if !document.source_json.is_empty() {
-        output.push_raw(r#","_source":"#).push_raw(&document.source_json);
+        output
+            .push_raw(r#","_source":"#)
+            .push_raw(&document.source_json);
     }
     output.push_raw("}");
 }

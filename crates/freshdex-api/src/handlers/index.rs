@@ -12,14 +12,25 @@ use crate::response::{JsonBuffer, Response, create_json_response};
 use crate::route::Endpoint;
 
 pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    let name = request.route.index_name.as_deref().unwrap_or_default().to_owned();
-    validate_index_name(&name).map_err(|error| ApiError::with_type("invalid_index_name_exception", error))?;
+    let name = request
+        .route
+        .index_name
+        .as_deref()
+        .unwrap_or_default()
+        .to_owned();
+    validate_index_name(&name)
+        .map_err(|error| ApiError::with_type("invalid_index_name_exception", error))?;
     let body = std::mem::take(&mut request.body);
     let size_bytes = body.len();
     let parse = move || {
-        parse_index_definition(&name, &body).map_err(|error| ApiError::with_type("mapper_parsing_exception", error))
+        parse_index_definition(&name, &body)
+            .map_err(|error| ApiError::with_type("mapper_parsing_exception", error))
     };
-    let definition = request.api.body_reader.run_sized_work(size_bytes, parse).await?;
+    let definition = request
+        .api
+        .body_reader
+        .run_sized_work(size_bytes, parse)
+        .await?;
     let index = request.api.service.create_index(definition).await?;
     Ok(create_json_response(
         &json!({"acknowledged": true, "shards_acknowledged": true, "index": index.definition.name}),
@@ -27,13 +38,22 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
 }
 
 pub async fn delete_indexes(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    if request.route.index_name.as_deref().is_none_or(|name| name == "_all" || name.contains('*')) {
+    if request
+        .route
+        .index_name
+        .as_deref()
+        .is_none_or(|name| name == "_all" || name.contains('*'))
+    {
         return Err(ApiError::illegal_argument(
             "deleting indexes by wildcard or [_all] is not supported; name each one",
         ));
     }
     for index in request.list_indexes().await? {
-        request.api.service.delete_index(&index.definition.name).await?;
+        request
+            .api
+            .service
+            .delete_index(&index.definition.name)
+            .await?;
     }
     Ok(create_json_response(&json!({"acknowledged": true})))
 }
@@ -44,15 +64,24 @@ pub async fn describe_indexes(request: &mut Request<'_>) -> Result<Response, Api
     let mut output = JsonBuffer::with_capacity(4096);
     output.push_raw("{");
     for index in request.list_indexes().await? {
-        output.push_separator().push_string(&index.definition.name).push_raw(":{");
+        output
+            .push_separator()
+            .push_string(&index.definition.name)
+            .push_raw(":{");
         if endpoint == Endpoint::GetIndex {
             output.push_raw(r#""aliases":{}"#);
         }
         if endpoint != Endpoint::GetSettings {
-            output.push_separator().push_raw(r#""mappings":"#).push_raw(&index.definition.mappings_json);
+            output
+                .push_separator()
+                .push_raw(r#""mappings":"#)
+                .push_raw(&index.definition.mappings_json);
         }
         if endpoint != Endpoint::GetMapping {
-            output.push_separator().push_raw(r#""settings":"#).push_raw(describe_settings(&index).to_string());
+            output
+                .push_separator()
+                .push_raw(r#""settings":"#)
+                .push_raw(describe_settings(&index).to_string());
         }
         output.push_raw("}");
     }
@@ -70,8 +99,11 @@ pub(super) fn describe_settings(Index { id, definition }: &Index) -> Value {
     });
     let schema = &definition.schema;
     if !schema.sort_fields.is_empty() {
-        let names: Vec<&str> =
-            schema.sort_fields.iter().map(|&field_id| schema.get_field(field_id).name.as_str()).collect();
+        let names: Vec<&str> = schema
+            .sort_fields
+            .iter()
+            .map(|&field_id| schema.get_field(field_id).name.as_str())
+            .collect();
         settings["sort"] = json!({"field": names});
     }
     json!({"index": settings})
@@ -81,8 +113,16 @@ pub async fn update_settings(request: &mut Request<'_>) -> Result<Response, ApiE
     request.list_indexes().await?;
     let body = std::mem::take(&mut request.body);
     let size_bytes = body.len();
-    let check = move || Ok(check_settings_update(&JsonValue::parse_text(decode_text(&body)?)?)?);
-    request.api.body_reader.run_sized_work(size_bytes, check).await?;
+    let check = move || {
+        Ok(check_settings_update(&JsonValue::parse_text(
+            decode_text(&body)?,
+        )?)?)
+    };
+    request
+        .api
+        .body_reader
+        .run_sized_work(size_bytes, check)
+        .await?;
     Ok(create_json_response(&json!({"acknowledged": true})))
 }
 
@@ -97,5 +137,7 @@ pub async fn maintain_indexes(request: &mut Request<'_>) -> Result<Response, Api
         }
         shard_count += index.definition.get_shard_count();
     }
-    Ok(create_json_response(&json!({"_shards": {"total": shard_count, "successful": shard_count, "failed": 0}})))
+    Ok(create_json_response(
+        &json!({"_shards": {"total": shard_count, "successful": shard_count, "failed": 0}}),
+    ))
 }

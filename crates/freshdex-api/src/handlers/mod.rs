@@ -54,7 +54,9 @@ pub async fn run_handler(request: &mut Request<'_>) -> Result<Response, ApiError
             Box::pin(index::describe_indexes(request)).await
         }
         Endpoint::UpdateSettings => Box::pin(index::update_settings(request)).await,
-        Endpoint::Refresh | Endpoint::Flush | Endpoint::ForceMerge => Box::pin(index::maintain_indexes(request)).await,
+        Endpoint::Refresh | Endpoint::Flush | Endpoint::ForceMerge => {
+            Box::pin(index::maintain_indexes(request)).await
+        }
         Endpoint::CatIndices | Endpoint::CatShards => Box::pin(cat::list_table(request)).await,
         Endpoint::OpenExport => Box::pin(export::open_export(request)).await,
         Endpoint::ReadExportPage => Box::pin(export::read_export_page(request)).await,
@@ -63,7 +65,9 @@ pub async fn run_handler(request: &mut Request<'_>) -> Result<Response, ApiError
         Endpoint::GetReadiness => Ok(Box::pin(cluster::get_readiness(request)).await),
         Endpoint::GetShards => Box::pin(cluster::get_shards(request)).await,
         Endpoint::GetMetrics => Ok(Box::pin(cluster::get_metrics(request)).await),
-        Endpoint::SetMergesPaused(is_paused) => Box::pin(cluster::set_merges_paused(request, is_paused)).await,
+        Endpoint::SetMergesPaused(is_paused) => {
+            Box::pin(cluster::set_merges_paused(request, is_paused)).await
+        }
         Endpoint::GetInfo => Ok(cluster::get_info(request)),
         Endpoint::GetStatistics => Ok(cluster::get_statistics(request)),
         Endpoint::GetAsset(asset) => Ok(asset.to_response()),
@@ -93,14 +97,30 @@ impl Request<'_> {
 
     /// Returns the indexes that the path names, by a comma-separated list with wildcards, or all of them.
     async fn list_indexes(&self) -> Result<Vec<Index>, ApiError> {
-        let expression = self.route.index_name.as_deref().filter(|name| *name != "_all").unwrap_or("*");
+        let expression = self
+            .route
+            .index_name
+            .as_deref()
+            .filter(|name| *name != "_all")
+            .unwrap_or("*");
         let ignores_missing = self.parameters.get_flag("ignore_unavailable")?;
         let mut indexes = Vec::new();
-        check_limit("index names", expression.split(',').count(), MAX_PATTERN_COUNT)?;
+        check_limit(
+            "index names",
+            expression.split(',').count(),
+            MAX_PATTERN_COUNT,
+        )?;
         for pattern in expression.split(',') {
             if pattern.contains('*') {
                 let is_match = |index: &Index| matches_wildcard(pattern, &index.definition.name);
-                indexes.extend(self.api.service.list_indexes().await?.into_iter().filter(is_match));
+                indexes.extend(
+                    self.api
+                        .service
+                        .list_indexes()
+                        .await?
+                        .into_iter()
+                        .filter(is_match),
+                );
                 continue;
             }
             match self.api.find_index(Some(pattern)).await {

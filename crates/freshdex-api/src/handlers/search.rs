@@ -29,45 +29,94 @@ const COPY_SPEED_FACTOR: usize = 8;
 
 pub async fn search_index(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let index = request.find_index().await?;
-    let (body, parameters) = (std::mem::take(&mut request.body), std::mem::take(&mut request.parameters));
-    let mut output = run_search(request.api, index, body, parameters, request.start_time, request.class).await?;
+    let (body, parameters) = (
+        std::mem::take(&mut request.body),
+        std::mem::take(&mut request.parameters),
+    );
+    let mut output = run_search(
+        request.api,
+        index,
+        body,
+        parameters,
+        request.start_time,
+        request.class,
+    )
+    .await?;
     output.push_raw("}");
     Ok(output.into_response(StatusCode::OK))
 }
 
 pub async fn count_documents(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let index = request.find_index().await?;
-    let search = parse_body(request.api, &index, std::mem::take(&mut request.body), parse_count_body).await?;
+    let search = parse_body(
+        request.api,
+        &index,
+        std::mem::take(&mut request.body),
+        parse_count_body,
+    )
+    .await?;
     *request.class = search.class;
     let response = request.api.service.search(&index, search.request).await?;
     let mut output = JsonBuffer::with_capacity(128);
-    output.push_raw(r#"{"count":"#).push_integer(response.match_count).push_raw(",");
-    output.push_shards(index.definition.get_shard_count()).push_raw("}");
+    output
+        .push_raw(r#"{"count":"#)
+        .push_integer(response.match_count)
+        .push_raw(",");
+    output
+        .push_shards(index.definition.get_shard_count())
+        .push_raw("}");
     Ok(output.into_response(StatusCode::OK))
 }
 
 pub async fn run_many_searches(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let (api, parameters, start_time) = (request.api, &request.parameters, request.start_time);
     let body = std::mem::take(&mut request.body);
-    let searches = api.body_reader.run_sized_work(body.len(), move || split_searches(&body)).await?;
+    let searches = api
+        .body_reader
+        .run_sized_work(body.len(), move || split_searches(&body))
+        .await?;
     let default_name = request.route.index_name.as_deref();
     let run_entry = |(index_name, body): (Option<String>, Bytes)| async move {
-        let index = api.find_index(index_name.as_deref().or(default_name)).await?;
-        run_search(api, index, body, parameters.clone(), start_time, &mut RequestClass::Other).await
+        let index = api
+            .find_index(index_name.as_deref().or(default_name))
+            .await?;
+        run_search(
+            api,
+            index,
+            body,
+            parameters.clone(),
+            start_time,
+            &mut RequestClass::Other,
+        )
+        .await
     };
-    let mut results = futures::stream::iter(searches).map(run_entry).buffered(MULTI_SEARCH_CONCURRENCY);
+    let mut results = futures::stream::iter(searches)
+        .map(run_entry)
+        .buffered(MULTI_SEARCH_CONCURRENCY);
     let mut output = JsonBuffer::with_capacity(4096);
     let mut reservation = api.response_budget.create_reservation();
     output.push_raw(r#"{"responses":["#);
     while let Some(result) = results.next().await {
         match result {
-            Ok(members) => drop(output.push_separator().push_raw(members.into_bytes()).push_raw(r#","status":200}"#)),
+            Ok(members) => drop(
+                output
+                    .push_separator()
+                    .push_raw(members.into_bytes())
+                    .push_raw(r#","status":200}"#),
+            ),
             Err(error) => error.write_body(output.push_separator()),
         }
-        check_limit("bytes in the response of [_msearch]", output.get_size_bytes(), MAX_RESPONSE_BYTES as usize)?;
+        check_limit(
+            "bytes in the response of [_msearch]",
+            output.get_size_bytes(),
+            MAX_RESPONSE_BYTES as usize,
+        )?;
         reservation.reserve_bytes(output.get_size_bytes() as u64)?;
     }
-    output.push_raw(r#"],"took":"#).push_integer(start_time.elapsed().as_millis() as u64).push_raw("}");
+    output
+        .push_raw(r#"],"took":"#)
+        .push_integer(start_time.elapsed().as_millis() as u64)
+        .push_raw("}");
     Ok(output.into_response(StatusCode::OK))
 }
 
@@ -82,7 +131,9 @@ async fn run_search(
 ) -> Result<JsonBuffer, ApiError> {
     let parse_request = || {
         let parameters = parameters.clone();
-        parse_body(api, &index, body.clone(), move |schema, body| parse_search(schema, body, &parameters))
+        parse_body(api, &index, body.clone(), move |schema, body| {
+            parse_search(schema, body, &parameters)
+        })
     };
     let search = parse_request().await?;
     *class = search.class;
@@ -97,14 +148,27 @@ async fn run_search(
         // Parsing again in this rare case saves every other search a copy of its request.
         request = parse_request().await?.request;
     };
-    quota.reserve_sources(response.hits.iter().map(|hit| hit.document.source_json.len() as u64).sum())?;
+    quota.reserve_sources(
+        response
+            .hits
+            .iter()
+            .map(|hit| hit.document.source_json.len() as u64)
+            .sum(),
+    )?;
     let size_bytes = ResponseFormat::estimate_size(&response);
     let write = move || {
         let mut output = JsonBuffer::with_capacity(size_bytes);
-        search.format.write_response(output.push_raw("{"), &index.definition, &response, start_time.elapsed());
+        search.format.write_response(
+            output.push_raw("{"),
+            &index.definition,
+            &response,
+            start_time.elapsed(),
+        );
         Ok(output)
     };
-    api.body_reader.run_sized_work(size_bytes / COPY_SPEED_FACTOR, write).await
+    api.body_reader
+        .run_sized_work(size_bytes / COPY_SPEED_FACTOR, write)
+        .await
 }
 
 async fn parse_body(
@@ -114,8 +178,10 @@ async fn parse_body(
     parse: impl FnOnce(&Schema, &[u8]) -> freshdex_core::Result<Search> + Send + 'static,
 ) -> Result<Search, ApiError> {
     let (definition, size_bytes) = (index.definition.clone(), body.len());
-    let parse =
-        move || parse(&definition.schema, &body).map_err(|error| ApiError::with_type("parsing_exception", error));
+    let parse = move || {
+        parse(&definition.schema, &body)
+            .map_err(|error| ApiError::with_type("parsing_exception", error))
+    };
     api.body_reader.run_sized_work(size_bytes, parse).await
 }
 
@@ -126,10 +192,18 @@ async fn search_with_timeout(
     timeout: Option<Duration>,
 ) -> freshdex_core::Result<SearchResponse> {
     let search = api.service.search(index, request);
-    let Some(timeout) = timeout else { return search.await };
-    let create_error =
-        |_| Error::new(ErrorKind::DeadlineExceeded, format!("search exceeded its [timeout] of {timeout:?}"));
-    tokio::time::timeout(timeout, search).await.map_err(create_error)?
+    let Some(timeout) = timeout else {
+        return search.await;
+    };
+    let create_error = |_| {
+        Error::new(
+            ErrorKind::DeadlineExceeded,
+            format!("search exceeded its [timeout] of {timeout:?}"),
+        )
+    };
+    tokio::time::timeout(timeout, search)
+        .await
+        .map_err(create_error)?
 }
 
 /// Returns the index name and the body of each search. A blank line is an empty header if a search follows directly.
@@ -138,17 +212,34 @@ fn split_searches(body: &Bytes) -> Result<Vec<(Option<String>, Bytes)>, ApiError
     let mut lines = decode_text(body)?.lines().peekable();
     let mut searches = Vec::new();
     while let Some(header) = lines.next() {
-        if is_blank(header) && lines.peek().is_none_or(|line| is_blank(line) || parse_header(line).is_ok()) {
+        if is_blank(header)
+            && lines
+                .peek()
+                .is_none_or(|line| is_blank(line) || parse_header(line).is_ok())
+        {
             continue;
         }
-        check_limit("searches of [_msearch]", searches.len() + 1, MAX_MULTI_SEARCH_COUNT)?;
-        let index_name = if is_blank(header) { None } else { parse_header(header)? };
+        check_limit(
+            "searches of [_msearch]",
+            searches.len() + 1,
+            MAX_MULTI_SEARCH_COUNT,
+        )?;
+        let index_name = if is_blank(header) {
+            None
+        } else {
+            parse_header(header)?
+        };
         let search = lines.find(|line| !is_blank(line));
-        let search =
-            search.ok_or_else(|| ApiError::illegal_argument("the last header of [_msearch] has no search line"))?;
+        let search = search.ok_or_else(|| {
+            ApiError::illegal_argument("the last header of [_msearch] has no search line")
+        })?;
         searches.push((index_name, body.slice_ref(search.as_bytes())));
     }
-    if searches.is_empty() { Err(ApiError::missing_body()) } else { Ok(searches) }
+    if searches.is_empty() {
+        Err(ApiError::missing_body())
+    } else {
+        Ok(searches)
+    }
 }
 
 fn parse_header(line: &str) -> freshdex_core::Result<Option<String>> {

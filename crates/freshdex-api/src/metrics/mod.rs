@@ -16,8 +16,9 @@ use crate::route::Endpoint;
 
 /// Upper bucket bounds in microseconds. They include the service levels of 20 ms and 100 ms.
 const LATENCY_BOUNDS_MICROS: [u64; 24] = [
-    100, 250, 500, 1_000, 2_000, 3_000, 5_000, 7_500, 10_000, 15_000, 20_000, 30_000, 50_000, 70_000, 80_000, 90_000,
-    100_000, 125_000, 175_000, 250_000, 500_000, 1_000_000, 3_000_000, 10_000_000,
+    100, 250, 500, 1_000, 2_000, 3_000, 5_000, 7_500, 10_000, 15_000, 20_000, 30_000, 50_000,
+    70_000, 80_000, 90_000, 100_000, 125_000, 175_000, 250_000, 500_000, 1_000_000, 3_000_000,
+    10_000_000,
 ];
 const BATCH_SIZE_BOUNDS: [u64; 10] = [1, 5, 20, 50, 100, 200, 500, 1_000, 5_000, 20_000];
 
@@ -34,8 +35,24 @@ pub enum RequestClass {
     Other,
 }
 
-const CLASS_NAMES: [&str; 8] = ["write", "get", "filter", "keyword", "vector", "exact_vector", "multi_search", "other"];
-const FAILURE_NAMES: [&str; 6] = ["invalid", "denied", "overloaded", "unavailable", "timeout", "internal"];
+const CLASS_NAMES: [&str; 8] = [
+    "write",
+    "get",
+    "filter",
+    "keyword",
+    "vector",
+    "exact_vector",
+    "multi_search",
+    "other",
+];
+const FAILURE_NAMES: [&str; 6] = [
+    "invalid",
+    "denied",
+    "overloaded",
+    "unavailable",
+    "timeout",
+    "internal",
+];
 
 impl RequestClass {
     pub fn from_endpoint(endpoint: Endpoint) -> Self {
@@ -77,11 +94,20 @@ impl Metrics {
         }
     }
 
-    pub fn record_request(&self, class: RequestClass, latency: Duration, error_status: Option<StatusCode>) {
+    pub fn record_request(
+        &self,
+        class: RequestClass,
+        latency: Duration,
+        error_status: Option<StatusCode>,
+    ) {
         let metrics = &self.classes[class as usize];
         let failure_index = match error_status.map(|status| status.as_u16()) {
             // A version conflict or a missing document is an answer.
-            None | Some(404 | 409) => return metrics.latency_micros.record_value(latency.as_micros() as u64),
+            None | Some(404 | 409) => {
+                return metrics
+                    .latency_micros
+                    .record_value(latency.as_micros() as u64);
+            }
             Some(401 | 403) => 1,
             Some(429) => 2,
             Some(503) => 3,

@@ -24,15 +24,33 @@ impl<'a> Report<'a> {
     pub fn collect_from(api: &'a Api) -> Self {
         let metrics = &api.metrics;
         let mut node = api.service.get_node_statistics();
-        node.counters.insert("ingested_bytes", metrics.ingested_bytes.load(Ordering::Relaxed));
-        node.counters.insert("operations", metrics.batch_sizes.get_sum());
-        node.gauges.insert("http_connections", metrics.connection_count.load(Ordering::Relaxed) as f64);
-        node.gauges.insert("http_in_flight_bytes", api.body_reader.get_in_flight_bytes() as f64);
-        node.gauges.insert("http_response_bytes", api.response_budget.get_used_bytes() as f64);
+        node.counters.insert(
+            "ingested_bytes",
+            metrics.ingested_bytes.load(Ordering::Relaxed),
+        );
+        node.counters
+            .insert("operations", metrics.batch_sizes.get_sum());
+        node.gauges.insert(
+            "http_connections",
+            metrics.connection_count.load(Ordering::Relaxed) as f64,
+        );
+        node.gauges.insert(
+            "http_in_flight_bytes",
+            api.body_reader.get_in_flight_bytes() as f64,
+        );
+        node.gauges.insert(
+            "http_response_bytes",
+            api.response_budget.get_used_bytes() as f64,
+        );
         let process_status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
         let find_bytes = |label| {
-            let value = process_status.lines().find_map(|line| line.strip_prefix(label)?.strip_suffix(" kB"));
-            value.and_then(|kibibytes| kibibytes.trim().parse::<u64>().ok()).unwrap_or(0) * 1024
+            let value = process_status
+                .lines()
+                .find_map(|line| line.strip_prefix(label)?.strip_suffix(" kB"));
+            value
+                .and_then(|kibibytes| kibibytes.trim().parse::<u64>().ok())
+                .unwrap_or(0)
+                * 1024
         };
         let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
         Self {

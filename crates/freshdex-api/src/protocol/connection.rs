@@ -83,11 +83,18 @@ impl Connection {
         }
         let mut scanned_bytes = 0;
         loop {
-            let blank_bytes = self.input.iter().take_while(|byte| matches!(byte, b'\r' | b'\n')).count();
+            let blank_bytes = self
+                .input
+                .iter()
+                .take_while(|byte| matches!(byte, b'\r' | b'\n'))
+                .count();
             self.input.advance(blank_bytes);
             let input = &self.input[..self.input.len().min(MAX_HEAD_BYTES)];
-            let mut line_ends = memchr::memchr_iter(b'\n', &input[scanned_bytes..]).map(|at| scanned_bytes + at);
-            if let Some(end) = line_ends.find(|&end| matches!(input[..end], [.., b'\n'] | [.., b'\n', b'\r'])) {
+            let mut line_ends =
+                memchr::memchr_iter(b'\n', &input[scanned_bytes..]).map(|at| scanned_bytes + at);
+            if let Some(end) =
+                line_ends.find(|&end| matches!(input[..end], [.., b'\n'] | [.., b'\n', b'\r']))
+            {
                 let head = input[..=end].to_vec();
                 self.input.advance(head.len());
                 return Ok(Some(head));
@@ -108,7 +115,8 @@ impl Connection {
 
     /// Parses the result of [`Self::read_head`], and prepares to read that request's body.
     pub fn start_request<'a>(&mut self, head_bytes: &'a [u8]) -> Result<RequestHead<'a>, ApiError> {
-        let head = RequestHead::parse_bytes(head_bytes)?.ok_or_else(|| create_syntax_error("incomplete head"))?;
+        let head = RequestHead::parse_bytes(head_bytes)?
+            .ok_or_else(|| create_syntax_error("incomplete head"))?;
         self.state = match head.content_length {
             Some(remaining_bytes @ 1..) => InputState::SizedBody { remaining_bytes },
             _ if head.is_chunked => InputState::ChunkSize,
@@ -125,18 +133,25 @@ impl Connection {
 
     /// Returns the unread part of `Content-Length`, or 0 for a chunked body.
     pub fn get_declared_bytes(&self) -> u64 {
-        if let InputState::SizedBody { remaining_bytes } = self.state { remaining_bytes } else { 0 }
+        if let InputState::SizedBody { remaining_bytes } = self.state {
+            remaining_bytes
+        } else {
+            0
+        }
     }
 
     /// Returns the next part of the body. One with a `Content-Length` is a single part, for which the caller has
     /// reserved [`Self::get_declared_bytes`].
     pub async fn read_body_part(&mut self) -> io::Result<Option<Bytes>> {
         if std::mem::take(&mut self.awaits_continue) && self.input.is_empty() {
-            self.stream.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await?;
+            self.stream
+                .write_all(b"HTTP/1.1 100 Continue\r\n\r\n")
+                .await?;
             self.stream.flush().await?;
         }
-        let missing_bytes =
-            |connection: &Self| (connection.get_declared_bytes() as usize).saturating_sub(connection.input.len());
+        let missing_bytes = |connection: &Self| {
+            (connection.get_declared_bytes() as usize).saturating_sub(connection.input.len())
+        };
         while missing_bytes(self) > 0 {
             // A read that does not fill the buffer tells Tokio that the socket is empty, which saves a system call.
             self.input.reserve(missing_bytes(self) + 1);
@@ -168,23 +183,36 @@ impl Connection {
                 InputState::SizedBody { remaining_bytes } => {
                     let (part, remaining_bytes) = self.take_input(remaining_bytes);
                     let is_last = remaining_bytes == 0;
-                    self.state = if is_last { InputState::Head } else { InputState::SizedBody { remaining_bytes } };
+                    self.state = if is_last {
+                        InputState::Head
+                    } else {
+                        InputState::SizedBody { remaining_bytes }
+                    };
                     return Ok(Some(part));
                 }
                 InputState::ChunkData { remaining_bytes } => {
                     let (part, remaining_bytes) = self.take_input(remaining_bytes);
                     let is_last = remaining_bytes == 0;
-                    self.state = if is_last { InputState::ChunkEnd } else { InputState::ChunkData { remaining_bytes } };
+                    self.state = if is_last {
+                        InputState::ChunkEnd
+                    } else {
+                        InputState::ChunkData { remaining_bytes }
+                    };
                     return Ok(Some(part));
                 }
-                state => match memchr::memchr(b'\n', &self.input[..self.input.len().min(MAX_LINE_BYTES)]) {
-                    Some(end) => {
-                        self.state = parse_chunk_line(state, &self.input[..=end]);
-                        self.input.advance(end + 1);
+                state => {
+                    match memchr::memchr(b'\n', &self.input[..self.input.len().min(MAX_LINE_BYTES)])
+                    {
+                        Some(end) => {
+                            self.state = parse_chunk_line(state, &self.input[..=end]);
+                            self.input.advance(end + 1);
+                        }
+                        None if self.input.len() >= MAX_LINE_BYTES => {
+                            self.state = InputState::Invalid
+                        }
+                        None => self.receive_input().await?,
                     }
-                    None if self.input.len() >= MAX_LINE_BYTES => self.state = InputState::Invalid,
-                    None => self.receive_input().await?,
-                },
+                }
             }
         }
     }
@@ -220,7 +248,9 @@ impl Connection {
     async fn count_step(&mut self) {
         self.step_count = (self.step_count + 1) % STEPS_PER_YIELD;
         if self.step_count == 0 {
-            poll_fn(|context| Poll::Ready(context.waker().clone())).await.wake();
+            poll_fn(|context| Poll::Ready(context.waker().clone()))
+                .await
+                .wake();
             futures::pending!();
         }
     }
@@ -228,49 +258,93 @@ impl Connection {
     /// Sends `response`, and returns whether another request can follow. With `is_last`, none does.
     pub async fn send_response(&mut self, response: Response, is_last: bool) -> io::Result<bool> {
         let is_reusable = self.is_keep_alive && self.is_body_finished() && !is_last;
-        let body = if self.is_head_request { &[] } else { &response.body[..] };
-        let (copied_body, separate_body) =
-            body.split_at(if body.len() <= MAX_COPIED_BODY_BYTES { body.len() } else { 0 });
+        let body = if self.is_head_request {
+            &[]
+        } else {
+            &response.body[..]
+        };
+        let (copied_body, separate_body) = body.split_at(if body.len() <= MAX_COPIED_BODY_BYTES {
+            body.len()
+        } else {
+            0
+        });
         let mut output = Vec::with_capacity(192 + copied_body.len());
         write_head(&mut output, &response, is_reusable);
         output.extend_from_slice(copied_body);
         match separate_body {
             [] => self.stream.write_all(&output).await?,
-            _ => self.stream.write_all_buf(&mut Buf::chain(&output[..], separate_body)).await?,
+            _ => {
+                self.stream
+                    .write_all_buf(&mut Buf::chain(&output[..], separate_body))
+                    .await?
+            }
         }
-        if is_reusable { self.stream.flush().await } else { self.stream.shutdown().await }.map(|()| is_reusable)
+        if is_reusable {
+            self.stream.flush().await
+        } else {
+            self.stream.shutdown().await
+        }
+        .map(|()| is_reusable)
     }
 }
 
 fn check_received_bytes(byte_count: usize) -> io::Result<()> {
-    if byte_count == 0 { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+    if byte_count == 0 {
+        Err(io::ErrorKind::UnexpectedEof.into())
+    } else {
+        Ok(())
+    }
 }
 
 /// Returns the state after `line`, a line of the chunked encoding that is not data.
 fn parse_chunk_line(state: InputState, line: &[u8]) -> InputState {
     match (state, line) {
-        (InputState::ChunkSize, [first, ..]) if first.is_ascii_hexdigit() => match httparse::parse_chunk_size(line) {
-            Ok(httparse::Status::Complete((_, 0))) => InputState::Trailer { trailer_count: 0 },
-            Ok(httparse::Status::Complete((_, remaining_bytes))) => InputState::ChunkData { remaining_bytes },
-            _ => InputState::Invalid,
-        },
+        (InputState::ChunkSize, [first, ..]) if first.is_ascii_hexdigit() => {
+            match httparse::parse_chunk_size(line) {
+                Ok(httparse::Status::Complete((_, 0))) => InputState::Trailer { trailer_count: 0 },
+                Ok(httparse::Status::Complete((_, remaining_bytes))) => {
+                    InputState::ChunkData { remaining_bytes }
+                }
+                _ => InputState::Invalid,
+            }
+        }
         (InputState::ChunkEnd, b"\r\n") => InputState::ChunkSize,
         (InputState::Trailer { .. }, b"\r\n") => InputState::Head,
-        (InputState::Trailer { trailer_count }, [.., b'\r', b'\n']) if trailer_count < MAX_HEADER_COUNT => {
-            InputState::Trailer { trailer_count: trailer_count + 1 }
+        (InputState::Trailer { trailer_count }, [.., b'\r', b'\n'])
+            if trailer_count < MAX_HEADER_COUNT =>
+        {
+            InputState::Trailer {
+                trailer_count: trailer_count + 1,
+            }
         }
         _ => InputState::Invalid,
     }
 }
 
 fn write_head(output: &mut Vec<u8>, response: &Response, is_reusable: bool) {
-    let mut push_texts = |texts: &[&str]| texts.iter().for_each(|text| output.extend_from_slice(text.as_bytes()));
-    push_texts(&["HTTP/1.1 ", response.status.as_str(), " ", response.status.canonical_reason().unwrap_or_default()]);
+    let mut push_texts = |texts: &[&str]| {
+        texts
+            .iter()
+            .for_each(|text| output.extend_from_slice(text.as_bytes()))
+    };
+    push_texts(&[
+        "HTTP/1.1 ",
+        response.status.as_str(),
+        " ",
+        response.status.canonical_reason().unwrap_or_default(),
+    ]);
     for (name, value) in &response.extra_headers {
         push_texts(&["\r\n", name, ": ", value]);
     }
-    push_texts(&["\r\nconnection: ", if is_reusable { "keep-alive" } else { "close" }]);
-    push_texts(&["\r\ncontent-type: ", response.content_type, "\r\ncontent-length: "]);
+    push_texts(&[
+        "\r\nconnection: ",
+        if is_reusable { "keep-alive" } else { "close" },
+    ]);
+    push_texts(&[
+        "\r\ncontent-type: ",
+        response.content_type,
+        "\r\ncontent-length: ",
+    ]);
     write_integer(output, response.body.len() as u64);
     output.extend_from_slice(b"\r\n\r\n");
 }

@@ -39,7 +39,12 @@ impl<'a> RequestHead<'a> {
         }
         let target = remove_authority(request.path.unwrap_or_default());
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
-        let mut head = Self { method: request.method.unwrap_or_default(), path, query, ..Self::default() };
+        let mut head = Self {
+            method: request.method.unwrap_or_default(),
+            path,
+            query,
+            ..Self::default()
+        };
         let is_http_1_1 = request.version == Some(1);
         let (mut has_close, mut has_keep_alive) = (false, false);
         for header in request.headers.iter() {
@@ -59,7 +64,8 @@ impl<'a> RequestHead<'a> {
                     } else if has_name("transfer-encoding") {
                         head.set_transfer_encoding(get_value())?;
                     } else if has_name("expect") {
-                        head.expects_continue = is_http_1_1 && get_value().eq_ignore_ascii_case("100-continue");
+                        head.expects_continue =
+                            is_http_1_1 && get_value().eq_ignore_ascii_case("100-continue");
                     } else if has_name("connection") {
                         for option in get_value().split(',').map(str::trim_ascii) {
                             has_close |= option.eq_ignore_ascii_case("close");
@@ -72,7 +78,9 @@ impl<'a> RequestHead<'a> {
             slot.get_or_insert_with(get_value);
         }
         if head.is_chunked && (head.content_length.is_some() || !is_http_1_1) {
-            return Err(create_syntax_error("Transfer-Encoding requires HTTP/1.1 and excludes Content-Length"));
+            return Err(create_syntax_error(
+                "Transfer-Encoding requires HTTP/1.1 and excludes Content-Length",
+            ));
         }
         head.is_keep_alive = !has_close && (is_http_1_1 || has_keep_alive);
         Ok(Some(head))
@@ -80,14 +88,23 @@ impl<'a> RequestHead<'a> {
 
     fn set_content_length(&mut self, value: &str) -> Result<(), ApiError> {
         match value.parse() {
-            Ok(length) if !value.starts_with('+') && *self.content_length.get_or_insert(length) == length => Ok(()),
-            _ => Err(create_syntax_error(format!("Content-Length [{value:.100}] is invalid or has two values"))),
+            Ok(length)
+                if !value.starts_with('+')
+                    && *self.content_length.get_or_insert(length) == length =>
+            {
+                Ok(())
+            }
+            _ => Err(create_syntax_error(format!(
+                "Content-Length [{value:.100}] is invalid or has two values"
+            ))),
         }
     }
 
     fn set_transfer_encoding(&mut self, value: &str) -> Result<(), ApiError> {
         if std::mem::replace(&mut self.is_chunked, true) || !value.eq_ignore_ascii_case("chunked") {
-            return Err(create_syntax_error(format!("Transfer-Encoding [{value:.100}] is not a single [chunked]")));
+            return Err(create_syntax_error(format!(
+                "Transfer-Encoding [{value:.100}] is not a single [chunked]"
+            )));
         }
         Ok(())
     }
@@ -97,9 +114,9 @@ impl<'a> RequestHead<'a> {
 fn remove_authority(target: &str) -> &str {
     match target.starts_with('/') {
         true => target,
-        false => {
-            target.split_once("://").map_or(target, |(_, rest)| rest.find(['/', '?']).map_or("/", |at| &rest[at..]))
-        }
+        false => target.split_once("://").map_or(target, |(_, rest)| {
+            rest.find(['/', '?']).map_or("/", |at| &rest[at..])
+        }),
     }
 }
 
@@ -108,6 +125,12 @@ pub(super) fn create_syntax_error(cause: impl std::fmt::Display) -> ApiError {
 }
 
 pub(super) fn create_size_error() -> ApiError {
-    let reason = format!("request head exceeds the limit of {MAX_HEAD_BYTES} bytes or {MAX_HEADER_COUNT} headers");
-    ApiError::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, "too_long_http_header_exception", reason)
+    let reason = format!(
+        "request head exceeds the limit of {MAX_HEAD_BYTES} bytes or {MAX_HEADER_COUNT} headers"
+    );
+    ApiError::new(
+        StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE,
+        "too_long_http_header_exception",
+        reason,
+    )
 }

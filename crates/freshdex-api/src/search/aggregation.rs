@@ -11,12 +11,16 @@ use super::date_math::parse_date_value;
 use super::query::{Options, expect_single_member};
 use super::sort::{find_column, parse_is_descending};
 use crate::limits::{
-    MAX_AGGREGATION_COUNT, MAX_AGGREGATION_DEPTH, MAX_BUCKET_COUNT, MAX_NAME_BYTES, MAX_RANGE_COUNT, check_limit,
+    MAX_AGGREGATION_COUNT, MAX_AGGREGATION_DEPTH, MAX_BUCKET_COUNT, MAX_NAME_BYTES,
+    MAX_RANGE_COUNT, check_limit,
 };
 
 const DEFAULT_TERMS_SIZE: u32 = 10;
 
-pub(super) fn parse_aggregations(schema: &Schema, aggregations: &JsonValue<'_>) -> Result<Vec<Aggregation>> {
+pub(super) fn parse_aggregations(
+    schema: &Schema,
+    aggregations: &JsonValue<'_>,
+) -> Result<Vec<Aggregation>> {
     parse_level(schema, aggregations, 1, &mut 0)
 }
 
@@ -32,36 +36,55 @@ fn parse_level(
         *total_count += 1;
         check_limit("aggregations", *total_count, MAX_AGGREGATION_COUNT)?;
         check_limit("levels of aggregations", depth, MAX_AGGREGATION_DEPTH)?;
-        check_limit("bytes in the name of an aggregation", name.len(), MAX_NAME_BYTES)?;
-        let (children, types): (Vec<_>, Vec<_>) = body.expect_object(name)?.partition(|(key, _)| is_child_key(key));
+        check_limit(
+            "bytes in the name of an aggregation",
+            name.len(),
+            MAX_NAME_BYTES,
+        )?;
+        let (children, types): (Vec<_>, Vec<_>) = body
+            .expect_object(name)?
+            .partition(|(key, _)| is_child_key(key));
         let ([(aggregation_type, options)], 0 | 1) = (&types[..], children.len()) else {
             return Err(body.create_type_error(name, "one aggregation type with optional [aggs]"));
         };
-        let parse_kind: fn(&Field, &mut Options<'_, '_>) -> Result<AggregationKind> = match *aggregation_type {
-            "terms" => parse_terms,
-            "range" => parse_range,
-            "histogram" => parse_histogram,
-            "min" => |_, _| Ok(AggregationKind::Metric(Metric::Min)),
-            "max" => |_, _| Ok(AggregationKind::Metric(Metric::Max)),
-            "sum" => |_, _| Ok(AggregationKind::Metric(Metric::Sum)),
-            "avg" => |_, _| Ok(AggregationKind::Metric(Metric::Average)),
-            "stats" => |_, _| Ok(AggregationKind::Metric(Metric::Stats)),
-            _ => return Err(create_unsupported_error(aggregation_type, "aggs")),
-        };
+        let parse_kind: fn(&Field, &mut Options<'_, '_>) -> Result<AggregationKind> =
+            match *aggregation_type {
+                "terms" => parse_terms,
+                "range" => parse_range,
+                "histogram" => parse_histogram,
+                "min" => |_, _| Ok(AggregationKind::Metric(Metric::Min)),
+                "max" => |_, _| Ok(AggregationKind::Metric(Metric::Max)),
+                "sum" => |_, _| Ok(AggregationKind::Metric(Metric::Sum)),
+                "avg" => |_, _| Ok(AggregationKind::Metric(Metric::Average)),
+                "stats" => |_, _| Ok(AggregationKind::Metric(Metric::Stats)),
+                _ => return Err(create_unsupported_error(aggregation_type, "aggs")),
+            };
         let mut options = Options::new(aggregation_type, options)?;
-        let (field_id, field) = find_column(schema, options.take_required("field")?.expect_text("field")?)?;
+        let (field_id, field) = find_column(
+            schema,
+            options.take_required("field")?.expect_text("field")?,
+        )?;
         if matches!(field.kind, FieldKind::Keyword { .. }) && *aggregation_type != "terms" {
-            return Err(create_unsupported_error(&format!("keyword field {}", field.name), aggregation_type));
+            return Err(create_unsupported_error(
+                &format!("keyword field {}", field.name),
+                aggregation_type,
+            ));
         }
         let kind = parse_kind(field, &mut options)?;
         options.take_default("keyed", "false")?;
         options.check_all_taken()?;
-        let children =
-            children.first().map_or(Ok(Vec::new()), |(_, level)| parse_level(schema, level, depth + 1, total_count))?;
+        let children = children.first().map_or(Ok(Vec::new()), |(_, level)| {
+            parse_level(schema, level, depth + 1, total_count)
+        })?;
         if matches!(kind, AggregationKind::Metric(_)) && !children.is_empty() {
             return Err(create_unsupported_error("aggs", aggregation_type));
         }
-        aggregations.push(Aggregation { name: name.to_owned(), field_id, kind, children });
+        aggregations.push(Aggregation {
+            name: name.to_owned(),
+            field_id,
+            kind,
+            children,
+        });
     }
     Ok(aggregations)
 }
@@ -69,17 +92,28 @@ fn parse_level(
 /// Takes `min_doc_count`, whose default is also its lowest value.
 fn take_minimum_row_count(options: &mut Options<'_, '_>, default: u64) -> Result<u64> {
     let value = options.take_optional("min_doc_count");
-    value.map_or(Ok(default), |value| value.expect_integer("min_doc_count", default..=i64::MAX as u64))
+    value.map_or(Ok(default), |value| {
+        value.expect_integer("min_doc_count", default..=i64::MAX as u64)
+    })
 }
 
 fn parse_terms(_: &Field, options: &mut Options<'_, '_>) -> Result<AggregationKind> {
     // Counts are exact, so the options that trade accuracy for speed have no effect.
-    options.take_hints(&["shard_size", "shard_min_doc_count", "execution_hint", "collect_mode"]);
+    options.take_hints(&[
+        "shard_size",
+        "shard_min_doc_count",
+        "execution_hint",
+        "collect_mode",
+    ]);
     options.take_default("show_term_doc_count_error", "false")?;
     let size = options.take_optional("size");
     Ok(AggregationKind::Terms {
-        bucket_limit: size.map_or(Ok(DEFAULT_TERMS_SIZE), |size| size.expect_integer("size", 1..=MAX_BUCKET_COUNT))?,
-        order: options.take_optional("order").map_or(Ok(TermsOrder::CountDescending), parse_terms_order)?,
+        bucket_limit: size.map_or(Ok(DEFAULT_TERMS_SIZE), |size| {
+            size.expect_integer("size", 1..=MAX_BUCKET_COUNT)
+        })?,
+        order: options
+            .take_optional("order")
+            .map_or(Ok(TermsOrder::CountDescending), parse_terms_order)?,
         minimum_row_count: take_minimum_row_count(options, 1)?,
     })
 }
@@ -93,7 +127,10 @@ fn parse_terms_order(order: &JsonValue<'_>) -> Result<TermsOrder> {
         [("_count", true)] | [("_count", true), ("_key", false)] => Ok(TermsOrder::CountDescending),
         [("_key", false), ..] => Ok(TermsOrder::KeyAscending),
         [("_key", true), ..] => Ok(TermsOrder::KeyDescending),
-        _ => Err(create_unsupported_error(&format!("order: {order}"), "terms")),
+        _ => Err(create_unsupported_error(
+            &format!("order: {order}"),
+            "terms",
+        )),
     }
 }
 
@@ -108,34 +145,58 @@ fn parse_range(field: &Field, options: &mut Options<'_, '_>) -> Result<Aggregati
         let mut range = Options::new("ranges", element)?;
         let mut take_edge = |key| {
             let parse_edge = |value| match field.kind {
-                FieldKind::Date => parse_date_value(field, value, Rounding::Down).map(|millis| millis as f64),
+                FieldKind::Date => {
+                    parse_date_value(field, value, Rounding::Down).map(|millis| millis as f64)
+                }
                 _ => value.expect_float(key),
             };
             range.take_optional(key).map(parse_edge).transpose()
         };
         let (from, to) = (take_edge("from")?, take_edge("to")?);
-        let key = range.take_optional("key").map(|key| key.expect_text("key").map(str::to_owned)).transpose()?;
-        check_limit("bytes in the key of a range", key.as_ref().map_or(0, String::len), MAX_NAME_BYTES)?;
+        let key = range
+            .take_optional("key")
+            .map(|key| key.expect_text("key").map(str::to_owned))
+            .transpose()?;
+        check_limit(
+            "bytes in the key of a range",
+            key.as_ref().map_or(0, String::len),
+            MAX_NAME_BYTES,
+        )?;
         range.check_all_taken()?;
         ranges.push(AggregationRange { key, from, to });
     }
-    let get_edges =
-        |range: &AggregationRange| (range.from.unwrap_or(f64::NEG_INFINITY), range.to.unwrap_or(f64::INFINITY));
-    ranges.sort_by(|left, right| get_edges(left).partial_cmp(&get_edges(right)).unwrap_or(std::cmp::Ordering::Equal));
+    let get_edges = |range: &AggregationRange| {
+        (
+            range.from.unwrap_or(f64::NEG_INFINITY),
+            range.to.unwrap_or(f64::INFINITY),
+        )
+    };
+    ranges.sort_by(|left, right| {
+        get_edges(left)
+            .partial_cmp(&get_edges(right))
+            .unwrap_or(std::cmp::Ordering::Equal)
+    });
     Ok(AggregationKind::Range { ranges })
 }
 
 fn parse_histogram(_: &Field, options: &mut Options<'_, '_>) -> Result<AggregationKind> {
     let interval_value = options.take_required("interval")?;
-    let interval = Some(interval_value.expect_float("interval")?).filter(|interval| *interval > 0.0);
+    let interval =
+        Some(interval_value.expect_float("interval")?).filter(|interval| *interval > 0.0);
     if let Some(order) = options.take_optional("order")
         && parse_terms_order(order) != Ok(TermsOrder::KeyAscending)
     {
-        return Err(create_unsupported_error(&format!("order: {order}"), "histogram"));
+        return Err(create_unsupported_error(
+            &format!("order: {order}"),
+            "histogram",
+        ));
     }
     Ok(AggregationKind::Histogram {
-        interval: interval.ok_or_else(|| interval_value.create_type_error("interval", "positive"))?,
-        offset: options.take_optional("offset").map_or(Ok(0.0), |offset| offset.expect_float("offset"))?,
+        interval: interval
+            .ok_or_else(|| interval_value.create_type_error("interval", "positive"))?,
+        offset: options
+            .take_optional("offset")
+            .map_or(Ok(0.0), |offset| offset.expect_float("offset"))?,
         minimum_row_count: take_minimum_row_count(options, 0)?,
     })
 }

@@ -13,7 +13,8 @@ use freshdex_core::{Error, FieldId, Result};
 
 use super::date_math::parse_date_value;
 use super::query::{
-    Options, QueryParser, apply_boost, expect_pattern, expect_single_member, is_searchable, match_any, parse_boost,
+    Options, QueryParser, apply_boost, expect_pattern, expect_single_member, is_searchable,
+    match_any, parse_boost,
 };
 use crate::limits::{MAX_TERM_COUNT, check_limit};
 use crate::metrics::RequestClass;
@@ -34,10 +35,16 @@ fn parse_operand(field: &Field, value: &JsonValue<'_>) -> Result<Operand> {
     match field.kind {
         FieldKind::Keyword { .. } => Ok(Operand::Exact(Scalar::String(text.to_owned()))),
         FieldKind::Integer | FieldKind::Long => match text.parse::<i64>() {
-            Ok(integer) => Ok(Operand::Integers { first: integer.into(), last: integer.into() }),
+            Ok(integer) => Ok(Operand::Integers {
+                first: integer.into(),
+                last: integer.into(),
+            }),
             Err(_) => {
                 let float = value.expect_float(&field.name)?.clamp(-1e30, 1e30);
-                Ok(Operand::Integers { first: float.ceil() as i128, last: float.floor() as i128 })
+                Ok(Operand::Integers {
+                    first: float.ceil() as i128,
+                    last: float.floor() as i128,
+                })
             }
         },
         FieldKind::Date => Ok(Operand::Integers {
@@ -45,15 +52,17 @@ fn parse_operand(field: &Field, value: &JsonValue<'_>) -> Result<Operand> {
             last: parse_date_value(field, value, Rounding::Up)?.into(),
         }),
         // These types round the value as they round a document's.
-        FieldKind::Boolean | FieldKind::Float | FieldKind::Double | FieldKind::ScaledFloat { .. } => {
-            match coerce_text(field, text.into())? {
-                Some(FieldValue::Integer(integer)) => {
-                    Ok(Operand::Integers { first: integer.into(), last: integer.into() })
-                }
-                Some(FieldValue::Float(float)) => Ok(Operand::Exact(Scalar::Float(float))),
-                _ => Err(create_value_error(field, text)),
-            }
-        }
+        FieldKind::Boolean
+        | FieldKind::Float
+        | FieldKind::Double
+        | FieldKind::ScaledFloat { .. } => match coerce_text(field, text.into())? {
+            Some(FieldValue::Integer(integer)) => Ok(Operand::Integers {
+                first: integer.into(),
+                last: integer.into(),
+            }),
+            Some(FieldValue::Float(float)) => Ok(Operand::Exact(Scalar::Float(float))),
+            _ => Err(create_value_error(field, text)),
+        },
         FieldKind::Text { .. } | FieldKind::Vector { .. } => Err(create_field_type_error(field)),
     }
 }
@@ -73,31 +82,53 @@ fn parse_bound(
         (Operand::Integers { last, .. }, false, true) => last.min(i64::MAX.into()),
         (Operand::Integers { first, .. }, false, false) => (first - 1).min(i64::MAX.into()),
     };
-    Ok(i64::try_from(integer).ok().map(|integer| Bound::Included(Scalar::Integer(integer))))
+    Ok(i64::try_from(integer)
+        .ok()
+        .map(|integer| Bound::Included(Scalar::Integer(integer))))
 }
 
-fn create_range(field_id: FieldId, lower: Option<Bound<Scalar>>, upper: Option<Bound<Scalar>>) -> Query {
+fn create_range(
+    field_id: FieldId,
+    lower: Option<Bound<Scalar>>,
+    upper: Option<Bound<Scalar>>,
+) -> Query {
     use Bound::{Excluded, Included, Unbounded};
-    let (Some(lower), Some(upper)) = (lower, upper) else { return Query::MatchNone };
+    let (Some(lower), Some(upper)) = (lower, upper) else {
+        return Query::MatchNone;
+    };
     match (&lower, &upper) {
         (Unbounded, Unbounded) => Query::Exists { field_id },
-        (Included(lowest), Included(highest)) if lowest == highest => {
-            Query::Terms { field_id, values: vec![lowest.clone()] }
-        }
-        (Included(lowest) | Excluded(lowest), Included(highest) | Excluded(highest)) if lowest >= highest => {
+        (Included(lowest), Included(highest)) if lowest == highest => Query::Terms {
+            field_id,
+            values: vec![lowest.clone()],
+        },
+        (Included(lowest) | Excluded(lowest), Included(highest) | Excluded(highest))
+            if lowest >= highest =>
+        {
             Query::MatchNone
         }
-        _ => Query::Range { field_id, lower, upper },
+        _ => Query::Range {
+            field_id,
+            lower,
+            upper,
+        },
     }
 }
 
 pub(super) fn create_field_type_error(field: &Field) -> Error {
-    Error::invalid_request(format!("the type of field [{}] does not support this query", field.name))
+    Error::invalid_request(format!(
+        "the type of field [{}] does not support this query",
+        field.name
+    ))
 }
 
 fn parse_keys(values: &[JsonValue<'_>]) -> Result<Query> {
     check_limit("values of [ids] or [terms]", values.len(), MAX_TERM_COUNT)?;
-    values.iter().map(|value| Ok(value.expect_text("_id")?.to_owned())).collect::<Result<_>>().map(Query::Ids)
+    values
+        .iter()
+        .map(|value| Ok(value.expect_text("_id")?.to_owned()))
+        .collect::<Result<_>>()
+        .map(Query::Ids)
 }
 
 impl QueryParser<'_> {
@@ -117,20 +148,32 @@ impl QueryParser<'_> {
         if let FieldKind::Text { .. } = field.kind {
             self.raise_class(RequestClass::Keyword);
             let tokens = vec![value.expect_text(name)?.to_owned()];
-            return Ok(Query::Match { field_id, tokens, minimum_match_count: 1 });
+            return Ok(Query::Match {
+                field_id,
+                tokens,
+                minimum_match_count: 1,
+            });
         }
         Ok(match parse_operand(field, value)? {
-            Operand::Exact(scalar) => Query::Terms { field_id, values: vec![scalar] },
+            Operand::Exact(scalar) => Query::Terms {
+                field_id,
+                values: vec![scalar],
+            },
             Operand::Integers { first, last } => {
-                let to_bound =
-                    |integer| i64::try_from(integer).ok().map(|integer| Bound::Included(Scalar::Integer(integer)));
+                let to_bound = |integer| {
+                    i64::try_from(integer)
+                        .ok()
+                        .map(|integer| Bound::Included(Scalar::Integer(integer)))
+                };
                 create_range(field_id, to_bound(first), to_bound(last))
             }
         })
     }
 
     pub(super) fn parse_terms(&mut self, body: &JsonValue<'_>) -> Result<Query> {
-        let mut fields = body.expect_object("terms")?.filter(|(key, _)| *key != "boost");
+        let mut fields = body
+            .expect_object("terms")?
+            .filter(|(key, _)| *key != "boost");
         let (Some((name, values)), None) = (fields.next(), fields.next()) else {
             return Err(body.create_type_error("terms", "an object with exactly one field"));
         };
@@ -149,7 +192,10 @@ impl QueryParser<'_> {
                 clause => self.count_clauses(1).map(|()| clauses.push(clause))?,
             }
         }
-        let terms = (!scalars.is_empty()).then_some(Query::Terms { field_id, values: scalars });
+        let terms = (!scalars.is_empty()).then_some(Query::Terms {
+            field_id,
+            values: scalars,
+        });
         let query = match terms {
             Some(terms) if clauses.is_empty() => terms,
             _ => match_any(clauses.into_iter().chain(terms).collect()),
@@ -164,27 +210,39 @@ impl QueryParser<'_> {
             return Err(create_field_type_error(field));
         }
         let mut options = Options::new("range", body)?;
-        options.take_optional("format").map_or(Ok(()), check_date_format)?;
-        let mut take_bound = |is_lower, [inclusive_key, exclusive_key, legacy_key, legacy_flag_key]: [&str; 4]| {
-            let legacy_flag = options.take_optional(legacy_flag_key);
-            let is_legacy_inclusive = legacy_flag.map_or(Ok(true), |flag| flag.expect_boolean(legacy_flag_key))?;
-            match [inclusive_key, exclusive_key, legacy_key].map(|key| options.take_optional(key)) {
-                [None, None, None] => Ok(Some(Bound::Unbounded)),
-                [Some(value), None, None] => parse_bound(field, value, is_lower, true),
-                [None, Some(value), None] => parse_bound(field, value, is_lower, false),
-                [None, None, Some(value)] => parse_bound(field, value, is_lower, is_legacy_inclusive),
-                _ => Err(Error::invalid_request(format!(
-                    "[range] of field [{name}] accepts only one of [{inclusive_key}, {exclusive_key}, {legacy_key}]"
-                ))),
-            }
-        };
+        options
+            .take_optional("format")
+            .map_or(Ok(()), check_date_format)?;
+        let mut take_bound =
+            |is_lower, [inclusive_key, exclusive_key, legacy_key, legacy_flag_key]: [&str; 4]| {
+                let legacy_flag = options.take_optional(legacy_flag_key);
+                let is_legacy_inclusive =
+                    legacy_flag.map_or(Ok(true), |flag| flag.expect_boolean(legacy_flag_key))?;
+                match [inclusive_key, exclusive_key, legacy_key]
+                    .map(|key| options.take_optional(key))
+                {
+                    [None, None, None] => Ok(Some(Bound::Unbounded)),
+                    [Some(value), None, None] => parse_bound(field, value, is_lower, true),
+                    [None, Some(value), None] => parse_bound(field, value, is_lower, false),
+                    [None, None, Some(value)] => {
+                        parse_bound(field, value, is_lower, is_legacy_inclusive)
+                    }
+                    _ => Err(Error::invalid_request(format!(
+                        "[range] of field [{name}] accepts only one of [{inclusive_key}, {exclusive_key}, {legacy_key}]"
+                    ))),
+                }
+            };
         let lower = take_bound(true, ["gte", "gt", "from", "include_lower"])?;
         let upper = take_bound(false, ["lte", "lt", "to", "include_upper"])?;
         options.finish_query(create_range(field_id, lower, upper))
     }
 
     pub(super) fn parse_ids(&mut self, mut options: Options<'_, '_>) -> Result<Query> {
-        let query = parse_keys(options.take_optional("values").map_or(&[], JsonValue::list_elements))?;
+        let query = parse_keys(
+            options
+                .take_optional("values")
+                .map_or(&[], JsonValue::list_elements),
+        )?;
         options.finish_query(query)
     }
 
@@ -197,15 +255,22 @@ impl QueryParser<'_> {
         let mut clauses = Vec::new();
         if self.schema.find_field(name).is_none() {
             let child_pattern = format!("{name}.*");
-            for (field_id, field) in (0..).zip(&self.schema.fields).filter(|(_, field)| is_searchable(field)) {
-                if matches_wildcard(name, &field.name) || matches_wildcard(&child_pattern, &field.name) {
+            for (field_id, field) in (0..)
+                .zip(&self.schema.fields)
+                .filter(|(_, field)| is_searchable(field))
+            {
+                if matches_wildcard(name, &field.name)
+                    || matches_wildcard(&child_pattern, &field.name)
+                {
                     clauses.push(Query::Exists { field_id });
                 }
             }
             self.count_clauses(clauses.len())?;
         }
         options.finish_query(match clauses[..] {
-            [] => Query::Exists { field_id: self.find_searchable_field(name)?.0 },
+            [] => Query::Exists {
+                field_id: self.find_searchable_field(name)?.0,
+            },
             _ => match_any(clauses),
         })
     }
@@ -224,6 +289,9 @@ impl QueryParser<'_> {
         let (mut options, prefix) = Options::with_main_value("prefix", "value", body)?;
         options.take_default("case_insensitive", "false")?;
         options.take_default("rewrite", "constant_score")?;
-        options.finish_query(Query::Prefix { field_id, prefix: prefix.expect_text(name)?.to_owned() })
+        options.finish_query(Query::Prefix {
+            field_id,
+            prefix: prefix.expect_text(name)?.to_owned(),
+        })
     }
 }

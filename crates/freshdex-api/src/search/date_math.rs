@@ -10,14 +10,19 @@ use jiff::tz::Offset;
 use jiff::{Span, Timestamp};
 
 /// Returns `value` in milliseconds since the Unix epoch.
-pub(super) fn parse_date_value(field: &Field, value: &JsonValue<'_>, rounding: Rounding) -> Result<i64> {
+pub(super) fn parse_date_value(
+    field: &Field,
+    value: &JsonValue<'_>,
+    rounding: Rounding,
+) -> Result<i64> {
     let text = value.expect_text(&field.name)?;
     let millis = if let (JsonValue::Number(_), Ok(millis)) = (value, text.parse()) {
         Some(millis)
     } else if let Some(expression) = text.strip_prefix("now") {
         evaluate_expression(Timestamp::now().as_millisecond(), expression, rounding)
     } else if let Some((anchor, expression)) = text.split_once("||") {
-        parse_date(anchor, Rounding::Down).and_then(|millis| evaluate_expression(millis, expression, rounding))
+        parse_date(anchor, Rounding::Down)
+            .and_then(|millis| evaluate_expression(millis, expression, rounding))
     } else {
         parse_date(text, rounding)
     };
@@ -29,14 +34,24 @@ fn evaluate_expression(anchor_millis: i64, expression: &str, rounding: Rounding)
     for step in expression.split_inclusive(char::is_alphabetic) {
         let (operator, operand) = step.split_at_checked(1)?;
         let (digits, unit) = operand.split_at_checked(operand.len().checked_sub(1)?)?;
-        let count = if digits.is_empty() { 1 } else { i64::from(digits.parse::<u32>().ok()?) };
+        let count = if digits.is_empty() {
+            1
+        } else {
+            i64::from(digits.parse::<u32>().ok()?)
+        };
         let one_unit = create_span(unit)?;
         date_time = match (operator, rounding) {
-            ("+", _) => date_time.checked_add(one_unit.checked_mul(count).ok()?).ok()?,
-            ("-", _) => date_time.checked_sub(one_unit.checked_mul(count).ok()?).ok()?,
+            ("+", _) => date_time
+                .checked_add(one_unit.checked_mul(count).ok()?)
+                .ok()?,
+            ("-", _) => date_time
+                .checked_sub(one_unit.checked_mul(count).ok()?)
+                .ok()?,
             ("/", Rounding::Down) if digits.is_empty() => truncate_date_time(date_time, unit)?,
             ("/", Rounding::Up) if digits.is_empty() => {
-                let next_start = truncate_date_time(date_time, unit)?.checked_add(one_unit).ok()?;
+                let next_start = truncate_date_time(date_time, unit)?
+                    .checked_add(one_unit)
+                    .ok()?;
                 next_start.checked_sub(Span::new().milliseconds(1)).ok()?
             }
             _ => return None,
@@ -64,7 +79,10 @@ fn truncate_date_time(date_time: DateTime, unit: &str) -> Option<DateTime> {
     Some(match unit {
         "y" => date.first_of_year().into(),
         "M" => date.first_of_month().into(),
-        "w" => date.checked_sub(Span::new().days(date.weekday().to_monday_zero_offset())).ok()?.into(),
+        "w" => date
+            .checked_sub(Span::new().days(date.weekday().to_monday_zero_offset()))
+            .ok()?
+            .into(),
         "d" => date.into(),
         "h" | "H" => date.at(date_time.hour(), 0, 0, 0),
         "m" => date.at(date_time.hour(), date_time.minute(), 0, 0),

@@ -29,15 +29,36 @@ pub(super) struct Options<'v, 'a> {
 
 impl<'v, 'a> Options<'v, 'a> {
     pub fn new(context: &'v str, object: &'v JsonValue<'a>) -> Result<Self> {
-        let JsonValue::Object(members) = object else { return Err(object.create_type_error(context, "an object")) };
-        check_limit("keys in one query or aggregation", members.len(), u64::BITS as usize)?;
-        Ok(Self { context, members, taken_mask: 0 })
+        let JsonValue::Object(members) = object else {
+            return Err(object.create_type_error(context, "an object"));
+        };
+        check_limit(
+            "keys in one query or aggregation",
+            members.len(),
+            u64::BITS as usize,
+        )?;
+        Ok(Self {
+            context,
+            members,
+            taken_mask: 0,
+        })
     }
 
     /// Takes the main value of a query that has a short form: `"field": value` or `"field": {"<key>": value, ...}`.
-    pub fn with_main_value(context: &'v str, key: &str, body: &'v JsonValue<'a>) -> Result<(Self, &'v JsonValue<'a>)> {
+    pub fn with_main_value(
+        context: &'v str,
+        key: &str,
+        body: &'v JsonValue<'a>,
+    ) -> Result<(Self, &'v JsonValue<'a>)> {
         if !matches!(body, JsonValue::Object(_)) {
-            return Ok((Self { context, members: &[], taken_mask: 0 }, body));
+            return Ok((
+                Self {
+                    context,
+                    members: &[],
+                    taken_mask: 0,
+                },
+                body,
+            ));
         }
         let mut options = Self::new(context, body)?;
         let value = options.take_required(key)?;
@@ -52,7 +73,8 @@ impl<'v, 'a> Options<'v, 'a> {
     }
 
     pub fn take_required(&mut self, key: &str) -> Result<&'v JsonValue<'a>> {
-        self.take_optional(key).ok_or_else(|| Error::invalid_request(format!("[{}] needs [{key}]", self.context)))
+        self.take_optional(key)
+            .ok_or_else(|| Error::invalid_request(format!("[{}] needs [{key}]", self.context)))
     }
 
     /// Accepts `keys` without effect.
@@ -63,9 +85,9 @@ impl<'v, 'a> Options<'v, 'a> {
     /// Accepts `key` only with the value `default`.
     pub fn take_default(&mut self, key: &str, default: &str) -> Result<()> {
         match self.take_optional(key) {
-            Some(value) if value.get_scalar_text() != Some(default) => {
-                Err(create_unsupported_error(&format!("{key}: {value}"), self.context))
-            }
+            Some(value) if value.get_scalar_text() != Some(default) => Err(
+                create_unsupported_error(&format!("{key}: {value}"), self.context),
+            ),
             _ => Ok(()),
         }
     }
@@ -77,7 +99,9 @@ impl<'v, 'a> Options<'v, 'a> {
     /// Refuses the first key that was not taken.
     pub fn check_all_taken(&self) -> Result<()> {
         let untaken = self.members.get(self.taken_mask.trailing_ones() as usize);
-        untaken.map_or(Ok(()), |(key, _)| Err(create_unsupported_error(key, self.context)))
+        untaken.map_or(Ok(()), |(key, _)| {
+            Err(create_unsupported_error(key, self.context))
+        })
     }
 
     /// Applies `boost` to `query`, and refuses the first key that was not taken.
@@ -89,12 +113,22 @@ impl<'v, 'a> Options<'v, 'a> {
 }
 
 pub(super) fn parse_boost(value: &JsonValue<'_>) -> Result<f32> {
-    let boost = Some(value.expect_float("boost")?).filter(|boost| (0.0..=MAX_BOOST).contains(boost));
-    boost.map(|boost| boost as f32).ok_or_else(|| value.create_type_error("boost", "a number from 0 to 1e9"))
+    let boost =
+        Some(value.expect_float("boost")?).filter(|boost| (0.0..=MAX_BOOST).contains(boost));
+    boost
+        .map(|boost| boost as f32)
+        .ok_or_else(|| value.create_type_error("boost", "a number from 0 to 1e9"))
 }
 
 pub(super) fn apply_boost(query: Query, factor: f32) -> Query {
-    if factor == 1.0 { query } else { Query::Boost { query: Box::new(query), factor } }
+    if factor == 1.0 {
+        query
+    } else {
+        Query::Boost {
+            query: Box::new(query),
+            factor,
+        }
+    }
 }
 
 /// Returns a query that scores 1 for each row that matches any of `queries`.
@@ -102,8 +136,15 @@ pub(super) fn match_any(queries: Vec<Query>) -> Query {
     if queries.is_empty() {
         return Query::MatchNone;
     }
-    let union = Query::Bool(BoolQuery { should: queries, minimum_should_match: 1, ..BoolQuery::default() });
-    Query::ConstantScore { filter: Box::new(union), score: 1.0 }
+    let union = Query::Bool(BoolQuery {
+        should: queries,
+        minimum_should_match: 1,
+        ..BoolQuery::default()
+    });
+    Query::ConstantScore {
+        filter: Box::new(union),
+        score: 1.0,
+    }
 }
 
 /// Returns the only member of the object `value`.
@@ -125,8 +166,9 @@ pub(super) fn expect_pattern<'v>(value: &'v JsonValue<'_>, parameter: &str) -> R
 
 /// Finds a mapped field.
 pub(super) fn find_field<'a>(schema: &'a Schema, name: &str) -> Result<(FieldId, &'a Field)> {
-    let field_id = (schema.find_field(name))
-        .ok_or_else(|| Error::invalid_request(format!("field [{name:.300}] is not in the mapping")))?;
+    let field_id = (schema.find_field(name)).ok_or_else(|| {
+        Error::invalid_request(format!("field [{name:.300}] is not in the mapping"))
+    })?;
     Ok((field_id, schema.get_field(field_id)))
 }
 
@@ -135,38 +177,60 @@ pub(super) fn is_searchable(field: &Field) -> bool {
 }
 
 pub(super) fn parse_tie_breaker(options: &mut Options<'_, '_>, default: f32) -> Result<f32> {
-    let Some(value) = options.take_optional("tie_breaker") else { return Ok(default) };
-    let tie_breaker = Some(value.expect_float("tie_breaker")? as f32).filter(|number| (0.0..=1.0).contains(number));
+    let Some(value) = options.take_optional("tie_breaker") else {
+        return Ok(default);
+    };
+    let tie_breaker = Some(value.expect_float("tie_breaker")? as f32)
+        .filter(|number| (0.0..=1.0).contains(number));
     tie_breaker.ok_or_else(|| value.create_type_error("tie_breaker", "a number from 0 to 1"))
 }
 
 /// Evaluates a `minimum_should_match` such as `2`, `-1`, `75%` or `2<-25% 9<-3` for `clause_count` optional clauses.
-pub(super) fn parse_minimum_should_match(value: &JsonValue<'_>, clause_count: usize) -> Result<u32> {
+pub(super) fn parse_minimum_should_match(
+    value: &JsonValue<'_>,
+    clause_count: usize,
+) -> Result<u32> {
     let clause_count = clause_count as i64;
     let evaluate_rule = |rule: &str| {
         let count = match rule.strip_suffix('%') {
             Some(percent) => clause_count * i64::from(percent.parse::<i32>().ok()?) / 100,
             None => i64::from(rule.parse::<i32>().ok()?),
         };
-        Some(if rule.starts_with('-') { clause_count + count } else { count })
+        Some(if rule.starts_with('-') {
+            clause_count + count
+        } else {
+            count
+        })
     };
     let text = value.expect_text("minimum_should_match")?.trim();
     let count = if text.contains('<') {
         let rules = text.split('<').map(str::trim).collect::<Vec<_>>().join("<");
-        rules.split_whitespace().try_fold(clause_count, |count, conditional_rule| {
-            let (threshold, rule) = conditional_rule.split_once('<')?;
-            if clause_count > threshold.parse().ok()? { evaluate_rule(rule) } else { Some(count) }
-        })
+        rules
+            .split_whitespace()
+            .try_fold(clause_count, |count, conditional_rule| {
+                let (threshold, rule) = conditional_rule.split_once('<')?;
+                if clause_count > threshold.parse().ok()? {
+                    evaluate_rule(rule)
+                } else {
+                    Some(count)
+                }
+            })
     } else {
         evaluate_rule(text)
     };
-    let count = count.ok_or_else(|| value.create_type_error("minimum_should_match", "a count or a percentage"))?;
+    let count = count.ok_or_else(|| {
+        value.create_type_error("minimum_should_match", "a count or a percentage")
+    })?;
     Ok(count.clamp(0, clause_count + 1) as u32)
 }
 
 impl<'a> QueryParser<'a> {
     pub fn new(schema: &'a Schema) -> Self {
-        Self { schema, class: RequestClass::Filter, clause_count: 0 }
+        Self {
+            schema,
+            class: RequestClass::Filter,
+            clause_count: 0,
+        }
     }
 
     pub fn parse_query(&mut self, query: &JsonValue<'_>) -> Result<Query> {
@@ -190,20 +254,29 @@ impl<'a> QueryParser<'a> {
                 let mut options = Options::new(query_type, body)?;
                 let filter = Box::new(self.parse_query(options.take_required("filter")?)?);
                 let score = options.take_boost()?;
-                options.check_all_taken().map(|()| Query::ConstantScore { filter, score })
+                options
+                    .check_all_taken()
+                    .map(|()| Query::ConstantScore { filter, score })
             }
             "dis_max" => {
                 let mut options = Options::new(query_type, body)?;
                 let queries = self.parse_clauses(Some(options.take_required("queries")?))?;
                 let tie_breaker = parse_tie_breaker(&mut options, 0.0)?;
-                options.finish_query(Query::DisjunctionMax { queries, tie_breaker })
+                options.finish_query(Query::DisjunctionMax {
+                    queries,
+                    tie_breaker,
+                })
             }
             _ => Err(create_unsupported_error(query_type, "query")),
         }
     }
 
     fn parse_clauses(&mut self, clauses: Option<&JsonValue<'_>>) -> Result<Vec<Query>> {
-        clauses.map_or(&[][..], JsonValue::list_elements).iter().map(|clause| self.parse_query(clause)).collect()
+        clauses
+            .map_or(&[][..], JsonValue::list_elements)
+            .iter()
+            .map(|clause| self.parse_query(clause))
+            .collect()
     }
 
     fn parse_bool(&mut self, mut options: Options<'_, '_>) -> Result<Query> {
@@ -213,21 +286,30 @@ impl<'a> QueryParser<'a> {
         let must_not = self.parse_clauses(options.take_optional("must_not"))?;
         options.take_default("adjust_pure_negative", "true")?;
         let explicit_minimum = options.take_optional("minimum_should_match");
-        let explicit_minimum =
-            explicit_minimum.map_or(Ok(0), |value| parse_minimum_should_match(value, should.len()))?;
+        let explicit_minimum = explicit_minimum.map_or(Ok(0), |value| {
+            parse_minimum_should_match(value, should.len())
+        })?;
         let has_required_clause = !must.is_empty() || !filter.is_empty();
         let minimum_should_match = match (has_required_clause, should.is_empty()) {
             (true, _) => explicit_minimum,
             (false, false) => explicit_minimum.max(1),
             (false, true) => 0,
         };
-        options.finish_query(if !has_required_clause && should.is_empty() && must_not.is_empty() {
-            Query::MatchAll
-        } else if minimum_should_match as usize > should.len() {
-            Query::MatchNone
-        } else {
-            Query::Bool(BoolQuery { must, filter, should, must_not, minimum_should_match })
-        })
+        options.finish_query(
+            if !has_required_clause && should.is_empty() && must_not.is_empty() {
+                Query::MatchAll
+            } else if minimum_should_match as usize > should.len() {
+                Query::MatchNone
+            } else {
+                Query::Bool(BoolQuery {
+                    must,
+                    filter,
+                    should,
+                    must_not,
+                    minimum_should_match,
+                })
+            },
+        )
     }
 
     pub fn count_clauses(&mut self, added_count: usize) -> Result<()> {
@@ -243,7 +325,9 @@ impl<'a> QueryParser<'a> {
     pub fn find_searchable_field(&self, name: &str) -> Result<(FieldId, &'a Field)> {
         let (field_id, field) = find_field(self.schema, name)?;
         if !is_searchable(field) {
-            return Err(Error::invalid_request(format!("field [{name}] is not searchable: it is not indexed")));
+            return Err(Error::invalid_request(format!(
+                "field [{name}] is not searchable: it is not indexed"
+            )));
         }
         Ok((field_id, field))
     }

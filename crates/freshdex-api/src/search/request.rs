@@ -36,7 +36,10 @@ pub fn parse_search_body(schema: &Schema, body: &[u8]) -> Result<SearchRequest> 
 pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Result<Search> {
     let body = parse_optional_object(body)?;
     let mut search = Search::new();
-    for (key, value) in body.expect_object("request body")?.filter(|(_, value)| !matches!(value, JsonValue::Null)) {
+    for (key, value) in body
+        .expect_object("request body")?
+        .filter(|(_, value)| !matches!(value, JsonValue::Null))
+    {
         match key {
             "query" => search.set_query(schema, value)?,
             "sort" => search.request.sort = parse_sort(schema, value)?,
@@ -54,7 +57,9 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
         match key {
             "sort" => search.request.sort = parse_sort_parameter(schema, value.expect_text(key)?)?,
             "typed_keys" => search.format.has_typed_keys = parameters.get_flag(key)?,
-            "rest_total_hits_as_int" => search.format.is_total_integer = parameters.get_flag(key)?,
+            "rest_total_hits_as_int" => {
+                search.format.is_total_integer = parameters.get_flag(key)?
+            }
             _ if key.starts_with("_source") => {
                 apply_source_option(&mut search.request.source_filter, key, value, true)?
             }
@@ -70,12 +75,25 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
     }
     match body.find_member("search_after") {
         None | Some(JsonValue::Null) => {
-            if let [SortKey { target: SortTarget::Score, is_descending: true, .. }] = request.sort[..] {
+            if let [
+                SortKey {
+                    target: SortTarget::Score,
+                    is_descending: true,
+                    ..
+                },
+            ] = request.sort[..]
+            {
                 request.sort.clear();
             }
         }
-        Some(_) if request.offset > 0 => return Err(Error::invalid_request("[from] must be 0 with [search_after]")),
-        Some(values) => request.search_after = Some(parse_search_after(schema, &request.sort, values)?),
+        Some(_) if request.offset > 0 => {
+            return Err(Error::invalid_request(
+                "[from] must be 0 with [search_after]",
+            ));
+        }
+        Some(values) => {
+            request.search_after = Some(parse_search_after(schema, &request.sort, values)?)
+        }
     }
     if search.format.is_total_integer && request.count_limit > 0 {
         request.count_limit = u64::MAX;
@@ -101,7 +119,11 @@ pub fn parse_count_body(schema: &Schema, body: &[u8]) -> Result<Search> {
 
 fn parse_optional_object(body: &[u8]) -> Result<JsonValue<'_>> {
     let text = decode_text(body)?;
-    JsonValue::parse_text(if text.trim_ascii_start().is_empty() { "{}" } else { text })
+    JsonValue::parse_text(if text.trim_ascii_start().is_empty() {
+        "{}"
+    } else {
+        text
+    })
 }
 
 impl Search {
@@ -116,7 +138,12 @@ impl Search {
             source_filter: SourceFilter::default(),
             aggregations: Vec::new(),
         };
-        Self { request, format: ResponseFormat::default(), class: RequestClass::Filter, timeout: None }
+        Self {
+            request,
+            format: ResponseFormat::default(),
+            class: RequestClass::Filter,
+            timeout: None,
+        }
     }
 
     fn set_query(&mut self, schema: &Schema, query: &JsonValue<'_>) -> Result<()> {
@@ -134,12 +161,16 @@ impl Search {
             "track_total_hits" => {
                 self.request.count_limit = match value.get_scalar_text() {
                     Some("-1") => 0,
-                    Some(text) if text.starts_with(char::is_numeric) => value.expect_integer(key, 0..=u64::MAX)?,
+                    Some(text) if text.starts_with(char::is_numeric) => {
+                        value.expect_integer(key, 0..=u64::MAX)?
+                    }
                     _ => u64::from(value.expect_boolean(key)?) * u64::MAX,
                 };
             }
             "version" => self.format.shows_version = value.expect_boolean(key)?,
-            "seq_no_primary_term" => self.format.shows_sequence_number = value.expect_boolean(key)?,
+            "seq_no_primary_term" => {
+                self.format.shows_sequence_number = value.expect_boolean(key)?
+            }
             "timeout" if value.get_scalar_text() == Some("-1") => self.timeout = None,
             "timeout" => self.timeout = Some(parse_duration(key, value.expect_text(key)?)?),
             _ => return Ok(false),
@@ -158,17 +189,24 @@ pub fn apply_source_option(
     let parse_patterns = |value: &JsonValue<'_>| -> Result<Vec<String>> {
         let mut patterns = Vec::new();
         for element in value.list_elements() {
-            let parts = expect_pattern(element, key)?.split(|character| is_from_url && character == ',');
+            let parts =
+                expect_pattern(element, key)?.split(|character| is_from_url && character == ',');
             patterns.extend(parts.filter(|part| !part.is_empty()).map(str::to_owned));
             check_limit("patterns of [_source]", patterns.len(), MAX_PATTERN_COUNT)?;
         }
         Ok(patterns)
     };
     match (key, value) {
-        ("_source_includes" | "includes" | "include", _) => filter.includes = parse_patterns(value)?,
-        ("_source_excludes" | "excludes" | "exclude", _) => filter.excludes = parse_patterns(value)?,
+        ("_source_includes" | "includes" | "include", _) => {
+            filter.includes = parse_patterns(value)?
+        }
+        ("_source_excludes" | "excludes" | "exclude", _) => {
+            filter.excludes = parse_patterns(value)?
+        }
         ("_source", JsonValue::Object(members)) => {
-            members.iter().try_for_each(|(key, value)| apply_source_option(filter, key, value, false))?;
+            members
+                .iter()
+                .try_for_each(|(key, value)| apply_source_option(filter, key, value, false))?;
         }
         ("_source", _) => match value.get_scalar_text() {
             Some(flag @ ("true" | "false")) => filter.is_disabled = flag == "false",

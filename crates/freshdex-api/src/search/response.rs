@@ -25,7 +25,8 @@ pub struct ResponseFormat {
 impl ResponseFormat {
     /// Returns about the size of the hits of `response` as text.
     pub fn estimate_size(response: &SearchResponse) -> usize {
-        let estimate_hit = |hit: &Hit| 128 + hit.document.key.len() + hit.document.source_json.len();
+        let estimate_hit =
+            |hit: &Hit| 128 + hit.document.key.len() + hit.document.source_json.len();
         256 + response.hits.iter().map(estimate_hit).sum::<usize>()
     }
 
@@ -37,14 +38,24 @@ impl ResponseFormat {
         response: &SearchResponse,
         elapsed: Duration,
     ) {
-        output.push_raw(r#""took":"#).push_integer(elapsed.as_millis() as u64).push_raw(r#","timed_out":false,"#);
-        output.push_shards(definition.get_shard_count()).push_raw(r#","hits":{"#);
+        output
+            .push_raw(r#""took":"#)
+            .push_integer(elapsed.as_millis() as u64)
+            .push_raw(r#","timed_out":false,"#);
+        output
+            .push_shards(definition.get_shard_count())
+            .push_raw(r#","hits":{"#);
         match (self.count_limit, self.is_total_integer) {
             (0, false) => output.push_raw(""),
             (0, true) => output.push_raw(r#""total":-1,"#),
-            (_, true) => output.push_raw(r#""total":"#).push_integer(response.match_count).push_raw(","),
+            (_, true) => output
+                .push_raw(r#""total":"#)
+                .push_integer(response.match_count)
+                .push_raw(","),
             (limit, false) => {
-                output.push_raw(r#""total":{"value":"#).push_integer(response.match_count.min(limit));
+                output
+                    .push_raw(r#""total":{"value":"#)
+                    .push_integer(response.match_count.min(limit));
                 output.push_raw(if response.match_count > limit {
                     r#","relation":"gte"},"#
                 } else {
@@ -52,7 +63,10 @@ impl ResponseFormat {
                 })
             }
         };
-        output.push_raw(r#""max_score":"#).push_f32(response.max_score).push_raw(r#","hits":["#);
+        output
+            .push_raw(r#""max_score":"#)
+            .push_f32(response.max_score)
+            .push_raw(r#","hits":["#);
         for hit in &response.hits {
             self.write_hit(output.push_separator(), definition, hit);
         }
@@ -74,14 +88,18 @@ impl ResponseFormat {
         let document = &hit.document;
         output.push_identity(&definition.name, &document.key);
         if self.shows_version {
-            output.push_raw(r#","_version":"#).push_integer(document.document_version);
+            output
+                .push_raw(r#","_version":"#)
+                .push_integer(document.document_version);
         }
         if self.shows_sequence_number {
             output.push_sequence_number(document.sequence_number);
         }
         output.push_raw(r#","_score":"#).push_f32(hit.score);
         if !document.source_json.is_empty() {
-            output.push_raw(r#","_source":"#).push_raw(&document.source_json);
+            output
+                .push_raw(r#","_source":"#)
+                .push_raw(&document.source_json);
         }
         if !self.sort.is_empty() {
             output.push_raw(r#","sort":["#);

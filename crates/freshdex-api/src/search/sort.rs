@@ -45,10 +45,15 @@ pub(super) fn parse_sort(schema: &Schema, sort: &JsonValue<'_>) -> Result<Vec<So
 /// Parses the `sort` of a URL, such as `price:asc,_id`.
 pub(super) fn parse_sort_parameter(schema: &Schema, text: &str) -> Result<Vec<SortKey>> {
     let to_element = |key| match str::rsplit_once(key, ':') {
-        Some((name, order)) => JsonValue::Object(vec![(name.into(), JsonValue::String(order.into()))]),
+        Some((name, order)) => {
+            JsonValue::Object(vec![(name.into(), JsonValue::String(order.into()))])
+        }
         None => JsonValue::String(key.into()),
     };
-    parse_sort(schema, &JsonValue::Array(text.split(',').map(to_element).collect()))
+    parse_sort(
+        schema,
+        &JsonValue::Array(text.split(',').map(to_element).collect()),
+    )
 }
 
 fn parse_sort_key(schema: &Schema, name: &str, body: Option<&JsonValue<'_>>) -> Result<SortKey> {
@@ -57,15 +62,31 @@ fn parse_sort_key(schema: &Schema, name: &str, body: Option<&JsonValue<'_>>) -> 
         "_id" | "_doc" => SortTarget::Key,
         _ => SortTarget::Field(find_column(schema, name)?.0),
     };
-    let mut key = SortKey { target, is_descending: target == SortTarget::Score, is_missing_first: false };
+    let mut key = SortKey {
+        target,
+        is_descending: target == SortTarget::Score,
+        is_missing_first: false,
+    };
     let Some(body @ JsonValue::Object(_)) = body else {
         key.is_descending = body.map_or(Ok(key.is_descending), parse_is_descending)?;
         return Ok(key);
     };
     let mut options = Options::new("sort", body)?;
-    key.is_descending = options.take_optional("order").map_or(Ok(key.is_descending), parse_is_descending)?;
-    key.is_missing_first = options.take_optional("missing").and_then(JsonValue::get_scalar_text) == Some("_first");
-    options.take_default("missing", if key.is_missing_first { "_first" } else { "_last" })?;
+    key.is_descending = options
+        .take_optional("order")
+        .map_or(Ok(key.is_descending), parse_is_descending)?;
+    key.is_missing_first = options
+        .take_optional("missing")
+        .and_then(JsonValue::get_scalar_text)
+        == Some("_first");
+    options.take_default(
+        "missing",
+        if key.is_missing_first {
+            "_first"
+        } else {
+            "_last"
+        },
+    )?;
     options.take_default("mode", if key.is_descending { "max" } else { "min" })?;
     options.take_hints(&["unmapped_type"]);
     options.check_all_taken().map(|()| key)
@@ -84,24 +105,46 @@ fn get_missing_text(kind: FieldKind, key: SortKey) -> &'static str {
     let (lowest, highest) = match kind {
         FieldKind::Integer | FieldKind::Boolean => ("-2147483648", "2147483647"),
         FieldKind::Long | FieldKind::Date => ("-9223372036854775808", "9223372036854775807"),
-        FieldKind::Float | FieldKind::Double | FieldKind::ScaledFloat { .. } => (r#""-Infinity""#, r#""Infinity""#),
-        FieldKind::Keyword { .. } | FieldKind::Text { .. } | FieldKind::Vector { .. } => ("null", "null"),
+        FieldKind::Float | FieldKind::Double | FieldKind::ScaledFloat { .. } => {
+            (r#""-Infinity""#, r#""Infinity""#)
+        }
+        FieldKind::Keyword { .. } | FieldKind::Text { .. } | FieldKind::Vector { .. } => {
+            ("null", "null")
+        }
     };
-    if key.is_descending == key.is_missing_first { highest } else { lowest }
+    if key.is_descending == key.is_missing_first {
+        highest
+    } else {
+        lowest
+    }
 }
 
-pub(super) fn parse_search_after(schema: &Schema, keys: &[SortKey], values: &JsonValue<'_>) -> Result<Vec<SortValue>> {
+pub(super) fn parse_search_after(
+    schema: &Schema,
+    keys: &[SortKey],
+    values: &JsonValue<'_>,
+) -> Result<Vec<SortValue>> {
     let elements = values.expect_array("search_after")?;
     if elements.len() != keys.len() || keys.is_empty() {
-        let expected = format!("one value for each of the {} keys of a non-empty [sort]", keys.len());
+        let expected = format!(
+            "one value for each of the {} keys of a non-empty [sort]",
+            keys.len()
+        );
         return Err(values.create_type_error("search_after", &expected));
     }
-    keys.iter().zip(elements).map(|(key, value)| parse_sort_value(schema, *key, value)).collect()
+    keys.iter()
+        .zip(elements)
+        .map(|(key, value)| parse_sort_value(schema, *key, value))
+        .collect()
 }
 
 fn parse_sort_value(schema: &Schema, key: SortKey, value: &JsonValue<'_>) -> Result<SortValue> {
     let field = match key.target {
-        SortTarget::Key => return Ok(Some(Scalar::String(value.expect_text("search_after")?.to_owned()))),
+        SortTarget::Key => {
+            return Ok(Some(Scalar::String(
+                value.expect_text("search_after")?.to_owned(),
+            )));
+        }
         SortTarget::Score => {
             let score = (value.expect_float("search_after")? as f32).clamp(f32::MIN, f32::MAX);
             return Ok(Some(Scalar::Float(score.into())));
@@ -132,7 +175,12 @@ fn parse_sort_value(schema: &Schema, key: SortKey, value: &JsonValue<'_>) -> Res
     }))
 }
 
-pub(super) fn write_sort_value(output: &mut JsonBuffer, schema: &Schema, key: SortKey, value: &SortValue) {
+pub(super) fn write_sort_value(
+    output: &mut JsonBuffer,
+    schema: &Schema,
+    key: SortKey,
+    value: &SortValue,
+) {
     let kind = match key.target {
         SortTarget::Score => FieldKind::Float,
         SortTarget::Key => FieldKind::Keyword { ignore_above: None },
@@ -146,7 +194,11 @@ pub(super) fn write_sort_value(output: &mut JsonBuffer, schema: &Schema, key: So
 }
 
 /// Appends an indexed value of a field of type `kind`, in the user's units.
-pub(super) fn write_scalar<'o>(output: &'o mut JsonBuffer, kind: FieldKind, scalar: &Scalar) -> &'o mut JsonBuffer {
+pub(super) fn write_scalar<'o>(
+    output: &'o mut JsonBuffer,
+    kind: FieldKind,
+    scalar: &Scalar,
+) -> &'o mut JsonBuffer {
     match (scalar, kind) {
         (Scalar::Integer(scaled), FieldKind::ScaledFloat { scaling_factor }) => {
             output.push_f64(*scaled as f64 / scaling_factor)

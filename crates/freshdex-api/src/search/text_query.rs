@@ -8,8 +8,8 @@ use freshdex_core::schema::FieldKind;
 use freshdex_core::source_filter::matches_wildcard;
 
 use super::query::{
-    Options, QueryParser, apply_boost, expect_pattern, expect_single_member, is_searchable, parse_boost,
-    parse_minimum_should_match, parse_tie_breaker,
+    Options, QueryParser, apply_boost, expect_pattern, expect_single_member, is_searchable,
+    parse_boost, parse_minimum_should_match, parse_tie_breaker,
 };
 use crate::limits::MAX_CLAUSE_COUNT;
 use crate::metrics::RequestClass;
@@ -27,7 +27,11 @@ struct MatchOptions<'v, 'a> {
 }
 
 impl<'v, 'a> MatchOptions<'v, 'a> {
-    fn take_from(options: &mut Options<'v, 'a>, text: &'v JsonValue<'a>, is_phrase: bool) -> Result<Self> {
+    fn take_from(
+        options: &mut Options<'v, 'a>,
+        text: &'v JsonValue<'a>,
+        is_phrase: bool,
+    ) -> Result<Self> {
         text.expect_text("query")?;
         options.take_default("slop", "0")?;
         options.take_default("fuzziness", "0")?;
@@ -38,7 +42,9 @@ impl<'v, 'a> MatchOptions<'v, 'a> {
             "fuzzy_transpositions",
             "auto_generate_synonyms_phrase_query",
         ]);
-        let mut take_choice = |key, default: &str, alternative: &str| match options.take_optional(key) {
+        let mut take_choice = |key, default: &str, alternative: &str| match options
+            .take_optional(key)
+        {
             Some(value) if value.expect_text(key)?.eq_ignore_ascii_case(alternative) => Ok(true),
             Some(value) if !value.expect_text(key)?.eq_ignore_ascii_case(default) => {
                 Err(value.create_type_error(key, &format!("{default} or {alternative}")))
@@ -61,23 +67,36 @@ impl QueryParser<'_> {
     pub(super) fn parse_match(&mut self, query_type: &str, body: &JsonValue<'_>) -> Result<Query> {
         let (name, body) = expect_single_member(body, query_type)?;
         let (mut options, text) = Options::with_main_value(query_type, "query", body)?;
-        let match_options = MatchOptions::take_from(&mut options, text, query_type == "match_phrase")?;
+        let match_options =
+            MatchOptions::take_from(&mut options, text, query_type == "match_phrase")?;
         options.finish_query(self.create_match_query(name, &match_options)?)
     }
 
     pub(super) fn parse_multi_match(&mut self, mut options: Options<'_, '_>) -> Result<Query> {
-        let (is_phrase, default_tie_breaker) =
-            match options.take_optional("type").map(|value| value.expect_text("type")).transpose()? {
-                None | Some("best_fields") => (false, 0.0),
-                Some("most_fields") => (false, 1.0),
-                Some("phrase") => (true, 0.0),
-                Some(other) => return Err(create_unsupported_error(&format!("type: {other}"), "multi_match")),
-            };
+        let (is_phrase, default_tie_breaker) = match options
+            .take_optional("type")
+            .map(|value| value.expect_text("type"))
+            .transpose()?
+        {
+            None | Some("best_fields") => (false, 0.0),
+            Some("most_fields") => (false, 1.0),
+            Some("phrase") => (true, 0.0),
+            Some(other) => {
+                return Err(create_unsupported_error(
+                    &format!("type: {other}"),
+                    "multi_match",
+                ));
+            }
+        };
         let text = options.take_required("query")?;
         let mut match_options = MatchOptions::take_from(&mut options, text, is_phrase)?;
         let all_fields = [JsonValue::String("*".into())];
-        let patterns = options.take_optional("fields").map(JsonValue::list_elements);
-        let patterns = patterns.filter(|patterns| !patterns.is_empty()).unwrap_or(&all_fields);
+        let patterns = options
+            .take_optional("fields")
+            .map(JsonValue::list_elements);
+        let patterns = patterns
+            .filter(|patterns| !patterns.is_empty())
+            .unwrap_or(&all_fields);
         self.count_clauses(patterns.len())?;
         let mut factors_by_name = Vec::<(&str, f32)>::new();
         for pattern in patterns {
@@ -87,14 +106,22 @@ impl QueryParser<'_> {
                 None => (pattern, 1.0),
             };
             match_options.is_lenient |= pattern == "*";
-            let mut add_field = |name| match factors_by_name.iter_mut().find(|(existing, _)| *existing == name) {
+            let mut add_field = |name| match factors_by_name
+                .iter_mut()
+                .find(|(existing, _)| *existing == name)
+            {
                 Some((_, existing_factor)) => *existing_factor *= factor,
                 None => factors_by_name.push((name, factor)),
             };
             if pattern.contains('*') {
-                let fields = self.schema.fields.iter().filter(|field| matches_wildcard(pattern, &field.name));
-                let fields =
-                    fields.filter(|field| is_searchable(field) && !matches!(field.kind, FieldKind::Vector { .. }));
+                let fields = self
+                    .schema
+                    .fields
+                    .iter()
+                    .filter(|field| matches_wildcard(pattern, &field.name));
+                let fields = fields.filter(|field| {
+                    is_searchable(field) && !matches!(field.kind, FieldKind::Vector { .. })
+                });
                 fields.for_each(|field| add_field(&field.name));
             } else {
                 add_field(pattern);
@@ -111,7 +138,10 @@ impl QueryParser<'_> {
         let tie_breaker = parse_tie_breaker(&mut options, default_tie_breaker)?;
         options.finish_query(match queries.len() {
             0 | 1 => queries.pop().unwrap_or(Query::MatchNone),
-            _ => Query::DisjunctionMax { queries, tie_breaker },
+            _ => Query::DisjunctionMax {
+                queries,
+                tie_breaker,
+            },
         })
     }
 
@@ -122,23 +152,37 @@ impl QueryParser<'_> {
         let (field_id, field) = self.find_searchable_field(name)?;
         let FieldKind::Text { analyzer } = field.kind else {
             let query = self.create_term_query(name, options.text);
-            return if options.is_lenient { query.or(Ok(Query::MatchNone)) } else { query };
+            return if options.is_lenient {
+                query.or(Ok(Query::MatchNone))
+            } else {
+                query
+            };
         };
         self.raise_class(RequestClass::Keyword);
         let mut tokens = Vec::new();
-        freshdex_text::analyze(analyzer, options.text.expect_text("query")?, |position, token| {
-            if tokens.len() <= MAX_CLAUSE_COUNT {
-                tokens.push((position, token.to_owned()));
-            }
-        });
+        freshdex_text::analyze(
+            analyzer,
+            options.text.expect_text("query")?,
+            |position, token| {
+                if tokens.len() <= MAX_CLAUSE_COUNT {
+                    tokens.push((position, token.to_owned()));
+                }
+            },
+        );
         self.count_clauses(tokens.len())?;
         let minimum_match_count = match (tokens.first(), options.minimum_should_match) {
             (None, _) => {
-                return Ok(if options.matches_all_without_tokens { Query::MatchAll } else { Query::MatchNone });
+                return Ok(if options.matches_all_without_tokens {
+                    Query::MatchAll
+                } else {
+                    Query::MatchNone
+                });
             }
             _ if tokens.len() == 1 => 1,
             (Some(&(first_position, _)), _) if options.is_phrase => {
-                tokens.iter_mut().for_each(|(position, _)| *position -= first_position);
+                tokens
+                    .iter_mut()
+                    .for_each(|(position, _)| *position -= first_position);
                 return Ok(Query::Phrase { field_id, tokens });
             }
             _ if options.requires_all_tokens => tokens.len() as u32,
@@ -148,6 +192,10 @@ impl QueryParser<'_> {
         if minimum_match_count as usize > tokens.len() {
             return Ok(Query::MatchNone);
         }
-        Ok(Query::Match { field_id, tokens: tokens.into_iter().map(|(_, token)| token).collect(), minimum_match_count })
+        Ok(Query::Match {
+            field_id,
+            tokens: tokens.into_iter().map(|(_, token)| token).collect(),
+            minimum_match_count,
+        })
     }
 }

@@ -14,8 +14,12 @@ fn parse_vector(field: &Field, parameter: &str, value: &JsonValue<'_>) -> Result
     let components = value.expect_array(parameter)?;
     let mut vector = Vec::with_capacity(components.len());
     for component in components {
-        let float = component.get_scalar_text().and_then(|text| text.parse().ok());
-        vector.push(float.ok_or_else(|| component.create_type_error(parameter, "an array of numbers"))?);
+        let float = component
+            .get_scalar_text()
+            .and_then(|text| text.parse().ok());
+        vector.push(
+            float.ok_or_else(|| component.create_type_error(parameter, "an array of numbers"))?,
+        );
     }
     validate_vector(field, vector.iter().copied())?;
     Ok(vector)
@@ -29,10 +33,19 @@ impl QueryParser<'_> {
         let mut options = Options::new("knn", body)?;
         options.take_hints(&["method_parameters", "rescore"]);
         let vector = parse_vector(field, "vector", options.take_required("vector")?)?;
-        let neighbor_count = options.take_required("k")?.expect_integer("k", 1..=MAX_RESULT_WINDOW)?;
-        let filter =
-            options.take_optional("filter").map(|filter| self.parse_query(filter).map(Box::new)).transpose()?;
-        options.finish_query(Query::Knn { field_id, vector, neighbor_count, filter })
+        let neighbor_count = options
+            .take_required("k")?
+            .expect_integer("k", 1..=MAX_RESULT_WINDOW)?;
+        let filter = options
+            .take_optional("filter")
+            .map(|filter| self.parse_query(filter).map(Box::new))
+            .transpose()?;
+        options.finish_query(Query::Knn {
+            field_id,
+            vector,
+            neighbor_count,
+            filter,
+        })
     }
 
     pub(super) fn parse_script_score(&mut self, mut options: Options<'_, '_>) -> Result<Query> {
@@ -44,15 +57,30 @@ impl QueryParser<'_> {
         script.take_required("source")?;
         let mut parameters = Options::new("params", script.take_required("params")?)?;
         script.check_all_taken()?;
-        let (field_id, field) = find_field(self.schema, parameters.take_required("field")?.expect_text("field")?)?;
+        let (field_id, field) = find_field(
+            self.schema,
+            parameters.take_required("field")?.expect_text("field")?,
+        )?;
         let space = parse_vector_space(parameters.take_required("space_type")?)?;
         // The script's space, not the mapping's, decides whether a zero vector is valid.
         let mut field = field.clone();
-        if let FieldKind::Vector { space: field_space, .. } = &mut field.kind {
+        if let FieldKind::Vector {
+            space: field_space, ..
+        } = &mut field.kind
+        {
             *field_space = space;
         }
-        let vector = parse_vector(&field, "query_value", parameters.take_required("query_value")?)?;
+        let vector = parse_vector(
+            &field,
+            "query_value",
+            parameters.take_required("query_value")?,
+        )?;
         parameters.check_all_taken()?;
-        options.finish_query(Query::ExactVector { field_id, vector, space, filter })
+        options.finish_query(Query::ExactVector {
+            field_id,
+            vector,
+            space,
+            filter,
+        })
     }
 }

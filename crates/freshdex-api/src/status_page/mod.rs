@@ -16,11 +16,18 @@ pub struct Asset {
 /// Finds an asset by its path segments below `/_freshdex/`.
 pub fn find_asset(segments: &[&str]) -> Option<&'static Asset> {
     match segments {
-        [] => Some(&Asset { content_type: "text/html; charset=utf-8", content: include_str!("index.html") }),
-        ["page.js"] => {
-            Some(&Asset { content_type: "text/javascript; charset=utf-8", content: include_str!("page.js") })
-        }
-        ["page.css"] => Some(&Asset { content_type: "text/css; charset=utf-8", content: include_str!("page.css") }),
+        [] => Some(&Asset {
+            content_type: "text/html; charset=utf-8",
+            content: include_str!("index.html"),
+        }),
+        ["page.js"] => Some(&Asset {
+            content_type: "text/javascript; charset=utf-8",
+            content: include_str!("page.js"),
+        }),
+        ["page.css"] => Some(&Asset {
+            content_type: "text/css; charset=utf-8",
+            content: include_str!("page.css"),
+        }),
         _ => None,
     }
 }
@@ -29,11 +36,16 @@ impl Asset {
     pub fn to_response(&self) -> Response {
         let mut response = create_response(StatusCode::OK, self.content_type, self.content);
         let headers = [
-            ("content-security-policy", "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'"),
+            (
+                "content-security-policy",
+                "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'",
+            ),
             ("x-content-type-options", "nosniff"),
             ("cache-control", "no-cache"),
         ];
-        response.extra_headers.extend(headers.map(|(name, value)| (name, value.into())));
+        response
+            .extra_headers
+            .extend(headers.map(|(name, value)| (name, value.into())));
         response
     }
 }

@@ -42,8 +42,14 @@ pub struct ActionMetadata<'a> {
 
 impl<'a> ActionMetadata<'a> {
     /// The URL parameters that [`Self::set_parameter`] handles.
-    pub const PARAMETERS: [&'static str; 6] =
-        ["if_seq_no", "if_primary_term", "version", "version_type", "op_type", "retry_on_conflict"];
+    pub const PARAMETERS: [&'static str; 6] = [
+        "if_seq_no",
+        "if_primary_term",
+        "version",
+        "version_type",
+        "op_type",
+        "retry_on_conflict",
+    ];
 
     #[inline]
     pub fn new(action: Action, key: Option<Cow<'a, str>>) -> Self {
@@ -76,33 +82,51 @@ impl<'a> ActionMetadata<'a> {
             };
             reader.read_object(|reader, name| match name.as_ref() {
                 "_id" => read_name(reader, "_id").map(|key| metadata.key = key),
-                "_index" => read_name(reader, "_index").map(|index_name| metadata.index_name = index_name),
+                "_index" => {
+                    read_name(reader, "_index").map(|index_name| metadata.index_name = index_name)
+                }
                 _ => metadata.set_parameter(&name, &JsonValue::read_value(reader)?),
             })
         })?;
         reader.expect_end()?;
-        if action_count == 1 { Ok(metadata) } else { Err(create_action_error(line)) }
+        if action_count == 1 {
+            Ok(metadata)
+        } else {
+            Err(create_action_error(line))
+        }
     }
 
     /// Sets a parameter other than the index name and the key.
     pub fn set_parameter(&mut self, name: &str, value: &JsonValue<'_>) -> Result<()> {
         match name {
             _ if *value == JsonValue::Null => {}
-            "if_seq_no" => self.if_sequence_number = Some(value.expect_integer(name, 0..=MAX_VERSION)?),
-            "if_primary_term" => self.if_primary_term = Some(value.expect_integer(name, 1..=MAX_VERSION)?),
+            "if_seq_no" => {
+                self.if_sequence_number = Some(value.expect_integer(name, 0..=MAX_VERSION)?)
+            }
+            "if_primary_term" => {
+                self.if_primary_term = Some(value.expect_integer(name, 1..=MAX_VERSION)?)
+            }
             "version" => self.version = Some(value.expect_integer(name, 0..=MAX_VERSION)?),
             "version_type" => {
                 self.create_version_condition = match value.expect_text(name)? {
                     "internal" => None,
                     "external" | "external_gt" => Some(Condition::External),
                     "external_gte" => Some(Condition::ExternalOrEqual),
-                    _ => return Err(value.create_type_error(name, "internal, external or external_gte")),
+                    _ => {
+                        return Err(
+                            value.create_type_error(name, "internal, external or external_gte")
+                        );
+                    }
                 }
             }
             "op_type" => match (self.action, value.expect_text(name)?) {
                 (Action::Index | Action::Create, "create") => self.action = Action::Create,
                 (Action::Index, "index") => {}
-                _ => return Err(value.create_type_error(name, "create, or index for an index action")),
+                _ => {
+                    return Err(
+                        value.create_type_error(name, "create, or index for an index action")
+                    );
+                }
             },
             // A patch is merged at apply, so it never conflicts with a concurrent one.
             "retry_on_conflict" => drop(value.expect_integer(name, 0..=u32::MAX)?),
@@ -115,20 +139,28 @@ impl<'a> ActionMetadata<'a> {
     /// Validates the combination of parameters and returns the precondition.
     #[inline]
     pub fn get_condition(&self) -> Result<Condition, ApiError> {
-        let condition =
-            match (self.if_sequence_number, self.if_primary_term, self.version, self.create_version_condition) {
-                (None, None, None, None) => return Ok(Condition::None),
-                _ if self.action == Action::Create || self.key.is_none() => {
-                    Err("[if_seq_no] and [version] need an [_id], and are not supported by [create]")
-                }
-                (Some(sequence_number), Some(1), None, None) => Ok(Condition::IfSequenceNumber(sequence_number)),
-                // The primary term is always 1, so any other one conflicts.
-                (Some(_), Some(_), None, None) => Ok(Condition::IfSequenceNumber(u64::MAX)),
-                (None, None, Some(version), Some(create_condition)) => Ok(create_condition(version)),
-                (None, None, _, _) => Err("[version] and an external [version_type] must be set together"),
-                (_, _, None, None) => Err("[if_seq_no] and [if_primary_term] must be set together"),
-                _ => Err("[if_seq_no] cannot be combined with [version]"),
-            };
+        let condition = match (
+            self.if_sequence_number,
+            self.if_primary_term,
+            self.version,
+            self.create_version_condition,
+        ) {
+            (None, None, None, None) => return Ok(Condition::None),
+            _ if self.action == Action::Create || self.key.is_none() => {
+                Err("[if_seq_no] and [version] need an [_id], and are not supported by [create]")
+            }
+            (Some(sequence_number), Some(1), None, None) => {
+                Ok(Condition::IfSequenceNumber(sequence_number))
+            }
+            // The primary term is always 1, so any other one conflicts.
+            (Some(_), Some(_), None, None) => Ok(Condition::IfSequenceNumber(u64::MAX)),
+            (None, None, Some(version), Some(create_condition)) => Ok(create_condition(version)),
+            (None, None, _, _) => {
+                Err("[version] and an external [version_type] must be set together")
+            }
+            (_, _, None, None) => Err("[if_seq_no] and [if_primary_term] must be set together"),
+            _ => Err("[if_seq_no] cannot be combined with [version]"),
+        };
         condition.map_err(ApiError::failed_validation)
     }
 }
@@ -148,5 +180,7 @@ fn read_name<'a>(reader: &mut JsonReader<'a>, parameter: &str) -> Result<Option<
 
 #[cold]
 fn create_action_error(found: &str) -> Error {
-    Error::invalid_request(format!("expected exactly one of [create, delete, index, update], found [{found:.100}]"))
+    Error::invalid_request(format!(
+        "expected exactly one of [create, delete, index, update], found [{found:.100}]"
+    ))
 }

@@ -9,7 +9,9 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshdex_core::document::{check_document_size, read_document};
 use freshdex_core::json::{JsonError, JsonReader, JsonValue};
 use freshdex_core::mapping::create_unsupported_error;
-use freshdex_core::operation::{Condition, MembersEncoder, OperationKind, encode_operation, set_operation_kind};
+use freshdex_core::operation::{
+    Condition, MembersEncoder, OperationKind, encode_operation, set_operation_kind,
+};
 use freshdex_core::service::ShardOperations;
 use freshdex_core::value::STRICT_ERROR_PREFIX;
 use freshdex_core::{Error, IndexDefinition, Schema, ShardId};
@@ -65,7 +67,11 @@ impl From<Error> for SourceError {
 
 impl Batch {
     /// Creates an empty batch with space for about `item_count` items of `body_bytes` in total.
-    pub(crate) fn new(definition: Arc<IndexDefinition>, body_bytes: usize, item_count: usize) -> Self {
+    pub(crate) fn new(
+        definition: Arc<IndexDefinition>,
+        body_bytes: usize,
+        item_count: usize,
+    ) -> Self {
         let shard_count = definition.get_shard_count() as usize;
         Self {
             definition,
@@ -83,20 +89,29 @@ impl Batch {
 
     /// Adds an item. `source` is the document or the update body; a delete ignores it.
     #[inline]
-    pub(crate) fn push_item(&mut self, metadata: &ActionMetadata<'_>, source: &str) -> Result<(), ApiError> {
+    pub(crate) fn push_item(
+        &mut self,
+        metadata: &ActionMetadata<'_>,
+        source: &str,
+    ) -> Result<(), ApiError> {
         check_limit("bulk items", self.items.len() + 1, MAX_BULK_ITEM_COUNT)?;
         let condition = metadata.get_condition()?;
         let key_start = self.keys.len();
         match (&metadata.key, metadata.action) {
             (Some(key), _) if key.len() > MAX_KEY_BYTES => {
-                let reason = format!("[_id] of {} bytes exceeds the limit of {MAX_KEY_BYTES} bytes", key.len());
+                let reason = format!(
+                    "[_id] of {} bytes exceeds the limit of {MAX_KEY_BYTES} bytes",
+                    key.len()
+                );
                 return Err(ApiError::failed_validation(reason));
             }
             (Some(key), _) => self.keys.push_str(key),
             (None, Action::Index | Action::Create) => {
                 URL_SAFE_NO_PAD.encode_string(rand::random::<[u8; 15]>(), &mut self.keys);
             }
-            (None, Action::Update | Action::Delete) => return Err(ApiError::failed_validation("[_id] is missing")),
+            (None, Action::Update | Action::Delete) => {
+                return Err(ApiError::failed_validation("[_id] is missing"));
+            }
         }
         let key = &self.keys[key_start..];
         let shard_id = self.definition.route_key(key);
@@ -105,16 +120,30 @@ impl Batch {
             buffer.encoded.reserve_exact(self.buffer_capacity_bytes);
         }
         let error = if key.is_empty() {
-            Some(Box::new(ApiError::illegal_argument("[_id] must not be empty")))
+            Some(Box::new(ApiError::illegal_argument(
+                "[_id] must not be empty",
+            )))
         } else {
-            match encode_item(&mut buffer.encoded, &self.definition.schema, metadata.action, condition, key, source) {
+            match encode_item(
+                &mut buffer.encoded,
+                &self.definition.schema,
+                metadata.action,
+                condition,
+                key,
+                source,
+            ) {
                 Ok(()) => None,
                 Err(SourceError::Item(error)) => Some(Box::new(create_mapping_error(error))),
                 Err(SourceError::Request(error)) => return Err(error),
             }
         };
         buffer.operation_count += u32::from(error.is_none());
-        self.items.push(Item { action: metadata.action, key_end: self.keys.len() as u32, shard_id, error });
+        self.items.push(Item {
+            action: metadata.action,
+            key_end: self.keys.len() as u32,
+            shard_id,
+            error,
+        });
         Ok(())
     }
 
@@ -122,10 +151,21 @@ impl Batch {
     pub fn take_operations(&mut self) -> Vec<ShardOperations> {
         let mut shards = Vec::with_capacity(self.buffers.len().min(self.items.len()));
         self.shard_positions.reserve_exact(self.buffers.len());
-        for (shard_id, ShardBuffer { operation_count, encoded }) in (0..).zip(std::mem::take(&mut self.buffers)) {
+        for (
+            shard_id,
+            ShardBuffer {
+                operation_count,
+                encoded,
+            },
+        ) in (0..).zip(std::mem::take(&mut self.buffers))
+        {
             self.shard_positions.push(shards.len() as u32);
             if operation_count > 0 {
-                shards.push(ShardOperations { shard_id, operation_count, encoded: encoded.into() });
+                shards.push(ShardOperations {
+                    shard_id,
+                    operation_count,
+                    encoded: encoded.into(),
+                });
             }
         }
         shards
@@ -156,7 +196,9 @@ fn encode_item(
                 .and_then(|()| Ok(reader.expect_end()?))
                 .map_err(SourceError::Item)
         }
-        Action::Update => encode_update(schema, source, condition, encoder).map(|update_kind| kind = update_kind),
+        Action::Update => {
+            encode_update(schema, source, condition, encoder).map(|update_kind| kind = update_kind)
+        }
     })?;
     set_operation_kind(output, operation_offset, kind);
     Ok(())
@@ -172,8 +214,9 @@ fn encode_update(
 ) -> Result<OperationKind, SourceError> {
     check_document_size(source).map_err(SourceError::Item)?;
     // As in OpenSearch, a syntax error in an update body fails the request, and a value error fails the item.
-    let classify_error =
-        |error| JsonValue::parse_text(source).map_or_else(SourceError::from, |_| SourceError::Item(error));
+    let classify_error = |error| {
+        JsonValue::parse_text(source).map_or_else(SourceError::from, |_| SourceError::Item(error))
+    };
     let mut reader = JsonReader::new(source);
     let (mut has_patch, mut is_patch_upserted, mut upsert_reader) = (false, false, None);
     reader.read_object::<SourceError>(|reader, name| {
@@ -189,27 +232,46 @@ fn encode_update(
             "detect_noop" => drop(value.expect_boolean(&name)?),
             "_source" if value == JsonValue::Boolean(false) => {}
             "doc" => return Err(Error::invalid_request("duplicate field [doc]").into()),
-            _ => return Err(create_unsupported_error(&name, "update body, which needs [doc]").into()),
+            _ => {
+                return Err(
+                    create_unsupported_error(&name, "update body, which needs [doc]").into(),
+                );
+            }
         }
         Ok(())
     })?;
     reader.expect_end()?;
     let is_upsert = is_patch_upserted || upsert_reader.is_some();
     if !has_patch {
-        return Err(SourceError::Request(ApiError::failed_validation("[doc] is missing in the update body")));
+        return Err(SourceError::Request(ApiError::failed_validation(
+            "[doc] is missing in the update body",
+        )));
     }
     if is_upsert && matches!(condition, Condition::IfSequenceNumber(_)) {
-        return Err(SourceError::Request(ApiError::failed_validation("[if_seq_no] cannot be combined with an upsert")));
+        return Err(SourceError::Request(ApiError::failed_validation(
+            "[if_seq_no] cannot be combined with an upsert",
+        )));
     }
     if let Some(mut reader) = upsert_reader.filter(|_| !is_patch_upserted) {
         encoder.start_upsert_document();
         read_document(schema, &mut reader, encoder).map_err(SourceError::Item)?;
     }
-    Ok(if is_upsert { OperationKind::Upsert } else { OperationKind::Update })
+    Ok(if is_upsert {
+        OperationKind::Upsert
+    } else {
+        OperationKind::Update
+    })
 }
 
 #[cold]
 fn create_mapping_error(error: Error) -> ApiError {
     let is_strict = error.message.starts_with(STRICT_ERROR_PREFIX);
-    ApiError::with_type(if is_strict { "strict_dynamic_mapping_exception" } else { "mapper_parsing_exception" }, error)
+    ApiError::with_type(
+        if is_strict {
+            "strict_dynamic_mapping_exception"
+        } else {
+            "mapper_parsing_exception"
+        },
+        error,
+    )
 }

@@ -13,8 +13,17 @@ use crate::error::ApiError;
 use crate::filter_path::FilterPath;
 use crate::response::{JsonBuffer, Response};
 
-const SUCCESS_MEMBERS: [&str; 9] =
-    ["_index", "_id", "_version", "result", "forced_refresh", "_shards", "_seq_no", "_primary_term", "status"];
+const SUCCESS_MEMBERS: [&str; 9] = [
+    "_index",
+    "_id",
+    "_version",
+    "result",
+    "forced_refresh",
+    "_shards",
+    "_seq_no",
+    "_primary_term",
+    "status",
+];
 
 /// The options of a write response.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,10 +39,15 @@ impl ResponseFormat {
         let omits_successes = Action::ALL.map(|action| {
             let name = action.get_name();
             filter_path.is_some_and(|filter| {
-                !SUCCESS_MEMBERS.iter().any(|member| filter.can_keep_path(&["items", name, member]))
+                !SUCCESS_MEMBERS
+                    .iter()
+                    .any(|member| filter.can_keep_path(&["items", name, member]))
             })
         });
-        Self { is_refresh_forced, omits_successes }
+        Self {
+            is_refresh_forced,
+            omits_successes,
+        }
     }
 }
 
@@ -51,7 +65,8 @@ impl Batch {
         results: &[Vec<OperationResult>],
         mut visit: impl FnMut(Action, &str, Result<Success, &ApiError>),
     ) -> Result<(), ApiError> {
-        let mut shard_results: SmallVec<[_; 8]> = results.iter().map(|results| results.iter()).collect();
+        let mut shard_results: SmallVec<[_; 8]> =
+            results.iter().map(|results| results.iter()).collect();
         let mut key_start = 0;
         for item in &self.items {
             let key = &self.keys[key_start..item.key_end as usize];
@@ -61,20 +76,38 @@ impl Batch {
                 continue;
             }
             let position = self.shard_positions[item.shard_id as usize] as usize;
-            let result = *shard_results.get_mut(position).and_then(Iterator::next).ok_or_else(|| {
-                Error::internal(format!("shard {} applied the batch but returned too few results", item.shard_id))
-            })?;
+            let result = *shard_results
+                .get_mut(position)
+                .and_then(Iterator::next)
+                .ok_or_else(|| {
+                    Error::internal(format!(
+                        "shard {} applied the batch but returned too few results",
+                        item.shard_id
+                    ))
+                })?;
             let (status, result_name) = match result.status {
                 OperationStatus::Created => (StatusCode::CREATED, "created"),
                 OperationStatus::Updated => (StatusCode::OK, "updated"),
                 OperationStatus::Deleted => (StatusCode::OK, "deleted"),
                 OperationStatus::NotFound => (StatusCode::NOT_FOUND, "not_found"),
                 OperationStatus::DocumentMissing | OperationStatus::VersionConflict => {
-                    visit(item.action, key, Err(&create_item_error(item.action, key, result)));
+                    visit(
+                        item.action,
+                        key,
+                        Err(&create_item_error(item.action, key, result)),
+                    );
                     continue;
                 }
             };
-            visit(item.action, key, Ok(Success { status, result_name, result }));
+            visit(
+                item.action,
+                key,
+                Ok(Success {
+                    status,
+                    result_name,
+                    result,
+                }),
+            );
         }
         Ok(())
     }
@@ -88,25 +121,48 @@ impl Batch {
     ) -> Result<Bytes, ApiError> {
         let has_errors = self.items.iter().any(|item| item.error.is_some())
             || (results.iter().flatten()).any(|result| {
-                matches!(result.status, OperationStatus::DocumentMissing | OperationStatus::VersionConflict)
+                matches!(
+                    result.status,
+                    OperationStatus::DocumentMissing | OperationStatus::VersionConflict
+                )
             });
-        let item_bytes = if format.omits_successes == [true; 4] { 0 } else { 192 + self.definition.name.len() };
-        let mut output = JsonBuffer::with_capacity(64 + self.keys.len() + self.items.len() * item_bytes);
-        output.push_raw(r#"{"took":"#).push_integer(elapsed.as_millis() as u64);
-        output.push_raw(if has_errors { r#","errors":true,"items":["# } else { r#","errors":false,"items":["# });
+        let item_bytes = if format.omits_successes == [true; 4] {
+            0
+        } else {
+            192 + self.definition.name.len()
+        };
+        let mut output =
+            JsonBuffer::with_capacity(64 + self.keys.len() + self.items.len() * item_bytes);
+        output
+            .push_raw(r#"{"took":"#)
+            .push_integer(elapsed.as_millis() as u64);
+        output.push_raw(if has_errors {
+            r#","errors":true,"items":["#
+        } else {
+            r#","errors":false,"items":["#
+        });
         self.visit_outcomes(results, |action, key, outcome| {
             if outcome.is_ok() && format.omits_successes[action as usize] {
                 return;
             }
-            output.push_separator().push_raw("{\"").push_raw(action.get_name()).push_raw("\":");
+            output
+                .push_separator()
+                .push_raw("{\"")
+                .push_raw(action.get_name())
+                .push_raw("\":");
             output.push_identity(&self.definition.name, key);
             match outcome {
                 Ok(success) => {
                     write_success(&mut output, &success, format);
-                    output.push_raw(r#","status":"#).push_raw(success.status.as_str()).push_raw("}}");
+                    output
+                        .push_raw(r#","status":"#)
+                        .push_raw(success.status.as_str())
+                        .push_raw("}}");
                 }
                 Err(error) => {
-                    output.push_raw(r#","status":"#).push_raw(error.status.as_str());
+                    output
+                        .push_raw(r#","status":"#)
+                        .push_raw(error.status.as_str());
                     error.write_cause(output.push_raw(r#","error":{"#));
                     output.push_raw("}}}");
                 }
@@ -122,7 +178,8 @@ impl Batch {
         results: &[Vec<OperationResult>],
         format: ResponseFormat,
     ) -> Result<Response, ApiError> {
-        let mut output = JsonBuffer::with_capacity(192 + self.definition.name.len() + self.keys.len());
+        let mut output =
+            JsonBuffer::with_capacity(192 + self.definition.name.len() + self.keys.len());
         let mut status = Ok(StatusCode::OK);
         self.visit_outcomes(results, |_, key, outcome| {
             status = outcome.map_err(ApiError::clone).map(|success| {
@@ -138,8 +195,13 @@ impl Batch {
 
 #[inline]
 fn write_success(output: &mut JsonBuffer, success: &Success, format: ResponseFormat) {
-    output.push_raw(r#","_version":"#).push_integer(success.result.document_version);
-    output.push_raw(r#","result":""#).push_raw(success.result_name).push_raw("\"");
+    output
+        .push_raw(r#","_version":"#)
+        .push_integer(success.result.document_version);
+    output
+        .push_raw(r#","result":""#)
+        .push_raw(success.result_name)
+        .push_raw("\"");
     if format.is_refresh_forced {
         output.push_raw(r#","forced_refresh":true"#);
     }
@@ -148,7 +210,11 @@ fn write_success(output: &mut JsonBuffer, success: &Success, format: ResponseFor
 }
 
 fn create_item_error(action: Action, key: &str, result: OperationResult) -> ApiError {
-    let OperationResult { status, document_version, sequence_number } = result;
+    let OperationResult {
+        status,
+        document_version,
+        sequence_number,
+    } = result;
     if status == OperationStatus::DocumentMissing {
         return ApiError::new(
             StatusCode::NOT_FOUND,
@@ -157,11 +223,19 @@ fn create_item_error(action: Action, key: &str, result: OperationResult) -> ApiE
         );
     }
     let reason = if action == Action::Create {
-        format!("[{key}]: version conflict, document already exists (current version [{document_version}])")
+        format!(
+            "[{key}]: version conflict, document already exists (current version [{document_version}])"
+        )
     } else if document_version == 0 && sequence_number == 0 {
         format!("[{key}]: version conflict, no document was found")
     } else {
-        format!("[{key}]: version conflict, current version [{document_version}] and seqNo [{sequence_number}]")
+        format!(
+            "[{key}]: version conflict, current version [{document_version}] and seqNo [{sequence_number}]"
+        )
     };
-    ApiError::new(StatusCode::CONFLICT, "version_conflict_engine_exception", reason)
+    ApiError::new(
+        StatusCode::CONFLICT,
+        "version_conflict_engine_exception",
+        reason,
+    )
 }

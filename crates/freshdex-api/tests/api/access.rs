@@ -11,12 +11,16 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 use crate::harness::{TestServer, send_on_stream};
 
 fn create_args(keys: &[&str]) -> ApiArgs {
-    ApiArgs { api_keys: keys.iter().map(|key| key.to_string().into()).collect(), ..ApiArgs::default() }
+    ApiArgs {
+        api_keys: keys.iter().map(|key| key.to_string().into()).collect(),
+        ..ApiArgs::default()
+    }
 }
 
 /// Validates without binding `address`.
 fn validate_args(args: &ApiArgs, address: &str) -> Result<(), String> {
-    args.validate(address.parse().unwrap()).map_err(|error| format!("{error:#}"))
+    args.validate(address.parse().unwrap())
+        .map_err(|error| format!("{error:#}"))
 }
 
 #[test]
@@ -25,9 +29,25 @@ fn non_loopback_address_needs_keys_or_opt_out() {
         assert_eq!(validate_args(&ApiArgs::default(), address), Ok(()));
     }
     for address in ["0.0.0.0:9200", "[::]:9200"] {
-        assert!(validate_args(&ApiArgs::default(), address).unwrap_err().contains("--allow-unauthenticated"));
-        assert_eq!(validate_args(&create_args(&["read:0123456789abcdef"]), address), Ok(()));
-        assert_eq!(validate_args(&ApiArgs { allow_unauthenticated: true, ..ApiArgs::default() }, address), Ok(()));
+        assert!(
+            validate_args(&ApiArgs::default(), address)
+                .unwrap_err()
+                .contains("--allow-unauthenticated")
+        );
+        assert_eq!(
+            validate_args(&create_args(&["read:0123456789abcdef"]), address),
+            Ok(())
+        );
+        assert_eq!(
+            validate_args(
+                &ApiArgs {
+                    allow_unauthenticated: true,
+                    ..ApiArgs::default()
+                },
+                address
+            ),
+            Ok(())
+        );
     }
 }
 
@@ -38,10 +58,35 @@ fn invalid_option_is_refused_without_showing_secret() {
     for (args, cause) in [
         (create_args(&["hidden0123456789abcdef"]), "ROLE:SECRET"),
         (create_args(&["admin:hidden"]), "at least 16"),
-        (ApiArgs { api_key_file: path.clone(), ..ApiArgs::default() }, "contains no key"),
-        (ApiArgs { tls_certificate: path.clone(), tls_private_key: path, ..ApiArgs::default() }, "--tls-private-key"),
-        (ApiArgs { max_in_flight_mib: 100, ..ApiArgs::default() }, "--max-in-flight-mib"),
-        (ApiArgs { max_connections: 0, ..ApiArgs::default() }, "--max-connections"),
+        (
+            ApiArgs {
+                api_key_file: path.clone(),
+                ..ApiArgs::default()
+            },
+            "contains no key",
+        ),
+        (
+            ApiArgs {
+                tls_certificate: path.clone(),
+                tls_private_key: path,
+                ..ApiArgs::default()
+            },
+            "--tls-private-key",
+        ),
+        (
+            ApiArgs {
+                max_in_flight_mib: 100,
+                ..ApiArgs::default()
+            },
+            "--max-in-flight-mib",
+        ),
+        (
+            ApiArgs {
+                max_connections: 0,
+                ..ApiArgs::default()
+            },
+            "--max-connections",
+        ),
     ] {
         let message = validate_args(&args, "127.0.0.1:9200").unwrap_err();
         assert!(message.contains(cause), "expected [{cause}] in [{message}]");
@@ -52,11 +97,20 @@ fn invalid_option_is_refused_without_showing_secret() {
 #[tokio::test]
 async fn each_role_reaches_only_its_endpoints() {
     let key_file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&key_file, "\u{feff}# comment\r\nwrite:write-0123456789ab\r\n\r\nADMIN:admin:0123456789ab\r\n")
-        .unwrap();
-    let args = ApiArgs { api_key_file: Some(key_file.path().into()), ..create_args(&["read:read-0123456789ab"]) };
+    std::fs::write(
+        &key_file,
+        "\u{feff}# comment\r\nwrite:write-0123456789ab\r\n\r\nADMIN:admin:0123456789ab\r\n",
+    )
+    .unwrap();
+    let args = ApiArgs {
+        api_key_file: Some(key_file.path().into()),
+        ..create_args(&["read:read-0123456789ab"])
+    };
     let server = TestServer::start_with(args).await;
-    let basic = format!("Basic {}", base64::engine::general_purpose::STANDARD.encode("anyone:admin:0123456789ab"));
+    let basic = format!(
+        "Basic {}",
+        base64::engine::general_purpose::STANDARD.encode("anyone:admin:0123456789ab")
+    );
     for (authorization, expected) in [
         ("", [401; 4]),
         ("Bearer ", [401; 4]),
@@ -66,21 +120,44 @@ async fn each_role_reaches_only_its_endpoints() {
         ("Bearer write-0123456789ab", [200, 200, 200, 403]),
         (&basic, [200; 4]),
     ] {
-        let request_lines = ["GET /metrics", "GET /shop/_search", "DELETE /shop/_doc/1", "POST /shop/_flush"];
+        let request_lines = [
+            "GET /metrics",
+            "GET /shop/_search",
+            "DELETE /shop/_doc/1",
+            "POST /shop/_flush",
+        ];
         for (request_line, status) in request_lines.into_iter().zip(expected) {
-            let response = server.send_with_headers(request_line, &[("authorization", authorization)], "").await;
-            assert_eq!(response.status, status, "{request_line} with [{authorization}]");
-            assert_eq!(response.headers.contains_key("www-authenticate"), status == 401);
+            let response = server
+                .send_with_headers(request_line, &[("authorization", authorization)], "")
+                .await;
+            assert_eq!(
+                response.status, status,
+                "{request_line} with [{authorization}]"
+            );
+            assert_eq!(
+                response.headers.contains_key("www-authenticate"),
+                status == 401
+            );
         }
     }
     let state = server.lock_state();
-    assert_eq!((state.searches.len(), state.batches.len(), state.admin_calls.len()), (3, 2, 1));
+    assert_eq!(
+        (
+            state.searches.len(),
+            state.batches.len(),
+            state.admin_calls.len()
+        ),
+        (3, 2, 1)
+    );
 }
 
 #[tokio::test]
 async fn request_of_another_origin_is_refused_on_open_loopback_node() {
-    let server =
-        TestServer::start_with(ApiArgs { allowed_hosts: vec!["search.test".into()], ..ApiArgs::default() }).await;
+    let server = TestServer::start_with(ApiArgs {
+        allowed_hosts: vec!["search.test".into()],
+        ..ApiArgs::default()
+    })
+    .await;
     for (header, status) in [
         (("host", "page.test:9200"), 403),
         (("host", "localhost.page.test"), 403),
@@ -93,36 +170,86 @@ async fn request_of_another_origin_is_refused_on_open_loopback_node() {
         (("content-type", "text/plain; a=application/json"), 406),
         (("content-type", "application/x-www-form-urlencoded"), 406),
         (("content-type", ""), 406),
-        (("content-type", "application/vnd.opensearch+json; compatible-with=7"), 200),
+        (
+            (
+                "content-type",
+                "application/vnd.opensearch+json; compatible-with=7",
+            ),
+            200,
+        ),
         (("origin", "http://localhost:9200"), 200),
         (("host", "[::1]:9200"), 200),
         (("host", "Search.test"), 200),
     ] {
-        assert_eq!(server.send_with_headers("POST /shop/_doc/1", &[header], "{}").await.status, status, "{header:?}");
+        assert_eq!(
+            server
+                .send_with_headers("POST /shop/_doc/1", &[header], "{}")
+                .await
+                .status,
+            status,
+            "{header:?}"
+        );
         assert_eq!(server.lock_state().batches.pop().is_some(), status == 200);
     }
-    let link_headers = [("sec-fetch-site", "cross-site"), ("sec-fetch-dest", "document")];
-    assert_eq!(server.send_with_headers("GET /_freshdex/", &link_headers, "").await.status, 200);
-    assert_eq!(server.send_with_headers("GET /shop/_flush", &link_headers, "").await.status, 403);
+    let link_headers = [
+        ("sec-fetch-site", "cross-site"),
+        ("sec-fetch-dest", "document"),
+    ];
+    assert_eq!(
+        server
+            .send_with_headers("GET /_freshdex/", &link_headers, "")
+            .await
+            .status,
+        200
+    );
+    assert_eq!(
+        server
+            .send_with_headers("GET /shop/_flush", &link_headers, "")
+            .await
+            .status,
+        403
+    );
     let default_server = TestServer::start().await;
-    default_server.send_with_headers("GET /", &[("host", "search.test")], "").await.assert_error(403, "--allowed-host");
+    default_server
+        .send_with_headers("GET /", &[("host", "search.test")], "")
+        .await
+        .assert_error(403, "--allowed-host");
 }
 
 #[tokio::test]
 async fn tls_listener_serves_client_that_trusts_its_certificate() {
     let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let pem_file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&pem_file, certified.cert.pem() + &certified.signing_key.serialize_pem()).unwrap();
+    std::fs::write(
+        &pem_file,
+        certified.cert.pem() + &certified.signing_key.serialize_pem(),
+    )
+    .unwrap();
     let path = Some(pem_file.path().to_owned());
-    let server =
-        TestServer::start_with(ApiArgs { tls_certificate: path.clone(), tls_private_key: path, ..ApiArgs::default() })
-            .await;
+    let server = TestServer::start_with(ApiArgs {
+        tls_certificate: path.clone(),
+        tls_private_key: path,
+        ..ApiArgs::default()
+    })
+    .await;
     let mut roots = RootCertStore::empty();
     roots.add(certified.cert.der().clone()).unwrap();
-    let builder = ClientConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()));
-    let config =
-        builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth();
+    let builder =
+        ClientConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()));
+    let config = builder
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
     let connector = TlsConnector::from(Arc::new(config));
-    let stream = connector.connect("localhost".try_into().unwrap(), server.open_socket().await).await.unwrap();
-    assert_eq!(send_on_stream(stream, "GET /shop/_doc/a", &[], Bytes::new()).await.expect_json(200)["found"], true);
+    let stream = connector
+        .connect("localhost".try_into().unwrap(), server.open_socket().await)
+        .await
+        .unwrap();
+    assert_eq!(
+        send_on_stream(stream, "GET /shop/_doc/a", &[], Bytes::new())
+            .await
+            .expect_json(200)["found"],
+        true
+    );
 }

@@ -60,7 +60,10 @@ const REPLACEMENTS: [&str; 22] = [
 /// Splits `text` into JSON strings, numbers, literals and single characters.
 fn split_tokens(text: &str) -> Vec<Vec<u8>> {
     let is_word = |byte: u8| !b"{}[],:\n".contains(&byte);
-    text.as_bytes().chunk_by(|&left, &right| is_word(left) && is_word(right)).map(<[u8]>::to_vec).collect()
+    text.as_bytes()
+        .chunk_by(|&left, &right| is_word(left) && is_word(right))
+        .map(<[u8]>::to_vec)
+        .collect()
 }
 
 fn mutate_text(text: &str, random: &mut StdRng) -> Vec<u8> {
@@ -72,8 +75,13 @@ fn mutate_text(text: &str, random: &mut StdRng) -> Vec<u8> {
             0..=2 => tokens[index] = REPLACEMENTS.choose(random).unwrap().as_bytes().to_vec(),
             3 | 4 => tokens[index] = tokens[other_index].clone(),
             5 => drop(
-                tokens[index]
-                    .splice(byte_index..byte_index, ["é", ".", "-", "9", "\\", "\""].choose(random).unwrap().bytes()),
+                tokens[index].splice(
+                    byte_index..byte_index,
+                    ["é", ".", "-", "9", "\\", "\""]
+                        .choose(random)
+                        .unwrap()
+                        .bytes(),
+                ),
             ),
             6 => tokens[index].insert(byte_index, random.random()),
             _ => tokens[index].truncate(byte_index),
@@ -84,16 +92,21 @@ fn mutate_text(text: &str, random: &mut StdRng) -> Vec<u8> {
 
 /// Calls `decode` with mutations of `seeds`, and asserts that it both accepts and refuses some.
 fn run_fuzzer(seeds: &[&str], decode: impl Fn(&[u8]) -> bool) {
-    let iteration_count = std::env::var("FRESHDEX_FUZZ_ITERATIONS").map_or(20_000, |count| count.parse().unwrap());
+    let iteration_count =
+        std::env::var("FRESHDEX_FUZZ_ITERATIONS").map_or(20_000, |count| count.parse().unwrap());
     assert!(seeds.iter().all(|seed| decode(seed.as_bytes())));
     let mut random = StdRng::seed_from_u64(1);
     let mut accepted_count = 0;
     for _ in 0..iteration_count {
         let input = mutate_text(seeds.choose(&mut random).unwrap(), &mut random);
         let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| decode(&input)));
-        accepted_count += usize::from(result.unwrap_or_else(|_| panic!("input: {}", input.escape_ascii())));
+        accepted_count +=
+            usize::from(result.unwrap_or_else(|_| panic!("input: {}", input.escape_ascii())));
     }
-    assert!((iteration_count / 100..iteration_count).contains(&accepted_count), "{accepted_count} accepted");
+    assert!(
+        (iteration_count / 100..iteration_count).contains(&accepted_count),
+        "{accepted_count} accepted"
+    );
 }
 
 /// Returns whether `body` is accepted, and then asserts that it can be applied and answered.
@@ -105,13 +118,24 @@ fn check_bulk(definition: &Arc<IndexDefinition>, body: &[u8]) -> bool {
             return false;
         }
     };
-    let result = OperationResult { status: OperationStatus::Updated, document_version: 1, sequence_number: 1 };
+    let result = OperationResult {
+        status: OperationStatus::Updated,
+        document_version: 1,
+        sequence_number: 1,
+    };
     let shards = batch.take_operations();
-    let results: Vec<_> =
-        shards.iter().map(|shard| vec![result; describe_operations(definition, shard).len()]).collect();
-    let response = batch.write_bulk_response(&results, ResponseFormat::default(), Duration::ZERO).unwrap();
+    let results: Vec<_> = shards
+        .iter()
+        .map(|shard| vec![result; describe_operations(definition, shard).len()])
+        .collect();
+    let response = batch
+        .write_bulk_response(&results, ResponseFormat::default(), Duration::ZERO)
+        .unwrap();
     let response: serde_json::Value = serde_json::from_slice(&response).unwrap();
-    assert_eq!(response["items"].as_array().unwrap().len(), batch.get_item_count());
+    assert_eq!(
+        response["items"].as_array().unwrap().len(),
+        batch.get_item_count()
+    );
     true
 }
 
@@ -124,7 +148,9 @@ fn accepted_bulk_can_be_applied() {
 #[test]
 fn accepted_mapping_can_validate_documents() {
     run_fuzzer(&[DEFINITION], |body| {
-        let Ok(definition) = parse_index_definition("shop", body) else { return false };
+        let Ok(definition) = parse_index_definition("shop", body) else {
+            return false;
+        };
         assert!(check_bulk(&Arc::new(definition), DOCUMENTS.as_bytes()));
         true
     });
@@ -134,7 +160,9 @@ fn accepted_mapping_can_validate_documents() {
 fn search_is_accepted_or_invalid() {
     let schema = create_definition().schema;
     run_fuzzer(&SEARCHES, |body| {
-        parse_search_body(&schema, body).inspect_err(|error| assert_eq!(error.kind, ErrorKind::InvalidRequest)).is_ok()
+        parse_search_body(&schema, body)
+            .inspect_err(|error| assert_eq!(error.kind, ErrorKind::InvalidRequest))
+            .is_ok()
     });
 }
 
@@ -142,13 +170,23 @@ fn search_is_accepted_or_invalid() {
 fn json_parser_agrees_with_serde_json() {
     let seeds: Vec<&str> = DOCUMENTS.lines().chain(SEARCHES).collect();
     run_fuzzer(&seeds, |bytes| {
-        let Ok(text) = str::from_utf8(bytes) else { return false };
-        match (JsonValue::parse_text(text), serde_json::from_str::<serde_json::Value>(text)) {
+        let Ok(text) = str::from_utf8(bytes) else {
+            return false;
+        };
+        match (
+            JsonValue::parse_text(text),
+            serde_json::from_str::<serde_json::Value>(text),
+        ) {
             (Ok(actual), Ok(expected)) => {
-                assert_eq!(serde_json::from_str::<serde_json::Value>(&actual.to_string()).unwrap(), expected);
+                assert_eq!(
+                    serde_json::from_str::<serde_json::Value>(&actual.to_string()).unwrap(),
+                    expected
+                );
                 return true;
             }
-            (Ok(_), Err(error)) => assert!(error.to_string().contains("number out of range"), "{error}"),
+            (Ok(_), Err(error)) => {
+                assert!(error.to_string().contains("number out of range"), "{error}")
+            }
             (Err(error), Ok(_)) => assert!(error.message.contains("duplicate field"), "{error}"),
             (Err(_), Err(_)) => {}
         }

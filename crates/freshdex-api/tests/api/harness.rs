@@ -59,9 +59,17 @@ impl TestResponse {
     #[track_caller]
     pub fn assert_error(&self, status: u16, cause: &str) {
         let body = self.expect_json(status);
-        let [error_type, reason] = ["type", "reason"].map(|key| body["error"][key].as_str().unwrap());
-        assert!(format!("{error_type}: {reason}").contains(cause), "expected [{cause}] in {}", self.text);
-        assert_eq!((&body["status"], &body["error"]["root_cause"][0]["type"]), (&status.into(), &error_type.into()));
+        let [error_type, reason] =
+            ["type", "reason"].map(|key| body["error"][key].as_str().unwrap());
+        assert!(
+            format!("{error_type}: {reason}").contains(cause),
+            "expected [{cause}] in {}",
+            self.text
+        );
+        assert_eq!(
+            (&body["status"], &body["error"]["root_cause"][0]["type"]),
+            (&status.into(), &error_type.into())
+        );
     }
 }
 
@@ -77,9 +85,18 @@ impl TestServer {
         let address = listener.local_addr().unwrap();
         let (shutdown_sender, shutdown_receiver) = oneshot::channel();
         let served = service.clone();
-        let (thread_count, shutdown) = (NonZeroUsize::new(2).unwrap(), async { _ = shutdown_receiver.await });
-        let task = tokio::spawn(async move { serve(listener, served, &args, thread_count, shutdown, async {}).await });
-        Self { address, service, shutdown_sender: Some(shutdown_sender), task }
+        let (thread_count, shutdown) = (NonZeroUsize::new(2).unwrap(), async {
+            _ = shutdown_receiver.await
+        });
+        let task = tokio::spawn(async move {
+            serve(listener, served, &args, thread_count, shutdown, async {}).await
+        });
+        Self {
+            address,
+            service,
+            shutdown_sender: Some(shutdown_sender),
+            task,
+        }
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -101,7 +118,13 @@ impl TestServer {
         headers: &[(&'static str, &str)],
         body: impl AsRef<[u8]>,
     ) -> TestResponse {
-        send_on_stream(self.open_socket().await, request_line, headers, Bytes::copy_from_slice(body.as_ref())).await
+        send_on_stream(
+            self.open_socket().await,
+            request_line,
+            headers,
+            Bytes::copy_from_slice(body.as_ref()),
+        )
+        .await
     }
 }
 
@@ -111,14 +134,30 @@ pub async fn send_on_stream(
     headers: &[(&'static str, &str)],
     body: Bytes,
 ) -> TestResponse {
-    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await.unwrap();
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream))
+        .await
+        .unwrap();
     tokio::spawn(connection);
     let (method, path) = request_line.split_once(' ').unwrap();
-    let mut request = http::Request::builder().method(method).uri(path).body(Full::new(body)).unwrap();
-    for (name, value) in [("host", "localhost:9200"), ("content-type", "application/json")].iter().chain(headers) {
+    let mut request = http::Request::builder()
+        .method(method)
+        .uri(path)
+        .body(Full::new(body))
+        .unwrap();
+    for (name, value) in [
+        ("host", "localhost:9200"),
+        ("content-type", "application/json"),
+    ]
+    .iter()
+    .chain(headers)
+    {
         request.headers_mut().insert(*name, value.parse().unwrap());
     }
     let (head, body) = sender.send_request(request).await.unwrap().into_parts();
     let text = String::from_utf8(body.collect().await.unwrap().to_bytes().into()).unwrap();
-    TestResponse { status: head.status.as_u16(), headers: head.headers, text }
+    TestResponse {
+        status: head.status.as_u16(),
+        headers: head.headers,
+        text,
+    }
 }

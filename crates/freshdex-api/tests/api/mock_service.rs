@@ -10,7 +10,8 @@ use freshdex_core::operation::{
 };
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::{
-    ClusterStatus, Health, Index, NodeStatistics, Service, ShardOperations, ShardStatus, TierStatistics,
+    ClusterStatus, Health, Index, NodeStatistics, Service, ShardOperations, ShardStatus,
+    TierStatistics,
 };
 use freshdex_core::value::{extract_field_values, write_source_json};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, Schema, Timestamp};
@@ -52,10 +53,15 @@ pub fn describe_operations(definition: &IndexDefinition, shard: &ShardOperations
             let operation = operation.unwrap();
             assert_eq!(definition.route_key(operation.key), shard.shard_id);
             let source = format_members(&definition.schema, operation.members.clone());
-            let mut description = format!("{} {:?} {:?} {source}", operation.key, operation.kind, operation.condition);
+            let mut description = format!(
+                "{} {:?} {:?} {source}",
+                operation.key, operation.kind, operation.condition
+            );
             if operation.kind == OperationKind::Upsert {
-                description +=
-                    &format!(" else {}", format_members(&definition.schema, operation.members.get_upsert_document()));
+                description += &format!(
+                    " else {}",
+                    format_members(&definition.schema, operation.members.get_upsert_document())
+                );
             }
             description
         })
@@ -78,7 +84,14 @@ fn format_members(schema: &Schema, members: MemberDecoder<'_>) -> String {
         serde_json::from_slice::<serde::de::IgnoredAny>(&json).unwrap();
         format!("{name}={}", String::from_utf8(json).unwrap())
     };
-    format!("({})", members.map(Result::unwrap).map(format_member).collect::<Vec<_>>().join(" "))
+    format!(
+        "({})",
+        members
+            .map(Result::unwrap)
+            .map(format_member)
+            .collect::<Vec<_>>()
+            .join(" ")
+    )
 }
 
 impl MockService {
@@ -99,48 +112,88 @@ impl Service for MockService {
         if indexes.contains_key(&definition.name) {
             return Err(Error::new(ErrorKind::IndexAlreadyExists, "index exists"));
         }
-        let index = Index { id: indexes.len() as u64, definition: Arc::new(definition) };
+        let index = Index {
+            id: indexes.len() as u64,
+            definition: Arc::new(definition),
+        };
         indexes.insert(index.definition.name.clone(), index.clone());
         Ok(index)
     }
 
     async fn delete_index(&self, index_name: &str) -> Result<()> {
-        self.state.lock().indexes.remove(index_name).map(drop).ok_or_else(|| Error::index_not_found(index_name))
+        self.state
+            .lock()
+            .indexes
+            .remove(index_name)
+            .map(drop)
+            .ok_or_else(|| Error::index_not_found(index_name))
     }
 
     async fn find_index(&self, index_name: &str) -> Result<Index> {
-        self.state.lock().indexes.get(index_name).cloned().ok_or_else(|| Error::index_not_found(index_name))
+        self.state
+            .lock()
+            .indexes
+            .get(index_name)
+            .cloned()
+            .ok_or_else(|| Error::index_not_found(index_name))
     }
 
     async fn list_indexes(&self) -> Result<Vec<Index>> {
         Ok(self.state.lock().indexes.values().cloned().collect())
     }
 
-    async fn write_batch(&self, index: &Index, shards: Vec<ShardOperations>) -> Result<Vec<Vec<OperationResult>>> {
+    async fn write_batch(
+        &self,
+        index: &Index,
+        shards: Vec<ShardOperations>,
+    ) -> Result<Vec<Vec<OperationResult>>> {
         self.write_started.notify_one();
         drop(self.pause_lock.read().await);
         self.check_error()?;
         let mut state = self.state.lock();
-        let mut batch: Vec<_> = shards.iter().flat_map(|shard| describe_operations(&index.definition, shard)).collect();
+        let mut batch: Vec<_> = shards
+            .iter()
+            .flat_map(|shard| describe_operations(&index.definition, shard))
+            .collect();
         batch.sort();
         state.batches.push(batch);
         self.write_finished.notify_one();
         // The sequence number is the length of the key, which lets a test match results to items.
         let create_result = |key: &str| OperationResult {
-            status: state.statuses.get(key).copied().unwrap_or(OperationStatus::Updated),
+            status: state
+                .statuses
+                .get(key)
+                .copied()
+                .unwrap_or(OperationStatus::Updated),
             document_version: 2,
             sequence_number: key.len() as u64,
         };
         let create_results = |shard: &ShardOperations| {
-            OperationDecoder::new(&shard.encoded).map(|operation| create_result(operation.unwrap().key)).collect()
+            OperationDecoder::new(&shard.encoded)
+                .map(|operation| create_result(operation.unwrap().key))
+                .collect()
         };
         Ok(shards.iter().map(create_results).collect())
     }
 
-    async fn get_documents(&self, _: &Index, keys: Vec<String>, filter: SourceFilter) -> Result<Vec<Option<Document>>> {
+    async fn get_documents(
+        &self,
+        _: &Index,
+        keys: Vec<String>,
+        filter: SourceFilter,
+    ) -> Result<Vec<Option<Document>>> {
         self.check_error()?;
-        let documents: Vec<_> = keys.iter().map(|key| (key != "missing").then(|| create_document(key))).collect();
-        filter.check_size(documents.iter().flatten().map(|document| document.source_json.len()).sum())?;
+        let documents: Vec<_> = keys
+            .iter()
+            .map(|key| (key != "missing").then(|| create_document(key)))
+            .collect();
+        filter.check_size(
+            documents
+                .iter()
+                .flatten()
+                .map(|document| document.source_json.len())
+                .sum(),
+        )?;
         self.state.lock().get_filters.push(filter);
         Ok(documents)
     }
@@ -150,7 +203,9 @@ impl Service for MockService {
         self.check_error()?;
         let mut state = self.state.lock();
         let hits = &state.search_response.hits;
-        request.source_filter.check_size(hits.iter().map(|hit| hit.document.source_json.len()).sum())?;
+        request
+            .source_filter
+            .check_size(hits.iter().map(|hit| hit.document.source_json.len()).sum())?;
         state.searches.push(request);
         Ok(state.search_response.clone())
     }
@@ -179,7 +234,12 @@ impl Service for MockService {
 
     async fn get_cluster_status(&self) -> Result<ClusterStatus> {
         self.check_error()?;
-        let health = self.state.lock().health_sequence.pop_front().unwrap_or(Health::Green);
+        let health = self
+            .state
+            .lock()
+            .health_sequence
+            .pop_front()
+            .unwrap_or(Health::Green);
         let nodes = vec!["node-a".to_owned(), "node-b".to_owned()];
         let create_shard = |shard: usize| ShardStatus {
             index: "shop".to_owned(),
@@ -199,8 +259,19 @@ impl Service for MockService {
         };
         let shards = (0..2).map(create_shard).collect();
         let coordinator = nodes[0].clone();
-        let nodes = if self.state.lock().is_outside_cluster { Vec::new() } else { nodes };
-        Ok(ClusterStatus { health, coordinator, term: 1, nodes, merges_paused: false, shards })
+        let nodes = if self.state.lock().is_outside_cluster {
+            Vec::new()
+        } else {
+            nodes
+        };
+        Ok(ClusterStatus {
+            health,
+            coordinator,
+            term: 1,
+            nodes,
+            merges_paused: false,
+            shards,
+        })
     }
 
     fn get_node_statistics(&self) -> NodeStatistics {
@@ -214,5 +285,10 @@ impl Service for MockService {
 
 pub fn create_document(key: &str) -> Document {
     let source_json = r#"{"price":5,"size":{"width":1,"unit":"cm"}}"#.into();
-    Document { key: key.to_owned(), document_version: 2, sequence_number: 9, source_json }
+    Document {
+        key: key.to_owned(),
+        document_version: 2,
+        sequence_number: 9,
+        source_json,
+    }
 }

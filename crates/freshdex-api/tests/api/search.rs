@@ -1,6 +1,8 @@
 //! The options and responses of `_search`, `_count` and `_msearch`.
 
-use freshdex_core::search::{AggregationResult, Bucket, Hit, SearchResponse, SortValue, Statistics};
+use freshdex_core::search::{
+    AggregationResult, Bucket, Hit, SearchResponse, SortValue, Statistics,
+};
 use freshdex_core::value::Scalar;
 use serde_json::json;
 
@@ -8,30 +10,64 @@ use crate::harness::TestServer;
 use crate::mock_service::create_document;
 
 fn create_response(score: Option<f32>, sort_values: Vec<SortValue>) -> SearchResponse {
-    let hits = vec![Hit { document: create_document("a"), score, sort_values }];
-    SearchResponse { hits, match_count: 10_001, max_score: score, aggregations: Vec::new() }
+    let hits = vec![Hit {
+        document: create_document("a"),
+        score,
+        sort_values,
+    }];
+    SearchResponse {
+        hits,
+        match_count: 10_001,
+        max_score: score,
+        aggregations: Vec::new(),
+    }
 }
 
 #[tokio::test]
 async fn search_response_shows_total_as_requested() {
     let server = TestServer::start().await;
     server.lock_state().search_response = create_response(Some(0.1), Vec::new());
-    let response = server.send_request("GET /shop/_search?version=true", r#"{"seq_no_primary_term":true}"#).await;
+    let response = server
+        .send_request(
+            "GET /shop/_search?version=true",
+            r#"{"seq_no_primary_term":true}"#,
+        )
+        .await;
     let hit = json!({"_index": "shop", "_id": "a", "_version": 2, "_seq_no": 9, "_primary_term": 1, "_score": 0.1,
         "_source": {"price": 5, "size": {"width": 1, "unit": "cm"}}});
-    let expected = json!({"total": {"value": 10_000, "relation": "gte"}, "max_score": 0.1, "hits": [hit]});
+    let expected =
+        json!({"total": {"value": 10_000, "relation": "gte"}, "max_score": 0.1, "hits": [hit]});
     assert_eq!(response.expect_json(200)["hits"], expected);
     for (parameters, count_limit, total) in [
-        ("track_total_hits=true", u64::MAX, json!({"value": 10_001, "relation": "eq"})),
-        ("track_total_hits=5", 5, json!({"value": 5, "relation": "gte"})),
+        (
+            "track_total_hits=true",
+            u64::MAX,
+            json!({"value": 10_001, "relation": "eq"}),
+        ),
+        (
+            "track_total_hits=5",
+            5,
+            json!({"value": 5, "relation": "gte"}),
+        ),
         ("track_total_hits=false", 0, json!(null)),
         ("rest_total_hits_as_int=true", u64::MAX, json!(10_001)),
     ] {
-        let response = server.send_request(&format!("POST /shop/_search?{parameters}"), "").await;
+        let response = server
+            .send_request(&format!("POST /shop/_search?{parameters}"), "")
+            .await;
         assert_eq!(response.expect_json(200)["hits"]["total"], total);
-        assert_eq!(server.lock_state().searches.pop().unwrap().count_limit, count_limit);
+        assert_eq!(
+            server.lock_state().searches.pop().unwrap().count_limit,
+            count_limit
+        );
     }
-    assert_eq!(server.send_request("GET /shop/_count", "").await.expect_json(200)["count"], 10_001);
+    assert_eq!(
+        server
+            .send_request("GET /shop/_count", "")
+            .await
+            .expect_json(200)["count"],
+        10_001
+    );
     let request = server.lock_state().searches.pop().unwrap();
     assert_eq!((request.limit, request.count_limit), (0, u64::MAX));
 }
@@ -42,36 +78,80 @@ async fn search_after_restores_sort_values_of_hit() {
     let server = TestServer::start().await;
     let sort = json!(["price", {"updated": "desc"}, {"rating": {"missing": "_first"}}, "cost", "active", "brand", "_score", "_id"]);
     let [tenth, text] = [Float(0.1_f32.into()), Scalar::String("a".into())].map(Some);
-    let present =
-        [Some(Integer(1)), Some(Integer(2026)), tenth.clone(), Some(Integer(1999)), Some(Integer(1)), text.clone()];
+    let present = [
+        Some(Integer(1)),
+        Some(Integer(2026)),
+        tenth.clone(),
+        Some(Integer(1999)),
+        Some(Integer(1)),
+        text.clone(),
+    ];
     for (field_values, expected) in [
-        (present.to_vec(), json!([1, 2026, 0.1, 19.99, 1, "a", 0.1, "a"])),
-        (vec![None; 6], json!([i32::MAX, i64::MIN, "-Infinity", "Infinity", i32::MAX, null, 0.1, "a"])),
+        (
+            present.to_vec(),
+            json!([1, 2026, 0.1, 19.99, 1, "a", 0.1, "a"]),
+        ),
+        (
+            vec![None; 6],
+            json!([
+                i32::MAX,
+                i64::MIN,
+                "-Infinity",
+                "Infinity",
+                i32::MAX,
+                null,
+                0.1,
+                "a"
+            ]),
+        ),
     ] {
         let values = [field_values, vec![tenth.clone(), text.clone()]].concat();
         server.lock_state().search_response = create_response(None, values.clone());
         let body = json!({"sort": sort, "search_after": expected}).to_string();
-        let response = server.send_request("POST /shop/_search", body).await.expect_json(200);
+        let response = server
+            .send_request("POST /shop/_search", body)
+            .await
+            .expect_json(200);
         assert_eq!(response["hits"]["hits"][0]["sort"], expected);
-        assert_eq!(server.lock_state().searches.pop().unwrap().search_after, Some(values));
+        assert_eq!(
+            server.lock_state().searches.pop().unwrap().search_after,
+            Some(values)
+        );
     }
     let body = r#"{"sort":"views","search_after":[9223372036854776000]}"#;
-    server.send_request("POST /shop/_search", body).await.expect_json(200);
-    assert_eq!(server.lock_state().searches.pop().unwrap().search_after, Some(vec![None]));
+    server
+        .send_request("POST /shop/_search", body)
+        .await
+        .expect_json(200);
+    assert_eq!(
+        server.lock_state().searches.pop().unwrap().search_after,
+        Some(vec![None])
+    );
 }
 
 #[tokio::test]
 async fn aggregation_results_have_opensearch_shape() {
     let server = TestServer::start().await;
-    let create_buckets = |keys: &[Scalar], children: &[AggregationResult]| AggregationResult::Buckets {
-        buckets: keys
-            .iter()
-            .map(|key| Bucket { key: key.clone(), row_count: 2, children: children.to_vec() })
-            .collect(),
-        other_row_count: 3,
+    let create_buckets =
+        |keys: &[Scalar], children: &[AggregationResult]| AggregationResult::Buckets {
+            buckets: keys
+                .iter()
+                .map(|key| Bucket {
+                    key: key.clone(),
+                    row_count: 2,
+                    children: children.to_vec(),
+                })
+                .collect(),
+            other_row_count: 3,
+        };
+    let create_statistics = |value_count, sum| {
+        AggregationResult::Statistics(Statistics {
+            value_count,
+            min: 0.0,
+            max: 3.0,
+            sum,
+        })
     };
-    let create_statistics =
-        |value_count, sum| AggregationResult::Statistics(Statistics { value_count, min: 0.0, max: 3.0, sum });
     server.lock_state().search_response.aggregations = vec![
         create_buckets(&[Scalar::Integer(1)], &[create_statistics(2, 3.0)]),
         create_buckets(&[Scalar::Integer(0), Scalar::Integer(1)], &[]),
@@ -89,7 +169,10 @@ async fn aggregation_results_have_opensearch_shape() {
         "stats#d": {"count": 0, "min": null, "max": null, "avg": null, "sum": 0.0},
     });
     assert_eq!(
-        server.send_request("POST /shop/_search?typed_keys=true", body).await.expect_json(200)["aggregations"],
+        server
+            .send_request("POST /shop/_search?typed_keys=true", body)
+            .await
+            .expect_json(200)["aggregations"],
         expected
     );
 }
@@ -98,7 +181,10 @@ async fn aggregation_results_have_opensearch_shape() {
 async fn invalid_search_option_is_refused_by_name() {
     let server = TestServer::start().await;
     let with_aggregation = |aggregation| json!({"aggs": {"a": aggregation}});
-    let nested = (0..5).fold(json!({}), |aggs, _| json!({"a": {"terms": {"field": "brand"}, "aggs": aggs}}));
+    let nested = (0..5).fold(
+        json!({}),
+        |aggs, _| json!({"a": {"terms": {"field": "brand"}, "aggs": aggs}}),
+    );
     for (body, cause) in [
         (json!([]), "must be an object"),
         (json!({"highlight": {}}), "[highlight]"),
@@ -117,26 +203,76 @@ async fn invalid_search_option_is_refused_by_name() {
         (json!({"sort": {"price": {"mode": "avg"}}}), "avg"),
         (json!({"sort": vec!["price"; 17]}), "limit of 16"),
         (json!({"search_after": [1]}), "[search_after]"),
-        (json!({"sort": "price", "search_after": [1], "from": 1}), "[from] must be 0"),
+        (
+            json!({"sort": "price", "search_after": [1], "from": 1}),
+            "[from] must be 0",
+        ),
         (json!({"aggs": nested}), "limit of 4"),
         (with_aggregation(json!({})), "one aggregation type"),
-        (with_aggregation(json!({"cardinality": {"field": "brand"}})), "[cardinality]"),
-        (with_aggregation(json!({"terms": {"field": "title"}})), "no doc_values"),
-        (with_aggregation(json!({"terms": {"field": "brand", "size": 65_536}})), "[size]"),
-        (with_aggregation(json!({"terms": {"field": "brand", "min_doc_count": 0}})), "[min_doc_count]"),
-        (with_aggregation(json!({"terms": {"field": "brand", "order": {"_count": "asc"}}})), "order"),
-        (with_aggregation(json!({"terms": {"field": "brand", "missing": "none"}})), "[missing]"),
-        (with_aggregation(json!({"min": {"field": "brand"}})), "keyword field brand"),
-        (with_aggregation(json!({"min": {"field": "price"}, "aggs": {"b": {"min": {"field": "price"}}}})), "[aggs]"),
-        (with_aggregation(json!({"range": {"field": "price", "ranges": []}})), "[ranges]"),
-        (with_aggregation(json!({"histogram": {"field": "price", "interval": 0}})), "[interval]"),
+        (
+            with_aggregation(json!({"cardinality": {"field": "brand"}})),
+            "[cardinality]",
+        ),
+        (
+            with_aggregation(json!({"terms": {"field": "title"}})),
+            "no doc_values",
+        ),
+        (
+            with_aggregation(json!({"terms": {"field": "brand", "size": 65_536}})),
+            "[size]",
+        ),
+        (
+            with_aggregation(json!({"terms": {"field": "brand", "min_doc_count": 0}})),
+            "[min_doc_count]",
+        ),
+        (
+            with_aggregation(json!({"terms": {"field": "brand", "order": {"_count": "asc"}}})),
+            "order",
+        ),
+        (
+            with_aggregation(json!({"terms": {"field": "brand", "missing": "none"}})),
+            "[missing]",
+        ),
+        (
+            with_aggregation(json!({"min": {"field": "brand"}})),
+            "keyword field brand",
+        ),
+        (
+            with_aggregation(
+                json!({"min": {"field": "price"}, "aggs": {"b": {"min": {"field": "price"}}}}),
+            ),
+            "[aggs]",
+        ),
+        (
+            with_aggregation(json!({"range": {"field": "price", "ranges": []}})),
+            "[ranges]",
+        ),
+        (
+            with_aggregation(json!({"histogram": {"field": "price", "interval": 0}})),
+            "[interval]",
+        ),
     ] {
-        server.send_request("POST /shop/_search", body.to_string()).await.assert_error(400, cause);
+        server
+            .send_request("POST /shop/_search", body.to_string())
+            .await
+            .assert_error(400, cause);
     }
-    server.send_request("POST /shop/_count", r#"{"size":1}"#).await.assert_error(400, "[size]");
-    server.send_request("GET /shop/_search?q=red", "").await.assert_error(400, "[q]");
-    server.send_request("GET /shop/_search?size=1&size=2", "").await.assert_error(400, "twice");
-    server.send_request("GET /sh*/_search", "").await.assert_error(400, "exactly one index");
+    server
+        .send_request("POST /shop/_count", r#"{"size":1}"#)
+        .await
+        .assert_error(400, "[size]");
+    server
+        .send_request("GET /shop/_search?q=red", "")
+        .await
+        .assert_error(400, "[q]");
+    server
+        .send_request("GET /shop/_search?size=1&size=2", "")
+        .await
+        .assert_error(400, "twice");
+    server
+        .send_request("GET /sh*/_search", "")
+        .await
+        .assert_error(400, "exactly one index");
     assert!(server.lock_state().searches.is_empty());
 }
 
@@ -144,23 +280,41 @@ async fn invalid_search_option_is_refused_by_name() {
 async fn search_past_its_timeout_is_an_error() {
     let server = TestServer::start().await;
     let _pause = server.service.pause_lock.write().await;
-    server.send_request("GET /shop/_search?timeout=1ms", "").await.assert_error(504, "timeout_exception");
+    server
+        .send_request("GET /shop/_search?timeout=1ms", "")
+        .await
+        .assert_error(504, "timeout_exception");
 }
 
 #[tokio::test]
 async fn multi_search_reports_errors_per_entry() {
     let server = TestServer::start().await;
-    let body =
-        "\n{\"size\":1}\r\n{\"index\":\"absent\"}\n{}\n\n{\"index\":[\"shop\"]}\n{\"size\":-1}\n{}\n\n{\"size\":2}\n\n";
-    let response = server.send_request("POST /shop/_msearch?filter_path=responses.status", body).await;
-    assert_eq!(response.text, r#"{"responses":[{"status":200},{"status":404},{"status":400},{"status":200}]}"#);
-    assert_eq!(server.lock_state().searches.iter().map(|search| search.limit).collect::<Vec<_>>(), [1, 2]);
+    let body = "\n{\"size\":1}\r\n{\"index\":\"absent\"}\n{}\n\n{\"index\":[\"shop\"]}\n{\"size\":-1}\n{}\n\n{\"size\":2}\n\n";
+    let response = server
+        .send_request("POST /shop/_msearch?filter_path=responses.status", body)
+        .await;
+    assert_eq!(
+        response.text,
+        r#"{"responses":[{"status":200},{"status":404},{"status":400},{"status":200}]}"#
+    );
+    assert_eq!(
+        server
+            .lock_state()
+            .searches
+            .iter()
+            .map(|search| search.limit)
+            .collect::<Vec<_>>(),
+        [1, 2]
+    );
     for (body, cause) in [
         ("", "required"),
         ("{}\n", "no search line"),
         ("{\"routing\":1}\n{}", "[routing]"),
         (&"{}\n{}\n".repeat(257), "256"),
     ] {
-        server.send_request("POST /shop/_msearch", body).await.assert_error(400, cause);
+        server
+            .send_request("POST /shop/_msearch", body)
+            .await
+            .assert_error(400, cause);
     }
 }

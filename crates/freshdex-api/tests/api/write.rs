@@ -29,32 +29,54 @@ const OPERATIONS: [&str; 6] = [
 ];
 
 fn list_items(response: &Value) -> Vec<&Value> {
-    response["items"].as_array().unwrap().iter().flat_map(|item| item.as_object().unwrap().values()).collect()
+    response["items"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .flat_map(|item| item.as_object().unwrap().values())
+        .collect()
 }
 
 #[tokio::test]
 async fn bulk_encodes_every_action_and_returns_results_in_request_order() {
     let server = TestServer::start().await;
-    server.lock_state().statuses = [("22", OperationStatus::Created), ("ffffff", OperationStatus::NotFound)].into();
-    let response = server.send_request("POST /shop/_bulk?refresh=wait_for", BULK).await.expect_json(200);
+    server.lock_state().statuses = [
+        ("22", OperationStatus::Created),
+        ("ffffff", OperationStatus::NotFound),
+    ]
+    .into();
+    let response = server
+        .send_request("POST /shop/_bulk?refresh=wait_for", BULK)
+        .await
+        .expect_json(200);
     assert_eq!(server.lock_state().batches, [OPERATIONS]);
     assert_eq!(response["errors"], false);
     let expected_item = json!({"create": {"_index": "shop", "_id": "22", "_version": 2, "result": "created", "_seq_no": 2,
         "_shards": {"total": 1, "successful": 1, "failed": 0}, "_primary_term": 1, "status": 201}});
     assert_eq!(response["items"][1], expected_item);
-    let summaries: Value = list_items(&response).iter().map(|item| json!([item["_seq_no"], item["status"]])).collect();
-    assert_eq!(summaries, json!([[1, 200], [2, 201], [3, 200], [4, 200], [5, 200], [6, 404]]));
+    let summaries: Value = list_items(&response)
+        .iter()
+        .map(|item| json!([item["_seq_no"], item["status"]]))
+        .collect();
+    assert_eq!(
+        summaries,
+        json!([[1, 200], [2, 201], [3, 200], [4, 200], [5, 200], [6, 404]])
+    );
 }
 
 #[tokio::test]
-async fn bulk_gives_clean_result_for_byte_order_mark_crlf_blank_lines_and_missing_final_line_break() {
+async fn bulk_gives_clean_result_for_byte_order_mark_crlf_blank_lines_and_missing_final_line_break()
+{
     let server = TestServer::start().await;
     for body in [
         format!("\u{feff}{}", BULK.replace('\n', "\r\n")),
         format!("\n{}", BULK.replace('\n', "\n \n")),
         BULK.trim().into(),
     ] {
-        server.send_request("PUT /shop/_bulk", body).await.expect_json(200);
+        server
+            .send_request("PUT /shop/_bulk", body)
+            .await
+            .expect_json(200);
     }
     assert_eq!(server.lock_state().batches, [OPERATIONS; 3]);
 }
@@ -62,28 +84,87 @@ async fn bulk_gives_clean_result_for_byte_order_mark_crlf_blank_lines_and_missin
 #[tokio::test]
 async fn bulk_fails_only_invalid_items_and_commits_the_others() {
     let server = TestServer::start().await;
-    server.lock_state().statuses =
-        [("old", OperationStatus::VersionConflict), ("gone", OperationStatus::DocumentMissing)].into();
+    server.lock_state().statuses = [
+        ("old", OperationStatus::VersionConflict),
+        ("gone", OperationStatus::DocumentMissing),
+    ]
+    .into();
     let items = [
-        ("index", "1", r#"{"price":"cheap"}"#, 400, "mapper_parsing_exception"),
-        ("index", "2", r#"{"price":1"#, 400, "mapper_parsing_exception"),
-        ("update", "3", r#"{"doc":{"brand":"x","price":3000000000}}"#, 400, "mapper_parsing_exception"),
-        ("update", "4", r#"{"doc":{},"upsert":{"size":1}}"#, 400, "mapper_parsing_exception"),
-        ("update", "5", &format!(r#"{{"upsert":[{}"#, "0,".repeat(4 << 20)), 400, "mapper_parsing_exception"),
+        (
+            "index",
+            "1",
+            r#"{"price":"cheap"}"#,
+            400,
+            "mapper_parsing_exception",
+        ),
+        (
+            "index",
+            "2",
+            r#"{"price":1"#,
+            400,
+            "mapper_parsing_exception",
+        ),
+        (
+            "update",
+            "3",
+            r#"{"doc":{"brand":"x","price":3000000000}}"#,
+            400,
+            "mapper_parsing_exception",
+        ),
+        (
+            "update",
+            "4",
+            r#"{"doc":{},"upsert":{"size":1}}"#,
+            400,
+            "mapper_parsing_exception",
+        ),
+        (
+            "update",
+            "5",
+            &format!(r#"{{"upsert":[{}"#, "0,".repeat(4 << 20)),
+            400,
+            "mapper_parsing_exception",
+        ),
         ("index", "", "{}", 400, "illegal_argument_exception"),
-        ("create", "old", "{}", 409, "version_conflict_engine_exception"),
-        ("update", "gone", r#"{"doc":{}}"#, 404, "document_missing_exception"),
+        (
+            "create",
+            "old",
+            "{}",
+            409,
+            "version_conflict_engine_exception",
+        ),
+        (
+            "update",
+            "gone",
+            r#"{"doc":{}}"#,
+            404,
+            "document_missing_exception",
+        ),
     ];
     let body: String = items
         .iter()
         .map(|(action, key, source, ..)| format!("{}\n{source}\n", json!({*action: {"_id": key}})))
         .collect();
-    let response = server.send_request("POST /shop/_bulk", body).await.expect_json(200);
+    let response = server
+        .send_request("POST /shop/_bulk", body)
+        .await
+        .expect_json(200);
     assert_eq!(response["errors"], true);
-    let actual: Value =
-        list_items(&response).iter().map(|item| json!([item["status"], item["error"]["type"]])).collect();
-    assert_eq!(actual, items.iter().map(|(.., status, error_type)| json!([status, error_type])).collect::<Value>());
-    assert_eq!(server.lock_state().batches, [["gone Update None ()", "old Create None ()"]]);
+    let actual: Value = list_items(&response)
+        .iter()
+        .map(|item| json!([item["status"], item["error"]["type"]]))
+        .collect();
+    assert_eq!(
+        actual,
+        items
+            .iter()
+            .map(|(.., status, error_type)| json!([status, error_type]))
+            .collect::<Value>()
+    );
+    assert_eq!(
+        server.lock_state().batches,
+        [["gone Update None ()", "old Create None ()"]]
+    );
 }
 
 #[tokio::test]
@@ -92,45 +173,114 @@ async fn malformed_bulk_is_refused_whole_and_writes_nothing() {
     let long_key = json!({"delete": {"_id": "k".repeat(513)}}).to_string();
     let too_many_items = "{\"delete\":{\"_id\":1}}\n".repeat(100_000);
     for (lines, cause) in [
-        (r#"{"index":{"_id":"1"}}"#, "line 2: action has no source line"),
+        (
+            r#"{"index":{"_id":"1"}}"#,
+            "line 2: action has no source line",
+        ),
         (r#"{"upsert":{}}"#, "found [upsert]"),
         ("{}", "exactly one of"),
         (r#"{"index":{},"delete":{}}"#, "exactly one of"),
         (r#"{"delete":{"_id":"1"}} x"#, "invalid JSON"),
         (r#"{"delete":{"_id":["1"]}}"#, "[_id] must be a string"),
-        (r#"{"delete":{"_id":"1","routing":"r"}}"#, "[routing] is not supported"),
-        (r#"{"delete":{"_index":"other","_id":"1"}}"#, "[shop] and [other]"),
+        (
+            r#"{"delete":{"_id":"1","routing":"r"}}"#,
+            "[routing] is not supported",
+        ),
+        (
+            r#"{"delete":{"_index":"other","_id":"1"}}"#,
+            "[shop] and [other]",
+        ),
         (r#"{"delete":{}}"#, "[_id] is missing"),
         (&long_key, "513 bytes"),
         (&long_key.repeat(200), "65536 bytes in an action line"),
         (&too_many_items, "100000 bulk items"),
-        (r#"{"delete":{"_id":"1","if_seq_no":1}}"#, "must be set together"),
-        (r#"{"delete":{"_id":"1","version":1}}"#, "must be set together"),
-        (r#"{"delete":{"_id":"1","version":1,"if_seq_no":1}}"#, "cannot be combined"),
-        (r#"{"delete":{"_id":"1","version":-1}}"#, "[version] must be an integer"),
-        (r#"{"delete":{"_id":"1","version_type":"force"}}"#, "[version_type] must be"),
-        ("{\"create\":{\"_id\":1,\"version\":1,\"version_type\":\"external\"}}\n{}", "not supported by [create]"),
-        ("{\"update\":{\"_id\":1}}\n{\"doc\":{\"price\":1}", "x_content_parse_exception: line 3"),
-        ("{\"update\":{\"_id\":1}}\n{\"doc\":{\"price\":}}", "invalid JSON"),
-        ("{\"update\":{\"_id\":1}}\n{\"doc\":{},\"doc\":{}}", "duplicate field [doc]"),
-        ("{\"update\":{\"_id\":1}}\n{\"price\":1}", "[price] is not supported"),
-        ("{\"update\":{\"_id\":1}}\n{\"script\":\"x\"}", "[script] is not supported"),
-        ("{\"update\":{\"_id\":1}}\n{\"upsert\":{}}", "[doc] is missing"),
+        (
+            r#"{"delete":{"_id":"1","if_seq_no":1}}"#,
+            "must be set together",
+        ),
+        (
+            r#"{"delete":{"_id":"1","version":1}}"#,
+            "must be set together",
+        ),
+        (
+            r#"{"delete":{"_id":"1","version":1,"if_seq_no":1}}"#,
+            "cannot be combined",
+        ),
+        (
+            r#"{"delete":{"_id":"1","version":-1}}"#,
+            "[version] must be an integer",
+        ),
+        (
+            r#"{"delete":{"_id":"1","version_type":"force"}}"#,
+            "[version_type] must be",
+        ),
+        (
+            "{\"create\":{\"_id\":1,\"version\":1,\"version_type\":\"external\"}}\n{}",
+            "not supported by [create]",
+        ),
+        (
+            "{\"update\":{\"_id\":1}}\n{\"doc\":{\"price\":1}",
+            "x_content_parse_exception: line 3",
+        ),
+        (
+            "{\"update\":{\"_id\":1}}\n{\"doc\":{\"price\":}}",
+            "invalid JSON",
+        ),
+        (
+            "{\"update\":{\"_id\":1}}\n{\"doc\":{},\"doc\":{}}",
+            "duplicate field [doc]",
+        ),
+        (
+            "{\"update\":{\"_id\":1}}\n{\"price\":1}",
+            "[price] is not supported",
+        ),
+        (
+            "{\"update\":{\"_id\":1}}\n{\"script\":\"x\"}",
+            "[script] is not supported",
+        ),
+        (
+            "{\"update\":{\"_id\":1}}\n{\"upsert\":{}}",
+            "[doc] is missing",
+        ),
         (
             "{\"update\":{\"_id\":1,\"if_seq_no\":1,\"if_primary_term\":1}}\n{\"doc\":{},\"doc_as_upsert\":true}",
             "upsert",
         ),
     ] {
         let body = format!("{{\"delete\":{{\"_id\":\"valid\"}}}}\n{lines}\n");
-        server.send_request("POST /shop/_bulk", body).await.assert_error(400, cause);
+        server
+            .send_request("POST /shop/_bulk", body)
+            .await
+            .assert_error(400, cause);
     }
-    server.send_request("POST /shop/_bulk", "\n").await.assert_error(400, "body is required");
-    server.send_request("POST /shop/_bulk", b"{\"index\":{}}\n{\"brand\":\"\xe9\"}").await.assert_error(400, "UTF-8");
-    server.send_request("POST /_bulk", BULK).await.assert_error(400, "[_index] is missing");
-    server.send_request("POST /absent/_bulk", BULK).await.assert_error(404, "index_not_found_exception");
-    server.send_request("POST /shop/_bulk?pipeline=p", BULK).await.assert_error(400, "[pipeline]");
-    server.send_request("POST /shop/_bulk?refresh=soon", BULK).await.assert_error(400, "[refresh]");
-    server.send_request("POST /shop/_bulk?pretty=maybe", BULK).await.assert_error(400, "[pretty]");
+    server
+        .send_request("POST /shop/_bulk", "\n")
+        .await
+        .assert_error(400, "body is required");
+    server
+        .send_request("POST /shop/_bulk", b"{\"index\":{}}\n{\"brand\":\"\xe9\"}")
+        .await
+        .assert_error(400, "UTF-8");
+    server
+        .send_request("POST /_bulk", BULK)
+        .await
+        .assert_error(400, "[_index] is missing");
+    server
+        .send_request("POST /absent/_bulk", BULK)
+        .await
+        .assert_error(404, "index_not_found_exception");
+    server
+        .send_request("POST /shop/_bulk?pipeline=p", BULK)
+        .await
+        .assert_error(400, "[pipeline]");
+    server
+        .send_request("POST /shop/_bulk?refresh=soon", BULK)
+        .await
+        .assert_error(400, "[refresh]");
+    server
+        .send_request("POST /shop/_bulk?pretty=maybe", BULK)
+        .await
+        .assert_error(400, "[pretty]");
     assert!(server.lock_state().batches.is_empty());
 }
 
@@ -138,26 +288,68 @@ async fn malformed_bulk_is_refused_whole_and_writes_nothing() {
 async fn bulk_response_follows_filter_path() {
     let server = TestServer::start().await;
     server.lock_state().statuses = [("ccc", OperationStatus::VersionConflict)].into();
-    let response = server.send_request("POST /shop/_bulk?filter_path=errors,items.*.error.type", BULK).await;
+    let response = server
+        .send_request(
+            "POST /shop/_bulk?filter_path=errors,items.*.error.type",
+            BULK,
+        )
+        .await;
     assert_eq!(
         response.text,
         r#"{"errors":true,"items":[{"update":{"error":{"type":"version_conflict_engine_exception"}}}]}"#
     );
-    let response = server.send_request("POST /shop/_bulk?filter_path=items.delete.status&pretty", BULK).await;
-    assert_eq!(response.expect_json(200), json!({"items": [{"delete": {"status": 200}}]}));
+    let response = server
+        .send_request(
+            "POST /shop/_bulk?filter_path=items.delete.status&pretty",
+            BULK,
+        )
+        .await;
+    assert_eq!(
+        response.expect_json(200),
+        json!({"items": [{"delete": {"status": 200}}]})
+    );
     assert!(response.text.starts_with("{\n  \"items\" : [\n    {\n"));
 }
 
 #[tokio::test]
 async fn single_document_endpoints_encode_operation_and_map_status() {
     let server = TestServer::start().await;
-    server.lock_state().statuses = [("a/é", OperationStatus::Created), ("none", OperationStatus::NotFound)].into();
+    server.lock_state().statuses = [
+        ("a/é", OperationStatus::Created),
+        ("none", OperationStatus::NotFound),
+    ]
+    .into();
     for (request_line, body, status, operation) in [
-        ("PUT /shop/_doc/a%2F%C3%A9", "\u{feff}{\r\n \"price\": 1\r\n}\r\n", 201, "a/é Index None (price=1)"),
-        ("PUT /shop/_doc/a+b?op_type=create", "{}", 200, "a+b Create None ()"),
-        ("POST /shop/_create/a?refresh", "{}", 200, "a Create None ()"),
-        ("PUT /shop/_doc/a?version=3&version_type=external", "{}", 200, "a Index External(3) ()"),
-        ("POST /shop/_update/a?if_seq_no=5&if_primary_term=1", r#"{"doc":{}}"#, 200, "a Update IfSequenceNumber(5) ()"),
+        (
+            "PUT /shop/_doc/a%2F%C3%A9",
+            "\u{feff}{\r\n \"price\": 1\r\n}\r\n",
+            201,
+            "a/é Index None (price=1)",
+        ),
+        (
+            "PUT /shop/_doc/a+b?op_type=create",
+            "{}",
+            200,
+            "a+b Create None ()",
+        ),
+        (
+            "POST /shop/_create/a?refresh",
+            "{}",
+            200,
+            "a Create None ()",
+        ),
+        (
+            "PUT /shop/_doc/a?version=3&version_type=external",
+            "{}",
+            200,
+            "a Index External(3) ()",
+        ),
+        (
+            "POST /shop/_update/a?if_seq_no=5&if_primary_term=1",
+            r#"{"doc":{}}"#,
+            200,
+            "a Update IfSequenceNumber(5) ()",
+        ),
         (
             "DELETE /shop/_doc/a?if_seq_no=5&if_primary_term=2",
             "",
@@ -166,11 +358,23 @@ async fn single_document_endpoints_encode_operation_and_map_status() {
         ),
         ("DELETE /shop/_doc/none", "", 404, "none Delete None ()"),
     ] {
-        assert_eq!(server.send_request(request_line, body).await.expect_json(status)["_version"], 2);
+        assert_eq!(
+            server
+                .send_request(request_line, body)
+                .await
+                .expect_json(status)["_version"],
+            2
+        );
         assert_eq!(server.lock_state().batches.pop().unwrap(), [operation]);
     }
-    let first = server.send_request("POST /shop/_doc", "{}").await.expect_json(200);
-    let second = server.send_request("POST /shop/_doc", "{}").await.expect_json(200);
+    let first = server
+        .send_request("POST /shop/_doc", "{}")
+        .await
+        .expect_json(200);
+    let second = server
+        .send_request("POST /shop/_doc", "{}")
+        .await
+        .expect_json(200);
     assert_ne!(first["_id"], second["_id"]);
 }
 
@@ -178,14 +382,35 @@ async fn single_document_endpoints_encode_operation_and_map_status() {
 async fn single_document_write_reports_item_error_as_request_error() {
     let server = TestServer::start().await;
     server.lock_state().statuses = [("old", OperationStatus::VersionConflict)].into();
-    server.send_request("PUT /strict", r#"{"mappings":{"dynamic":"strict"}}"#).await.expect_json(200);
-    server.send_request("PUT /strict/_doc/1", r#"{"a":1}"#).await.assert_error(400, "strict_dynamic_mapping_exception");
-    server.send_request("PUT /shop/_doc/1", r#"{"embedding":[1]}"#).await.assert_error(400, "expected dimension 2");
-    server.send_request("PUT /shop/_doc/1", "").await.assert_error(400, "body is required");
-    server.send_request("PUT /shop/_doc/%FF", "{}").await.assert_error(400, "UTF-8");
-    server.send_request("PUT /..%2Fshop/_doc/1", "{}").await.assert_error(404, "no such index");
+    server
+        .send_request("PUT /strict", r#"{"mappings":{"dynamic":"strict"}}"#)
+        .await
+        .expect_json(200);
+    server
+        .send_request("PUT /strict/_doc/1", r#"{"a":1}"#)
+        .await
+        .assert_error(400, "strict_dynamic_mapping_exception");
+    server
+        .send_request("PUT /shop/_doc/1", r#"{"embedding":[1]}"#)
+        .await
+        .assert_error(400, "expected dimension 2");
+    server
+        .send_request("PUT /shop/_doc/1", "")
+        .await
+        .assert_error(400, "body is required");
+    server
+        .send_request("PUT /shop/_doc/%FF", "{}")
+        .await
+        .assert_error(400, "UTF-8");
+    server
+        .send_request("PUT /..%2Fshop/_doc/1", "{}")
+        .await
+        .assert_error(404, "no such index");
     assert!(server.lock_state().batches.is_empty());
-    server.send_request("PUT /shop/_create/old", "{}").await.assert_error(409, "already exists");
+    server
+        .send_request("PUT /shop/_create/old", "{}")
+        .await
+        .assert_error(409, "already exists");
 }
 
 #[tokio::test]
@@ -199,7 +424,9 @@ async fn service_error_has_retry_after_only_if_write_is_never_applied() {
         (ErrorKind::Internal, 500, false),
     ] {
         server.lock_state().error = Some(Error::new(kind, "a \"quoted\" cause"));
-        let response = server.send_request("POST /shop/_bulk?filter_path=errors", BULK).await;
+        let response = server
+            .send_request("POST /shop/_bulk?filter_path=errors", BULK)
+            .await;
         response.assert_error(status, "a \"quoted\" cause");
         assert_eq!(response.headers.contains_key("retry-after"), is_retryable);
     }

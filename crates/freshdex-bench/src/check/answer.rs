@@ -24,33 +24,53 @@ pub struct ReadView<'a> {
 impl ReadView<'_> {
     /// Checks the answer to a get of `key`.
     pub fn check_get(&self, key: u32, hits: &[Hit]) -> Result<()> {
-        let Some(hit) = hits.first() else { return self.check_absent(key) };
+        let Some(hit) = hits.first() else {
+            return self.check_absent(key);
+        };
         ensure!(hit.key == key, "returned key {} instead", hit.key);
         self.check_row(hit)
     }
 
     /// Checks that the server may report `key` as absent.
     pub fn check_absent(&self, key: u32) -> Result<()> {
-        let is_possible = self.get_versions(key, Group::Existence).is_possible(|version| version == ABSENT);
+        let is_possible = self
+            .get_versions(key, Group::Existence)
+            .is_possible(|version| version == ABSENT);
         ensure!(is_possible, "row is missing although it was not deleted");
         Ok(())
     }
 
     /// Checks that `hits` are unique, ordered, current, and satisfy `search`.
     pub fn check_search(&self, search: &Search, hits: &[Hit]) -> Result<()> {
-        ensure!(hits.len() <= search.size, "{} hits exceed size {}", hits.len(), search.size);
+        ensure!(
+            hits.len() <= search.size,
+            "{} hits exceed size {}",
+            hits.len(),
+            search.size
+        );
         let mut keys = HashSet::new();
         for hit in hits {
             ensure!(keys.insert(hit.key), "key {} is returned twice", hit.key);
-            let result = self.check_row(hit).and_then(|()| self.check_match(search, hit));
+            let result = self
+                .check_row(hit)
+                .and_then(|()| self.check_match(search, hit));
             result.with_context(|| format!("hit with key {}", hit.key))?;
         }
         let get_sort_key = |hit: &Hit| match search.sort {
-            Some(sort) => Some(hit.attributes[sort.field] as f64 * if sort.is_descending { -1.0 } else { 1.0 }),
+            Some(sort) => Some(
+                hit.attributes[sort.field] as f64 * if sort.is_descending { -1.0 } else { 1.0 },
+            ),
             None => hit.score.map(|score| -score),
         };
-        let sort_keys: Vec<_> = hits.iter().map(get_sort_key).collect::<Option<_>>().context("a hit has no score")?;
-        ensure!(sort_keys.is_sorted(), "hits are out of order: sort keys {sort_keys:?}");
+        let sort_keys: Vec<_> = hits
+            .iter()
+            .map(get_sort_key)
+            .collect::<Option<_>>()
+            .context("a hit has no score")?;
+        ensure!(
+            sort_keys.is_sorted(),
+            "hits are out of order: sort keys {sort_keys:?}"
+        );
         Ok(())
     }
 
@@ -59,51 +79,93 @@ impl ReadView<'_> {
         let has_all_matches = hits.len() < search.size;
         let passes_filters = |generation| {
             let attributes = self.catalog.get_attributes(key, generation);
-            search.filters.iter().all(|filter| filter.matches_attributes(&attributes))
+            search
+                .filters
+                .iter()
+                .all(|filter| filter.matches_attributes(&attributes))
         };
         let is_in_top_hits = match &search.matcher {
             Matcher::All => has_all_matches,
             Matcher::Words { words, .. } => {
                 let contains_words = |generation| {
-                    let description: Vec<_> = self.catalog.get_description(key, generation).collect();
+                    let description: Vec<_> =
+                        self.catalog.get_description(key, generation).collect();
                     words.iter().all(|word| description.contains(word))
                 };
-                has_all_matches && self.get_versions(key, Group::Description).is_certain(contains_words)
+                has_all_matches
+                    && self
+                        .get_versions(key, Group::Description)
+                        .is_certain(contains_words)
             }
             Matcher::Knn(vector) | Matcher::ExactVector(vector) => {
-                let threshold = hits.last().and_then(|hit| hit.score).unwrap_or(1.0) * (1.0 + SCORE_TOLERANCE);
-                let exceeds_threshold = |generation| self.compute_score(vector, key, generation) > threshold;
-                has_all_matches || self.get_versions(key, Group::Embedding).is_certain(exceeds_threshold)
+                let threshold =
+                    hits.last().and_then(|hit| hit.score).unwrap_or(1.0) * (1.0 + SCORE_TOLERANCE);
+                let exceeds_threshold =
+                    |generation| self.compute_score(vector, key, generation) > threshold;
+                has_all_matches
+                    || self
+                        .get_versions(key, Group::Embedding)
+                        .is_certain(exceeds_threshold)
             }
         };
         is_in_top_hits
-            && self.get_versions(key, Group::Existence).is_certain(|version| version == PRESENT)
-            && (search.filters.is_empty() || self.get_versions(key, Group::Offer).is_certain(passes_filters))
+            && self
+                .get_versions(key, Group::Existence)
+                .is_certain(|version| version == PRESENT)
+            && (search.filters.is_empty()
+                || self
+                    .get_versions(key, Group::Offer)
+                    .is_certain(passes_filters))
     }
 
     /// Checks that every field of `hit` has a value that the read may see.
     fn check_row(&self, hit: &Hit) -> Result<()> {
         let (catalog, key) = (self.catalog, hit.key);
         let existence = self.get_versions(key, Group::Existence);
-        ensure!(existence.is_possible(|version| version == PRESENT), "row is returned although it was deleted");
+        ensure!(
+            existence.is_possible(|version| version == PRESENT),
+            "row is returned although it was deleted"
+        );
 
         let loaded = catalog.get_attributes(key, 0);
-        for field in [Field::Category, Field::Brand, Field::SellerId, Field::UpdatedAt] {
+        for field in [
+            Field::Category,
+            Field::Brand,
+            Field::SellerId,
+            Field::UpdatedAt,
+        ] {
             let (actual, expected) = (hit.attributes[field], loaded[field]);
-            ensure!(actual == expected, "{} is {actual}, expected {expected}", field.get_name());
+            ensure!(
+                actual == expected,
+                "{} is {actual}, expected {expected}",
+                field.get_name()
+            );
         }
-        ensure!(hit.title == format_words(catalog.get_title(key)), "title {:?} was never written", hit.title);
+        ensure!(
+            hit.title == format_words(catalog.get_title(key)),
+            "title {:?} was never written",
+            hit.title
+        );
 
         let offer = (hit.attributes[Field::Price], hit.attributes[Field::Stock]);
-        self.check_group(key, Group::Offer, &offer, |generation| catalog.get_offer(key, generation) == offer)?;
+        self.check_group(key, Group::Offer, &offer, |generation| {
+            catalog.get_offer(key, generation) == offer
+        })?;
         self.check_group(key, Group::Description, &hit.description, |generation| {
             let get_words = || catalog.get_description(key, generation);
-            hit.description.starts_with(&format_words(get_words().take(2)))
+            hit.description
+                .starts_with(&format_words(get_words().take(2)))
                 && hit.description == format_words(get_words())
         })?;
         let note_length = hit.change_note.len();
-        let is_valid_length = WriteKind::NAMES.iter().any(|(_, kind)| kind.get_note_length() == note_length);
-        ensure!(is_valid_length, "change_note {:?} was never written", hit.change_note);
+        let is_valid_length = WriteKind::NAMES
+            .iter()
+            .any(|(_, kind)| kind.get_note_length() == note_length);
+        ensure!(
+            is_valid_length,
+            "change_note {:?} was never written",
+            hit.change_note
+        );
         self.check_group(key, Group::Note, &hit.change_note, |generation| {
             let mut note = String::new();
             catalog.append_note(&mut note, key, generation, note_length);
@@ -120,18 +182,33 @@ impl ReadView<'_> {
             );
         }
         match &search.matcher {
-            Matcher::Words { words, requires_all, .. } => {
-                let tokens: Vec<_> = hit.title.split(' ').chain(hit.description.split(' ')).collect();
-                let match_count = words.iter().filter(|&&word| tokens.contains(&format_words([word]).as_str())).count();
+            Matcher::Words {
+                words,
+                requires_all,
+                ..
+            } => {
+                let tokens: Vec<_> = hit
+                    .title
+                    .split(' ')
+                    .chain(hit.description.split(' '))
+                    .collect();
+                let match_count = words
+                    .iter()
+                    .filter(|&&word| tokens.contains(&format_words([word]).as_str()))
+                    .count();
                 let required_count = if *requires_all { words.len() } else { 1 };
-                ensure!(match_count >= required_count, "text has {match_count} query terms, expected {required_count}");
+                ensure!(
+                    match_count >= required_count,
+                    "text has {match_count} query terms, expected {required_count}"
+                );
                 Ok(())
             }
             // The embedding is not returned, so its version is identified by its distance to the query.
             Matcher::ExactVector(vector) => {
                 let score = hit.score.unwrap_or(0.0);
                 self.check_group(hit.key, Group::Embedding, &score, |generation| {
-                    (score / self.compute_score(vector, hit.key, generation) - 1.0).abs() <= SCORE_TOLERANCE
+                    (score / self.compute_score(vector, hit.key, generation) - 1.0).abs()
+                        <= SCORE_TOLERANCE
                 })
             }
             Matcher::All | Matcher::Knn(_) => Ok(()),
@@ -149,14 +226,20 @@ impl ReadView<'_> {
         ensure!(
             versions.is_possible(&equals_generation),
             "{group:?} is stale or was never applied: {actual:?} ({}) matches none of the generations {:?}",
-            if equals_generation(0) { "the loaded value" } else { "not the loaded value" },
+            if equals_generation(0) {
+                "the loaded value"
+            } else {
+                "not the loaded value"
+            },
             versions.0.iter().flatten().take(8).collect::<Vec<_>>()
         );
         Ok(())
     }
 
     fn compute_score(&self, vector: &Embedding, key: u32, generation: u32) -> f64 {
-        self.catalog.get_embedding(key, generation).map_or(0.0, |embedding| embedding.compute_score(vector))
+        self.catalog
+            .get_embedding(key, generation)
+            .map_or(0.0, |embedding| embedding.compute_score(vector))
     }
 
     fn get_versions(&self, key: u32, group: Group) -> Versions {

@@ -35,10 +35,21 @@ pub enum Group {
 }
 
 impl Group {
-    const ALL: [Self; 5] = [Self::Existence, Self::Offer, Self::Description, Self::Embedding, Self::Note];
+    const ALL: [Self; 5] = [
+        Self::Existence,
+        Self::Offer,
+        Self::Description,
+        Self::Embedding,
+        Self::Note,
+    ];
 
     /// Returns the version that a write of `kind` gives this group, if any. An applied patch proves existence.
-    pub fn get_written_version(self, kind: WriteKind, generation: u32, is_applied: bool) -> Option<u32> {
+    pub fn get_written_version(
+        self,
+        kind: WriteKind,
+        generation: u32,
+        is_applied: bool,
+    ) -> Option<u32> {
         match (self, kind) {
             (Self::Existence, WriteKind::Delete) => Some(ABSENT),
             (Self::Existence, _) => (is_applied || kind == WriteKind::Upsert).then_some(PRESENT),
@@ -67,7 +78,9 @@ pub struct Versions(pub Option<Vec<u32>>);
 impl Versions {
     /// Returns whether `predicate` can hold for the true version.
     pub fn is_possible(&self, predicate: impl Fn(u32) -> bool) -> bool {
-        self.0.as_ref().is_none_or(|versions| versions.iter().any(|&version| predicate(version)))
+        self.0
+            .as_ref()
+            .is_none_or(|versions| versions.iter().any(|&version| predicate(version)))
     }
 
     /// Returns whether `predicate` must hold for the true version.
@@ -111,21 +124,53 @@ impl History {
     /// Creates the history of rows that were just loaded or, without `is_freshly_loaded`, are in any state.
     pub fn new(partition: Partition, is_freshly_loaded: bool) -> Self {
         let folded_versions = [if is_freshly_loaded { 0 } else { ANY_VERSION }; Group::ALL.len()];
-        let state = KeyState { last_generation: 0, folded_until_millis: 0, folded_versions };
+        let state = KeyState {
+            last_generation: 0,
+            folded_until_millis: 0,
+            folded_versions,
+        };
         let keys = vec![state; partition.get_key_count() as usize];
         let unresolved_writes = HashMap::new();
-        Self { partition, keys, log: VecDeque::new(), first_generation: 1, folded_until: 0, unresolved_writes }
+        Self {
+            partition,
+            keys,
+            log: VecDeque::new(),
+            first_generation: 1,
+            folded_until: 0,
+            unresolved_writes,
+        }
     }
 
     /// Records `writes`, which continue the sequence of generations and are sent no earlier than `sent_at`.
     pub fn record_sent(&mut self, writes: &[Write], sent_at: u64) {
-        for &Write { key, generation, kind, .. } in writes {
-            debug_assert_eq!(generation as usize, self.first_generation as usize + self.log.len());
-            let previous_generation = std::mem::replace(&mut self.get_state_mut(key).last_generation, generation);
-            let interval = Interval { sent_at, completed_at: u64::MAX };
-            self.log.push_back(LogEntry { key, previous_generation, kind, outcome: None, interval });
+        for &Write {
+            key,
+            generation,
+            kind,
+            ..
+        } in writes
+        {
+            debug_assert_eq!(
+                generation as usize,
+                self.first_generation as usize + self.log.len()
+            );
+            let previous_generation =
+                std::mem::replace(&mut self.get_state_mut(key).last_generation, generation);
+            let interval = Interval {
+                sent_at,
+                completed_at: u64::MAX,
+            };
+            self.log.push_back(LogEntry {
+                key,
+                previous_generation,
+                kind,
+                outcome: None,
+                interval,
+            });
         }
-        let is_expired = |entry: &mut LogEntry| entry.interval.completed_at.saturating_add(RETENTION_MICROS) < sent_at;
+        let is_expired = |entry: &mut LogEntry| {
+            entry.interval.completed_at.saturating_add(RETENTION_MICROS) < sent_at
+        };
         while let Some(entry) = self.log.pop_front_if(is_expired) {
             self.fold_entry(&entry);
             self.first_generation += 1;
@@ -142,7 +187,10 @@ impl History {
 
     /// Returns the versions of `group` of `key` that a read during `read` may return.
     pub fn get_versions(&self, key: u32, group: Group, read: Interval) -> Versions {
-        let Some(state) = self.get_state(key).filter(|_| read.sent_at >= self.folded_until) else {
+        let Some(state) = self
+            .get_state(key)
+            .filter(|_| read.sent_at >= self.folded_until)
+        else {
             return Versions(None);
         };
         let mut versions = Vec::new();
@@ -151,8 +199,15 @@ impl History {
         let mut barrier = 0;
         for (generation, entry) in self.iterate_log(state.last_generation) {
             let is_applied = entry.outcome == Some(Outcome::Applied);
-            let Some(version) = group.get_written_version(entry.kind, generation, is_applied) else { continue };
-            let is_visible = if is_applied { entry.interval.completed_at >= barrier } else { is_undecided(entry) };
+            let Some(version) = group.get_written_version(entry.kind, generation, is_applied)
+            else {
+                continue;
+            };
+            let is_visible = if is_applied {
+                entry.interval.completed_at >= barrier
+            } else {
+                is_undecided(entry)
+            };
             if is_visible && entry.interval.sent_at <= read.completed_at {
                 versions.push(version);
             }
@@ -164,38 +219,59 @@ impl History {
             versions.push(state.folded_versions[group as usize]);
         }
         let unresolved_writes = self.unresolved_writes.get(&key).into_iter().flatten();
-        versions
-            .extend(unresolved_writes.filter_map(|&(version, kind)| group.get_written_version(kind, version, false)));
+        versions.extend(
+            unresolved_writes
+                .filter_map(|&(version, kind)| group.get_written_version(kind, version, false)),
+        );
         Versions((!versions.contains(&ANY_VERSION)).then_some(versions))
     }
 
     /// Returns the generation that `group` most probably had before `write`.
     pub fn guess_previous_generation(&self, write: &Write, group: Group) -> u32 {
-        let applied_entries =
-            self.iterate_log(write.generation).skip(1).filter(|(_, entry)| entry.outcome == Some(Outcome::Applied));
-        let logged =
-            applied_entries.filter_map(|(version, entry)| group.get_written_version(entry.kind, version, true));
-        let folded = self.get_state(write.key).map(|state| state.folded_versions[group as usize]);
-        logged.chain(folded).find(|&version| version != ANY_VERSION).unwrap_or(0)
+        let applied_entries = self
+            .iterate_log(write.generation)
+            .skip(1)
+            .filter(|(_, entry)| entry.outcome == Some(Outcome::Applied));
+        let logged = applied_entries
+            .filter_map(|(version, entry)| group.get_written_version(entry.kind, version, true));
+        let folded = self
+            .get_state(write.key)
+            .map(|state| state.folded_versions[group as usize]);
+        logged
+            .chain(folded)
+            .find(|&version| version != ANY_VERSION)
+            .unwrap_or(0)
     }
 
     /// Iterates over the logged writes of one key, from `generation` backward.
     fn iterate_log(&self, generation: u32) -> impl Iterator<Item = (u32, &LogEntry)> {
         let get_entry = |generation: u32| {
-            Some((generation, self.log.get(generation.checked_sub(self.first_generation)? as usize)?))
+            Some((
+                generation,
+                self.log
+                    .get(generation.checked_sub(self.first_generation)? as usize)?,
+            ))
         };
-        std::iter::successors(get_entry(generation), move |(_, entry)| get_entry(entry.previous_generation))
+        std::iter::successors(get_entry(generation), move |(_, entry)| {
+            get_entry(entry.previous_generation)
+        })
     }
 
     fn fold_entry(&mut self, entry: &LogEntry) {
         let generation = self.first_generation;
         if is_undecided(entry) {
-            self.unresolved_writes.entry(entry.key).or_default().push((generation, entry.kind));
+            self.unresolved_writes
+                .entry(entry.key)
+                .or_default()
+                .push((generation, entry.kind));
         }
         if entry.outcome != Some(Outcome::Applied) {
             return;
         }
-        let Interval { sent_at, completed_at } = entry.interval;
+        let Interval {
+            sent_at,
+            completed_at,
+        } = entry.interval;
         self.folded_until = self.folded_until.max(completed_at + 1);
         let state = self.get_state_mut(entry.key);
         let overlaps_earlier_write = sent_at <= u64::from(state.folded_until_millis) * 1_000;
@@ -203,22 +279,36 @@ impl History {
         state.folded_until_millis = state.folded_until_millis.max(completed_at_millis);
         for (group, folded) in Group::ALL.into_iter().zip(&mut state.folded_versions) {
             if let Some(version) = group.get_written_version(entry.kind, generation, true) {
-                *folded = if overlaps_earlier_write && *folded != version { ANY_VERSION } else { version };
+                *folded = if overlaps_earlier_write && *folded != version {
+                    ANY_VERSION
+                } else {
+                    version
+                };
             }
         }
     }
 
     fn get_state(&self, key: u32) -> Option<&KeyState> {
-        self.partition.get_local_index(key).map(|index| &self.keys[index])
+        self.partition
+            .get_local_index(key)
+            .map(|index| &self.keys[index])
     }
 
     fn get_state_mut(&mut self, key: u32) -> &mut KeyState {
-        &mut self.keys[self.partition.get_local_index(key).expect("a process writes only its own keys")]
+        &mut self.keys[self
+            .partition
+            .get_local_index(key)
+            .expect("a process writes only its own keys")]
     }
 }
 
 fn is_undecided(entry: &LogEntry) -> bool {
-    matches!(entry.outcome, None | Some(Outcome::Failed(FailureKind::Unknown | FailureKind::Malformed)))
+    matches!(
+        entry.outcome,
+        None | Some(Outcome::Failed(
+            FailureKind::Unknown | FailureKind::Malformed
+        ))
+    )
 }
 
 #[cfg(test)]
@@ -231,28 +321,49 @@ mod tests {
     /// Returns the versions of the offer of key 0 for a read during `read`, after patches with the given (send time,
     /// completion time, outcome). Times are in seconds.
     fn get_offer_versions(patches: &[(u64, u64, Outcome)], read: (u64, u64)) -> Option<Vec<u32>> {
-        let mut history = History::new(build_workload(|args| args.rows = 2).unwrap().partition, true);
+        let mut history = History::new(
+            build_workload(|args| args.rows = 2).unwrap().partition,
+            true,
+        );
         for (&(sent_at, completed_at, outcome), generation) in patches.iter().zip(1..) {
-            let writes = [Write { key: 0, rank: 0, generation, kind: WriteKind::Attributes }];
+            let writes = [Write {
+                key: 0,
+                rank: 0,
+                generation,
+                kind: WriteKind::Attributes,
+            }];
             history.record_sent(&writes, sent_at * 1_000_000);
             history.record_completed(&writes, &[outcome], completed_at * 1_000_000);
         }
         history.record_sent(&[], read.1 * 1_000_000);
         history
-            .get_versions(0, Group::Offer, Interval { sent_at: read.0 * 1_000_000, completed_at: read.1 * 1_000_000 })
+            .get_versions(
+                0,
+                Group::Offer,
+                Interval {
+                    sent_at: read.0 * 1_000_000,
+                    completed_at: read.1 * 1_000_000,
+                },
+            )
             .0
     }
 
     #[test]
     fn acknowledged_write_supersedes_earlier_versions() {
         for read in [(5, 5), (60, 60)] {
-            assert_eq!(get_offer_versions(&[(1, 2, APPLIED), (3, 4, APPLIED)], read), Some(vec![2]));
+            assert_eq!(
+                get_offer_versions(&[(1, 2, APPLIED), (3, 4, APPLIED)], read),
+                Some(vec![2])
+            );
         }
     }
 
     #[test]
     fn write_that_overlaps_read_permits_both_versions() {
-        assert_eq!(get_offer_versions(&[(1, 3, APPLIED)], (2, 4)), Some(vec![1, 0]));
+        assert_eq!(
+            get_offer_versions(&[(1, 3, APPLIED)], (2, 4)),
+            Some(vec![1, 0])
+        );
     }
 
     #[test]
@@ -266,8 +377,14 @@ mod tests {
     #[test]
     fn refused_write_is_never_visible_and_unknown_write_always_may_be() {
         let [refused, unknown] = [FailureKind::Refused, FailureKind::Unknown].map(Outcome::Failed);
-        assert_eq!(get_offer_versions(&[(1, 2, refused)], (3, 3)), Some(vec![0]));
-        assert_eq!(get_offer_versions(&[(1, 2, unknown), (3, 4, APPLIED)], (60, 60)), Some(vec![2, 1]));
+        assert_eq!(
+            get_offer_versions(&[(1, 2, refused)], (3, 3)),
+            Some(vec![0])
+        );
+        assert_eq!(
+            get_offer_versions(&[(1, 2, unknown), (3, 4, APPLIED)], (60, 60)),
+            Some(vec![2, 1])
+        );
     }
 
     #[test]

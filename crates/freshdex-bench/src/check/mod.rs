@@ -42,10 +42,20 @@ pub struct Answer {
 }
 
 enum Event {
-    Sent { writes: Arc<[Write]>, sent_at: u64 },
-    Completed { writes: Arc<[Write]>, outcomes: Vec<Outcome>, interval: Interval },
+    Sent {
+        writes: Arc<[Write]>,
+        sent_at: u64,
+    },
+    Completed {
+        writes: Arc<[Write]>,
+        outcomes: Vec<Outcome>,
+        interval: Interval,
+    },
     Answered(Answer),
-    PlanProbes { write: Write, reply: oneshot::Sender<Vec<Query>> },
+    PlanProbes {
+        write: Write,
+        reply: oneshot::Sender<Vec<Query>>,
+    },
     Flush(oneshot::Sender<()>),
 }
 
@@ -57,7 +67,11 @@ pub struct Checker {
 
 impl Checker {
     /// Starts the thread. It reports its findings to `recorder`.
-    pub fn start(workload: Arc<Workload>, recorder: Arc<Recorder>, is_freshly_loaded: bool) -> Result<Self> {
+    pub fn start(
+        workload: Arc<Workload>,
+        recorder: Arc<Recorder>,
+        is_freshly_loaded: bool,
+    ) -> Result<Self> {
         let (events, receiver) = mpsc::channel();
         let queued_answer_count = Arc::<AtomicUsize>::default();
         let history = History::new(workload.partition, is_freshly_loaded);
@@ -76,8 +90,13 @@ impl Checker {
                 Err(TryRecvError::Disconnected) => return,
             }
         };
-        std::thread::Builder::new().name("bench-checker".into()).spawn(consume_events)?;
-        Ok(Self { events, queued_answer_count })
+        std::thread::Builder::new()
+            .name("bench-checker".into())
+            .spawn(consume_events)?;
+        Ok(Self {
+            events,
+            queued_answer_count,
+        })
     }
 
     /// Announces `writes`. Call it in generation order, before they are sent.
@@ -86,8 +105,17 @@ impl Checker {
     }
 
     /// Reports the outcomes of `writes`.
-    pub fn record_completed(&self, writes: Arc<[Write]>, outcomes: Vec<Outcome>, interval: Interval) {
-        _ = self.events.send(Event::Completed { writes, outcomes, interval });
+    pub fn record_completed(
+        &self,
+        writes: Arc<[Write]>,
+        outcomes: Vec<Outcome>,
+        interval: Interval,
+    ) {
+        _ = self.events.send(Event::Completed {
+            writes,
+            outcomes,
+            interval,
+        });
     }
 
     /// Queues `answer` for checking, unless the checker is behind.
@@ -125,10 +153,17 @@ impl CheckerState {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Sent { writes, sent_at } => self.history.record_sent(&writes, sent_at),
-            Event::Completed { writes, outcomes, interval } => {
-                self.history.record_completed(&writes, &outcomes, interval.completed_at);
+            Event::Completed {
+                writes,
+                outcomes,
+                interval,
+            } => {
+                self.history
+                    .record_completed(&writes, &outcomes, interval.completed_at);
                 if interval.completed_at >= self.next_missing_check
-                    && let Some(index) = outcomes.iter().position(|&outcome| outcome == Outcome::Missing)
+                    && let Some(index) = outcomes
+                        .iter()
+                        .position(|&outcome| outcome == Outcome::Missing)
                 {
                     self.next_missing_check = interval.completed_at + MISSING_CHECK_INTERVAL_MICROS;
                     let Write { key, kind, .. } = writes[index];
@@ -140,13 +175,23 @@ impl CheckerState {
                     );
                 }
             }
-            Event::Answered(Answer { query, probed_key, interval, hits }) => {
+            Event::Answered(Answer {
+                query,
+                probed_key,
+                interval,
+                hits,
+            }) => {
                 self.queued_answer_count.fetch_sub(1, Ordering::Relaxed);
                 let result = self.check_answer(&query, probed_key, interval, hits);
-                self.record_result(query.get_cpu_class(), interval, result.with_context(|| describe_query(&query)));
+                self.record_result(
+                    query.get_cpu_class(),
+                    interval,
+                    result.with_context(|| describe_query(&query)),
+                );
             }
             Event::PlanProbes { write, reply } => {
-                let previous = INDEXED_GROUPS.map(|group| self.history.guess_previous_generation(&write, group));
+                let previous = INDEXED_GROUPS
+                    .map(|group| self.history.guess_previous_generation(&write, group));
                 _ = reply.send(build_probes(&self.workload.catalog, &write, previous));
             }
             Event::Flush(reply) => _ = reply.send(()),
@@ -162,35 +207,63 @@ impl CheckerState {
     ) -> Result<()> {
         let hits = hits().context("invalid response")?;
         let view = self.create_view(interval);
-        self.recorder.update_checks(|checks| checks.checked_hits += hits.len() as u64);
+        self.recorder
+            .update_checks(|checks| checks.checked_hits += hits.len() as u64);
         let search = match query {
             Query::Get(key) => return view.check_get(*key, &hits),
             Query::Search(search) => search,
         };
         view.check_search(search, &hits)?;
-        let Some(key) = probed_key.filter(|&key| view.is_hit_required(search, &hits, key)) else { return Ok(()) };
+        let Some(key) = probed_key.filter(|&key| view.is_hit_required(search, &hits, key)) else {
+            return Ok(());
+        };
         let is_found = hits.iter().any(|hit| hit.key == key);
         if matches!(search.matcher, Matcher::Knn(_)) {
-            self.recorder.record_recall("fresh_row", interval.sent_at, u64::from(is_found), 1);
-        } else {
             self.recorder
-                .update_checks(|checks| *checks.required_hits.entry(query.get_cpu_class().into()).or_default() += 1);
-            ensure!(is_found, "key {key} matches and is acknowledged, but is not among the {} hits", hits.len());
+                .record_recall("fresh_row", interval.sent_at, u64::from(is_found), 1);
+        } else {
+            self.recorder.update_checks(|checks| {
+                *checks
+                    .required_hits
+                    .entry(query.get_cpu_class().into())
+                    .or_default() += 1
+            });
+            ensure!(
+                is_found,
+                "key {key} matches and is acknowledged, but is not among the {} hits",
+                hits.len()
+            );
         }
         Ok(())
     }
 
     fn create_view(&self, interval: Interval) -> ReadView<'_> {
-        ReadView { catalog: &self.workload.catalog, history: &self.history, interval }
+        ReadView {
+            catalog: &self.workload.catalog,
+            history: &self.history,
+            interval,
+        }
     }
 
-    fn record_result(&self, class: &'static str, Interval { sent_at, completed_at }: Interval, result: Result<()>) {
+    fn record_result(
+        &self,
+        class: &'static str,
+        Interval {
+            sent_at,
+            completed_at,
+        }: Interval,
+        result: Result<()>,
+    ) {
         self.recorder.update_checks(|checks| {
             *checks.checked_answers.entry(class.into()).or_default() += 1;
             if let Err(error) = result {
                 let [start, end] = [sent_at, completed_at].map(|micros| micros as f64 / 1e6);
                 let cause = error.root_cause().to_string();
-                checks.add_wrong_answer(class, &cause, format!("{start:.3}..{end:.3} s: {error:#}"));
+                checks.add_wrong_answer(
+                    class,
+                    &cause,
+                    format!("{start:.3}..{end:.3} s: {error:#}"),
+                );
             }
         });
     }
@@ -200,8 +273,15 @@ fn describe_query(query: &Query) -> String {
     let class = query.get_cpu_class();
     match query {
         Query::Get(key) => format!("get of key {key}"),
-        Query::Search(Search { matcher: Matcher::Words { words, .. }, filters, .. }) => {
-            format!("{class} search for {:?} with {filters:?}", format_words(words.iter().copied()))
+        Query::Search(Search {
+            matcher: Matcher::Words { words, .. },
+            filters,
+            ..
+        }) => {
+            format!(
+                "{class} search for {:?} with {filters:?}",
+                format_words(words.iter().copied())
+            )
         }
         Query::Search(Search { filters, .. }) => format!("{class} search with {filters:?}"),
     }

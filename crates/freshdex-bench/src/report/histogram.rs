@@ -28,8 +28,13 @@ impl LatencyHistogram {
 
     /// Returns the percentiles, which are 0 for an empty histogram.
     pub fn get_percentiles(&self) -> Percentiles {
-        let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|quantile| self.0.value_at_quantile(quantile) as f64 / 1e3);
-        Percentiles { p50_ms, p99_ms, max_ms }
+        let [p50_ms, p99_ms, max_ms] =
+            [0.5, 0.99, 1.0].map(|quantile| self.0.value_at_quantile(quantile) as f64 / 1e3);
+        Percentiles {
+            p50_ms,
+            p99_ms,
+            max_ms,
+        }
     }
 }
 
@@ -48,7 +53,9 @@ impl Merge for LatencyHistogram {
 impl Serialize for LatencyHistogram {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut bytes = Vec::new();
-        V2DeflateSerializer::new().serialize(&self.0, &mut bytes).map_err(serde::ser::Error::custom)?;
+        V2DeflateSerializer::new()
+            .serialize(&self.0, &mut bytes)
+            .map_err(serde::ser::Error::custom)?;
         serializer.serialize_str(&BASE64_STANDARD.encode(bytes))
     }
 }
@@ -56,8 +63,12 @@ impl Serialize for LatencyHistogram {
 impl<'de> Deserialize<'de> for LatencyHistogram {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         use serde::de::Error;
-        let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?).map_err(Error::custom)?;
-        let decoded: Histogram<u32> = Deserializer::new().deserialize(&mut bytes.as_slice()).map_err(Error::custom)?;
+        let bytes = BASE64_STANDARD
+            .decode(String::deserialize(deserializer)?)
+            .map_err(Error::custom)?;
+        let decoded: Histogram<u32> = Deserializer::new()
+            .deserialize(&mut bytes.as_slice())
+            .map_err(Error::custom)?;
         let mut histogram = Self::default();
         histogram.0.add(decoded).map_err(Error::custom)?;
         Ok(histogram)

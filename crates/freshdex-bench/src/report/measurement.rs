@@ -102,9 +102,15 @@ pub struct Examples(BTreeMap<String, String>);
 impl Examples {
     /// Stores `message` if it is the first of its class and cause. Causes are compared by their first 24 letters.
     pub fn add_example(&mut self, class: &str, cause: &str, message: String) {
-        let signature: String = cause.chars().filter(char::is_ascii_alphabetic).take(24).collect();
+        let signature: String = cause
+            .chars()
+            .filter(char::is_ascii_alphabetic)
+            .take(24)
+            .collect();
         if self.0.len() < MAX_EXAMPLES {
-            self.0.entry(format!("{class}:{signature}")).or_insert(message);
+            self.0
+                .entry(format!("{class}:{signature}"))
+                .or_insert(message);
         }
     }
 
@@ -143,7 +149,8 @@ impl CheckTotals {
     /// Counts a wrong answer.
     pub fn add_wrong_answer(&mut self, class: &str, cause: &str, message: String) {
         self.wrong_answers += 1;
-        self.wrong_answer_examples.add_example(class, cause, message);
+        self.wrong_answer_examples
+            .add_example(class, cause, message);
     }
 }
 
@@ -182,12 +189,23 @@ pub struct Measurement {
 impl Measurement {
     /// Adds the record of another process of the same run.
     pub fn merge_process(&mut self, other: Self) -> Result<()> {
-        ensure!(other.settings == self.settings, "settings differ: {:?} and {:?}", self.settings, other.settings);
+        ensure!(
+            other.settings == self.settings,
+            "settings differ: {:?} and {:?}",
+            self.settings,
+            other.settings
+        );
         for index in other.process_indexes {
-            ensure!(!self.process_indexes.contains(&index), "process index {index} occurs twice");
+            ensure!(
+                !self.process_indexes.contains(&index),
+                "process index {index} occurs twice"
+            );
             self.process_indexes.push(index);
         }
-        self.seconds.iter_mut().zip(&other.seconds).for_each(|(second, other)| second.merge_from(other));
+        self.seconds
+            .iter_mut()
+            .zip(&other.seconds)
+            .for_each(|(second, other)| second.merge_from(other));
         if self.server_seconds.is_empty() {
             self.server_seconds = other.server_seconds;
         }

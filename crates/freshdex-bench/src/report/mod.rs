@@ -26,17 +26,43 @@ pub fn publish_report(args: &BenchArgs, measurement: &Measurement) -> Result<()>
     }
 
     let summary = Summary::new(measurement);
-    let json = serde_json::to_string(&Report { summary: &summary, measurement })?;
-    writeln!(std::io::stdout(), "{}", if args.json { json.clone() } else { table::format_summary(&summary) })?;
+    let json = serde_json::to_string(&Report {
+        summary: &summary,
+        measurement,
+    })?;
+    writeln!(
+        std::io::stdout(),
+        "{}",
+        if args.json {
+            json.clone()
+        } else {
+            table::format_summary(&summary)
+        }
+    )?;
     if let Some(path) = &args.json_file {
-        std::fs::write(path, json).with_context(|| format!("cannot write --json-file {}", path.display()))?;
+        std::fs::write(path, json)
+            .with_context(|| format!("cannot write --json-file {}", path.display()))?;
     }
     let checks = &measurement.checks;
-    let example = checks.wrong_answer_examples.iterate_messages().next().map_or("", String::as_str);
-    ensure!(checks.wrong_answers == 0, "{} wrong answers, such as: {example}", checks.wrong_answers);
-    let (rejected_count, example) = (checks.rejected_requests, checks.rejection_examples.iterate_messages().next());
+    let example = checks
+        .wrong_answer_examples
+        .iterate_messages()
+        .next()
+        .map_or("", String::as_str);
+    ensure!(
+        checks.wrong_answers == 0,
+        "{} wrong answers, such as: {example}",
+        checks.wrong_answers
+    );
+    let (rejected_count, example) = (
+        checks.rejected_requests,
+        checks.rejection_examples.iterate_messages().next(),
+    );
     let example = example.map_or("", String::as_str);
-    ensure!(rejected_count == 0, "the server rejected {rejected_count} requests as invalid, such as: {example}");
+    ensure!(
+        rejected_count == 0,
+        "the server rejected {rejected_count} requests as invalid, such as: {example}"
+    );
     Ok(())
 }
 
@@ -47,7 +73,9 @@ pub fn merge_reports(paths: &[PathBuf]) -> Result<Option<Measurement>> {
         let describe_error = || format!("cannot merge {}", path.display());
         let measurement = read_measurement(path).with_context(describe_error)?;
         match &mut merged {
-            Some(merged) => merged.merge_process(measurement).with_context(describe_error)?,
+            Some(merged) => merged
+                .merge_process(measurement)
+                .with_context(describe_error)?,
             None => merged = Some(measurement),
         }
     }
@@ -65,7 +93,12 @@ fn read_measurement(path: &Path) -> Result<Measurement> {
     }
 
     let json = std::fs::read(path)?;
-    let version = serde_json::from_slice::<Report<Header>>(&json)?.measurement.format_version;
-    ensure!(version == FORMAT_VERSION, "format_version {version} is not supported; expected {FORMAT_VERSION}");
+    let version = serde_json::from_slice::<Report<Header>>(&json)?
+        .measurement
+        .format_version;
+    ensure!(
+        version == FORMAT_VERSION,
+        "format_version {version} is not supported; expected {FORMAT_VERSION}"
+    );
     Ok(serde_json::from_slice::<Report<Measurement>>(&json)?.measurement)
 }

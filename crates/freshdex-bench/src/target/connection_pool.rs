@@ -41,7 +41,10 @@ pub struct ConnectionPool {
     address: String,
     host_header: HeaderValue,
     /// A stack, so that the connections in use stay few and their buffers cached.
-    #[expect(clippy::vec_box, reason = "a connection is large, and moves into and out of every request's future")]
+    #[expect(
+        clippy::vec_box,
+        reason = "a connection is large, and moves into and out of every request's future"
+    )]
     idle_connections: Mutex<Vec<Box<Connection>>>,
 }
 
@@ -49,14 +52,28 @@ impl ConnectionPool {
     /// Creates an empty pool for `[http://]HOST[:PORT]`.
     pub fn new(url: &str) -> Result<Self> {
         let uri: Uri = url.trim().trim_end_matches('/').parse()?;
-        ensure!(matches!(uri.scheme_str(), None | Some("http")), "only the scheme http is supported");
+        ensure!(
+            matches!(uri.scheme_str(), None | Some("http")),
+            "only the scheme http is supported"
+        );
         ensure!(matches!(uri.path(), "" | "/"), "a path is not supported");
-        let address = format!("{}:{}", uri.host().context("the host is missing")?, uri.port_u16().unwrap_or(80));
-        Ok(Self { host_header: address.parse()?, address, idle_connections: Mutex::default() })
+        let address = format!(
+            "{}:{}",
+            uri.host().context("the host is missing")?,
+            uri.port_u16().unwrap_or(80)
+        );
+        Ok(Self {
+            host_header: address.parse()?,
+            address,
+            idle_connections: Mutex::default(),
+        })
     }
 
     /// Sends `request` once. The failure is `Refused` exactly if the request was not sent.
-    pub async fn send_request(&self, mut request: Request<Full<Bytes>>) -> Result<(StatusCode, Bytes), Failure> {
+    pub async fn send_request(
+        &self,
+        mut request: Request<Full<Bytes>>,
+    ) -> Result<(StatusCode, Bytes), Failure> {
         request.headers_mut().insert(HOST, self.host_header.clone());
         loop {
             let idle_connection = self.take_idle_connection();
@@ -67,7 +84,10 @@ impl ConnectionPool {
                     .await
                     .map_err(|error| self.describe_failure(FailureKind::Refused, error))?,
             };
-            let ExchangeError { error, unsent_request } = match self.exchange_request(connection, request).await {
+            let ExchangeError {
+                error,
+                unsent_request,
+            } = match self.exchange_request(connection, request).await {
                 Ok(response) => return Ok(response),
                 Err(error) => error,
             };
@@ -96,7 +116,10 @@ impl ConnectionPool {
                 error: error.into_error(),
             })?;
             let status = response.status();
-            let body = response.collect().await.map_err(|error| ExchangeError { error, unsent_request: None })?;
+            let body = response.collect().await.map_err(|error| ExchangeError {
+                error,
+                unsent_request: None,
+            })?;
             Ok((status, body.to_bytes()))
         });
         tokio::select! {
@@ -133,10 +156,15 @@ impl ConnectionPool {
     }
 
     async fn open_connection(&self) -> Result<Box<Connection>> {
-        let stream = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
+        let stream =
+            tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
         stream.set_nodelay(true)?;
         let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
-        Ok(Box::new(Connection { sender, driver, idle_start_time: Instant::now() }))
+        Ok(Box::new(Connection {
+            sender,
+            driver,
+            idle_start_time: Instant::now(),
+        }))
     }
 
     fn describe_failure(&self, kind: FailureKind, error: anyhow::Error) -> Failure {
@@ -157,8 +185,14 @@ mod tests {
     const OK_RESPONSE: &str = "HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n";
 
     /// Returns a pool with `idle_count` idle connections, and the server's sockets of those.
-    async fn create_pool(listener: &TcpListener, idle_count: usize) -> Result<(ConnectionPool, Vec<TcpStream>)> {
-        let (pool, mut sockets) = (ConnectionPool::new(&listener.local_addr()?.to_string())?, Vec::new());
+    async fn create_pool(
+        listener: &TcpListener,
+        idle_count: usize,
+    ) -> Result<(ConnectionPool, Vec<TcpStream>)> {
+        let (pool, mut sockets) = (
+            ConnectionPool::new(&listener.local_addr()?.to_string())?,
+            Vec::new(),
+        );
         for _ in 0..idle_count {
             let connection = pool.open_connection().await?;
             pool.idle_connections.lock().push(connection);
@@ -170,8 +204,17 @@ mod tests {
     /// Reads one request from `socket`, sends `response` and closes the connection.
     async fn answer_request(socket: TcpStream, response: &str) {
         let mut lines = BufReader::new(socket).lines();
-        while lines.next_line().await.unwrap().is_some_and(|line| !line.is_empty()) {}
-        lines.get_mut().write_all(response.as_bytes()).await.unwrap();
+        while lines
+            .next_line()
+            .await
+            .unwrap()
+            .is_some_and(|line| !line.is_empty())
+        {}
+        lines
+            .get_mut()
+            .write_all(response.as_bytes())
+            .await
+            .unwrap();
     }
 
     /// Answers one request on each new connection, and returns the number of those connections.
@@ -188,7 +231,9 @@ mod tests {
     }
 
     async fn send_request(pool: &ConnectionPool) -> Result<StatusCode, Failure> {
-        pool.send_request(Request::default()).await.map(|(status, _)| status)
+        pool.send_request(Request::default())
+            .await
+            .map(|(status, _)| status)
     }
 
     /// The pool is larger than Tokio's budget of 128 operations per poll.
@@ -219,7 +264,10 @@ mod tests {
         let (pool, mut sockets) = create_pool(&listener, 1).await?;
         let connection_count = start_server(listener);
         let (result, ()) = tokio::join!(send_request(&pool), answer_request(sockets.remove(0), ""));
-        assert_eq!((result.unwrap_err().kind, connection_count.load(Relaxed)), (FailureKind::Unknown, 0));
+        assert_eq!(
+            (result.unwrap_err().kind, connection_count.load(Relaxed)),
+            (FailureKind::Unknown, 0)
+        );
         Ok(())
     }
 }

@@ -55,8 +55,11 @@ struct NodeHealth {
 
 impl NodeHealth {
     fn is_available(&self) -> bool {
-        self.last_failure.is_none_or(|failed_at| failed_at.elapsed() > NODE_BACKOFF)
-            && self.waiting_since.is_none_or(|sent_at| sent_at.elapsed() < UNRESPONSIVE_THRESHOLD)
+        self.last_failure
+            .is_none_or(|failed_at| failed_at.elapsed() > NODE_BACKOFF)
+            && self
+                .waiting_since
+                .is_none_or(|sent_at| sent_at.elapsed() < UNRESPONSIVE_THRESHOLD)
     }
 }
 
@@ -77,11 +80,23 @@ impl HttpClient {
         ensure!(!args.urls.is_empty(), "--url is required");
         let mut nodes = Vec::new();
         for url in &args.urls {
-            let pool = ConnectionPool::new(url).with_context(|| format!("invalid --url {url:?}"))?;
-            nodes.push(Node { pool, health: Mutex::default() });
+            let pool =
+                ConnectionPool::new(url).with_context(|| format!("invalid --url {url:?}"))?;
+            nodes.push(Node {
+                pool,
+                health: Mutex::default(),
+            });
         }
-        let authorization = args.api_key.as_ref().map(|key| HeaderValue::try_from(format!("Bearer {key}")));
-        Ok(Self { nodes, authorization: authorization.transpose().context("--api-key is not a valid header value")? })
+        let authorization = args
+            .api_key
+            .as_ref()
+            .map(|key| HeaderValue::try_from(format!("Bearer {key}")));
+        Ok(Self {
+            nodes,
+            authorization: authorization
+                .transpose()
+                .context("--api-key is not a valid header value")?,
+        })
     }
 
     /// Returns the number of URLs.
@@ -101,15 +116,22 @@ impl HttpClient {
         let mut remaining_attempts = self.nodes.len();
         loop {
             let mut candidates = preferred_node..preferred_node + self.nodes.len();
-            let node =
-                candidates.find(|&node| self.get_node(node).health.lock().is_available()).unwrap_or(preferred_node);
+            let node = candidates
+                .find(|&node| self.get_node(node).health.lock().is_available())
+                .unwrap_or(preferred_node);
             let health = &self.get_node(node).health;
             health.lock().waiting_since.get_or_insert_with(Instant::now);
             let result = self.send_to_node(node, request.clone(), timeout).await;
-            *health.lock() = NodeHealth { last_failure: result.is_err().then(Instant::now), waiting_since: None };
+            *health.lock() = NodeHealth {
+                last_failure: result.is_err().then(Instant::now),
+                waiting_since: None,
+            };
             remaining_attempts -= 1;
             match result {
-                Err(failure) if remaining_attempts > 0 && (is_idempotent || failure.kind == FailureKind::Refused) => {
+                Err(failure)
+                    if remaining_attempts > 0
+                        && (is_idempotent || failure.kind == FailureKind::Refused) =>
+                {
                     preferred_node = node + 1;
                 }
                 result => return result,
@@ -125,16 +147,27 @@ impl HttpClient {
         timeout: Duration,
     ) -> Result<Response, Failure> {
         let pool = &self.get_node(node).pool;
-        let content_type = if path.contains("/_bulk") { "application/x-ndjson" } else { "application/json" };
+        let content_type = if path.contains("/_bulk") {
+            "application/x-ndjson"
+        } else {
+            "application/json"
+        };
         let mut builder = Request::builder().method(method).uri(path);
         builder = builder.header(CONTENT_TYPE, HeaderValue::from_static(content_type));
         if let Some(authorization) = &self.authorization {
             builder = builder.header(AUTHORIZATION, authorization);
         }
-        let request = builder.body(Full::new(body)).map_err(|error| Failure::new(FailureKind::Rejected, error))?;
-        let (status, body) = tokio::time::timeout(timeout, pool.send_request(request)).await.map_err(|_| {
-            Failure::new(FailureKind::Unknown, format!("{}: no response within {timeout:?}", pool.get_address()))
-        })??;
+        let request = builder
+            .body(Full::new(body))
+            .map_err(|error| Failure::new(FailureKind::Rejected, error))?;
+        let (status, body) = tokio::time::timeout(timeout, pool.send_request(request))
+            .await
+            .map_err(|_| {
+                Failure::new(
+                    FailureKind::Unknown,
+                    format!("{}: no response within {timeout:?}", pool.get_address()),
+                )
+            })??;
         Ok(Response { status, body })
     }
 

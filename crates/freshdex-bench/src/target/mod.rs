@@ -42,7 +42,10 @@ pub struct Failure {
 impl Failure {
     /// Creates a failure, with `message` truncated to a length that fits a report.
     pub fn new(kind: FailureKind, message: impl std::fmt::Display) -> Self {
-        Self { kind, message: format!("{message:#}").chars().take(400).collect() }
+        Self {
+            kind,
+            message: format!("{message:#}").chars().take(400).collect(),
+        }
     }
 }
 
@@ -66,7 +69,10 @@ pub struct WriteResponse {
 impl WriteResponse {
     /// Creates the response of a request of `write_count` writes that failed as a whole.
     pub fn from_failure(failure: Failure, write_count: usize) -> Self {
-        Self { outcomes: vec![Outcome::Failed(failure.kind); write_count], failure: Some(failure) }
+        Self {
+            outcomes: vec![Outcome::Failed(failure.kind); write_count],
+            failure: Some(failure),
+        }
     }
 }
 

@@ -34,16 +34,33 @@ pub struct PostgresqlTarget {
 
 impl PostgresqlTarget {
     pub fn new(args: &BenchArgs, workload: Arc<Workload>) -> Result<Self> {
-        ensure!(args.urls.len() == 1 && args.process_count == 1, "--system postgresql takes one --url and one process");
+        ensure!(
+            args.urls.len() == 1 && args.process_count == 1,
+            "--system postgresql takes one --url and one process"
+        );
         let schema = args.index.clone();
-        let is_identifier =
-            schema.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_');
-        ensure!(is_identifier, "--index {schema:?} has characters other than a-z, 0-9 and _");
-        let mut config: Config = args.urls[0].parse().context("--url is not a PostgreSQL connection string")?;
+        let is_identifier = schema
+            .bytes()
+            .all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_');
+        ensure!(
+            is_identifier,
+            "--index {schema:?} has characters other than a-z, 0-9 and _"
+        );
+        let mut config: Config = args.urls[0]
+            .parse()
+            .context("--url is not a PostgreSQL connection string")?;
         config.options(format!("-c search_path={schema},public"));
         // Writes and searches have a limit each.
-        let pool = Pool::builder(Manager::new(config, NoTls)).max_size(2 * args.get_connection_limit()).build()?;
-        Ok(Self { workload, pool, schema, recreate: args.recreate, request_timeout: args.request_timeout })
+        let pool = Pool::builder(Manager::new(config, NoTls))
+            .max_size(2 * args.get_connection_limit())
+            .build()?;
+        Ok(Self {
+            workload,
+            pool,
+            schema,
+            recreate: args.recreate,
+            request_timeout: args.request_timeout,
+        })
     }
 
     async fn execute_script(&self, script: &str) -> Result<()> {
@@ -53,34 +70,59 @@ impl PostgresqlTarget {
 
     /// Runs a cached prepared statement whose parameters are all text.
     async fn run_statement(&self, sql: &str, parameters: &[String]) -> Result<Vec<Row>, Failure> {
-        let client = self.pool.get().await.map_err(|error| Failure::new(FailureKind::Refused, error))?;
+        let client = self
+            .pool
+            .get()
+            .await
+            .map_err(|error| Failure::new(FailureKind::Refused, error))?;
         let execution = async {
-            let statement = client.prepare_typed_cached(sql, &vec![Type::TEXT; parameters.len()]).await?;
-            let parameters: Vec<_> = parameters.iter().map(|parameter| parameter as &(dyn ToSql + Sync)).collect();
+            let statement = client
+                .prepare_typed_cached(sql, &vec![Type::TEXT; parameters.len()])
+                .await?;
+            let parameters: Vec<_> = parameters
+                .iter()
+                .map(|parameter| parameter as &(dyn ToSql + Sync))
+                .collect();
             client.query(&statement, &parameters).await
         };
         let result = tokio::time::timeout(self.request_timeout, execution).await;
-        result.map_err(|elapsed| Failure::new(FailureKind::Unknown, elapsed))?.map_err(|error| {
-            let kind = match error.code() {
-                None => FailureKind::Unknown,
-                Some(&SqlState::T_R_DEADLOCK_DETECTED | &SqlState::QUERY_CANCELED) => FailureKind::Refused,
-                Some(_) => FailureKind::Rejected,
-            };
-            Failure::new(kind, anyhow::Error::from(error))
-        })
+        result
+            .map_err(|elapsed| Failure::new(FailureKind::Unknown, elapsed))?
+            .map_err(|error| {
+                let kind = match error.code() {
+                    None => FailureKind::Unknown,
+                    Some(&SqlState::T_R_DEADLOCK_DETECTED | &SqlState::QUERY_CANCELED) => {
+                        FailureKind::Refused
+                    }
+                    Some(_) => FailureKind::Rejected,
+                };
+                Failure::new(kind, anyhow::Error::from(error))
+            })
     }
 
     async fn apply_writes(&self, writes: &[Write]) -> Result<Vec<Outcome>, Failure> {
         // One lock order prevents deadlocks, and locking the most popular keys last shortens the waits for them.
         let mut order: Vec<_> = (0..writes.len()).collect();
         order.sort_by_key(|&index| Reverse(writes[index].rank));
-        let elements: Value = order.iter().map(|&index| encode_write(&self.workload.catalog, &writes[index])).collect();
-        let rows = self.run_statement("SELECT apply_writes($1::json)", &[elements.to_string()]).await?;
-        let results = rows.first().and_then(|row| row.try_get::<_, Vec<bool>>(0).ok());
+        let elements: Value = order
+            .iter()
+            .map(|&index| encode_write(&self.workload.catalog, &writes[index]))
+            .collect();
+        let rows = self
+            .run_statement("SELECT apply_writes($1::json)", &[elements.to_string()])
+            .await?;
+        let results = rows
+            .first()
+            .and_then(|row| row.try_get::<_, Vec<bool>>(0).ok());
         let results = results.filter(|results| results.len() == writes.len());
-        let results = results.ok_or_else(|| Failure::new(FailureKind::Malformed, "apply_writes omitted results"))?;
+        let results = results
+            .ok_or_else(|| Failure::new(FailureKind::Malformed, "apply_writes omitted results"))?;
         let mut outcomes = vec![Outcome::Applied; writes.len()];
-        for (index, _) in order.into_iter().zip(results).filter(|(_, is_found)| !is_found) {
+        for (index, _) in order
+            .into_iter()
+            .zip(results)
+            .filter(|(_, is_found)| !is_found)
+        {
             outcomes[index] = Outcome::Missing;
         }
         Ok(outcomes)
@@ -92,13 +134,19 @@ impl Target for PostgresqlTarget {
     async fn create_index(&self) -> Result<()> {
         let schema = &self.schema;
         if self.recreate {
-            self.execute_script(&format!(r#"DROP SCHEMA IF EXISTS "{schema}" CASCADE"#)).await?;
+            self.execute_script(&format!(r#"DROP SCHEMA IF EXISTS "{schema}" CASCADE"#))
+                .await?;
         }
-        self.execute_script(&format!(r#"CREATE SCHEMA "{schema}""#)).await?;
+        self.execute_script(&format!(r#"CREATE SCHEMA "{schema}""#))
+            .await?;
         self.execute_script(include_str!("postgresql.sql")).await?;
         if let Some(dimension) = self.workload.catalog.get_dimension() {
-            self.execute_script("CREATE EXTENSION IF NOT EXISTS vector SCHEMA public").await?;
-            self.execute_script(&format!("ALTER TABLE vectors ADD embedding vector({dimension}) NOT NULL")).await?;
+            self.execute_script("CREATE EXTENSION IF NOT EXISTS vector SCHEMA public")
+                .await?;
+            self.execute_script(&format!(
+                "ALTER TABLE vectors ADD embedding vector({dimension}) NOT NULL"
+            ))
+            .await?;
         }
         Ok(())
     }
@@ -108,12 +156,16 @@ impl Target for PostgresqlTarget {
     }
 
     async fn finish_load(&self) -> Result<()> {
-        self.execute_script("CREATE INDEX ON attributes (category, price)").await?;
-        self.execute_script("CREATE INDEX ON texts USING gin (terms)").await?;
+        self.execute_script("CREATE INDEX ON attributes (category, price)")
+            .await?;
+        self.execute_script("CREATE INDEX ON texts USING gin (terms)")
+            .await?;
         if self.workload.catalog.get_dimension().is_some() {
-            self.execute_script("CREATE INDEX ON vectors USING hnsw (embedding vector_l2_ops)").await?;
+            self.execute_script("CREATE INDEX ON vectors USING hnsw (embedding vector_l2_ops)")
+                .await?;
         }
-        self.execute_script("VACUUM ANALYZE attributes, texts, vectors").await?;
+        self.execute_script("VACUUM ANALYZE attributes, texts, vectors")
+            .await?;
         self.execute_script("CHECKPOINT").await
     }
 
@@ -123,7 +175,10 @@ impl Target for PostgresqlTarget {
 
     async fn send_writes(&self, _node: usize, writes: &[Write]) -> WriteResponse {
         match self.apply_writes(writes).await {
-            Ok(outcomes) => WriteResponse { outcomes, failure: None },
+            Ok(outcomes) => WriteResponse {
+                outcomes,
+                failure: None,
+            },
             Err(failure) => WriteResponse::from_failure(failure, writes.len()),
         }
     }
@@ -131,7 +186,9 @@ impl Target for PostgresqlTarget {
     async fn send_query(&self, _node: usize, query: &Query) -> Result<DeferredHits, Failure> {
         let (sql, parameters) = match query {
             Query::Get(key) => {
-                let sql = format!("SELECT {HIT_COLUMNS}, NULL::float8 FROM {JOINED_TABLES} WHERE key = $1::bigint");
+                let sql = format!(
+                    "SELECT {HIT_COLUMNS}, NULL::float8 FROM {JOINED_TABLES} WHERE key = $1::bigint"
+                );
                 (sql, vec![key.to_string()])
             }
             Query::Search(search) => encode_search(search),
@@ -142,7 +199,15 @@ impl Target for PostgresqlTarget {
 }
 
 /// Returns the `listing_write` of `write`.
-fn encode_write(catalog: &Catalog, &Write { key, generation, kind, .. }: &Write) -> Value {
+fn encode_write(
+    catalog: &Catalog,
+    &Write {
+        key,
+        generation,
+        kind,
+        ..
+    }: &Write,
+) -> Value {
     let mut element = json!({"kind": WriteKind::NAMES[kind as usize].0, "key": key});
     let fields: &[Field] = match kind {
         WriteKind::Delete => return element,
@@ -161,7 +226,11 @@ fn encode_write(catalog: &Catalog, &Write { key, generation, kind, .. }: &Write)
         element["description"] = format_words(catalog.get_description(key, generation)).into();
     }
     if matches!(kind, WriteKind::Upsert | WriteKind::Vector) {
-        element["embedding"] = catalog.get_embedding(key, generation).as_ref().map(format_vector).into();
+        element["embedding"] = catalog
+            .get_embedding(key, generation)
+            .as_ref()
+            .map(format_vector)
+            .into();
     }
     let mut note = String::new();
     catalog.append_note(&mut note, key, generation, kind.get_note_length());
@@ -182,19 +251,40 @@ fn encode_search(search: &Search) -> (String, Vec<String>) {
             Filter::Term { field, value } => (field, [("=", Some(value)), ("", None)]),
             Filter::Range { field, min, max } => (field, [(">=", Some(min)), ("<=", max)]),
         };
-        for (operator, value) in bounds.into_iter().filter_map(|(operator, value)| Some((operator, value?))) {
-            conditions.push(format!("{} {operator} {}::bigint", field.get_name(), bind_parameter(value.to_string())));
+        for (operator, value) in bounds
+            .into_iter()
+            .filter_map(|(operator, value)| Some((operator, value?)))
+        {
+            conditions.push(format!(
+                "{} {operator} {}::bigint",
+                field.get_name(),
+                bind_parameter(value.to_string())
+            ));
         }
     }
     let (conditions, size) = (conditions.join(" AND "), search.size);
-    let join_matches = |subquery: String| format!("({subquery}) AS matches JOIN ({JOINED_TABLES}) USING (key)");
+    let join_matches =
+        |subquery: String| format!("({subquery}) AS matches JOIN ({JOINED_TABLES}) USING (key)");
     // A subquery parses its parameter once. A bare cast in a generic plan would parse it for every row.
-    let mut bind_distance =
-        |vector| format!("(embedding <-> (SELECT {}::vector))", bind_parameter(format_vector(vector)));
+    let mut bind_distance = |vector| {
+        format!(
+            "(embedding <-> (SELECT {}::vector))",
+            bind_parameter(format_vector(vector))
+        )
+    };
     let (tables, score, order) = match &search.matcher {
-        Matcher::All => (JOINED_TABLES.to_owned(), "NULL".to_owned(), "key".to_owned()),
-        Matcher::Words { words, requires_all, .. } => {
-            let terms = format_words(words.iter().copied()).replace(' ', if *requires_all { "&" } else { "|" });
+        Matcher::All => (
+            JOINED_TABLES.to_owned(),
+            "NULL".to_owned(),
+            "key".to_owned(),
+        ),
+        Matcher::Words {
+            words,
+            requires_all,
+            ..
+        } => {
+            let terms = format_words(words.iter().copied())
+                .replace(' ', if *requires_all { "&" } else { "|" });
             let terms = format!("(SELECT {}::tsquery)", bind_parameter(terms));
             // Matches are ranked before the join, which then ends at the limit. `OFFSET 0` keeps that order of steps.
             let tables = join_matches(format!(
@@ -206,7 +296,11 @@ fn encode_search(search: &Search) -> (String, Vec<String>) {
         Matcher::Knn(vector) => {
             // Only an order by the bare distance can use the HNSW index.
             let distance = bind_distance(vector);
-            (format!("{JOINED_TABLES} JOIN vectors USING (key)"), format!("1 / (1 + {distance} ^ 2)"), distance)
+            (
+                format!("{JOINED_TABLES} JOIN vectors USING (key)"),
+                format!("1 / (1 + {distance} ^ 2)"),
+                distance,
+            )
         }
         Matcher::ExactVector(vector) => {
             let tables = join_matches(format!(
@@ -218,7 +312,11 @@ fn encode_search(search: &Search) -> (String, Vec<String>) {
         }
     };
     let order = search.sort.map_or(order, |sort| {
-        format!("attributes.{} {}", sort.field.get_name(), if sort.is_descending { "DESC" } else { "ASC" })
+        format!(
+            "attributes.{} {}",
+            sort.field.get_name(),
+            if sort.is_descending { "DESC" } else { "ASC" }
+        )
     });
     let sql = format!(
         "SELECT {HIT_COLUMNS}, ({score})::float8 AS score FROM {tables} WHERE {conditions} ORDER BY {order} LIMIT {size}"

@@ -31,7 +31,11 @@ pub struct RestTarget {
 
 impl RestTarget {
     pub fn new(args: &BenchArgs, workload: Arc<Workload>) -> Result<Self> {
-        Ok(Self { args: args.clone(), workload, client: HttpClient::new(args)? })
+        Ok(Self {
+            args: args.clone(),
+            workload,
+            client: HttpClient::new(args)?,
+        })
     }
 
     fn is_opensearch(&self) -> bool {
@@ -51,8 +55,12 @@ impl RestTarget {
         let request = (method.clone(), path, Bytes::from(body));
         let mut is_first_attempt = true;
         loop {
-            let response = self.client.send_request(0, request.clone(), true, SETUP_TIMEOUT).await;
-            let Err(Failure { kind, message }) = response.and_then(Response::into_success_body) else {
+            let response = self
+                .client
+                .send_request(0, request.clone(), true, SETUP_TIMEOUT)
+                .await;
+            let Err(Failure { kind, message }) = response.and_then(Response::into_success_body)
+            else {
                 return Ok(true);
             };
             if tolerated_error.is_some_and(|error| message.contains(error)) {
@@ -69,36 +77,77 @@ impl RestTarget {
     }
 
     async fn send_index_request(&self, method: Method, endpoint: &str, body: &str) -> Result<()> {
-        self.send_setup(method, &format!("/{}/{endpoint}", self.args.index), body.into(), None).await.map(drop)
+        self.send_setup(
+            method,
+            &format!("/{}/{endpoint}", self.args.index),
+            body.into(),
+            None,
+        )
+        .await
+        .map(drop)
     }
 
-    async fn send_bulk(&self, node: usize, writes: &[Write], parameters: &str) -> Result<WriteResponse, Failure> {
+    async fn send_bulk(
+        &self,
+        node: usize,
+        writes: &[Write],
+        parameters: &str,
+    ) -> Result<WriteResponse, Failure> {
         // OpenSearch implements a patch as a read and a conditional write, which concurrent patches make fail.
-        let update_parameters = if self.is_opensearch() { r#","retry_on_conflict":50"# } else { "" };
+        let update_parameters = if self.is_opensearch() {
+            r#","retry_on_conflict":50"#
+        } else {
+            ""
+        };
         let body = encode_bulk(&self.workload.catalog, writes, update_parameters);
         let path = format!("/{}/_bulk{parameters}", self.args.index);
         let request = (Method::POST, path.as_str(), body.into());
-        let response = self.client.send_request(node, request, false, self.args.request_timeout).await?;
+        let response = self
+            .client
+            .send_request(node, request, false, self.args.request_timeout)
+            .await?;
         Ok(decode_bulk(&response.into_success_body()?, writes))
     }
 
-    async fn send_document(&self, node: usize, write: &Write, parameters: &str) -> Result<WriteResponse, Failure> {
+    async fn send_document(
+        &self,
+        node: usize,
+        write: &Write,
+        parameters: &str,
+    ) -> Result<WriteResponse, Failure> {
         let (method, endpoint, update_parameters) = match write.kind {
             WriteKind::Upsert => (Method::PUT, "_doc", ""),
             WriteKind::Delete => (Method::DELETE, "_doc", ""),
-            _ => (Method::POST, "_update", if self.is_opensearch() { "&retry_on_conflict=50" } else { "" }),
+            _ => (
+                Method::POST,
+                "_update",
+                if self.is_opensearch() {
+                    "&retry_on_conflict=50"
+                } else {
+                    ""
+                },
+            ),
         };
         let id = self.workload.catalog.format_id(write.key);
-        let path = format!("/{}/{endpoint}/{id}{parameters}{update_parameters}", self.args.index);
+        let path = format!(
+            "/{}/{endpoint}/{id}{parameters}{update_parameters}",
+            self.args.index
+        );
         let mut body = String::with_capacity(400);
         append_source(&mut body, &self.workload.catalog, write);
         let request = (method, path.as_str(), body.into());
-        let response = self.client.send_request(node, request, false, self.args.request_timeout).await?;
+        let response = self
+            .client
+            .send_request(node, request, false, self.args.request_timeout)
+            .await?;
         let outcome = classify_write_status(write, response.status.as_u16());
         if outcome != Outcome::Missing {
             response.into_success_body()?;
         }
-        Ok(WriteResponse { outcomes: vec![outcome], failure: None })
+        Ok(WriteResponse {
+            outcomes: vec![outcome],
+            failure: None,
+        })
     }
 }
 
@@ -108,10 +157,18 @@ impl Target for RestTarget {
         let index = &self.args.index;
         let path = format!("/{index}");
         if self.args.recreate {
-            self.send_setup(Method::DELETE, &path, String::new(), Some("index_not_found")).await?;
+            self.send_setup(
+                Method::DELETE,
+                &path,
+                String::new(),
+                Some("index_not_found"),
+            )
+            .await?;
         }
         let definition = build_index_definition(&self.args, &self.workload).to_string();
-        let is_created = self.send_setup(Method::PUT, &path, definition, Some("already_exists")).await?;
+        let is_created = self
+            .send_setup(Method::PUT, &path, definition, Some("already_exists"))
+            .await?;
         ensure!(
             is_created || self.args.process_count > 1,
             "index {index:?} exists; pass --skip-load to use it or --recreate to replace it"
@@ -120,54 +177,95 @@ impl Target for RestTarget {
     }
 
     async fn load_rows(&self, node: usize, upserts: &[Write]) -> Result<(), Failure> {
-        self.send_bulk(node, upserts, "").await?.failure.map_or(Ok(()), Err)
+        self.send_bulk(node, upserts, "")
+            .await?
+            .failure
+            .map_or(Ok(()), Err)
     }
 
     async fn finish_load(&self) -> Result<()> {
         if self.is_opensearch() {
-            self.send_index_request(Method::PUT, "_settings", r#"{"refresh_interval":"50ms"}"#).await?;
-            self.send_index_request(Method::POST, "_refresh", "").await?;
+            self.send_index_request(Method::PUT, "_settings", r#"{"refresh_interval":"50ms"}"#)
+                .await?;
+            self.send_index_request(Method::POST, "_refresh", "")
+                .await?;
         }
-        self.send_index_request(Method::POST, "_forcemerge", "").await
+        self.send_index_request(Method::POST, "_forcemerge", "")
+            .await
     }
 
     async fn wait_until_ready(&self) -> Result<()> {
         // A run on an existing index must also be possible while a node is down.
-        let status = if self.args.skip_load { "yellow" } else { "green" };
-        self.send_setup(Method::GET, &format!("/_cluster/health?wait_for_status={status}"), String::new(), None)
-            .await?;
-        self.send_index_request(Method::GET, "_count", "").await.map_err(|error| anyhow!("index is not ready: {error}"))
+        let status = if self.args.skip_load {
+            "yellow"
+        } else {
+            "green"
+        };
+        self.send_setup(
+            Method::GET,
+            &format!("/_cluster/health?wait_for_status={status}"),
+            String::new(),
+            None,
+        )
+        .await?;
+        self.send_index_request(Method::GET, "_count", "")
+            .await
+            .map_err(|error| anyhow!("index is not ready: {error}"))
     }
 
     async fn send_writes(&self, node: usize, writes: &[Write]) -> WriteResponse {
-        let parameters = if self.is_opensearch() { "?refresh=wait_for" } else { "" };
+        let parameters = if self.is_opensearch() {
+            "?refresh=wait_for"
+        } else {
+            ""
+        };
         let result = match writes {
-            [write] if self.workload.single_document => self.send_document(node, write, parameters).await,
+            [write] if self.workload.single_document => {
+                self.send_document(node, write, parameters).await
+            }
             _ => self.send_bulk(node, writes, parameters).await,
         };
         result.unwrap_or_else(|failure| WriteResponse::from_failure(failure, writes.len()))
     }
 
     async fn send_query(&self, node: usize, query: &Query) -> Result<DeferredHits, Failure> {
-        let BenchArgs { index, request_timeout, .. } = &self.args;
+        let BenchArgs {
+            index,
+            request_timeout,
+            ..
+        } = &self.args;
         match query {
             Query::Get(key) => {
-                let path =
-                    format!("/{index}/_doc/{}?_source_excludes=embedding", self.workload.catalog.format_id(*key));
+                let path = format!(
+                    "/{index}/_doc/{}?_source_excludes=embedding",
+                    self.workload.catalog.format_id(*key)
+                );
                 let request = (Method::GET, path.as_str(), Bytes::new());
-                let response = self.client.send_request(node, request, true, *request_timeout).await?;
-                if response.status == StatusCode::NOT_FOUND && memmem::find(&response.body, b"\"found\"").is_some() {
+                let response = self
+                    .client
+                    .send_request(node, request, true, *request_timeout)
+                    .await?;
+                if response.status == StatusCode::NOT_FOUND
+                    && memmem::find(&response.body, b"\"found\"").is_some()
+                {
                     return Ok(Box::new(|| Ok(Vec::new())));
                 }
                 let body = response.into_success_body()?;
                 Ok(Box::new(move || decode_document(&body)))
             }
             Query::Search(search) => {
-                let parameters = if self.is_opensearch() { "?allow_partial_search_results=false" } else { "" };
+                let parameters = if self.is_opensearch() {
+                    "?allow_partial_search_results=false"
+                } else {
+                    ""
+                };
                 let path = format!("/{index}/_search{parameters}");
                 let request = (Method::POST, path.as_str(), encode_search(search).into());
-                let body =
-                    self.client.send_request(node, request, true, *request_timeout).await?.into_success_body()?;
+                let body = self
+                    .client
+                    .send_request(node, request, true, *request_timeout)
+                    .await?
+                    .into_success_body()?;
                 Ok(Box::new(move || decode_search(&body)))
             }
         }

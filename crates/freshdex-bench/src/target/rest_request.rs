@@ -35,14 +35,18 @@ pub fn build_index_definition(args: &BenchArgs, workload: &Workload) -> Value {
     });
     let mut settings = json!({});
     if let Some(dimension) = workload.catalog.get_dimension() {
-        properties["embedding"] = json!({"type": "knn_vector", "dimension": dimension, "space_type": "l2"});
+        properties["embedding"] =
+            json!({"type": "knn_vector", "dimension": dimension, "space_type": "l2"});
         settings["index.knn"] = json!(true);
     }
     // OpenSearch sorts every small segment, which slows its writes and does not speed up these filters.
     if workload.index_sort && args.system != System::Opensearch {
         settings["index.sort.field"] = json!(["category", "price"]);
     }
-    for (name, count) in [("number_of_shards", args.shards), ("number_of_replicas", args.replicas)] {
+    for (name, count) in [
+        ("number_of_shards", args.shards),
+        ("number_of_replicas", args.replicas),
+    ] {
         if let Some(count) = count {
             settings[name] = json!(count);
         }
@@ -59,7 +63,13 @@ pub fn build_index_definition(args: &BenchArgs, workload: &Workload) -> Value {
 /// Returns the body of a `_bulk` request. `update_parameters` is appended to the action of each patch.
 pub fn encode_bulk(catalog: &Catalog, writes: &[Write], update_parameters: &str) -> String {
     let upsert_size = 600 + 8 * catalog.get_dimension().unwrap_or(0);
-    let estimate_size = |write: &Write| if write.kind == WriteKind::Upsert { upsert_size } else { 400 };
+    let estimate_size = |write: &Write| {
+        if write.kind == WriteKind::Upsert {
+            upsert_size
+        } else {
+            400
+        }
+    };
     let mut body = String::with_capacity(writes.iter().map(estimate_size).sum());
     for write in writes {
         let (action, parameters) = match write.kind {
@@ -79,7 +89,16 @@ pub fn encode_bulk(catalog: &Catalog, writes: &[Write], update_parameters: &str)
 }
 
 /// Appends the document of an upsert or the `{"doc": ...}` of a patch, and nothing for a delete.
-pub fn append_source(body: &mut String, catalog: &Catalog, &Write { key, generation, kind, .. }: &Write) {
+pub fn append_source(
+    body: &mut String,
+    catalog: &Catalog,
+    &Write {
+        key,
+        generation,
+        kind,
+        ..
+    }: &Write,
+) {
     let is_upsert = kind == WriteKind::Upsert;
     match kind {
         WriteKind::Delete => return,
@@ -131,7 +150,9 @@ fn append_attribute(body: &mut String, field: Field, value: i64) {
 
 /// Returns the body of a `_search` request.
 pub fn encode_search(search: &Search) -> String {
-    let Search { size, counts_hits, .. } = search;
+    let Search {
+        size, counts_hits, ..
+    } = search;
     let filters = encode_filters(&search.filters);
     let mut body = String::with_capacity(512);
     append!(
@@ -140,7 +161,11 @@ pub fn encode_search(search: &Search) -> String {
     );
     match &search.matcher {
         Matcher::All => append!(body, r#"{{"bool":{{{filters}}}}}"#),
-        Matcher::Words { words, requires_all, is_multi_match } => {
+        Matcher::Words {
+            words,
+            requires_all,
+            is_multi_match,
+        } => {
             let (opening, closing) = match is_multi_match {
                 true => (r#"{"multi_match":{"fields":["title^2","text"],"#, "}}"),
                 false => (r#"{"match":{"text":{"#, "}}}"),
@@ -159,7 +184,10 @@ pub fn encode_search(search: &Search) -> String {
             body.push_str("}}}");
         }
         Matcher::ExactVector(vector) => {
-            append!(body, r#"{{"script_score":{{"query":{{"bool":{{{filters}}}}},"#);
+            append!(
+                body,
+                r#"{{"script_score":{{"query":{{"bool":{{{filters}}}}},"#
+            );
             body.push_str(r#""script":{"source":"knn_score","lang":"knn","#);
             body.push_str(r#""params":{"field":"embedding","space_type":"l2","query_value":"#);
             vector.append_json(&mut body);
@@ -168,7 +196,11 @@ pub fn encode_search(search: &Search) -> String {
     }
     if let Some(sort) = search.sort {
         let order = if sort.is_descending { "desc" } else { "asc" };
-        append!(body, r#","sort":[{{"{}":"{order}"}}]"#, sort.field.get_name());
+        append!(
+            body,
+            r#","sort":[{{"{}":"{order}"}}]"#,
+            sort.field.get_name()
+        );
     }
     if search.has_facets {
         body.push_str(r#","aggs":{"brands":{"terms":{"field":"brand","size":10}},"prices":{"range":{"field":"price","#);
@@ -215,11 +247,24 @@ mod tests {
             let mut total_bytes = 0;
             for key in 0..5_000 {
                 let mut body = String::new();
-                append_source(&mut body, &catalog, &Write { key, rank: key, generation: 1, kind });
+                append_source(
+                    &mut body,
+                    &catalog,
+                    &Write {
+                        key,
+                        rank: key,
+                        generation: 1,
+                        kind,
+                    },
+                );
                 assert!(serde_json::from_str::<Value>(&body).unwrap()["doc"].is_object());
                 total_bytes += body.len();
             }
-            assert!((298..=302).contains(&(total_bytes / 5_000)), "{kind:?} averages {} bytes", total_bytes / 5_000);
+            assert!(
+                (298..=302).contains(&(total_bytes / 5_000)),
+                "{kind:?} averages {} bytes",
+                total_bytes / 5_000
+            );
         }
     }
 }

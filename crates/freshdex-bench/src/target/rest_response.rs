@@ -22,11 +22,22 @@ pub fn classify_write_status(write: &Write, status: u16) -> Outcome {
 /// parse. The pattern cannot occur inside a JSON string, where its quotes would be escaped.
 pub fn decode_bulk(body: &[u8], writes: &[Write]) -> WriteResponse {
     const PATTERN: &[u8] = b"\"status\":";
-    let mut response = WriteResponse { outcomes: Vec::with_capacity(writes.len()), failure: None };
+    let mut response = WriteResponse {
+        outcomes: Vec::with_capacity(writes.len()),
+        failure: None,
+    };
     let mut offsets = memmem::find_iter(body, PATTERN);
     for (write, offset) in writes.iter().zip(&mut offsets) {
-        let digits = body[offset + PATTERN.len()..].trim_ascii_start().get(..3).unwrap_or_default();
-        let Some(status) = str::from_utf8(digits).ok().and_then(|digits| digits.parse().ok()) else { break };
+        let digits = body[offset + PATTERN.len()..]
+            .trim_ascii_start()
+            .get(..3)
+            .unwrap_or_default();
+        let Some(status) = str::from_utf8(digits)
+            .ok()
+            .and_then(|digits| digits.parse().ok())
+        else {
+            break;
+        };
         let outcome = classify_write_status(write, status);
         if let (Outcome::Failed(kind), None) = (outcome, &response.failure) {
             let excerpt = String::from_utf8_lossy(&body[offset..body.len().min(offset + 300)]);
@@ -35,8 +46,14 @@ pub fn decode_bulk(body: &[u8], writes: &[Write]) -> WriteResponse {
         response.outcomes.push(outcome);
     }
     if response.outcomes.len() != writes.len() || offsets.next().is_some() {
-        let message = format!("bulk response does not have exactly {} item statuses", writes.len());
-        return WriteResponse::from_failure(Failure::new(FailureKind::Malformed, message), writes.len());
+        let message = format!(
+            "bulk response does not have exactly {} item statuses",
+            writes.len()
+        );
+        return WriteResponse::from_failure(
+            Failure::new(FailureKind::Malformed, message),
+            writes.len(),
+        );
     }
     response
 }
@@ -67,18 +84,43 @@ struct Source {
 
 impl Document {
     fn into_hit(self) -> Result<Hit> {
-        let Source { category, brand, seller_id, price, stock, updated_at, title, description, change_note } =
-            self.source;
+        let Source {
+            category,
+            brand,
+            seller_id,
+            price,
+            stock,
+            updated_at,
+            title,
+            description,
+            change_note,
+        } = self.source;
         let parse_keyword = |field: Field, value: &str| {
-            let number = field.get_keyword_prefix().and_then(|prefix| value.strip_prefix(prefix)?.parse().ok());
-            number.with_context(|| format!("{} has {} {value:?}, which was never written", self.id, field.get_name()))
+            let number = field
+                .get_keyword_prefix()
+                .and_then(|prefix| value.strip_prefix(prefix)?.parse().ok());
+            number.with_context(|| {
+                format!(
+                    "{} has {} {value:?}, which was never written",
+                    self.id,
+                    field.get_name()
+                )
+            })
         };
         let category = parse_keyword(Field::Category, &category)?;
         let brand = parse_keyword(Field::Brand, &brand)?;
         let seller = parse_keyword(Field::SellerId, &seller_id)?;
         let attributes = Attributes([category, brand, seller, price, stock, updated_at]);
-        let key = Catalog::parse_id(&self.id).with_context(|| format!("_id {:?} was never written", self.id))?;
-        Ok(Hit { key, score: self.score, attributes, title, description, change_note })
+        let key = Catalog::parse_id(&self.id)
+            .with_context(|| format!("_id {:?} was never written", self.id))?;
+        Ok(Hit {
+            key,
+            score: self.score,
+            attributes,
+            title,
+            description,
+            change_note,
+        })
     }
 }
 
@@ -107,6 +149,14 @@ pub fn decode_search(body: &[u8]) -> Result<Vec<Hit>> {
     }
 
     let response: SearchResponse = serde_json::from_slice(body)?;
-    ensure!(!response.timed_out && response.shards.failed == 0, "response has partial results");
-    response.hits.hits.into_iter().map(Document::into_hit).collect()
+    ensure!(
+        !response.timed_out && response.shards.failed == 0,
+        "response has partial results"
+    );
+    response
+        .hits
+        .hits
+        .into_iter()
+        .map(Document::into_hit)
+        .collect()
 }

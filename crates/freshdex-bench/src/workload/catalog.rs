@@ -44,16 +44,32 @@ pub enum Field {
 
 impl Field {
     /// Every field, in discriminant order.
-    pub const ALL: [Self; 6] = [Self::Category, Self::Brand, Self::SellerId, Self::Price, Self::Stock, Self::UpdatedAt];
+    pub const ALL: [Self; 6] = [
+        Self::Category,
+        Self::Brand,
+        Self::SellerId,
+        Self::Price,
+        Self::Stock,
+        Self::UpdatedAt,
+    ];
 
     /// Returns the name in the mapping.
     pub fn get_name(self) -> &'static str {
-        ["category", "brand", "seller_id", "price", "stock", "updated_at"][self as usize]
+        [
+            "category",
+            "brand",
+            "seller_id",
+            "price",
+            "stock",
+            "updated_at",
+        ][self as usize]
     }
 
     /// Returns the text before the number of a keyword value, or `None` for a numeric field.
     pub fn get_keyword_prefix(self) -> Option<&'static str> {
-        ["category-", "brand-", "seller-"].get(self as usize).copied()
+        ["category-", "brand-", "seller-"]
+            .get(self as usize)
+            .copied()
     }
 }
 
@@ -92,7 +108,12 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    pub(super) fn new(seed: u64, run_salt: u64, key_length: usize, dimension: Option<usize>) -> Self {
+    pub(super) fn new(
+        seed: u64,
+        run_salt: u64,
+        key_length: usize,
+        dimension: Option<usize>,
+    ) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         Self {
             seed: mix_bits(seed),
@@ -101,19 +122,24 @@ impl Catalog {
             categories: build_zipf_sampler(CATEGORY_COUNT),
             brands: build_zipf_sampler(BRAND_COUNT),
             vocabulary: Vocabulary::new(),
-            embedding_space: dimension.map(|dimension| EmbeddingSpace::new(dimension, CATEGORY_COUNT, &mut rng)),
+            embedding_space: dimension
+                .map(|dimension| EmbeddingSpace::new(dimension, CATEGORY_COUNT, &mut rng)),
         }
     }
 
     fn create_rng(&self, key: u32, generation: u32, stream: Stream) -> SmallRng {
         let salt = if generation == 0 { 0 } else { self.run_salt };
         let stream_seed = mix_bits((self.seed ^ salt).wrapping_add(stream as u64));
-        SmallRng::seed_from_u64(stream_seed ^ mix_bits(u64::from(key) << 32 | u64::from(generation)))
+        SmallRng::seed_from_u64(
+            stream_seed ^ mix_bits(u64::from(key) << 32 | u64::from(generation)),
+        )
     }
 
     /// Returns the dimension of the embeddings, or `None` if the rows have none.
     pub fn get_dimension(&self) -> Option<usize> {
-        self.embedding_space.as_ref().map(EmbeddingSpace::get_dimension)
+        self.embedding_space
+            .as_ref()
+            .map(EmbeddingSpace::get_dimension)
     }
 
     /// Appends the document id of `key`.
@@ -121,7 +147,11 @@ impl Catalog {
         let mut buffer = itoa::Buffer::new();
         let digits = buffer.format(key);
         output.push_str(KEY_PREFIX);
-        output.extend(std::iter::repeat_n('0', self.key_length.saturating_sub(KEY_PREFIX.len() + digits.len())));
+        output.extend(std::iter::repeat_n(
+            '0',
+            self.key_length
+                .saturating_sub(KEY_PREFIX.len() + digits.len()),
+        ));
         output.push_str(digits);
     }
 
@@ -138,13 +168,17 @@ impl Catalog {
     }
 
     fn get_category(&self, key: u32) -> i64 {
-        self.create_rng(key, 0, Stream::Constants).sample(&self.categories) as i64
+        self.create_rng(key, 0, Stream::Constants)
+            .sample(&self.categories) as i64
     }
 
     /// Returns (price, stock). One row in ten has no stock.
     pub fn get_offer(&self, key: u32, generation: u32) -> (i64, i64) {
         let mut rng = self.create_rng(key, generation, Stream::Offer);
-        (get_price_quantile(rng.random()), rng.random_range(-49..=450).max(0))
+        (
+            get_price_quantile(rng.random()),
+            rng.random_range(-49..=450).max(0),
+        )
     }
 
     /// Returns all attributes, with the price and stock of `generation`.
@@ -154,7 +188,14 @@ impl Catalog {
         let brand = rng.sample(&self.brands) as i64;
         let seller = rng.random_range(0..SELLER_COUNT);
         let (price, stock) = self.get_offer(key, generation);
-        Attributes([category, brand, seller, price, stock, FIRST_UPDATE_MS + rng.random_range(0..YEAR_MS)])
+        Attributes([
+            category,
+            brand,
+            seller,
+            price,
+            stock,
+            FIRST_UPDATE_MS + rng.random_range(0..YEAR_MS),
+        ])
     }
 
     /// Returns the 5-11 words of the title.
@@ -164,17 +205,30 @@ impl Catalog {
 
     /// Returns the 20-50 words of the description.
     pub fn get_description(&self, key: u32, generation: u32) -> impl Iterator<Item = u32> {
-        self.generate_words(key, self.create_rng(key, generation, Stream::Description), 20, 50)
+        self.generate_words(
+            key,
+            self.create_rng(key, generation, Stream::Description),
+            20,
+            50,
+        )
     }
 
-    fn generate_words(&self, key: u32, mut rng: SmallRng, min_count: u32, max_count: u32) -> impl Iterator<Item = u32> {
+    fn generate_words(
+        &self,
+        key: u32,
+        mut rng: SmallRng,
+        min_count: u32,
+        max_count: u32,
+    ) -> impl Iterator<Item = u32> {
         let category = self.get_category(key);
-        (0..rng.random_range(min_count..=max_count)).map(move |_| self.vocabulary.sample_word(category, &mut rng))
+        (0..rng.random_range(min_count..=max_count))
+            .map(move |_| self.vocabulary.sample_word(category, &mut rng))
     }
 
     /// Appends `length` random characters with 6 bits of entropy each. A shorter note is a prefix of a longer one.
     pub fn append_note(&self, output: &mut String, key: u32, generation: u32, length: usize) {
-        const ALPHABET: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+        const ALPHABET: &[u8; 64] =
+            b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
         let mut rng = self.create_rng(key, generation, Stream::Note);
         let end = output.len() + length;
         while output.len() < end {
@@ -188,18 +242,29 @@ impl Catalog {
 
     /// Returns the embedding, which belongs to the cluster of the row's category, or `None` if the rows have none.
     pub fn get_embedding(&self, key: u32, generation: u32) -> Option<Embedding> {
-        self.sample_embedding(key, &mut self.create_rng(key, generation, Stream::Embedding))
+        self.sample_embedding(
+            key,
+            &mut self.create_rng(key, generation, Stream::Embedding),
+        )
     }
 
     /// Samples a new point of the cluster of `key`.
     pub fn sample_embedding(&self, key: u32, rng: &mut impl Rng) -> Option<Embedding> {
-        Some(self.embedding_space.as_ref()?.sample_embedding(self.get_category(key) as usize, rng))
+        Some(
+            self.embedding_space
+                .as_ref()?
+                .sample_embedding(self.get_category(key) as usize, rng),
+        )
     }
 
     /// Returns a query vector whose nearest neighbor is the embedding of (`key`, `generation`).
     pub fn get_embedding_neighbor(&self, key: u32, generation: u32) -> Option<Embedding> {
         let mut rng = self.create_rng(key, generation, Stream::Embedding);
         let embedding = self.sample_embedding(key, &mut rng)?;
-        Some(self.embedding_space.as_ref()?.sample_neighbor(&embedding, &mut rng))
+        Some(
+            self.embedding_space
+                .as_ref()?
+                .sample_neighbor(&embedding, &mut rng),
+        )
     }
 }

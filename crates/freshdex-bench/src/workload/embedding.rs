@@ -20,7 +20,15 @@ impl Embedding {
         let mut text = Vec::with_capacity(self.0.len() * 8);
         for &component in &self.0 {
             let get_digit = |divisor: u16| b'0' + (component.unsigned_abs() / divisor % 10) as u8;
-            let digits = [get_digit(10_000), b'.', get_digit(1_000), get_digit(100), get_digit(10), get_digit(1), b','];
+            let digits = [
+                get_digit(10_000),
+                b'.',
+                get_digit(1_000),
+                get_digit(100),
+                get_digit(10),
+                get_digit(1),
+                b',',
+            ];
             // The sign is unpredictable, so it is appended unconditionally and then truncated, without a branch.
             text.push(b'-');
             text.truncate(text.len() - usize::from(component >= 0));
@@ -34,8 +42,15 @@ impl Embedding {
 
     /// Returns the score of the `l2` space: 1 / (1 + squared distance).
     pub fn compute_score(&self, other: &Self) -> f64 {
-        let differences = self.0.iter().zip(&other.0).map(|(&left, &right)| f64::from(left) - f64::from(right));
-        1.0 / (1.0 + differences.map(|difference| (difference / f64::from(COMPONENT_SCALE)).powi(2)).sum::<f64>())
+        let differences = self
+            .0
+            .iter()
+            .zip(&other.0)
+            .map(|(&left, &right)| f64::from(left) - f64::from(right));
+        1.0 / (1.0
+            + differences
+                .map(|difference| (difference / f64::from(COMPONENT_SCALE)).powi(2))
+                .sum::<f64>())
     }
 }
 
@@ -51,8 +66,12 @@ impl EmbeddingSpace {
         let variance = (1.0 + CLUSTER_DEVIATION.powi(2)) * (LATENT_DIMENSION * dimension) as f32;
         let scale = COMPONENT_SCALE / variance.sqrt();
         let mut sample_normal = || rng.sample::<f32, _>(StandardNormal);
-        let basis = (0..LATENT_DIMENSION).map(|_| (0..dimension).map(|_| sample_normal() * scale).collect()).collect();
-        let centers = (0..cluster_count).map(|_| std::array::from_fn(|_| sample_normal())).collect();
+        let basis = (0..LATENT_DIMENSION)
+            .map(|_| (0..dimension).map(|_| sample_normal() * scale).collect())
+            .collect();
+        let centers = (0..cluster_count)
+            .map(|_| std::array::from_fn(|_| sample_normal()))
+            .collect();
         Self { basis, centers }
     }
 
@@ -66,13 +85,24 @@ impl EmbeddingSpace {
 
     /// Returns a vector so close to `embedding` that `embedding` is its nearest neighbor in any realistic table.
     pub fn sample_neighbor(&self, embedding: &Embedding, rng: &mut impl Rng) -> Embedding {
-        let offset = self.project_latent_sample([0.0; LATENT_DIMENSION], 0.25 * CLUSTER_DEVIATION, rng);
+        let offset =
+            self.project_latent_sample([0.0; LATENT_DIMENSION], 0.25 * CLUSTER_DEVIATION, rng);
         Embedding(
-            embedding.0.iter().zip(offset.0).map(|(component, offset)| component.saturating_add(offset)).collect(),
+            embedding
+                .0
+                .iter()
+                .zip(offset.0)
+                .map(|(component, offset)| component.saturating_add(offset))
+                .collect(),
         )
     }
 
-    fn project_latent_sample(&self, center: [f32; LATENT_DIMENSION], deviation: f32, rng: &mut impl Rng) -> Embedding {
+    fn project_latent_sample(
+        &self,
+        center: [f32; LATENT_DIMENSION],
+        deviation: f32,
+        rng: &mut impl Rng,
+    ) -> Embedding {
         let mut components = vec![0.0; self.get_dimension()];
         for (basis_vector, center) in self.basis.iter().zip(center) {
             let coordinate = center + deviation * rng.sample::<f32, _>(StandardNormal);
@@ -80,6 +110,11 @@ impl EmbeddingSpace {
                 *component += coordinate * basis_component;
             }
         }
-        Embedding(components.into_iter().map(|component| component as i16).collect())
+        Embedding(
+            components
+                .into_iter()
+                .map(|component| component as i16)
+                .collect(),
+        )
     }
 }

@@ -17,9 +17,19 @@ pub struct Partition {
 
 impl Partition {
     pub(super) fn new(row_count: u32, process_index: u32, process_count: u32) -> Result<Self> {
-        ensure!(process_index < process_count, "--process-index {process_index} is not below {process_count}");
-        ensure!(row_count >= process_count, "--rows {row_count} is below --process-count {process_count}");
-        Ok(Self { row_count, process_index, process_count })
+        ensure!(
+            process_index < process_count,
+            "--process-index {process_index} is not below {process_count}"
+        );
+        ensure!(
+            row_count >= process_count,
+            "--rows {row_count} is below --process-count {process_count}"
+        );
+        Ok(Self {
+            row_count,
+            process_index,
+            process_count,
+        })
     }
 
     /// Returns the number of keys of this process.
@@ -60,7 +70,12 @@ pub(super) struct KeyDistribution {
 impl KeyDistribution {
     pub fn new(row_count: u32, hot_key_fraction: f64, is_ordered: bool) -> Self {
         let zipf = Zipf::new(f64::from(row_count), 0.99).expect("row_count is positive");
-        Self { row_count, is_ordered, hot_key_fraction, zipf }
+        Self {
+            row_count,
+            is_ordered,
+            hot_key_fraction,
+            zipf,
+        }
     }
 
     pub fn sample_rank(&self, rng: &mut impl Rng) -> u32 {
@@ -75,12 +90,20 @@ impl KeyDistribution {
 
     /// Returns a uniform rank, or rank 0 with probability `hot_key_fraction`.
     pub fn sample_uniform_rank(&self, rng: &mut impl Rng) -> u32 {
-        if rng.random_bool(self.hot_key_fraction) { 0 } else { rng.random_range(0..self.row_count) }
+        if rng.random_bool(self.hot_key_fraction) {
+            0
+        } else {
+            rng.random_range(0..self.row_count)
+        }
     }
 
     /// Scatters the ranks over the table, so that popular rows are not adjacent in load order.
     pub fn get_key(&self, rank: u32) -> u32 {
-        if self.is_ordered { rank } else { (u128::from(rank) * RANK_MULTIPLIER % u128::from(self.row_count)) as u32 }
+        if self.is_ordered {
+            rank
+        } else {
+            (u128::from(rank) * RANK_MULTIPLIER % u128::from(self.row_count)) as u32
+        }
     }
 }
 

@@ -22,7 +22,8 @@ use writes::WriteKind;
 
 const REFERENCE_WRITE_MIX: &str = "attributes=70,description=22,upsert=5,delete=3";
 const REFERENCE_SEARCH_MIX: &str = "get=40,filter=25,keyword=25,vector=10";
-const SEARCH_HEAVY_MIX: &str = "get=20,filter=15,keyword=15,vector=10,multi_match=15,sorted=10,count=5,facets=10";
+const SEARCH_HEAVY_MIX: &str =
+    "get=20,filter=15,keyword=15,vector=10,multi_match=15,sorted=10,count=5,facets=10";
 
 /// A profile with its shape options applied and validated.
 pub struct Workload {
@@ -53,16 +54,36 @@ impl Workload {
     pub fn new(args: &BenchArgs, run_salt: u64) -> Result<Self> {
         let shape = &args.shape;
         let partition = Partition::new(args.rows, args.process_index, args.process_count)?;
-        ensure!((1..=16_000).contains(&shape.dimension), "--dimension {} is outside 1..=16000", shape.dimension);
-        ensure!(shape.key_length <= 512, "--key-length {} exceeds 512", shape.key_length);
+        ensure!(
+            (1..=16_000).contains(&shape.dimension),
+            "--dimension {} is outside 1..=16000",
+            shape.dimension
+        );
+        ensure!(
+            shape.key_length <= 512,
+            "--key-length {} exceeds 512",
+            shape.key_length
+        );
         let hot_key_fraction = shape.hot_key_fraction;
-        ensure!((0.0..=0.99).contains(&hot_key_fraction), "--hot-key-fraction {hot_key_fraction} is outside 0..=0.99");
+        ensure!(
+            (0.0..=0.99).contains(&hot_key_fraction),
+            "--hot-key-fraction {hot_key_fraction} is outside 0..=0.99"
+        );
         if let Some(selectivity) = shape.knn_selectivity {
-            ensure!((0.0001..=1.0).contains(&selectivity), "--knn-selectivity {selectivity} is outside 0.0001..=1");
+            ensure!(
+                (0.0001..=1.0).contains(&selectivity),
+                "--knn-selectivity {selectivity} is outside 0.0001..=1"
+            );
         }
-        for (option, rate) in [("--probe-rate", Some(args.probe_rate)), ("--recall-rate", args.recall_rate)] {
+        for (option, rate) in [
+            ("--probe-rate", Some(args.probe_rate)),
+            ("--recall-rate", args.recall_rate),
+        ] {
             let rate = rate.unwrap_or(0.0);
-            ensure!((0.0..=10_000.0).contains(&rate), "{option} {rate} is outside 0..=10000");
+            ensure!(
+                (0.0..=10_000.0).contains(&rate),
+                "{option} {rate} is outside 0..=10000"
+            );
         }
 
         let (write_mix, search_mix, searches_per_write, bulk_size) = match args.profile {
@@ -73,30 +94,51 @@ impl Workload {
         };
         let has_vectors = !shape.no_vectors;
         let write_mix = shape.write_mix.as_deref().unwrap_or(write_mix);
-        let write_mix = Mix::parse(write_mix, WriteKind::NAMES, |kind| has_vectors || kind != WriteKind::Vector)
-            .context("invalid --write-mix")?;
+        let write_mix = Mix::parse(write_mix, WriteKind::NAMES, |kind| {
+            has_vectors || kind != WriteKind::Vector
+        })
+        .context("invalid --write-mix")?;
         let search_mix = shape.search_mix.as_deref().unwrap_or(search_mix);
-        let search_mix = Mix::parse(search_mix, SearchKind::NAMES, |kind| has_vectors || kind != SearchKind::Vector)
-            .context("invalid --search-mix")?;
+        let search_mix = Mix::parse(search_mix, SearchKind::NAMES, |kind| {
+            has_vectors || kind != SearchKind::Vector
+        })
+        .context("invalid --search-mix")?;
         ensure!(
-            args.system != System::Postgresql || search_mix.kinds.iter().all(|kind| kind.is_reference()),
+            args.system != System::Postgresql
+                || search_mix.kinds.iter().all(|kind| kind.is_reference()),
             "--system postgresql supports only get, filter, keyword and vector searches"
         );
         let bulk_size = parse_bulk_size(shape.bulk_size.as_deref().unwrap_or(bulk_size))?;
         let default_search_rate = args.write_rate as f64 * searches_per_write;
-        let search_rate = args.search_rate.map_or(default_search_rate, |rate| rate as f64);
+        let search_rate = args
+            .search_rate
+            .map_or(default_search_rate, |rate| rate as f64);
         let measures_recall = search_rate > 0.0 && search_mix.kinds.contains(&SearchKind::Vector);
-        let default_recall_rate = if measures_recall { (2e6 / f64::from(args.rows)).clamp(0.1, 1.0) } else { 0.0 };
+        let default_recall_rate = if measures_recall {
+            (2e6 / f64::from(args.rows)).clamp(0.1, 1.0)
+        } else {
+            0.0
+        };
 
         Ok(Self {
-            catalog: Catalog::new(args.seed, run_salt, shape.key_length, has_vectors.then_some(shape.dimension)),
+            catalog: Catalog::new(
+                args.seed,
+                run_salt,
+                shape.key_length,
+                has_vectors.then_some(shape.dimension),
+            ),
             partition,
             write_rate: args.write_rate as f64,
             search_rate,
-            recall_rate: if has_vectors { args.recall_rate.unwrap_or(default_recall_rate) } else { 0.0 },
+            recall_rate: if has_vectors {
+                args.recall_rate.unwrap_or(default_recall_rate)
+            } else {
+                0.0
+            },
             single_document: args.profile == Profile::Single && *bulk_size.end() == 1,
             index_sort: !shape.no_index_sort,
-            request_seed: catalog::mix_bits(args.seed ^ run_salt).wrapping_add(args.process_index.into()),
+            request_seed: catalog::mix_bits(args.seed ^ run_salt)
+                .wrapping_add(args.process_index.into()),
             keys: KeyDistribution::new(args.rows, hot_key_fraction, shape.key_ordered),
             bulk_size,
             write_mix,
@@ -123,18 +165,31 @@ impl<T: Copy> Mix<T> {
         let mut entries = Vec::new();
         for entry in text.split(',') {
             let (name, weight) = entry.split_once('=').unwrap_or((entry, "1"));
-            let (_, kind) =
-                names.iter().find(|(known, _)| known.eq_ignore_ascii_case(name.trim())).with_context(|| {
+            let (_, kind) = names
+                .iter()
+                .find(|(known, _)| known.eq_ignore_ascii_case(name.trim()))
+                .with_context(|| {
                     let known_names: Vec<_> = names.iter().map(|(known, _)| *known).collect();
-                    format!("unknown name {name:?}; expected one of {}", known_names.join(", "))
+                    format!(
+                        "unknown name {name:?}; expected one of {}",
+                        known_names.join(", ")
+                    )
                 })?;
-            let weight: u32 = weight.trim().parse().with_context(|| format!("weight {weight:?} is not an integer"))?;
+            let weight: u32 = weight
+                .trim()
+                .parse()
+                .with_context(|| format!("weight {weight:?} is not an integer"))?;
             if weight > 0 && is_enabled(*kind) {
                 entries.push((*kind, u64::from(weight)));
             }
         }
         let (kinds, weights): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
-        Ok(Self { kinds, weights: WeightedIndex::new(weights).ok().context("no usable entry has a positive weight")? })
+        Ok(Self {
+            kinds,
+            weights: WeightedIndex::new(weights)
+                .ok()
+                .context("no usable entry has a positive weight")?,
+        })
     }
 
     fn sample_kind(&self, rng: &mut impl Rng) -> T {
@@ -170,10 +225,18 @@ pub(crate) mod tests {
         };
         assert_refused("--rows", |args| args.rows = 0);
         assert_refused("--process-index", |args| args.process_index = 1);
-        assert_refused("--bulk-size", |args| args.shape.bulk_size = Some("9..3".into()));
-        assert_refused("--write-mix", |args| args.shape.write_mix = Some("insert=1".into()));
-        assert_refused("--search-mix", |args| args.shape.search_mix = Some("get=0".into()));
-        assert_refused("--hot-key-fraction", |args| args.shape.hot_key_fraction = f64::NAN);
+        assert_refused("--bulk-size", |args| {
+            args.shape.bulk_size = Some("9..3".into())
+        });
+        assert_refused("--write-mix", |args| {
+            args.shape.write_mix = Some("insert=1".into())
+        });
+        assert_refused("--search-mix", |args| {
+            args.shape.search_mix = Some("get=0".into())
+        });
+        assert_refused("--hot-key-fraction", |args| {
+            args.shape.hot_key_fraction = f64::NAN
+        });
         assert_refused("--probe-rate", |args| args.probe_rate = -1.0);
     }
 }

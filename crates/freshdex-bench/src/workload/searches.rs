@@ -13,7 +13,11 @@ use super::text::COMMON_WORD_COUNT;
 pub const TOP_K: usize = 10;
 /// Number of hits of a filter search.
 pub const PAGE_SIZE: usize = 20;
-const IN_STOCK: Filter = Filter::Range { field: Field::Stock, min: 1, max: None };
+const IN_STOCK: Filter = Filter::Range {
+    field: Field::Stock,
+    min: 1,
+    max: None,
+};
 
 /// A kind of search in the mix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,15 +49,25 @@ impl SearchKind {
     ];
 
     pub(super) fn is_reference(self) -> bool {
-        matches!(self, Self::Get | Self::Filter | Self::Keyword | Self::Vector)
+        matches!(
+            self,
+            Self::Get | Self::Filter | Self::Keyword | Self::Vector
+        )
     }
 }
 
 /// A predicate on one attribute. Range bounds are inclusive.
 #[derive(Clone, Copy, Debug)]
 pub enum Filter {
-    Term { field: Field, value: i64 },
-    Range { field: Field, min: i64, max: Option<i64> },
+    Term {
+        field: Field,
+        value: i64,
+    },
+    Range {
+        field: Field,
+        min: i64,
+        max: Option<i64>,
+    },
 }
 
 impl Filter {
@@ -61,7 +75,9 @@ impl Filter {
     pub fn matches_attributes(&self, attributes: &Attributes) -> bool {
         match *self {
             Self::Term { field, value } => attributes[field] == value,
-            Self::Range { field, min, max } => (min..=max.unwrap_or(i64::MAX)).contains(&attributes[field]),
+            Self::Range { field, min, max } => {
+                (min..=max.unwrap_or(i64::MAX)).contains(&attributes[field])
+            }
         }
     }
 }
@@ -70,7 +86,11 @@ impl Filter {
 #[derive(Clone, Debug)]
 pub enum Matcher {
     All,
-    Words { words: Vec<u32>, requires_all: bool, is_multi_match: bool },
+    Words {
+        words: Vec<u32>,
+        requires_all: bool,
+        is_multi_match: bool,
+    },
     Knn(Embedding),
     ExactVector(Embedding),
 }
@@ -96,13 +116,26 @@ pub struct Search {
 impl Search {
     /// Creates a search by score without hit count and facets.
     pub fn new(matcher: Matcher, filters: Vec<Filter>, size: usize) -> Self {
-        Self { matcher, filters, sort: None, size, counts_hits: false, has_facets: false }
+        Self {
+            matcher,
+            filters,
+            sort: None,
+            size,
+            counts_hits: false,
+            has_facets: false,
+        }
     }
 
     /// Creates a search for the cheapest rows that pass `filters`.
     pub fn new_cheapest(filters: Vec<Filter>) -> Self {
-        let sort = Some(Sort { field: Field::Price, is_descending: false });
-        Self { sort, ..Self::new(Matcher::All, filters, PAGE_SIZE) }
+        let sort = Some(Sort {
+            field: Field::Price,
+            is_descending: false,
+        });
+        Self {
+            sort,
+            ..Self::new(Matcher::All, filters, PAGE_SIZE)
+        }
     }
 }
 
@@ -137,30 +170,49 @@ pub struct SearchPlanner<'a> {
 impl<'a> SearchPlanner<'a> {
     /// Creates the planner at the start of the stream. Streams with different `stream_index` are independent.
     pub fn new(workload: &'a Workload, stream_index: u64) -> Self {
-        Self { workload, rng: SmallRng::seed_from_u64(!workload.request_seed ^ (stream_index << 32)) }
+        Self {
+            workload,
+            rng: SmallRng::seed_from_u64(!workload.request_seed ^ (stream_index << 32)),
+        }
     }
 
     /// Returns the next query, and the seconds since the previous one (exponentially distributed).
     pub fn plan_request(&mut self) -> (SearchKind, Query, f64) {
         let workload = self.workload;
         let kind = workload.search_mix.sample_kind(&mut self.rng);
-        let interval = self.rng.sample::<f64, _>(Exp1) / workload.partition.divide_rate(workload.search_rate);
+        let interval =
+            self.rng.sample::<f64, _>(Exp1) / workload.partition.divide_rate(workload.search_rate);
         let key = self.sample_listing();
         let search = match kind {
             SearchKind::Get => {
-                return (kind, Query::Get(workload.keys.get_key(workload.keys.sample_rank(&mut self.rng))), interval);
+                return (
+                    kind,
+                    Query::Get(
+                        workload
+                            .keys
+                            .get_key(workload.keys.sample_rank(&mut self.rng)),
+                    ),
+                    interval,
+                );
             }
             SearchKind::Filter if workload.index_sort => self.plan_category_filter(key),
             SearchKind::Filter => self.plan_arbitrary_filter(key),
             SearchKind::Vector => {
-                let vector = self.sample_query_vector().expect("the mix has vector searches only if rows have vectors");
+                let vector = self
+                    .sample_query_vector()
+                    .expect("the mix has vector searches only if rows have vectors");
                 Search::new(Matcher::Knn(vector), self.get_knn_filters(), TOP_K)
             }
             _ => Search {
-                sort: (kind == SearchKind::Sorted).then(|| self.sample_sort(&[Field::Price, Field::Stock])),
+                sort: (kind == SearchKind::Sorted)
+                    .then(|| self.sample_sort(&[Field::Price, Field::Stock])),
                 counts_hits: kind == SearchKind::Count,
                 has_facets: kind == SearchKind::Facets,
-                ..Search::new(self.sample_title_words(key, kind == SearchKind::MultiMatch), vec![IN_STOCK], TOP_K)
+                ..Search::new(
+                    self.sample_title_words(key, kind == SearchKind::MultiMatch),
+                    vec![IN_STOCK],
+                    TOP_K,
+                )
             },
         };
         (kind, Query::Search(search), interval)
@@ -174,26 +226,46 @@ impl<'a> SearchPlanner<'a> {
 
     /// Returns the filter of a `knn` search.
     pub fn get_knn_filters(&self) -> Vec<Filter> {
-        vec![self.workload.knn_selectivity.map_or(IN_STOCK, |selectivity| Filter::Range {
-            field: Field::Price,
-            min: get_price_quantile(1.0 - selectivity),
-            max: None,
-        })]
+        vec![
+            self.workload
+                .knn_selectivity
+                .map_or(IN_STOCK, |selectivity| Filter::Range {
+                    field: Field::Price,
+                    min: get_price_quantile(1.0 - selectivity),
+                    max: None,
+                }),
+        ]
     }
 
     fn sample_listing(&mut self) -> u32 {
-        self.workload.keys.get_key(self.workload.keys.sample_uniform_rank(&mut self.rng))
+        self.workload
+            .keys
+            .get_key(self.workload.keys.sample_uniform_rank(&mut self.rng))
     }
 
     fn sample_sort(&mut self, fields: &[Field]) -> Sort {
-        Sort { field: *fields.choose(&mut self.rng).expect("fields is not empty"), is_descending: self.rng.random() }
+        Sort {
+            field: *fields.choose(&mut self.rng).expect("fields is not empty"),
+            is_descending: self.rng.random(),
+        }
     }
 
     fn plan_category_filter(&mut self, key: u32) -> Search {
         let category = self.workload.catalog.get_attributes(key, 0)[Field::Category];
         let min = get_price_quantile(self.rng.random_range(0.0..0.9));
-        let price_range = Filter::Range { field: Field::Price, min, max: Some(min * self.rng.random_range(2..=5)) };
-        Search::new_cheapest(vec![Filter::Term { field: Field::Category, value: category }, price_range, IN_STOCK])
+        let price_range = Filter::Range {
+            field: Field::Price,
+            min,
+            max: Some(min * self.rng.random_range(2..=5)),
+        };
+        Search::new_cheapest(vec![
+            Filter::Term {
+                field: Field::Category,
+                value: category,
+            },
+            price_range,
+            IN_STOCK,
+        ])
     }
 
     /// Filters on one or two random attributes, around the values of `key`, and sorts on a random numeric one.
@@ -201,28 +273,50 @@ impl<'a> SearchPlanner<'a> {
         const WEEK_MS: i64 = 7 * 86_400_000;
         let attributes = self.workload.catalog.get_attributes(key, 0);
         let filter_count = self.rng.random_range(1..=2);
-        let filters = Field::ALL.choose_multiple(&mut self.rng, filter_count).map(|&field| {
-            let value = attributes[field];
-            match field {
-                Field::Price | Field::Stock => Filter::Range { field, min: value, max: Some(2 * value) },
-                Field::UpdatedAt => Filter::Range { field, min: value, max: Some(value + WEEK_MS) },
-                _ => Filter::Term { field, value },
-            }
-        });
+        let filters = Field::ALL
+            .choose_multiple(&mut self.rng, filter_count)
+            .map(|&field| {
+                let value = attributes[field];
+                match field {
+                    Field::Price | Field::Stock => Filter::Range {
+                        field,
+                        min: value,
+                        max: Some(2 * value),
+                    },
+                    Field::UpdatedAt => Filter::Range {
+                        field,
+                        min: value,
+                        max: Some(value + WEEK_MS),
+                    },
+                    _ => Filter::Term { field, value },
+                }
+            });
         let search = Search::new(Matcher::All, filters.collect(), PAGE_SIZE);
-        Search { sort: Some(self.sample_sort(&[Field::Price, Field::Stock, Field::UpdatedAt])), ..search }
+        Search {
+            sort: Some(self.sample_sort(&[Field::Price, Field::Stock, Field::UpdatedAt])),
+            ..search
+        }
     }
 
     fn sample_title_words(&mut self, mut key: u32, is_multi_match: bool) -> Matcher {
         let mut words = Vec::new();
         while words.is_empty() {
-            words.extend(self.workload.catalog.get_title(key).filter(|&word| word >= COMMON_WORD_COUNT));
+            words.extend(
+                self.workload
+                    .catalog
+                    .get_title(key)
+                    .filter(|&word| word >= COMMON_WORD_COUNT),
+            );
             key = key.wrapping_add(1);
         }
         words.sort_unstable();
         words.dedup();
         words.shuffle(&mut self.rng);
         words.truncate(self.rng.random_range(1..=3));
-        Matcher::Words { words, requires_all: self.rng.random_bool(0.7), is_multi_match }
+        Matcher::Words {
+            words,
+            requires_all: self.rng.random_bool(0.7),
+            is_multi_match,
+        }
     }
 }

@@ -12,7 +12,8 @@ pub const COMMON_WORD_COUNT: u32 = 50;
 
 /// Returns a constant-time sampler of `0..size` with Zipf exponent 1.
 pub(super) fn build_zipf_sampler(size: u32) -> WeightedAliasIndex<u64> {
-    WeightedAliasIndex::new((1..=u64::from(size)).map(|rank| (1 << 32) / rank).collect()).expect("weights are valid")
+    WeightedAliasIndex::new((1..=u64::from(size)).map(|rank| (1 << 32) / rank).collect())
+        .expect("weights are valid")
 }
 
 pub(super) struct Vocabulary {
@@ -22,7 +23,10 @@ pub(super) struct Vocabulary {
 
 impl Vocabulary {
     pub fn new() -> Self {
-        Self { general_ranks: build_zipf_sampler(VOCABULARY_SIZE), topic_ranks: build_zipf_sampler(TOPIC_SIZE) }
+        Self {
+            general_ranks: build_zipf_sampler(VOCABULARY_SIZE),
+            topic_ranks: build_zipf_sampler(TOPIC_SIZE),
+        }
     }
 
     /// Samples the whole vocabulary or the topic of `category`, with equal probability.
@@ -43,7 +47,9 @@ pub fn append_words(output: &mut String, words: impl IntoIterator<Item = u32>) {
         }
         let digits = [word % 100, word / 100 % 100, word / 10_000];
         for &digit in &digits[..if word < 10_000 { 2 } else { 3 }] {
-            output.push(char::from(b"bcdfghjklmnpqrstvwxz"[digit as usize / 5] & 0x7f));
+            output.push(char::from(
+                b"bcdfghjklmnpqrstvwxz"[digit as usize / 5] & 0x7f,
+            ));
             output.push(char::from(b"aeiou"[digit as usize % 5] & 0x7f));
         }
     }

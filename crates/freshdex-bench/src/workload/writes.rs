@@ -95,7 +95,13 @@ impl<'a> WritePlanner<'a> {
     /// Creates the planner at the start of the stream.
     pub fn new(workload: &'a Workload, recreation_queue: &'a RecreationQueue) -> Self {
         let rng = SmallRng::seed_from_u64(workload.request_seed);
-        Self { workload, recreation_queue, rng, last_generation: 0, draw_count: 0 }
+        Self {
+            workload,
+            recreation_queue,
+            rng,
+            last_generation: 0,
+            draw_count: 0,
+        }
     }
 
     /// Returns the next request, and the seconds since the previous one (exponentially distributed).
@@ -103,7 +109,10 @@ impl<'a> WritePlanner<'a> {
         let first_draw = self.draw_count;
         let size = self.rng.random_range(self.workload.bulk_size.clone());
         let writes: Vec<_> = (0..size).map(|_| self.plan_write()).collect();
-        for delete in writes.iter().filter(|write| write.kind == WriteKind::Delete && write.rank < POPULAR_RANK_LIMIT) {
+        for delete in writes
+            .iter()
+            .filter(|write| write.kind == WriteKind::Delete && write.rank < POPULAR_RANK_LIMIT)
+        {
             self.recreation_queue.push_rank(delete.rank);
         }
         let mean_interval = (self.draw_count - first_draw) as f64 / self.workload.write_rate;
@@ -113,19 +122,37 @@ impl<'a> WritePlanner<'a> {
     fn plan_write(&mut self) -> Write {
         let kind = self.workload.write_mix.sample_kind(&mut self.rng);
         let drawn_rank = self.draw_local_rank();
-        let absent_rank = if kind == WriteKind::Upsert { self.recreation_queue.pop_rank() } else { None };
+        let absent_rank = if kind == WriteKind::Upsert {
+            self.recreation_queue.pop_rank()
+        } else {
+            None
+        };
         let rank = absent_rank.unwrap_or(drawn_rank);
         self.last_generation += 1;
-        Write { key: self.workload.keys.get_key(rank), rank, generation: self.last_generation, kind }
+        Write {
+            key: self.workload.keys.get_key(rank),
+            rank,
+            generation: self.last_generation,
+            kind,
+        }
     }
 
     fn draw_local_rank(&mut self) -> u32 {
         let keys = &self.workload.keys;
         loop {
             let next_in_order = (self.draw_count % u64::from(keys.row_count)) as u32;
-            let rank = if keys.is_ordered { next_in_order } else { keys.sample_rank(&mut self.rng) };
+            let rank = if keys.is_ordered {
+                next_in_order
+            } else {
+                keys.sample_rank(&mut self.rng)
+            };
             self.draw_count += 1;
-            if self.workload.partition.get_local_index(keys.get_key(rank)).is_some() {
+            if self
+                .workload
+                .partition
+                .get_local_index(keys.get_key(rank))
+                .is_some()
+            {
                 return rank;
             }
         }
@@ -141,16 +168,21 @@ mod tests {
     fn plan_writes(process_count: u32) -> Vec<Write> {
         let mut all_writes = Vec::new();
         for process_index in 0..process_count {
-            let workload =
-                build_workload(|args| (args.process_index, args.process_count) = (process_index, process_count))
-                    .unwrap();
+            let workload = build_workload(|args| {
+                (args.process_index, args.process_count) = (process_index, process_count)
+            })
+            .unwrap();
             let queue = RecreationQueue::default();
             let mut planner = WritePlanner::new(&workload, &queue);
             let mut seconds = 0.0;
             while seconds < 20.0 {
                 let (writes, interval) = planner.plan_request();
                 assert!((20..=180).contains(&writes.len()));
-                assert!(writes.iter().all(|write| write.key % process_count == process_index));
+                assert!(
+                    writes
+                        .iter()
+                        .all(|write| write.key % process_count == process_index)
+                );
                 all_writes.extend(writes);
                 seconds += interval;
             }
@@ -165,7 +197,10 @@ mod tests {
             let writes = plan_writes(process_count);
             let assert_fraction = |expected: f64, predicate: fn(&&Write) -> bool| {
                 let fraction = writes.iter().filter(predicate).count() as f64 / 200_000.0;
-                assert!((fraction / expected - 1.0).abs() < 0.12, "fraction {fraction}, expected {expected}");
+                assert!(
+                    (fraction / expected - 1.0).abs() < 0.12,
+                    "fraction {fraction}, expected {expected}"
+                );
             };
             assert_fraction(0.70, |write| write.kind == WriteKind::Attributes);
             assert_fraction(0.22, |write| write.kind == WriteKind::Description);

@@ -54,11 +54,19 @@ impl MockServer {
         server
     }
 
-    async fn handle_request(self: Arc<Self>, request: Request<Incoming>) -> Result<Response<Full<Bytes>>, Infallible> {
+    async fn handle_request(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> Result<Response<Full<Bytes>>, Infallible> {
         let (head, body) = request.into_parts();
         let body = String::from_utf8(body.collect().await.unwrap().to_bytes().into()).unwrap();
         let parse_body = || serde_json::from_str::<Value>(&body).unwrap_or_default();
-        let apply_write = |action, id| (self.table.lock().apply_write(action, id, parse_body()), json!({}));
+        let apply_write = |action, id| {
+            (
+                self.table.lock().apply_write(action, id, parse_body()),
+                json!({}),
+            )
+        };
         let segments: Vec<_> = head.uri.path().split('/').skip(1).collect();
         let (status, response) = match (head.method.as_str(), segments.as_slice()) {
             (_, [_, "_bulk"]) => self.handle_bulk(&body).await,
@@ -66,16 +74,17 @@ impl MockServer {
                 (400, json!({"error": "parsing_exception"}))
             }
             (_, [_, "_search"]) => (200, self.table.lock().run_search(&parse_body())),
-            ("GET", [_, "_doc", id]) => {
-                self.table.lock().get_document(id).map_or((404, json!({"found": false})), |document| (200, document))
-            }
+            ("GET", [_, "_doc", id]) => self
+                .table
+                .lock()
+                .get_document(id)
+                .map_or((404, json!({"found": false})), |document| (200, document)),
             ("PUT", [_, "_doc", id]) => apply_write("index", id),
             ("DELETE", [_, "_doc", id]) => apply_write("delete", id),
             (_, [_, "_update", id]) => apply_write("update", id),
             (_, ["_freshdex", "stats"]) => (200, self.build_statistics()),
             (_, ["_freshdex", "shards"]) => {
-                let shard =
-                    json!({"index": "listings", "memtable_entries": 3, "run_entries": 4, "merge_lag_seconds": 5});
+                let shard = json!({"index": "listings", "memtable_entries": 3, "run_entries": 4, "merge_lag_seconds": 5});
                 (200, json!({"shards": [shard]}))
             }
             (_, ["_freshdex", "merges", action]) => {
@@ -84,11 +93,15 @@ impl MockServer {
             }
             _ => (200, json!({})),
         };
-        Ok(Response::builder().status(status).body(response.to_string().into()).unwrap())
+        Ok(Response::builder()
+            .status(status)
+            .body(response.to_string().into())
+            .unwrap())
     }
 
     async fn handle_bulk(&self, body: &str) -> (u16, Value) {
-        let [delay_before, delay_after, failure_draw] = [(); 3].map(|()| self.rng.lock().random_range(0..20));
+        let [delay_before, delay_after, failure_draw] =
+            [(); 3].map(|()| self.rng.lock().random_range(0..20));
         tokio::time::sleep(Duration::from_millis(delay_before)).await;
         let applies_refusals = self.table.lock().defect == Some(Defect::AppliedRefusal);
         // A load that is repeated after a 504 is applied twice, which is harmless.
@@ -97,7 +110,11 @@ impl MockServer {
             3 => (504, delay_after % 2 == 0),
             _ => (200, true),
         };
-        let response = if is_applied { self.table.lock().apply_bulk(body) } else { Value::Null };
+        let response = if is_applied {
+            self.table.lock().apply_bulk(body)
+        } else {
+            Value::Null
+        };
         tokio::time::sleep(Duration::from_millis(delay_after)).await;
         (status, response)
     }

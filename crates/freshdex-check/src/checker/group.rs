@@ -28,7 +28,12 @@ pub struct GroupChecker {
 
 impl GroupChecker {
     pub fn new() -> Self {
-        Self { timeline: Timeline::new(), added: Vec::new(), pending: VecDeque::new(), floors: VecDeque::new() }
+        Self {
+            timeline: Timeline::new(),
+            added: Vec::new(),
+            pending: VecDeque::new(),
+            floors: VecDeque::new(),
+        }
     }
 
     pub fn add_operation(&mut self, operation: Operation) {
@@ -41,18 +46,29 @@ impl GroupChecker {
             self.timeline.add_batch(&operation)?;
             self.pending.push_back(operation);
         }
-        let settled = self.pending.iter().take_while(|operation| operation.end < watermark);
+        let settled = self
+            .pending
+            .iter()
+            .take_while(|operation| operation.end < watermark);
         let mut snapshots: Vec<_> = settled.filter_map(Snapshot::from_operation).collect();
         snapshots.sort_by_key(|snapshot| snapshot.position);
-        snapshots.iter().try_for_each(|snapshot| self.timeline.extend_to_snapshot(snapshot))?;
-        let Some(last_snapshot) = snapshots.iter().map(|snapshot| snapshot.operation).max_by_key(|read| read.start)
+        snapshots
+            .iter()
+            .try_for_each(|snapshot| self.timeline.extend_to_snapshot(snapshot))?;
+        let Some(last_snapshot) = snapshots
+            .iter()
+            .map(|snapshot| snapshot.operation)
+            .max_by_key(|read| read.start)
         else {
             return Ok(0);
         };
         let last_snapshot = last_snapshot.clone();
 
         let mut operation_count = 0;
-        while let Some(operation) = self.pending.pop_front_if(|operation| operation.end < last_snapshot.start) {
+        while let Some(operation) = self
+            .pending
+            .pop_front_if(|operation| operation.end < last_snapshot.start)
+        {
             let position = match &operation.event {
                 Event::Write(_, Outcome::Acknowledged { position, .. }) => {
                     self.check_write(&operation, *position, &last_snapshot)?;
@@ -75,60 +91,125 @@ impl GroupChecker {
     }
 
     fn get_floor(&self, start: Duration) -> Option<&(u64, Arc<Operation>)> {
-        self.floors.get(self.floors.partition_point(|(_, operation)| operation.end < start).checked_sub(1)?)
+        self.floors.get(
+            self.floors
+                .partition_point(|(_, operation)| operation.end < start)
+                .checked_sub(1)?,
+        )
     }
 
-    fn check_write(&self, write: &Arc<Operation>, position: u64, snapshot: &Arc<Operation>) -> Result<(), Violation> {
+    fn check_write(
+        &self,
+        write: &Arc<Operation>,
+        position: u64,
+        snapshot: &Arc<Operation>,
+    ) -> Result<(), Violation> {
         let Some((_, entry)) = self.timeline.get_entries(position).next() else {
-            let message = format!("a snapshot lacks the earlier acknowledged batch at position {position}");
-            return Err(Violation::new(ViolationKind::StaleRead, message).with_operations([write, snapshot]));
+            let message =
+                format!("a snapshot lacks the earlier acknowledged batch at position {position}");
+            return Err(Violation::new(ViolationKind::StaleRead, message)
+                .with_operations([write, snapshot]));
         };
         self.check_commit_time(write, position, entry)
     }
 
-    fn check_commit_time(&self, operation: &Arc<Operation>, position: u64, entry: &Entry) -> Result<(), Violation> {
+    fn check_commit_time(
+        &self,
+        operation: &Arc<Operation>,
+        position: u64,
+        entry: &Entry,
+    ) -> Result<(), Violation> {
         if entry.earliest_commit <= operation.end {
             return Ok(());
         }
-        let message = format!("position {position} follows a batch that was sent at {:?}", entry.earliest_commit);
-        Err(Violation::new(ViolationKind::RealTimeOrder, message)
-            .with_operations([operation].into_iter().chain(self.timeline.get_batches(position.saturating_sub(4)))))
+        let message = format!(
+            "position {position} follows a batch that was sent at {:?}",
+            entry.earliest_commit
+        );
+        Err(
+            Violation::new(ViolationKind::RealTimeOrder, message).with_operations(
+                [operation]
+                    .into_iter()
+                    .chain(self.timeline.get_batches(position.saturating_sub(4))),
+            ),
+        )
     }
 
-    fn locate_read(&self, read: &Arc<Operation>, query: &Query, answer: &Answer) -> Result<u64, Violation> {
+    fn locate_read(
+        &self,
+        read: &Arc<Operation>,
+        query: &Query,
+        answer: &Answer,
+    ) -> Result<u64, Violation> {
         let floor = self.get_floor(read.start);
         let floor_position = floor.map_or(0, |(position, _)| *position);
         let explains_answer = |(position, entry): &(u64, &Entry)| {
-            entry.candidates.iter().any(|state| query.accepts_answer(answer, state, *position))
+            entry
+                .candidates
+                .iter()
+                .any(|state| query.accepts_answer(answer, state, *position))
         };
-        let first_match = self.timeline.get_entries(floor_position).find(explains_answer);
-        if let Some((position, _)) = first_match.filter(|(_, entry)| entry.earliest_commit <= read.end) {
+        let first_match = self
+            .timeline
+            .get_entries(floor_position)
+            .find(explains_answer);
+        if let Some((position, _)) =
+            first_match.filter(|(_, entry)| entry.earliest_commit <= read.end)
+        {
             return Ok(position);
         }
-        let older_entries = self.timeline.get_entries(0).take_while(|(position, _)| *position < floor_position);
-        let stale_position = older_entries.filter(explains_answer).last().map(|(position, _)| position);
+        let older_entries = self
+            .timeline
+            .get_entries(0)
+            .take_while(|(position, _)| *position < floor_position);
+        let stale_position = older_entries
+            .filter(explains_answer)
+            .last()
+            .map(|(position, _)| position);
         if let (None, Some((position, entry))) = (stale_position, first_match) {
             self.check_commit_time(read, position, entry)?;
         }
         let (kind, finding) = match stale_position {
-            Some(position) => (ViolationKind::StaleRead, format!("matches position {position}")),
-            None => (ViolationKind::InconsistentRead, "matches no recent position".to_owned()),
+            Some(position) => (
+                ViolationKind::StaleRead,
+                format!("matches position {position}"),
+            ),
+            None => (
+                ViolationKind::InconsistentRead,
+                "matches no recent position".to_owned(),
+            ),
         };
         let expected = self.timeline.get_entries(floor_position).next();
-        let expected = expected.map(|(_, entry)| format_rows(query, &entry.candidates[0])).unwrap_or_default();
+        let expected = expected
+            .map(|(_, entry)| format_rows(query, &entry.candidates[0]))
+            .unwrap_or_default();
         let message = format!(
             "the first operation below {finding}, and started after position {floor_position} was visible, \
              where its query selects {expected}"
         );
-        let batches = self.timeline.get_batches(stale_position.map_or(floor_position, |position| position + 1));
-        Err(Violation::new(kind, message)
-            .with_operations([read].into_iter().chain(floor.map(|(_, operation)| operation)).chain(batches)))
+        let batches = self
+            .timeline
+            .get_batches(stale_position.map_or(floor_position, |position| position + 1));
+        Err(Violation::new(kind, message).with_operations(
+            [read]
+                .into_iter()
+                .chain(floor.map(|(_, operation)| operation))
+                .chain(batches),
+        ))
     }
 
     fn discard_history(&mut self, watermark: Duration) {
-        let earliest_start = self.pending.iter().map(|operation| operation.start).fold(watermark, Duration::min);
-        let Some(&(lowest_floor, _)) = self.get_floor(earliest_start) else { return };
-        self.floors.retain(|(position, _)| *position >= lowest_floor);
-        self.timeline.discard_entries_before(lowest_floor.saturating_sub(EXTRA_ENTRY_COUNT));
+        let earliest_start = self
+            .pending
+            .iter()
+            .map(|operation| operation.start)
+            .fold(watermark, Duration::min);
+        let Some(&(lowest_floor, _)) = self.get_floor(earliest_start) else {
+            return;
+        };
+        self.floors
+            .retain(|(position, _)| *position >= lowest_floor);
+        self.timeline
+            .discard_entries_before(lowest_floor.saturating_sub(EXTRA_ENTRY_COUNT));
     }
 }

@@ -53,10 +53,17 @@ pub struct Violation {
 
 impl Violation {
     pub(crate) fn new(kind: ViolationKind, message: String) -> Self {
-        Self { kind, message, operations: Vec::new() }
+        Self {
+            kind,
+            message,
+            operations: Vec::new(),
+        }
     }
 
-    fn with_operations<'a>(mut self, operations: impl IntoIterator<Item = &'a Arc<Operation>>) -> Self {
+    fn with_operations<'a>(
+        mut self,
+        operations: impl IntoIterator<Item = &'a Arc<Operation>>,
+    ) -> Self {
         self.operations.extend(operations.into_iter().cloned());
         self
     }
@@ -65,7 +72,9 @@ impl Violation {
 impl fmt::Display for Violation {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "VIOLATION {:?}: {}", self.kind, self.message)?;
-        self.operations.iter().try_for_each(|operation| write!(formatter, "\n  group {} {operation}", operation.group))
+        self.operations.iter().try_for_each(|operation| {
+            write!(formatter, "\n  group {} {operation}", operation.group)
+        })
     }
 }
 
@@ -79,9 +88,17 @@ pub struct Checker {
 
 impl Checker {
     /// Takes the result of [`crate::history::Recorder::take_operations`] and returns the new violations.
-    pub fn check_operations(&mut self, operations: Vec<Operation>, watermark: Duration) -> Vec<Violation> {
+    pub fn check_operations(
+        &mut self,
+        operations: Vec<Operation>,
+        watermark: Duration,
+    ) -> Vec<Violation> {
         for operation in operations {
-            if let Some(group) = self.groups.entry(operation.group).or_insert_with(|| Some(GroupChecker::new())) {
+            if let Some(group) = self
+                .groups
+                .entry(operation.group)
+                .or_insert_with(|| Some(GroupChecker::new()))
+            {
                 group.add_operation(operation);
             }
         }

@@ -24,21 +24,41 @@ struct History {
 impl History {
     /// Appends an operation that lasts from 100 n + 10 to 100 n + 20 ms, where n is its index.
     fn add_event(&mut self, event: Event) -> &mut Operation {
-        let get_time = |offset| self.time_offset + Duration::from_millis(100 * self.operations.len() as u64 + offset);
-        self.operations.push(Operation { group: 0, node: 0, start: get_time(10), end: get_time(20), event });
+        let get_time = |offset| {
+            self.time_offset + Duration::from_millis(100 * self.operations.len() as u64 + offset)
+        };
+        self.operations.push(Operation {
+            group: 0,
+            node: 0,
+            start: get_time(10),
+            end: get_time(20),
+            event,
+        });
         self.operations.last_mut().unwrap()
     }
 
     fn create_batch(&self, items: Vec<Item>) -> Batch {
         let id = self.operations.len() as u64;
-        Batch { id, session: format!("w{id}"), items }
+        Batch {
+            id,
+            session: format!("w{id}"),
+            items,
+        }
     }
 
     fn apply_batch(&mut self, batch: &Batch) -> Outcome {
         self.position += 1;
         let results = self.state.apply_batch(batch);
-        let versions = self.state.versions.apply_batch(batch, &results, &[], Duration::ZERO..Duration::ZERO).unwrap();
-        Outcome::Acknowledged { position: self.position, results, versions }
+        let versions = self
+            .state
+            .versions
+            .apply_batch(batch, &results, &[], Duration::ZERO..Duration::ZERO)
+            .unwrap();
+        Outcome::Acknowledged {
+            position: self.position,
+            results,
+            versions,
+        }
     }
 
     fn add_write(&mut self, items: Vec<Item>) -> &mut Operation {
@@ -57,8 +77,13 @@ impl History {
     fn compute_answer(&self, query: &Query) -> Answer {
         let rows = query.select_rows(&self.state);
         let get_version = |key| self.state.versions.get_candidates(key)[0];
-        let hits =
-            rows.map(|(key, row)| Hit { key, row: row.clone(), version: get_version(key), seq_no: 0, score: None });
+        let hits = rows.map(|(key, row)| Hit {
+            key,
+            row: row.clone(),
+            version: get_version(key),
+            seq_no: 0,
+            score: None,
+        });
         let mut hits: Vec<_> = hits.collect();
         let mut answer = Answer::default();
         match query {
@@ -68,14 +93,18 @@ impl History {
                 hits.sort_by_key(|hit| hit.row.price);
                 hits.truncate(*size);
             }
-            Query::ExactVector { vector, size, .. } | Query::ApproximateVector { vector, size, .. } => {
+            Query::ExactVector { vector, size, .. }
+            | Query::ApproximateVector { vector, size, .. } => {
                 let get_distance = |hit: &Hit| compute_distance(vector, &hit.row.embedding);
                 hits.sort_by_key(get_distance);
                 hits.truncate(*size);
-                hits.iter_mut().for_each(|hit| hit.score = Some(1.0 / f64::from(1 + get_distance(hit))));
+                hits.iter_mut()
+                    .for_each(|hit| hit.score = Some(1.0 / f64::from(1 + get_distance(hit))));
             }
             Query::Count(_) => answer.total = Some(hits.drain(..).count() as u64),
-            Query::PriceSum(_) => answer.total = Some(hits.drain(..).map(|hit| u64::from(hit.row.price)).sum()),
+            Query::PriceSum(_) => {
+                answer.total = Some(hits.drain(..).map(|hit| u64::from(hit.row.price)).sum())
+            }
         }
         Answer { hits, ..answer }
     }
@@ -92,11 +121,20 @@ impl History {
         let mut checker = Checker::default();
         let mut violations = Vec::new();
         for (index, operation) in self.operations.iter().enumerate() {
-            let watermark = self.operations[index + 1..].iter().map(|later| later.start).min();
-            violations.extend(checker.check_operations(vec![operation.clone()], watermark.unwrap_or(Duration::MAX)));
+            let watermark = self.operations[index + 1..]
+                .iter()
+                .map(|later| later.start)
+                .min();
+            violations.extend(
+                checker
+                    .check_operations(vec![operation.clone()], watermark.unwrap_or(Duration::MAX)),
+            );
         }
         if violations.is_empty() {
-            assert_eq!(checker.checked_operation_count, self.operations.len() as u64 - 1);
+            assert_eq!(
+                checker.checked_operation_count,
+                self.operations.len() as u64 - 1
+            );
         }
         violations.iter().map(|violation| violation.kind).collect()
     }
@@ -110,11 +148,19 @@ fn build_index_item(key: usize, value: u8) -> Item {
         title: format!("word{value}"),
         embedding: [value; 4],
     };
-    Item { key, action: Action::Index(document), condition: Condition::None }
+    Item {
+        key,
+        action: Action::Index(document),
+        condition: Condition::None,
+    }
 }
 
 fn build_delete_item(key: usize) -> Item {
-    Item { key, action: Action::Delete, condition: Condition::None }
+    Item {
+        key,
+        action: Action::Delete,
+        condition: Condition::None,
+    }
 }
 
 /// Returns a history in which keys 0 and 1 have the values 1 and 2.
@@ -131,9 +177,20 @@ fn list_queries() -> Vec<Query> {
         Query::Snapshot,
         Query::Get(0),
         Query::Search(Predicate::Word("word1".to_owned())),
-        Query::Cheapest { predicate: Predicate::Price(0..10), size: 1 },
-        Query::ExactVector { predicate: Predicate::All, vector: [0; 4], size: 1 },
-        Query::ApproximateVector { predicate: Predicate::All, vector: [0; 4], size: 1 },
+        Query::Cheapest {
+            predicate: Predicate::Price(0..10),
+            size: 1,
+        },
+        Query::ExactVector {
+            predicate: Predicate::All,
+            vector: [0; 4],
+            size: 1,
+        },
+        Query::ApproximateVector {
+            predicate: Predicate::All,
+            vector: [0; 4],
+            size: 1,
+        },
         Query::Count(Predicate::Price(0..10)),
         Query::PriceSum(Predicate::All),
     ]
@@ -147,8 +204,14 @@ fn random_concurrent_histories_with_unknown_outcomes_pass() {
         let mut unapplied_batches = Vec::new();
         for id in 0..300 {
             let hits = history.compute_answer(&Query::Get(0)).hits;
-            let mut generator = Generator { random: &mut random, group_name: "g" };
-            let (items, query) = (generator.generate_items(id, &hits), generator.generate_query());
+            let mut generator = Generator {
+                random: &mut random,
+                group_name: "g",
+            };
+            let (items, query) = (
+                generator.generate_items(id, &hits),
+                generator.generate_query(),
+            );
             match random.random_range(0..20) {
                 0 => _ = history.add_failed_write(items, Outcome::Refused),
                 1..3 => unapplied_batches.push(history.add_failed_write(items, Outcome::Unknown)),
@@ -161,8 +224,11 @@ fn random_concurrent_histories_with_unknown_outcomes_pass() {
         }
         let last_end = history.operations.last().unwrap().end;
         for operation in &mut history.operations {
-            operation.start = operation.start.saturating_sub(Duration::from_millis(random.random_range(0..500)));
-            operation.end = last_end.min(operation.end + Duration::from_millis(random.random_range(0..500)));
+            operation.start = operation
+                .start
+                .saturating_sub(Duration::from_millis(random.random_range(0..500)));
+            operation.end =
+                last_end.min(operation.end + Duration::from_millis(random.random_range(0..500)));
         }
         assert_eq!(history.find_violations(), [], "seed {seed}");
     }
@@ -198,7 +264,10 @@ fn old_or_resurrected_row_is_reported_through_every_index_unless_the_read_is_con
 fn read_that_reverts_an_earlier_read_of_an_unacknowledged_batch_is_reported() {
     let mut history = create_history();
     let old_answer = history.compute_answer(&Query::Get(1));
-    let batch = history.add_failed_write(vec![build_index_item(0, 20), build_index_item(1, 21)], Outcome::Unknown);
+    let batch = history.add_failed_write(
+        vec![build_index_item(0, 20), build_index_item(1, 21)],
+        Outcome::Unknown,
+    );
     history.apply_batch(&batch);
     history.add_read(Query::Get(0));
     history.add_event(Event::Read(Query::Get(1), old_answer));
@@ -211,7 +280,10 @@ fn read_of_a_batch_that_is_lost_later_is_reported() {
     let batch = history.add_failed_write(vec![build_index_item(0, 20)], Outcome::Unknown);
     let mut before_crash = history.clone();
     before_crash.apply_batch(&batch);
-    history.add_event(Event::Read(Query::Get(0), before_crash.compute_answer(&Query::Get(0))));
+    history.add_event(Event::Read(
+        Query::Get(0),
+        before_crash.compute_answer(&Query::Get(0)),
+    ));
     assert_eq!(history.find_violations(), [InconsistentRead]);
 }
 
@@ -219,7 +291,10 @@ fn read_of_a_batch_that_is_lost_later_is_reported() {
 fn partial_batch_is_reported_whether_transient_or_permanent() {
     let mut history = create_history();
     let old_row = history.state.rows[1].clone();
-    let batch = history.add_failed_write(vec![build_index_item(0, 20), build_index_item(1, 21)], Outcome::Unknown);
+    let batch = history.add_failed_write(
+        vec![build_index_item(0, 20), build_index_item(1, 21)],
+        Outcome::Unknown,
+    );
     history.apply_batch(&batch);
     let mut partial = history.clone();
     partial.state.rows[1] = old_row;
@@ -257,7 +332,11 @@ fn duplicated_missing_misordered_misscored_or_misversioned_hit_is_reported() {
     ];
     for edit in edits {
         let mut history = create_history();
-        let query = Query::ExactVector { predicate: Predicate::All, vector: [0; 4], size: 5 };
+        let query = Query::ExactVector {
+            predicate: Predicate::All,
+            vector: [0; 4],
+            size: 5,
+        };
         let mut answer = history.compute_answer(&query);
         edit(&mut answer.hits);
         history.add_event(Event::Read(query, answer));
@@ -269,10 +348,17 @@ fn duplicated_missing_misordered_misscored_or_misversioned_hit_is_reported() {
 fn patch_that_reverts_an_unpatched_field_is_reported() {
     let mut history = create_history();
     history.add_write(vec![build_index_item(0, 20)]);
-    let patch = Patch { stamp: 21, price: Some(21), ..Patch::default() };
+    let patch = Patch {
+        stamp: 21,
+        price: Some(21),
+        ..Patch::default()
+    };
     history.add_write(vec![Item {
         key: 0,
-        action: Action::Update { patch, upsert: None },
+        action: Action::Update {
+            patch,
+            upsert: None,
+        },
         condition: Condition::None,
     }]);
     Arc::make_mut(history.state.rows[0].as_mut().unwrap()).title = "word1".to_owned();
@@ -281,19 +367,33 @@ fn patch_that_reverts_an_unpatched_field_is_reported() {
 
 #[test]
 fn write_that_succeeds_despite_its_condition_is_reported() {
-    let external_delete = Item { condition: Condition::External(9), ..build_delete_item(0) };
+    let external_delete = Item {
+        condition: Condition::External(9),
+        ..build_delete_item(0)
+    };
     for (first_item, condition) in [
-        (build_index_item(0, 20), Condition::SeqNo { seq_no: 1, stamp: 1 }),
+        (
+            build_index_item(0, 20),
+            Condition::SeqNo {
+                seq_no: 1,
+                stamp: 1,
+            },
+        ),
         (external_delete.clone(), Condition::External(9)),
         (external_delete, Condition::ExternalGte(8)),
     ] {
         let mut history = create_history();
         history.add_write(vec![first_item]);
-        let Event::Write(batch, _) = &mut history.add_write(vec![build_index_item(0, 21)]).event else {
+        let Event::Write(batch, _) = &mut history.add_write(vec![build_index_item(0, 21)]).event
+        else {
             unreachable!()
         };
         batch.items[0].condition = condition;
-        assert_eq!(history.find_violations(), [WrongItemResult], "{condition:?}");
+        assert_eq!(
+            history.find_violations(),
+            [WrongItemResult],
+            "{condition:?}"
+        );
     }
 }
 
@@ -302,16 +402,29 @@ fn write_that_is_ordered_before_an_earlier_acknowledged_one_is_reported() {
     let mut history = create_history();
     let first_end = history.add_write(vec![build_index_item(0, 20)]).end;
     let second = history.add_write(vec![build_index_item(0, 21)]);
-    (second.start, second.end) = (first_end - Duration::from_millis(50), first_end - Duration::from_millis(40));
+    (second.start, second.end) = (
+        first_end - Duration::from_millis(50),
+        first_end - Duration::from_millis(40),
+    );
     assert_eq!(history.find_violations(), [RealTimeOrder]);
 }
 
 #[test]
 fn version_restarts_only_after_a_delete_whose_tombstone_can_have_expired() {
     for (first_item, delay, reported_version, expected_violations) in [
-        (build_index_item(0, 20), MIN_TOMBSTONE_LIFETIME, 1, &[WrongItemResult][..]),
+        (
+            build_index_item(0, 20),
+            MIN_TOMBSTONE_LIFETIME,
+            1,
+            &[WrongItemResult][..],
+        ),
         (build_delete_item(0), Duration::ZERO, 1, &[WrongItemResult]),
-        (build_delete_item(0), MIN_TOMBSTONE_LIFETIME, 2, &[WrongItemResult]),
+        (
+            build_delete_item(0),
+            MIN_TOMBSTONE_LIFETIME,
+            2,
+            &[WrongItemResult],
+        ),
         (build_delete_item(0), MIN_TOMBSTONE_LIFETIME, 1, &[]),
         (build_delete_item(0), MIN_TOMBSTONE_LIFETIME, 3, &[]),
     ] {
@@ -319,16 +432,26 @@ fn version_restarts_only_after_a_delete_whose_tombstone_can_have_expired() {
         history.add_write(vec![first_item]);
         history.time_offset = delay;
         let write = history.add_write(vec![build_index_item(0, 21), build_delete_item(0)]);
-        let Event::Write(_, Outcome::Acknowledged { versions, .. }) = &mut write.event else { unreachable!() };
+        let Event::Write(_, Outcome::Acknowledged { versions, .. }) = &mut write.event else {
+            unreachable!()
+        };
         *versions = vec![reported_version, reported_version + 1];
-        assert_eq!(history.find_violations(), expected_violations, "_version {reported_version} after {delay:?}");
+        assert_eq!(
+            history.find_violations(),
+            expected_violations,
+            "_version {reported_version} after {delay:?}"
+        );
     }
 }
 
 #[test]
 fn approximate_search_may_miss_a_row_but_not_score_an_old_vector() {
     let mut history = create_history();
-    let query = Query::ApproximateVector { predicate: Predicate::All, vector: [0; 4], size: 5 };
+    let query = Query::ApproximateVector {
+        predicate: Predicate::All,
+        vector: [0; 4],
+        size: 5,
+    };
     let old_score = history.compute_answer(&query).hits[0].score;
     history.add_write(vec![build_index_item(0, 20)]);
     let mut answer = history.compute_answer(&query);

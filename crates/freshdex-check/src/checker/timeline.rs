@@ -35,16 +35,24 @@ pub struct Snapshot<'a> {
 
 impl<'a> Snapshot<'a> {
     pub fn from_operation(operation: &'a Arc<Operation>) -> Option<Self> {
-        let Event::Read(_, answer) = &operation.event else { return None };
+        let Event::Read(_, answer) = &operation.event else {
+            return None;
+        };
         let (position, log) = answer.log.as_ref()?;
-        Some(Self { operation, position: *position, answer, log })
+        Some(Self {
+            operation,
+            position: *position,
+            answer,
+            log,
+        })
     }
 
     /// Returns whether a step from `before` to `after` replaces a row that this later snapshot contains. Stamps are
     /// unique, so no further step can restore it.
     fn contradicts_step(&self, before: &State, after: &State) -> bool {
         self.answer.hits.iter().any(|hit| {
-            before.rows[hit.key].as_deref() == Some(&hit.row) && after.rows[hit.key].as_deref() != Some(&hit.row)
+            before.rows[hit.key].as_deref() == Some(&hit.row)
+                && after.rows[hit.key].as_deref() != Some(&hit.row)
         })
     }
 }
@@ -60,8 +68,17 @@ pub struct Timeline {
 
 impl Timeline {
     pub fn new() -> Self {
-        let empty = Entry { candidates: vec![State::default()], batches: Vec::new(), earliest_commit: Duration::ZERO };
-        Self { first_position: 0, entries: [empty].into(), acknowledged: BTreeMap::new(), failed: HashMap::new() }
+        let empty = Entry {
+            candidates: vec![State::default()],
+            batches: Vec::new(),
+            earliest_commit: Duration::ZERO,
+        };
+        Self {
+            first_position: 0,
+            entries: [empty].into(),
+            acknowledged: BTreeMap::new(),
+            failed: HashMap::new(),
+        }
     }
 
     pub fn get_last_position(&self) -> u64 {
@@ -70,12 +87,16 @@ impl Timeline {
 
     /// Returns the retained entries from `position` on.
     pub fn get_entries(&self, position: u64) -> impl Iterator<Item = (u64, &Entry)> {
-        (self.first_position..).zip(&self.entries).skip(position.saturating_sub(self.first_position) as usize)
+        (self.first_position..)
+            .zip(&self.entries)
+            .skip(position.saturating_sub(self.first_position) as usize)
     }
 
     /// Returns a few batches from `position` on, as evidence.
     pub fn get_batches(&self, position: u64) -> impl Iterator<Item = &Arc<Operation>> {
-        self.get_entries(position).take(MAX_REPORTED_POSITION_COUNT as usize).flat_map(|(_, entry)| &entry.batches)
+        self.get_entries(position)
+            .take(MAX_REPORTED_POSITION_COUNT as usize)
+            .flat_map(|(_, entry)| &entry.batches)
     }
 
     pub fn discard_entries_before(&mut self, position: u64) {
@@ -91,8 +112,16 @@ impl Timeline {
                 let previous = self.acknowledged.insert(*position, operation.clone());
                 if previous.is_some() || *position <= self.get_last_position() {
                     let message = format!("position {position} was assigned to two batches");
-                    return Err(Violation::new(ViolationKind::ConflictingAcknowledgements, message)
-                        .with_operations(previous.iter().chain([operation]).chain(self.get_batches(*position))));
+                    return Err(Violation::new(
+                        ViolationKind::ConflictingAcknowledgements,
+                        message,
+                    )
+                    .with_operations(
+                        previous
+                            .iter()
+                            .chain([operation])
+                            .chain(self.get_batches(*position)),
+                    ));
                 }
             }
             Event::Write(batch, _) => drop(self.failed.insert(batch.id, operation.clone())),
@@ -107,22 +136,41 @@ impl Timeline {
         if snapshot.position <= start_position {
             return Ok(());
         }
-        let failed: Vec<_> = snapshot.log.values().filter_map(|id| self.failed.get(id).cloned()).collect();
-        if let Some(refused) = failed.iter().find(|batch| matches!(batch.event, Event::Write(_, Outcome::Refused))) {
+        let failed: Vec<_> = snapshot
+            .log
+            .values()
+            .filter_map(|id| self.failed.get(id).cloned())
+            .collect();
+        if let Some(refused) = failed
+            .iter()
+            .find(|batch| matches!(batch.event, Event::Write(_, Outcome::Refused)))
+        {
             let message = "the log row contains a batch that got 429 or 503".to_owned();
             return Err(Violation::new(ViolationKind::RefusedBatchApplied, message)
                 .with_operations([refused, snapshot.operation]));
         }
         for position in start_position + 1..=snapshot.position {
-            let entry = self.replay_position(position, &failed, snapshot).map_err(|violation| {
-                let first_position = position.saturating_sub(MAX_REPORTED_POSITION_COUNT);
-                violation.with_operations([snapshot.operation].into_iter().chain(self.get_batches(first_position)))
-            })?;
+            let entry = self
+                .replay_position(position, &failed, snapshot)
+                .map_err(|violation| {
+                    let first_position = position.saturating_sub(MAX_REPORTED_POSITION_COUNT);
+                    violation.with_operations(
+                        [snapshot.operation]
+                            .into_iter()
+                            .chain(self.get_batches(first_position)),
+                    )
+                })?;
             self.entries.push_back(entry);
         }
-        let candidates = &mut self.entries.back_mut().expect("entries is never empty").candidates;
+        let candidates = &mut self
+            .entries
+            .back_mut()
+            .expect("entries is never empty")
+            .candidates;
         let expected = candidates[0].clone();
-        candidates.retain(|state| Query::Snapshot.accepts_answer(snapshot.answer, state, snapshot.position));
+        candidates.retain(|state| {
+            Query::Snapshot.accepts_answer(snapshot.answer, state, snapshot.position)
+        });
         if candidates.is_empty() {
             let message = format!(
                 "the snapshot differs from the state at its position {}; expected {}, log {:?}",
@@ -130,9 +178,15 @@ impl Timeline {
                 format_rows(&Query::Snapshot, &expected),
                 expected.log
             );
-            let first_position = (snapshot.position + 1).saturating_sub(MAX_REPORTED_POSITION_COUNT);
-            return Err(Violation::new(ViolationKind::InconsistentRead, message)
-                .with_operations([snapshot.operation].into_iter().chain(self.get_batches(first_position))));
+            let first_position =
+                (snapshot.position + 1).saturating_sub(MAX_REPORTED_POSITION_COUNT);
+            return Err(
+                Violation::new(ViolationKind::InconsistentRead, message).with_operations(
+                    [snapshot.operation]
+                        .into_iter()
+                        .chain(self.get_batches(first_position)),
+                ),
+            );
         }
         Ok(())
     }
@@ -149,9 +203,15 @@ impl Timeline {
         let mut batches = Vec::new();
         let mut mismatch = None;
         for operation in acknowledged.as_ref().map_or(failed, std::slice::from_ref) {
-            let Event::Write(batch, outcome) = &operation.event else { continue };
+            let Event::Write(batch, outcome) = &operation.event else {
+                continue;
+            };
             let mut is_possible = false;
-            for before in previous.candidates.iter().filter(|state| state.log.get(&batch.session) != Some(&batch.id)) {
+            for before in previous
+                .candidates
+                .iter()
+                .filter(|state| state.log.get(&batch.session) != Some(&batch.id))
+            {
                 let mut after = before.clone();
                 let expected = after.apply_batch(batch);
                 let (reported_versions, latest_commit) = match outcome {
@@ -159,22 +219,34 @@ impl Timeline {
                     _ => (&[][..], snapshot.operation.end),
                 };
                 let period = operation.start..latest_commit;
-                let version_error = after.versions.apply_batch(batch, &expected, reported_versions, period).err();
+                let version_error = after
+                    .versions
+                    .apply_batch(batch, &expected, reported_versions, period)
+                    .err();
                 match outcome {
                     Outcome::Acknowledged { results, .. } if *results != expected => {
-                        let message = format!("expected results {expected:?} at position {position}");
-                        mismatch =
-                            Some(Violation::new(ViolationKind::WrongItemResult, message).with_operations([operation]));
+                        let message =
+                            format!("expected results {expected:?} at position {position}");
+                        mismatch = Some(
+                            Violation::new(ViolationKind::WrongItemResult, message)
+                                .with_operations([operation]),
+                        );
                     }
                     _ if let Some(error) = version_error => {
                         let message = format!("at position {position}, {error}");
-                        mismatch =
-                            Some(Violation::new(ViolationKind::WrongItemResult, message).with_operations([operation]));
+                        mismatch = Some(
+                            Violation::new(ViolationKind::WrongItemResult, message)
+                                .with_operations([operation]),
+                        );
                     }
                     Outcome::Unknown if snapshot.contradicts_step(before, &after) => {
-                        let message = format!("the snapshot lacks a part of the batch at position {position}");
-                        mismatch =
-                            Some(Violation::new(ViolationKind::InconsistentRead, message).with_operations([operation]));
+                        let message = format!(
+                            "the snapshot lacks a part of the batch at position {position}"
+                        );
+                        mismatch = Some(
+                            Violation::new(ViolationKind::InconsistentRead, message)
+                                .with_operations([operation]),
+                        );
                     }
                     _ => {
                         is_possible = true;
@@ -183,24 +255,35 @@ impl Timeline {
                 }
             }
             if candidates.len() > MAX_CANDIDATE_COUNT {
-                let message = format!("position {position} has more than {MAX_CANDIDATE_COUNT} candidate states");
+                let message = format!(
+                    "position {position} has more than {MAX_CANDIDATE_COUNT} candidate states"
+                );
                 return Err(Violation::new(ViolationKind::Inconclusive, message));
             }
             batches.extend(is_possible.then(|| operation.clone()));
         }
         let Some(earliest_start) = batches.iter().map(|batch| batch.start).min() else {
             let message = format!("no acknowledged or unknown batch can have position {position}");
-            return Err(mismatch.unwrap_or_else(|| Violation::new(ViolationKind::UnexplainedVersion, message)));
+            return Err(mismatch
+                .unwrap_or_else(|| Violation::new(ViolationKind::UnexplainedVersion, message)));
         };
         let earliest_commit = previous.earliest_commit.max(earliest_start);
-        Ok(Entry { candidates: candidates.into_iter().collect(), batches, earliest_commit })
+        Ok(Entry {
+            candidates: candidates.into_iter().collect(),
+            batches,
+            earliest_commit,
+        })
     }
 }
 
 /// Formats the rows of `state` that `query` selects, one per line.
 pub fn format_rows(query: &Query, state: &State) -> String {
-    let format_row =
-        |(key, row)| format!("\n      key {key}, _version {:?}: {row:?}", state.versions.get_candidates(key));
+    let format_row = |(key, row)| {
+        format!(
+            "\n      key {key}, _version {:?}: {row:?}",
+            state.versions.get_candidates(key)
+        )
+    };
     let lines: String = query.select_rows(state).map(format_row).collect();
     format!("rows [{lines}]")
 }

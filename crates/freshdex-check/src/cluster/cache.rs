@@ -39,11 +39,19 @@ impl CacheFault {
 }
 
 fn list_files(directory: &Path) -> impl Iterator<Item = DirEntry> {
-    WalkDir::new(directory).sort_by_file_name().into_iter().flatten().filter(|entry| entry.file_type().is_file())
+    WalkDir::new(directory)
+        .sort_by_file_name()
+        .into_iter()
+        .flatten()
+        .filter(|entry| entry.file_type().is_file())
 }
 
 fn remove_directory(directory: &Path) -> io::Result<()> {
-    if directory.exists() { fs::remove_dir_all(directory) } else { Ok(()) }
+    if directory.exists() {
+        fs::remove_dir_all(directory)
+    } else {
+        Ok(())
+    }
 }
 
 fn replace_directory(destination: &Path, source: &Path) -> io::Result<()> {

@@ -99,11 +99,17 @@ impl Cluster {
         };
         for node in 0..cluster.options.node_count {
             let url = format!("http://{}", cluster.get_address(NODE_PORT, node));
-            cluster.clients.push(Client::new(&url, None, cluster.options.request_timeout)?);
-            cluster.start_proxy(PEER_PROXY_PORT, PEER_PORT, node, Endpoint::Node(node)).await?;
+            cluster
+                .clients
+                .push(Client::new(&url, None, cluster.options.request_timeout)?);
+            cluster
+                .start_proxy(PEER_PROXY_PORT, PEER_PORT, node, Endpoint::Node(node))
+                .await?;
         }
         for store in 0..cluster.options.store_count {
-            cluster.start_proxy(STORE_PROXY_PORT, STORE_PORT, store, Endpoint::Store).await?;
+            cluster
+                .start_proxy(STORE_PROXY_PORT, STORE_PORT, store, Endpoint::Store)
+                .await?;
         }
         cluster.start_stores().await?;
         Ok(cluster)
@@ -122,7 +128,9 @@ impl Cluster {
     ) -> anyhow::Result<()> {
         if self.options.has_proxies {
             let address = self.get_address(port, index);
-            let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+            let listener = TcpListener::bind(address)
+                .await
+                .with_context(|| format!("cannot listen on {address}"))?;
             self.proxies.spawn(self.network.clone().run_proxy(
                 listener,
                 self.get_address(target_port, index),
@@ -144,8 +152,14 @@ impl Cluster {
 
     /// Returns the URLs under which nodes reach the stores.
     pub fn get_store_urls(&self) -> Vec<String> {
-        let port = if self.options.has_proxies { STORE_PROXY_PORT } else { STORE_PORT };
-        (0..self.options.store_count).map(|store| format!("http://{}", self.get_address(port, store))).collect()
+        let port = if self.options.has_proxies {
+            STORE_PROXY_PORT
+        } else {
+            STORE_PORT
+        };
+        (0..self.options.store_count)
+            .map(|store| format!("http://{}", self.get_address(port, store)))
+            .collect()
     }
 
     /// Returns the path of the log of a process, such as `node-0`.
@@ -160,39 +174,62 @@ impl Cluster {
     /// Returns a command whose environment has only the store's keys, so that no `FRESHDEX_*` variable reaches it.
     fn build_command(&self, program: &Path, subcommand: &str) -> Command {
         let mut command = Command::new(program);
-        command.arg(subcommand).env_clear().env("RUST_BACKTRACE", "1");
-        command.env("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID).env("AWS_SECRET_ACCESS_KEY", &self.secret_key);
+        command
+            .arg(subcommand)
+            .env_clear()
+            .env("RUST_BACKTRACE", "1");
+        command
+            .env("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID)
+            .env("AWS_SECRET_ACCESS_KEY", &self.secret_key);
         command
     }
 
     /// Starts the stores if they are not running, and waits until they accept connections.
     pub async fn start_stores(&mut self) -> anyhow::Result<()> {
         for store in self.stores.len()..self.options.store_count {
-            let (address, name) = (self.get_address(STORE_PORT, store), format!("store-{store}"));
+            let (address, name) = (
+                self.get_address(STORE_PORT, store),
+                format!("store-{store}"),
+            );
             let directory = self.options.directory.join(&name);
             let command = if let Some(minio_binary) = &self.options.minio_binary {
                 std::fs::create_dir_all(directory.join(BUCKET))?;
                 let mut command = self.build_command(minio_binary, "server");
-                command.arg(&directory).arg(format!("--address={address}")).env("HOME", &self.options.directory);
-                command.env("MINIO_ROOT_USER", ACCESS_KEY_ID).env("MINIO_ROOT_PASSWORD", &self.secret_key);
-                command.env("MINIO_BROWSER", "off").env("MINIO_UPDATE", "off");
+                command
+                    .arg(&directory)
+                    .arg(format!("--address={address}"))
+                    .env("HOME", &self.options.directory);
+                command
+                    .env("MINIO_ROOT_USER", ACCESS_KEY_ID)
+                    .env("MINIO_ROOT_PASSWORD", &self.secret_key);
+                command
+                    .env("MINIO_BROWSER", "off")
+                    .env("MINIO_UPDATE", "off");
                 command
             } else {
                 let mut command = self.build_command(&self.options.binary, "store");
-                command.arg(format!("--listen={address}")).arg("--data-dir").arg(&directory);
+                command
+                    .arg(format!("--listen={address}"))
+                    .arg("--data-dir")
+                    .arg(&directory);
                 command
             };
-            self.stores.push(Process::spawn(command, &self.get_log_path(&name))?);
-            wait_until(START_TIMEOUT, async || Ok(TcpStream::connect(address).await?))
-                .await
-                .with_context(|| format!("{name} does not listen on {address}"))?;
+            self.stores
+                .push(Process::spawn(command, &self.get_log_path(&name))?);
+            wait_until(START_TIMEOUT, async || {
+                Ok(TcpStream::connect(address).await?)
+            })
+            .await
+            .with_context(|| format!("{name} does not listen on {address}"))?;
         }
         Ok(())
     }
 
     /// Sends SIGKILL to the stores.
     pub async fn kill_stores(&mut self) -> anyhow::Result<()> {
-        futures::future::try_join_all(self.stores.drain(..).map(Process::kill_and_wait)).await.map(drop)
+        futures::future::try_join_all(self.stores.drain(..).map(Process::kill_and_wait))
+            .await
+            .map(drop)
     }
 
     /// Replaces the injected faults of the running stores; see `docs/store.md`.
@@ -200,7 +237,9 @@ impl Cluster {
         for store in 0..self.stores.len() {
             let url = format!("http://{}", self.get_address(STORE_PORT, store));
             let client = Client::new(&url, Some(self.secret_key.clone()), START_TIMEOUT)?;
-            client.send_request(Method::PUT, "/_store/faults", faults).await?;
+            client
+                .send_request(Method::PUT, "/_store/faults", faults)
+                .await?;
         }
         Ok(())
     }
@@ -208,22 +247,47 @@ impl Cluster {
     /// Returns the command of `node`, with the given `--store-endpoint`s.
     pub fn build_node_command(&self, node: usize, store_urls: &[String]) -> Command {
         let mut command = self.build_command(&self.options.binary, "node");
-        command.arg(format!("--node-id=node-{node}")).arg(format!("--store=s3://{BUCKET}/{STORE_PREFIX}"));
-        command.args(store_urls.iter().map(|url| format!("--store-endpoint={url}")));
+        command
+            .arg(format!("--node-id=node-{node}"))
+            .arg(format!("--store=s3://{BUCKET}/{STORE_PREFIX}"));
+        command.args(
+            store_urls
+                .iter()
+                .map(|url| format!("--store-endpoint={url}")),
+        );
         command.arg(format!("--listen={}", self.get_address(NODE_PORT, node)));
-        command.arg(format!("--peer-listen={}", self.get_address(PEER_PORT, node)));
+        command.arg(format!(
+            "--peer-listen={}",
+            self.get_address(PEER_PORT, node)
+        ));
         if self.options.has_proxies {
-            command.arg(format!("--advertise={}", self.get_address(PEER_PROXY_PORT, node)));
+            command.arg(format!(
+                "--advertise={}",
+                self.get_address(PEER_PROXY_PORT, node)
+            ));
         }
-        command.arg("--cache-dir").arg(self.get_cache_directory(node)).args(&self.options.node_flags);
+        command
+            .arg("--cache-dir")
+            .arg(self.get_cache_directory(node))
+            .args(&self.options.node_flags);
         command
     }
 
     /// Starts `freshdex bench` against all nodes. Its report goes to the log `bench-report`.
     pub fn spawn_bench(&self, flags: &[String]) -> anyhow::Result<Process> {
         let mut command = self.build_command(&self.options.binary, "bench");
-        command.args(self.clients.iter().map(|client| format!("--url={}", client.get_url()))).args(flags);
-        Process::spawn_with_paths(command, &self.get_log_path("bench-report"), &self.get_log_path("bench"))
+        command
+            .args(
+                self.clients
+                    .iter()
+                    .map(|client| format!("--url={}", client.get_url())),
+            )
+            .args(flags);
+        Process::spawn_with_paths(
+            command,
+            &self.get_log_path("bench-report"),
+            &self.get_log_path("bench"),
+        )
     }
 
     /// Starts `node` if it is not running.
@@ -231,7 +295,8 @@ impl Cluster {
         if !self.nodes.contains_key(&node) {
             let command = self.build_node_command(node, &self.get_store_urls());
             let process = Process::spawn(command, &self.get_log_path(&format!("node-{node}")))?;
-            self.network.register_node(node, process.get_pid().context("a new process has no pid")?);
+            self.network
+                .register_node(node, process.get_pid().context("a new process has no pid")?);
             self.nodes.insert(node, process);
         }
         Ok(())
@@ -244,12 +309,16 @@ impl Cluster {
 
     /// Sends `signal` to `node` if it is running.
     pub fn signal_node(&self, node: usize, signal: Signal) -> anyhow::Result<()> {
-        self.nodes.get(&node).map_or(Ok(()), |process| process.send_signal(signal))
+        self.nodes
+            .get(&node)
+            .map_or(Ok(()), |process| process.send_signal(signal))
     }
 
     /// Lets `node` run for only a tenth of the time, if it is running.
     pub fn start_throttling(&mut self, node: usize) -> anyhow::Result<()> {
-        self.nodes.get_mut(&node).map_or(Ok(()), Process::start_throttling)
+        self.nodes
+            .get_mut(&node)
+            .map_or(Ok(()), Process::start_throttling)
     }
 
     /// Ends the throttling of `node`, which then needs SIGSTOP or SIGCONT to be in a known state.
@@ -263,28 +332,40 @@ impl Cluster {
     pub fn count_logged_stragglers(&self) -> anyhow::Result<usize> {
         let count_in_log = |node| {
             let log = std::fs::read(self.get_log_path(&format!("node-{node}")))?;
-            Ok(String::from_utf8_lossy(&log).matches("node is far slower than the others").count())
+            Ok(String::from_utf8_lossy(&log)
+                .matches("node is far slower than the others")
+                .count())
         };
         (0..self.options.node_count).map(count_in_log).sum()
     }
 
     /// Sends SIGKILL to all of `nodes` at once, then applies `cache_fault` to their caches.
-    pub async fn kill_nodes(&mut self, nodes: &[usize], cache_fault: CacheFault) -> anyhow::Result<()> {
+    pub async fn kill_nodes(
+        &mut self,
+        nodes: &[usize],
+        cache_fault: CacheFault,
+    ) -> anyhow::Result<()> {
         let processes = nodes.iter().filter_map(|node| self.nodes.remove(node));
         futures::future::try_join_all(processes.map(Process::kill_and_wait)).await?;
         for directory in nodes.iter().map(|node| self.get_cache_directory(*node)) {
-            tokio::task::spawn_blocking(move || cache_fault.apply_to_directory(&directory)).await??;
+            tokio::task::spawn_blocking(move || cache_fault.apply_to_directory(&directory))
+                .await??;
         }
         Ok(())
     }
 
     /// Waits for `node`, which has received SIGTERM, to exit with status 0. Otherwise it is killed.
     pub async fn wait_for_drain(&mut self, node: usize, timeout: Duration) -> anyhow::Result<()> {
-        let Some(mut process) = self.nodes.remove(&node) else { return Ok(()) };
+        let Some(mut process) = self.nodes.remove(&node) else {
+            return Ok(());
+        };
         let status = process.wait_for_exit(timeout).await;
         process.kill_and_wait().await?;
         let status = status.with_context(|| format!("node {node} did not drain"))?;
-        ensure!(status.success(), "node {node} ended with {status} after SIGTERM");
+        ensure!(
+            status.success(),
+            "node {node} ended with {status} after SIGTERM"
+        );
         Ok(())
     }
 
@@ -295,9 +376,13 @@ impl Cluster {
 
     /// Reaps the nodes that have exited, except for `ignored_nodes`, and returns their statuses.
     pub fn reap_nodes_except(&mut self, ignored_nodes: &[usize]) -> BTreeMap<usize, ExitStatus> {
-        let processes = self.nodes.iter_mut().filter(|(node, _)| !ignored_nodes.contains(node));
-        let statuses: BTreeMap<_, _> =
-            processes.filter_map(|(node, process)| Some((*node, process.get_exit_status()?))).collect();
+        let processes = self
+            .nodes
+            .iter_mut()
+            .filter(|(node, _)| !ignored_nodes.contains(node));
+        let statuses: BTreeMap<_, _> = processes
+            .filter_map(|(node, process)| Some((*node, process.get_exit_status()?)))
+            .collect();
         self.nodes.retain(|node, _| !statuses.contains_key(node));
         statuses
     }
@@ -305,7 +390,10 @@ impl Cluster {
     /// Returns `/_freshdex/shards` from the first running node.
     pub async fn get_shards(&self) -> anyhow::Result<Value> {
         let node = self.nodes.keys().next().context("no node is running")?;
-        Ok(self.clients[*node].with_timeout(STATUS_TIMEOUT).get_json("/_freshdex/shards").await?)
+        Ok(self.clients[*node]
+            .with_timeout(STATUS_TIMEOUT)
+            .get_json("/_freshdex/shards")
+            .await?)
     }
 
     /// Returns the coordinator as the first running node sees it.
@@ -320,9 +408,14 @@ impl Cluster {
     pub async fn wait_until_green(&self, timeout: Duration) -> anyhow::Result<()> {
         wait_until(timeout, async || {
             for node in self.nodes.keys() {
-                let health = self.clients[*node].with_timeout(STATUS_TIMEOUT).get_json("/_cluster/health").await;
-                let health = health.with_context(|| format!("node {node} does not report its health"))?;
-                let is_green = health["status"] == "green" && health["number_of_nodes"] == self.nodes.len();
+                let health = self.clients[*node]
+                    .with_timeout(STATUS_TIMEOUT)
+                    .get_json("/_cluster/health")
+                    .await;
+                let health =
+                    health.with_context(|| format!("node {node} does not report its health"))?;
+                let is_green =
+                    health["status"] == "green" && health["number_of_nodes"] == self.nodes.len();
                 ensure!(is_green, "node {node} reports {health}");
             }
             Ok(())

@@ -11,8 +11,10 @@ use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
 
 /// The phases of a throttled process. It is stopped for less than the failure timeout of 1 s, so it stays a member.
-const DUTY_CYCLE: [(Signal, Duration); 2] =
-    [(Signal::STOP, Duration::from_millis(450)), (Signal::CONT, Duration::from_millis(50))];
+const DUTY_CYCLE: [(Signal, Duration); 2] = [
+    (Signal::STOP, Duration::from_millis(450)),
+    (Signal::CONT, Duration::from_millis(50)),
+];
 
 /// A child process. Dropping it sends SIGKILL.
 pub struct Process {
@@ -34,13 +36,27 @@ impl Process {
         stderr_path: &Path,
     ) -> anyhow::Result<Self> {
         let open_log = |path| File::options().create(true).append(true).open(path);
-        command.stdin(Stdio::null()).stdout(open_log(stdout_path)?).stderr(open_log(stderr_path)?);
+        command
+            .stdin(Stdio::null())
+            .stdout(open_log(stdout_path)?)
+            .stderr(open_log(stderr_path)?);
         // A separate process group keeps Ctrl-C away from the child, so that the final reads still find the cluster.
         command.process_group(0).kill_on_drop(true);
         // SAFETY: the closure makes one system call, and neither allocates nor locks, so it is async-signal-safe.
-        unsafe { command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        let child = command.spawn().with_context(|| format!("cannot start {:?}", command.as_std().get_program()))?;
-        Ok(Self { child, duty_cycle_task: JoinSet::new() })
+        unsafe {
+            command.pre_exec(|| {
+                Ok(rustix::process::set_parent_process_death_signal(Some(
+                    Signal::KILL,
+                ))?)
+            })
+        };
+        let child = command
+            .spawn()
+            .with_context(|| format!("cannot start {:?}", command.as_std().get_program()))?;
+        Ok(Self {
+            child,
+            duty_cycle_task: JoinSet::new(),
+        })
     }
 
     pub(super) fn get_pid(&self) -> Option<u32> {
@@ -49,7 +65,10 @@ impl Process {
 
     /// Sends `signal`, unless the process has been reaped.
     pub fn send_signal(&self, signal: Signal) -> anyhow::Result<()> {
-        match self.get_pid().and_then(|pid| Pid::from_raw(pid.cast_signed())) {
+        match self
+            .get_pid()
+            .and_then(|pid| Pid::from_raw(pid.cast_signed()))
+        {
             Some(pid) => Ok(rustix::process::kill_process(pid, signal)?),
             None => Ok(()),
         }
@@ -57,13 +76,20 @@ impl Process {
 
     /// Alternates SIGSTOP and SIGCONT until [`Self::stop_throttling`] or the end of the process.
     pub(super) fn start_throttling(&mut self) -> anyhow::Result<()> {
-        let pid = self.get_pid().and_then(|pid| Pid::from_raw(pid.cast_signed()));
-        let Some(pid) = pid.filter(|_| self.duty_cycle_task.is_empty()) else { return Ok(()) };
+        let pid = self
+            .get_pid()
+            .and_then(|pid| Pid::from_raw(pid.cast_signed()));
+        let Some(pid) = pid.filter(|_| self.duty_cycle_task.is_empty()) else {
+            return Ok(());
+        };
         // Unlike a pid, a pidfd cannot refer to another process after this one has been reaped.
-        let pidfd = pidfd_open(pid, PidfdFlags::empty()).with_context(|| format!("pidfd_open of {pid:?} failed"))?;
+        let pidfd = pidfd_open(pid, PidfdFlags::empty())
+            .with_context(|| format!("pidfd_open of {pid:?} failed"))?;
         self.duty_cycle_task.spawn(async move {
             for (signal, duration) in DUTY_CYCLE.into_iter().cycle() {
-                let Ok(()) = pidfd_send_signal(&pidfd, signal) else { return };
+                let Ok(()) = pidfd_send_signal(&pidfd, signal) else {
+                    return;
+                };
                 tokio::time::sleep(duration).await;
             }
         });
@@ -110,7 +136,12 @@ mod tests {
             process.send_signal(Signal::STOP).unwrap();
             process
         });
-        let status = parent.join().unwrap().wait_for_exit(Duration::from_secs(60)).await.unwrap();
+        let status = parent
+            .join()
+            .unwrap()
+            .wait_for_exit(Duration::from_secs(60))
+            .await
+            .unwrap();
         assert_eq!(status.signal(), Some(Signal::KILL.as_raw()));
     }
 }

@@ -77,11 +77,20 @@ impl Network {
     }
 
     /// Forwards the connections of `listener` to `target`, the address of `destination`.
-    pub(super) async fn run_proxy(self: Arc<Self>, listener: TcpListener, target: SocketAddr, destination: Endpoint) {
+    pub(super) async fn run_proxy(
+        self: Arc<Self>,
+        listener: TcpListener,
+        target: SocketAddr,
+        destination: Endpoint,
+    ) {
         let mut connections = JoinSet::new();
         loop {
-            let Ok((stream, source_address)) = listener.accept().await else { continue };
-            let Ok(proxy_address) = stream.local_addr() else { continue };
+            let Ok((stream, source_address)) = listener.accept().await else {
+                continue;
+            };
+            let Ok(proxy_address) = stream.local_addr() else {
+                continue;
+            };
             let connection = Connection {
                 network: self.clone(),
                 ports: (source_address.port(), proxy_address.port()),
@@ -97,16 +106,33 @@ impl Network {
     /// Connections that were accepted before a scan started share that scan.
     async fn find_source(&self, ports: (u16, u16), accept_time: Instant) -> Option<Endpoint> {
         let mut last_scan = self.last_scan.lock().await;
-        if last_scan.as_ref().is_none_or(|(scan_time, _)| *scan_time < accept_time) {
+        if last_scan
+            .as_ref()
+            .is_none_or(|(scan_time, _)| *scan_time < accept_time)
+        {
             let (scan_time, node_pids) = (Instant::now(), self.node_pids.lock().clone());
-            *last_scan = Some((scan_time, tokio::task::spawn_blocking(move || scan_sockets(&node_pids)).await.ok()?));
+            *last_scan = Some((
+                scan_time,
+                tokio::task::spawn_blocking(move || scan_sockets(&node_pids))
+                    .await
+                    .ok()?,
+            ));
         }
-        last_scan.as_ref()?.1.get(&ports).copied().map(Endpoint::Node)
+        last_scan
+            .as_ref()?
+            .1
+            .get(&ports)
+            .copied()
+            .map(Endpoint::Node)
     }
 }
 
 impl Connection {
-    async fn forward_connection(self, mut source: TcpStream, target: SocketAddr) -> std::io::Result<()> {
+    async fn forward_connection(
+        self,
+        mut source: TcpStream,
+        target: SocketAddr,
+    ) -> std::io::Result<()> {
         let mut destination = TcpStream::connect(target).await?;
         source.set_nodelay(true)?;
         destination.set_nodelay(true)?;
@@ -134,7 +160,9 @@ impl Connection {
             while !cuts.borrow_and_update().is_empty() {
                 match self.find_cut_mode(is_request).await {
                     None => break,
-                    Some(CutMode::Disconnect) => return Err(std::io::ErrorKind::ConnectionReset.into()),
+                    Some(CutMode::Disconnect) => {
+                        return Err(std::io::ErrorKind::ConnectionReset.into());
+                    }
                     Some(CutMode::Delay) => cuts.changed().await.map_err(std::io::Error::other)?,
                 }
             }
@@ -147,10 +175,18 @@ impl Connection {
 
     /// Returns the mode of the newest cut of this direction. An unknown source counts as every node.
     async fn find_cut_mode(&self, is_request: bool) -> Option<CutMode> {
-        let source = *self.source.get_or_init(|| self.network.find_source(self.ports, self.accept_time)).await;
+        let source = *self
+            .source
+            .get_or_init(|| self.network.find_source(self.ports, self.accept_time))
+            .await;
         self.network.cuts.borrow().iter().rev().find_map(|cut| {
-            let (near, far) = if is_request { (cut.from, cut.to) } else { (cut.to, cut.from) };
-            (far == self.destination && source.is_none_or(|source| source == near)).then_some(cut.mode)
+            let (near, far) = if is_request {
+                (cut.from, cut.to)
+            } else {
+                (cut.to, cut.from)
+            };
+            (far == self.destination && source.is_none_or(|source| source == near))
+                .then_some(cut.mode)
         })
     }
 }
@@ -158,19 +194,28 @@ impl Connection {
 fn scan_sockets(node_pids: &HashMap<usize, u32>) -> SocketOwners {
     let mut nodes_by_link = HashMap::new();
     for (node, pid) in node_pids {
-        let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+        let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd"))
+            .into_iter()
+            .flatten()
+            .flatten();
         let links = descriptors.filter_map(|descriptor| std::fs::read_link(descriptor.path()).ok());
         nodes_by_link.extend(links.map(|link| (link.into_os_string(), *node)));
     }
     let parse_port = |address: &str| u16::from_str_radix(address.split_once(':')?.1, 16).ok();
     let parse_line = |line: &str| {
-        let [_, local, remote, _, _, _, _, _, _, inode, ..] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+        let [_, local, remote, _, _, _, _, _, _, inode, ..] =
+            line.split_whitespace().collect::<Vec<_>>()[..]
+        else {
             return None;
         };
         let node = nodes_by_link.get(std::ffi::OsStr::new(&format!("socket:[{inode}]")))?;
         Some(((parse_port(local)?, parse_port(remote)?), *node))
     };
-    std::fs::read_to_string("/proc/net/tcp").unwrap_or_default().lines().filter_map(parse_line).collect()
+    std::fs::read_to_string("/proc/net/tcp")
+        .unwrap_or_default()
+        .lines()
+        .filter_map(parse_line)
+        .collect()
 }
 
 #[cfg(test)]
@@ -182,8 +227,14 @@ mod tests {
         network.register_node(0, std::process::id());
         let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let client = TcpStream::connect(proxy.local_addr().unwrap()).await.unwrap();
-        tokio::spawn(network.clone().run_proxy(proxy, server.local_addr().unwrap(), Endpoint::Store));
+        let client = TcpStream::connect(proxy.local_addr().unwrap())
+            .await
+            .unwrap();
+        tokio::spawn(network.clone().run_proxy(
+            proxy,
+            server.local_addr().unwrap(),
+            Endpoint::Store,
+        ));
         (client, server.accept().await.unwrap().0)
     }
 
@@ -192,7 +243,11 @@ mod tests {
         let network = Arc::new(Network::default());
         let (mut client, mut server) = connect_through_proxy(&network).await;
         for (node, expected) in [(1, Some(7)), (0, None)] {
-            network.add_cuts([Cut { from: Endpoint::Node(node), to: Endpoint::Store, mode: CutMode::Disconnect }]);
+            network.add_cuts([Cut {
+                from: Endpoint::Node(node),
+                to: Endpoint::Store,
+                mode: CutMode::Disconnect,
+            }]);
             client.write_u8(7).await.unwrap();
             assert_eq!(server.read_u8().await.ok(), expected);
         }
@@ -202,11 +257,18 @@ mod tests {
     async fn one_way_cut_delays_one_direction_until_it_is_removed() {
         let network = Arc::new(Network::default());
         let (mut client, mut server) = connect_through_proxy(&network).await;
-        network.add_cuts([Cut { from: Endpoint::Node(0), to: Endpoint::Store, mode: CutMode::Delay }]);
+        network.add_cuts([Cut {
+            from: Endpoint::Node(0),
+            to: Endpoint::Store,
+            mode: CutMode::Delay,
+        }]);
         client.write_u8(1).await.unwrap();
         server.write_u8(2).await.unwrap();
         assert_eq!(client.read_u8().await.unwrap(), 2);
-        assert_eq!(server.try_read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+        assert_eq!(
+            server.try_read(&mut [0]).unwrap_err().kind(),
+            std::io::ErrorKind::WouldBlock
+        );
         network.remove_cuts();
         assert_eq!(server.read_u8().await.unwrap(), 1);
     }

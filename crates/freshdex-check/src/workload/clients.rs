@@ -30,22 +30,38 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Context {
-    pub(super) async fn run_writer(self: Arc<Self>, node: usize, writer: usize, mut random: StdRng) {
+    pub(super) async fn run_writer(
+        self: Arc<Self>,
+        node: usize,
+        writer: usize,
+        mut random: StdRng,
+    ) {
         let mut session_numbers = HashMap::<usize, u32>::new();
         let mut wait_start = None;
         while self.is_running() {
             let group = self.choose_active_group(&mut random);
-            let snapshot =
-                if random.random_bool(0.2) { self.run_query(node, group, Query::Snapshot).await } else { None };
+            let snapshot = if random.random_bool(0.2) {
+                self.run_query(node, group, Query::Snapshot).await
+            } else {
+                None
+            };
             let id = self.next_batch_id.fetch_add(1, Ordering::Relaxed);
-            let items = Generator { random: &mut random, group_name: &self.format_group_name(group) }
-                .generate_items(id, &snapshot.unwrap_or_default().hits);
+            let items = Generator {
+                random: &mut random,
+                group_name: &self.format_group_name(group),
+            }
+            .generate_items(id, &snapshot.unwrap_or_default().hits);
             let session_number = session_numbers.entry(group).or_default();
-            let batch = Batch { id, session: format!("w{writer}_{session_number}"), items };
+            let batch = Batch {
+                id,
+                session: format!("w{writer}_{session_number}"),
+                items,
+            };
             wait_start.get_or_insert(self.clock.get_time());
             let is_acknowledged = self.run_batch(node, group, batch).await;
             *session_number += u32::from(!is_acknowledged);
-            self.finish_attempt(node, RequestClass::Write, &mut wait_start, is_acknowledged).await;
+            self.finish_attempt(node, RequestClass::Write, &mut wait_start, is_acknowledged)
+                .await;
         }
         self.record_delay(node, RequestClass::Write, wait_start);
     }
@@ -56,7 +72,8 @@ impl Context {
             let (group, query) = self.choose_query(&mut random);
             wait_start.get_or_insert(self.clock.get_time());
             let is_answered = self.run_query(node, group, query).await.is_some();
-            self.finish_attempt(node, RequestClass::Search, &mut wait_start, is_answered).await;
+            self.finish_attempt(node, RequestClass::Search, &mut wait_start, is_answered)
+                .await;
             sleep(READ_INTERVAL).await;
         }
         self.record_delay(node, RequestClass::Search, wait_start);
@@ -92,7 +109,11 @@ impl Context {
     /// Reads all of `group` through every index. Nodes that fail are skipped, since they may be gone for good.
     pub(super) async fn audit_group(&self, group: usize) {
         let random = &mut StdRng::seed_from_u64(group as u64);
-        let queries = Generator { random, group_name: &self.format_group_name(group) }.generate_audit_queries();
+        let queries = Generator {
+            random,
+            group_name: &self.format_group_name(group),
+        }
+        .generate_audit_queries();
         let mut node = group % self.clients.len();
         for query in queries {
             while self.run_query(node, group, query.clone()).await.is_none() {
@@ -109,13 +130,25 @@ impl Context {
     fn choose_active_group(&self, random: &mut StdRng) -> usize {
         let interval = (self.clock.get_time().as_millis() / ACTIVE_GROUP_MILLISECONDS) as u64;
         let slot = interval * ACTIVE_GROUP_COUNT + random.random_range(0..ACTIVE_GROUP_COUNT);
-        StdRng::seed_from_u64(self.options.seed.wrapping_add(slot)).random_range(0..self.options.group_count)
+        StdRng::seed_from_u64(self.options.seed.wrapping_add(slot))
+            .random_range(0..self.options.group_count)
     }
 
     fn choose_query(&self, random: &mut StdRng) -> (usize, Query) {
         let any_group = random.random_range(0..self.options.group_count);
-        let group = if random.random_bool(0.7) { self.choose_active_group(random) } else { any_group };
-        (group, Generator { random, group_name: &self.format_group_name(group) }.generate_query())
+        let group = if random.random_bool(0.7) {
+            self.choose_active_group(random)
+        } else {
+            any_group
+        };
+        (
+            group,
+            Generator {
+                random,
+                group_name: &self.format_group_name(group),
+            }
+            .generate_query(),
+        )
     }
 
     fn format_group_name(&self, group: usize) -> String {
@@ -123,7 +156,11 @@ impl Context {
     }
 
     fn get_group_client(&self, node: usize, group: usize) -> GroupClient<'_> {
-        GroupClient { client: &self.clients[node], index: &self.index, group_name: self.format_group_name(group) }
+        GroupClient {
+            client: &self.clients[node],
+            index: &self.index,
+            group_name: self.format_group_name(group),
+        }
     }
 
     async fn run_batch(&self, node: usize, group: usize, batch: Batch) -> bool {
@@ -135,9 +172,16 @@ impl Context {
             Ok(outcome) => Some(outcome),
             Err(Failure::NotSent(_)) => None,
             Err(Failure::Refused(..)) => Some(Outcome::Refused),
-            Err(Failure::Unknown(_) | Failure::Disconnected(_) | Failure::Invalid(_)) => Some(Outcome::Unknown),
+            Err(Failure::Unknown(_) | Failure::Disconnected(_) | Failure::Invalid(_)) => {
+                Some(Outcome::Unknown)
+            }
         };
-        self.recorder.end_operation(invocation, group, node, outcome.map(|outcome| Event::Write(batch, outcome)));
+        self.recorder.end_operation(
+            invocation,
+            group,
+            node,
+            outcome.map(|outcome| Event::Write(batch, outcome)),
+        );
         is_acknowledged
     }
 
@@ -146,13 +190,21 @@ impl Context {
         let result = self.get_group_client(node, group).send_query(&query).await;
         self.count_result(node, RequestClass::Search, result.as_ref().err());
         let answer = result.ok();
-        self.recorder.end_operation(invocation, group, node, answer.clone().map(|answer| Event::Read(query, answer)));
+        self.recorder.end_operation(
+            invocation,
+            group,
+            node,
+            answer.clone().map(|answer| Event::Read(query, answer)),
+        );
         answer
     }
 
     fn count_result(&self, node: usize, class: RequestClass, failure: Option<&Failure>) {
         let format_failure = |failure| {
-            format!("{class:?} through node {node} at {}: {failure}", self.clock.format_time(self.clock.get_time()))
+            format!(
+                "{class:?} through node {node} at {}: {failure}",
+                self.clock.format_time(self.clock.get_time())
+            )
         };
         let mut report = self.report.lock();
         let counts = &mut report.counts[node][class as usize];
@@ -160,7 +212,9 @@ impl Context {
             None => counts.succeeded += 1,
             Some(Failure::NotSent(_)) => counts.not_sent += 1,
             Some(Failure::Refused(..)) => counts.refused += 1,
-            Some(Failure::Unknown(_) | Failure::Disconnected(_) | Failure::Invalid(_)) => counts.unknown += 1,
+            Some(Failure::Unknown(_) | Failure::Disconnected(_) | Failure::Invalid(_)) => {
+                counts.unknown += 1
+            }
         }
         if let Some(failure) = failure {
             report.first_failures[node].get_or_insert_with(|| format_failure(failure));
@@ -193,7 +247,11 @@ impl Context {
 
     fn record_delay(&self, node: usize, class: RequestClass, wait_start: Option<Duration>) {
         if let Some(start) = wait_start {
-            let delay = Delay { node, start, duration: self.clock.get_time() - start };
+            let delay = Delay {
+                node,
+                start,
+                duration: self.clock.get_time() - start,
+            };
             self.report.lock().delays[node].record_delay(class, delay);
         }
     }

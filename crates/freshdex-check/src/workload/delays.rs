@@ -39,7 +39,9 @@ pub struct NodeDelays {
 impl NodeDelays {
     pub(crate) fn record_delay(&mut self, class: RequestClass, delay: Delay) {
         let bucket = delay.start.as_millis() / BUCKET_MILLISECONDS;
-        let longest = self.longest_delays[class as usize].entry(bucket).or_insert(delay);
+        let longest = self.longest_delays[class as usize]
+            .entry(bucket)
+            .or_insert(delay);
         if delay.duration > longest.duration {
             *longest = delay;
         }
@@ -54,18 +56,29 @@ impl NodeDelays {
 
     /// Returns whether a request that started after `time` has succeeded.
     pub(crate) fn has_success_since(&self, class: RequestClass, time: Duration) -> bool {
-        self.longest_delays[class as usize].last_key_value().is_some_and(|(_, delay)| delay.start > time)
+        self.longest_delays[class as usize]
+            .last_key_value()
+            .is_some_and(|(_, delay)| delay.start > time)
     }
 
     /// Returns the longest delay that overlaps `window`, among those during which the node stayed up.
-    pub fn find_longest_delay(&self, class: RequestClass, window: &Range<Duration>) -> Option<Delay> {
+    pub fn find_longest_delay(
+        &self,
+        class: RequestClass,
+        window: &Range<Duration>,
+    ) -> Option<Delay> {
         let overlaps_delay = |delay: &Delay, range: &Range<Duration>| {
             delay.start < range.end && range.start < delay.start + delay.duration
         };
         self.longest_delays[class as usize]
             .values()
             .filter(|delay| overlaps_delay(delay, window))
-            .filter(|delay| !self.downtimes.iter().any(|downtime| overlaps_delay(delay, downtime)))
+            .filter(|delay| {
+                !self
+                    .downtimes
+                    .iter()
+                    .any(|downtime| overlaps_delay(delay, downtime))
+            })
             .max_by_key(|delay| delay.duration)
             .copied()
     }
@@ -82,12 +95,21 @@ mod tests {
         for (start, duration) in [(1, 2), (10, 9), (30, 3)] {
             delays.record_delay(
                 RequestClass::Write,
-                Delay { node: 0, start: seconds(start), duration: seconds(duration) },
+                Delay {
+                    node: 0,
+                    start: seconds(start),
+                    duration: seconds(duration),
+                },
             );
         }
         delays.record_downtime(seconds(12)..seconds(13));
-        let find_duration =
-            |end| Some(delays.find_longest_delay(RequestClass::Write, &(seconds(0)..seconds(end)))?.duration);
+        let find_duration = |end| {
+            Some(
+                delays
+                    .find_longest_delay(RequestClass::Write, &(seconds(0)..seconds(end)))?
+                    .duration,
+            )
+        };
         assert_eq!(find_duration(60), Some(seconds(3)));
         assert_eq!(find_duration(20), Some(seconds(2)));
     }

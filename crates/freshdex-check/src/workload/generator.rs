@@ -26,18 +26,31 @@ impl Generator<'_> {
     /// Generates the items of a batch. A key may repeat. Items on the keys of `read_hits` may use `if_seq_no`.
     pub fn generate_items(&mut self, batch_id: u64, read_hits: &[Hit]) -> Vec<Item> {
         let is_wide = self.random.random_bool(WIDE_BATCH_PROBABILITY);
-        let item_count = if is_wide { WIDE_BATCH_ITEM_COUNT } else { self.random.random_range(0..=MAX_ITEM_COUNT) };
-        (0..item_count).map(|item_index| self.generate_item(batch_id, item_index, read_hits)).collect()
+        let item_count = if is_wide {
+            WIDE_BATCH_ITEM_COUNT
+        } else {
+            self.random.random_range(0..=MAX_ITEM_COUNT)
+        };
+        (0..item_count)
+            .map(|item_index| self.generate_item(batch_id, item_index, read_hits))
+            .collect()
     }
 
     fn generate_item(&mut self, batch_id: u64, item_index: u64, read_hits: &[Hit]) -> Item {
         let key = self.random.random_range(0..KEY_COUNT);
         let condition = if key >= FIRST_EXTERNAL_KEY {
             let version = batch_id + self.random.random_range(1..EXTERNAL_VERSION_SPREAD);
-            if self.random.random() { Condition::External(version) } else { Condition::ExternalGte(version) }
+            if self.random.random() {
+                Condition::External(version)
+            } else {
+                Condition::ExternalGte(version)
+            }
         } else {
             let hit = read_hits.iter().find(|hit| hit.key == key);
-            hit.map_or(Condition::None, |hit| Condition::SeqNo { seq_no: hit.seq_no, stamp: hit.row.stamp })
+            hit.map_or(Condition::None, |hit| Condition::SeqNo {
+                seq_no: hit.seq_no,
+                stamp: hit.row.stamp,
+            })
         };
         // In decimal, a stamp reads as the batch id followed by two digits of the item index.
         let stamp = batch_id * 100 + item_index;
@@ -60,10 +73,20 @@ impl Generator<'_> {
             3..6 => Action::Index(document),
             6..8 if is_unconditional => Action::Create(document),
             8 if is_unconditional => Action::DocAsUpsert(document),
-            9..12 if is_unconditional => Action::Update { patch, upsert: Some(document) },
-            _ => Action::Update { patch, upsert: None },
+            9..12 if is_unconditional => Action::Update {
+                patch,
+                upsert: Some(document),
+            },
+            _ => Action::Update {
+                patch,
+                upsert: None,
+            },
         };
-        Item { key, action, condition }
+        Item {
+            key,
+            action,
+            condition,
+        }
     }
 
     pub fn generate_query(&mut self) -> Query {
@@ -74,8 +97,16 @@ impl Generator<'_> {
             3..5 => Query::Get(self.random.random_range(0..KEY_COUNT)),
             5..9 => Query::Search(predicate),
             9..11 => Query::Cheapest { predicate, size },
-            11..13 => Query::ExactVector { predicate, vector, size },
-            13 => Query::ApproximateVector { predicate, vector, size },
+            11..13 => Query::ExactVector {
+                predicate,
+                vector,
+                size,
+            },
+            13 => Query::ApproximateVector {
+                predicate,
+                vector,
+                size,
+            },
             14 => Query::Count(predicate),
             _ => Query::PriceSum(predicate),
         }
@@ -83,12 +114,20 @@ impl Generator<'_> {
 
     /// Returns queries that together read every row of the group through every index, and end with a snapshot.
     pub fn generate_audit_queries(&mut self) -> Vec<Query> {
-        let mut queries: Vec<_> =
-            (0..WORD_COUNT).map(|word| Query::Search(Predicate::Word(self.format_word(word)))).collect();
+        let mut queries: Vec<_> = (0..WORD_COUNT)
+            .map(|word| Query::Search(Predicate::Word(self.format_word(word))))
+            .collect();
         queries.extend([
             Query::Count(Predicate::All),
-            Query::Cheapest { predicate: Predicate::Price(0..PRICE_LIMIT), size: KEY_COUNT },
-            Query::ExactVector { predicate: Predicate::All, vector: self.random.random(), size: KEY_COUNT },
+            Query::Cheapest {
+                predicate: Predicate::Price(0..PRICE_LIMIT),
+                size: KEY_COUNT,
+            },
+            Query::ExactVector {
+                predicate: Predicate::All,
+                vector: self.random.random(),
+                size: KEY_COUNT,
+            },
             Query::Snapshot,
         ]);
         queries

@@ -53,7 +53,8 @@ pub struct WorkloadOptions {
 }
 
 fn parse_count(text: &str) -> Result<usize, std::num::ParseIntError> {
-    text.parse::<std::num::NonZeroU16>().map(|count| count.get().into())
+    text.parse::<std::num::NonZeroU16>()
+        .map(|count| count.get().into())
 }
 
 /// The state that all tasks of a workload share.
@@ -80,25 +81,33 @@ impl Context {
         let violations = checker.check_operations(operations, watermark);
         let mut report = self.report.lock();
         report.checked_operation_count = checker.checked_operation_count;
-        violations.into_iter().for_each(|violation| report.add_violation(violation));
+        violations
+            .into_iter()
+            .for_each(|violation| report.add_violation(violation));
     }
 
     async fn run_checker(self: Arc<Self>) {
         while !self.is_stopping.load(Ordering::Relaxed) {
             tokio::time::sleep(CHECK_INTERVAL).await;
             let context = self.clone();
-            tokio::task::spawn_blocking(move || context.check_new_operations()).await.expect("the checker panicked");
+            tokio::task::spawn_blocking(move || context.check_new_operations())
+                .await
+                .expect("the checker panicked");
         }
     }
 
     async fn create_index(&self) -> anyhow::Result<()> {
-        let (path, definition) =
-            (format!("/{}", self.index), protocol::build_index_definition(self.options.shard_count));
+        let (path, definition) = (
+            format!("/{}", self.index),
+            protocol::build_index_definition(self.options.shard_count),
+        );
         let mut clients = self.clients.iter().cycle();
         wait_until(self.options.recovery_timeout, async || {
             let client = clients.next().context("no node URL was given")?;
             match client.send_request(Method::PUT, &path, &definition).await {
-                Err(Failure::Invalid(reason)) if reason.contains("resource_already_exists") => Ok(Ok(())),
+                Err(Failure::Invalid(reason)) if reason.contains("resource_already_exists") => {
+                    Ok(Ok(()))
+                }
                 Err(Failure::Invalid(reason)) => Ok(Err(anyhow::anyhow!(reason))),
                 result => Ok(Ok(result.map(drop)?)),
             }
@@ -120,8 +129,17 @@ impl Workload {
     pub async fn start(clients: Vec<Client>, options: WorkloadOptions) -> anyhow::Result<Self> {
         let (clock, run_id) = (Clock::start(), rand::random());
         let context = Arc::new(Context {
-            index: options.index.clone().unwrap_or_else(|| format!("freshdex-check-{run_id}")),
-            report: Mutex::new(Report::new(clock, clients.iter().map(|client| client.get_url().to_owned()).collect())),
+            index: options
+                .index
+                .clone()
+                .unwrap_or_else(|| format!("freshdex-check-{run_id}")),
+            report: Mutex::new(Report::new(
+                clock,
+                clients
+                    .iter()
+                    .map(|client| client.get_url().to_owned())
+                    .collect(),
+            )),
             recorder: Recorder::new(clock),
             checker: Mutex::default(),
             draining_nodes: Mutex::default(),
@@ -138,10 +156,22 @@ impl Workload {
         for node in 0..context.clients.len() {
             for client_index in 0..context.options.client_count {
                 let writer = node * context.options.client_count + client_index;
-                tasks.spawn(context.clone().run_writer(node, writer, StdRng::from_rng(&mut seeds)));
-                tasks.spawn(context.clone().run_reader(node, StdRng::from_rng(&mut seeds)));
+                tasks.spawn(
+                    context
+                        .clone()
+                        .run_writer(node, writer, StdRng::from_rng(&mut seeds)),
+                );
+                tasks.spawn(
+                    context
+                        .clone()
+                        .run_reader(node, StdRng::from_rng(&mut seeds)),
+                );
             }
-            tasks.spawn(context.clone().run_open_loop_reader(node, StdRng::from_rng(&mut seeds)));
+            tasks.spawn(
+                context
+                    .clone()
+                    .run_open_loop_reader(node, StdRng::from_rng(&mut seeds)),
+            );
             tasks.spawn(context.clone().run_liveness_probe(node));
         }
         tasks.spawn(context.clone().run_checker());
@@ -170,13 +200,22 @@ impl Workload {
 
     /// Prints a line with the current time.
     pub fn log_event(&self, message: impl std::fmt::Display) {
-        println!("{} {message}", self.context.clock.format_time(self.get_time()));
+        println!(
+            "{} {message}",
+            self.context.clock.format_time(self.get_time())
+        );
     }
 
     /// Records that the cluster hung or that one of its processes failed.
     pub fn report_unavailability(&self, error: &anyhow::Error) {
-        let message = format!("at {}: {error:#}", self.context.clock.format_time(self.get_time()));
-        self.context.report.lock().add_violation(Violation::new(ViolationKind::Unavailable, message));
+        let message = format!(
+            "at {}: {error:#}",
+            self.context.clock.format_time(self.get_time())
+        );
+        self.context
+            .report
+            .lock()
+            .add_violation(Violation::new(ViolationKind::Unavailable, message));
     }
 
     /// Records that `node` gets SIGTERM. It must answer every request until [`Self::clear_draining_node`].
@@ -215,9 +254,14 @@ impl Workload {
             .map(|group| context.audit_group(group))
             .buffer_unordered(AUDIT_CONCURRENCY);
         let timeout = context.options.recovery_timeout;
-        while let Ok(Some(())) = tokio::time::timeout(timeout, audits.next()).await.inspect_err(|_| {
-            self.report_unavailability(&anyhow::anyhow!("no node answered the final reads within {timeout:?}"));
-        }) {}
+        while let Ok(Some(())) = tokio::time::timeout(timeout, audits.next())
+            .await
+            .inspect_err(|_| {
+                self.report_unavailability(&anyhow::anyhow!(
+                    "no node answered the final reads within {timeout:?}"
+                ));
+            })
+        {}
         context.check_new_operations();
         context.report.lock().clone()
     }

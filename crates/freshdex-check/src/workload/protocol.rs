@@ -38,20 +38,36 @@ impl GroupClient<'_> {
             json!({"items": [{"update": self.client.post_json(&path, log_patch).await?}]})
         } else {
             let log_lines = [json!({"update": {"_id": self.format_log_id()}}), log_patch];
-            let lines = batch.items.iter().flat_map(|item| self.encode_item(item)).chain(log_lines);
+            let lines = batch
+                .items
+                .iter()
+                .flat_map(|item| self.encode_item(item))
+                .chain(log_lines);
             let body: String = lines.map(|line| format!("{line}\n")).collect();
-            self.client.post_json(&format!("/{}/_bulk", self.index), body).await?
+            self.client
+                .post_json(&format!("/{}/_bulk", self.index), body)
+                .await?
         };
-        decode_outcome(&response).map_err(|error| Failure::Invalid(format!("{error:#} in {response}")))
+        decode_outcome(&response)
+            .map_err(|error| Failure::Invalid(format!("{error:#} in {response}")))
     }
 
     /// Sends a query.
     pub async fn send_query(&self, query: &Query) -> Result<Answer, Failure> {
         let response = match self.encode_query(query) {
-            (path, None) => self.client.get_json(&format!("/{}/{path}", self.index)).await?,
-            (path, Some(body)) => self.client.post_json(&format!("/{}/{path}", self.index), body).await?,
+            (path, None) => {
+                self.client
+                    .get_json(&format!("/{}/{path}", self.index))
+                    .await?
+            }
+            (path, Some(body)) => {
+                self.client
+                    .post_json(&format!("/{}/{path}", self.index), body)
+                    .await?
+            }
         };
-        self.decode_answer(query, &response).map_err(|error| Failure::Invalid(format!("{error:#} in {response}")))
+        self.decode_answer(query, &response)
+            .map_err(|error| Failure::Invalid(format!("{error:#} in {response}")))
     }
 
     fn format_id(&self, key: usize) -> String {
@@ -67,15 +83,25 @@ impl GroupClient<'_> {
             Condition::None => json!({}),
             Condition::SeqNo { seq_no, .. } => json!({"if_seq_no": seq_no, "if_primary_term": 1}),
             Condition::External(version) => json!({"version": version, "version_type": "external"}),
-            Condition::ExternalGte(version) => json!({"version": version, "version_type": "external_gte"}),
+            Condition::ExternalGte(version) => {
+                json!({"version": version, "version_type": "external_gte"})
+            }
         };
         metadata["_id"] = self.format_id(item.key).into();
         let (action, source) = match &item.action {
             Action::Index(document) => ("index", Some(json!(document))),
             Action::Create(document) => ("create", Some(json!(document))),
-            Action::Update { patch, upsert: None } => ("update", Some(json!({"doc": patch}))),
-            Action::Update { patch, upsert } => ("update", Some(json!({"doc": patch, "upsert": upsert}))),
-            Action::DocAsUpsert(document) => ("update", Some(json!({"doc": document, "doc_as_upsert": true}))),
+            Action::Update {
+                patch,
+                upsert: None,
+            } => ("update", Some(json!({"doc": patch}))),
+            Action::Update { patch, upsert } => {
+                ("update", Some(json!({"doc": patch, "upsert": upsert})))
+            }
+            Action::DocAsUpsert(document) => (
+                "update",
+                Some(json!({"doc": document, "doc_as_upsert": true})),
+            ),
             Action::Delete => ("delete", None),
         };
         [json!({action: metadata})].into_iter().chain(source)
@@ -83,8 +109,7 @@ impl GroupClient<'_> {
 
     fn encode_predicate(&self, predicate: &Predicate) -> Value {
         let group = json!({"term": {"group": self.group_name}});
-        let encode_price =
-            |range: &std::ops::Range<u32>| json!({"range": {"price": {"gte": range.start, "lt": range.end}}});
+        let encode_price = |range: &std::ops::Range<u32>| json!({"range": {"price": {"gte": range.start, "lt": range.end}}});
         // A word contains the name of its group, so it needs no group filter.
         match predicate {
             Predicate::All => group,
@@ -100,11 +125,17 @@ impl GroupClient<'_> {
         let mut body = match query {
             Query::Get(key) => return (format!("_doc/{}", self.format_id(*key)), None),
             Query::Snapshot => {
-                let ids: Vec<_> = (0..KEY_COUNT).map(|key| self.format_id(key)).chain([self.format_log_id()]).collect();
+                let ids: Vec<_> = (0..KEY_COUNT)
+                    .map(|key| self.format_id(key))
+                    .chain([self.format_log_id()])
+                    .collect();
                 return ("_mget".to_owned(), Some(json!({"ids": ids})));
             }
             Query::Count(predicate) => {
-                return ("_count".to_owned(), Some(json!({"query": self.encode_predicate(predicate)})));
+                return (
+                    "_count".to_owned(),
+                    Some(json!({"query": self.encode_predicate(predicate)})),
+                );
             }
             Query::Search(predicate) => json!({
                 "query": self.encode_predicate(predicate), "size": 2 * KEY_COUNT,
@@ -114,12 +145,20 @@ impl GroupClient<'_> {
                 "query": self.encode_predicate(predicate), "size": size, "sort": [{"price": "asc"}],
                 "track_total_hits": false,
             }),
-            Query::ExactVector { predicate, vector, size } => json!({"size": size, "query": {"script_score": {
+            Query::ExactVector {
+                predicate,
+                vector,
+                size,
+            } => json!({"size": size, "query": {"script_score": {
                 "query": self.encode_predicate(predicate),
                 "script": {"source": "knn_score", "lang": "knn",
                     "params": {"field": "embedding", "query_value": vector, "space_type": "l2"}},
             }}}),
-            Query::ApproximateVector { predicate, vector, size } => json!({"size": size, "query": {"knn": {
+            Query::ApproximateVector {
+                predicate,
+                vector,
+                size,
+            } => json!({"size": size, "query": {"knn": {
                 "embedding": {"vector": vector, "k": size, "filter": self.encode_predicate(predicate)},
             }}}),
             Query::PriceSum(predicate) => json!({
@@ -136,12 +175,17 @@ impl GroupClient<'_> {
         let documents = match query {
             Query::Get(_) => std::slice::from_ref(response),
             Query::Snapshot => {
-                let documents = response["docs"].as_array().and_then(|documents| documents.split_last());
+                let documents = response["docs"]
+                    .as_array()
+                    .and_then(|documents| documents.split_last());
                 let (log_row, documents) = documents.context("missing docs")?;
                 answer.log = Some(if log_row["found"] == false {
                     (0, Log::new())
                 } else {
-                    (get_integer(log_row, "_version")?, Log::deserialize(&log_row["_source"])?)
+                    (
+                        get_integer(log_row, "_version")?,
+                        Log::deserialize(&log_row["_source"])?,
+                    )
                 });
                 documents
             }
@@ -150,15 +194,25 @@ impl GroupClient<'_> {
                 &[]
             }
             _ => {
-                ensure!(response["timed_out"] == false && response["_shards"]["failed"] == 0, "partial result");
+                ensure!(
+                    response["timed_out"] == false && response["_shards"]["failed"] == 0,
+                    "partial result"
+                );
                 answer.total = match query {
-                    Query::PriceSum(_) => response["aggregations"]["price"]["value"].as_f64().map(|sum| sum as u64),
+                    Query::PriceSum(_) => response["aggregations"]["price"]["value"]
+                        .as_f64()
+                        .map(|sum| sum as u64),
                     _ => response["hits"]["total"]["value"].as_u64(),
                 };
-                response["hits"]["hits"].as_array().context("missing hits")?
+                response["hits"]["hits"]
+                    .as_array()
+                    .context("missing hits")?
             }
         };
-        for document in documents.iter().filter(|document| document["found"] != false) {
+        for document in documents
+            .iter()
+            .filter(|document| document["found"] != false)
+        {
             let key = (0..KEY_COUNT).find(|key| document["_id"] == self.format_id(*key));
             let key = key.with_context(|| format!("an _id outside group {}", self.group_name))?;
             answer.hits.push(Hit {
@@ -174,21 +228,41 @@ impl GroupClient<'_> {
 }
 
 fn get_integer(object: &Value, name: &str) -> anyhow::Result<u64> {
-    object[name].as_u64().with_context(|| format!("missing {name}"))
+    object[name]
+        .as_u64()
+        .with_context(|| format!("missing {name}"))
 }
 
 fn decode_outcome(response: &Value) -> anyhow::Result<Outcome> {
-    let items = response["items"].as_array().and_then(|items| items.split_last());
+    let items = response["items"]
+        .as_array()
+        .and_then(|items| items.split_last());
     let (log_item, items) = items.context("missing items")?;
-    let (results, versions) = items.iter().map(decode_item_result).collect::<anyhow::Result<_>>()?;
-    Ok(Outcome::Acknowledged { position: get_integer(&log_item["update"], "_version")?, results, versions })
+    let (results, versions) = items
+        .iter()
+        .map(decode_item_result)
+        .collect::<anyhow::Result<_>>()?;
+    Ok(Outcome::Acknowledged {
+        position: get_integer(&log_item["update"], "_version")?,
+        results,
+        versions,
+    })
 }
 
 fn decode_item_result(item: &Value) -> anyhow::Result<(ItemResult, u64)> {
-    let item = item.as_object().and_then(|item| item.values().next()).context("empty item")?;
+    let item = item
+        .as_object()
+        .and_then(|item| item.values().next())
+        .context("empty item")?;
     if item["error"].is_null() {
-        return Ok((ItemResult::deserialize(&item["result"])?, get_integer(item, "_version")?));
+        return Ok((
+            ItemResult::deserialize(&item["result"])?,
+            get_integer(item, "_version")?,
+        ));
     }
-    ensure!(item["status"] == 404 || item["status"] == 409, "an item error other than 404 or 409");
+    ensure!(
+        item["status"] == 404 || item["status"] == 409,
+        "an item error other than 404 or 409"
+    );
     Ok((ItemResult::Failed, 0))
 }

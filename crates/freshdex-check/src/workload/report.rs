@@ -50,24 +50,44 @@ impl Report {
     /// Prints the violation at once, so that a long run need not end first.
     pub(super) fn add_violation(&mut self, violation: Violation) {
         self.violation_count += 1;
-        if self.violations.iter().filter(|other| other.kind == violation.kind).count() < MAX_VIOLATION_COUNT_PER_KIND {
+        if self
+            .violations
+            .iter()
+            .filter(|other| other.kind == violation.kind)
+            .count()
+            < MAX_VIOLATION_COUNT_PER_KIND
+        {
             println!("{violation}");
             self.violations.push(violation);
         }
     }
 
     /// Returns the sum over all nodes of one of the counts of `class`.
-    pub fn sum_counts(&self, class: RequestClass, get_count: impl Fn(&RequestCounts) -> u64) -> u64 {
-        self.counts.iter().map(|counts| get_count(&counts[class as usize])).sum()
+    pub fn sum_counts(
+        &self,
+        class: RequestClass,
+        get_count: impl Fn(&RequestCounts) -> u64,
+    ) -> u64 {
+        self.counts
+            .iter()
+            .map(|counts| get_count(&counts[class as usize]))
+            .sum()
     }
 
     /// Fails if there is a violation, or if the history is too empty to show one.
     pub fn ensure_passed(&self) -> anyhow::Result<()> {
         if let Some(first) = self.violations.first() {
-            anyhow::bail!("found {} violations; the first is {:?}", self.violation_count, first.kind);
+            anyhow::bail!(
+                "found {} violations; the first is {:?}",
+                self.violation_count,
+                first.kind
+            );
         }
         let write_count = self.sum_counts(RequestClass::Write, |counts| counts.succeeded);
-        anyhow::ensure!(write_count > 0, "no write was acknowledged, so nothing was checked");
+        anyhow::ensure!(
+            write_count > 0,
+            "no write was acknowledged, so nothing was checked"
+        );
         Ok(())
     }
 }
@@ -85,14 +105,27 @@ impl fmt::Display for Report {
                 }
             }
             for class in RequestClass::ALL {
-                let RequestCounts { succeeded, refused, unknown, not_sent } = self.counts[node][class as usize];
+                let RequestCounts {
+                    succeeded,
+                    refused,
+                    unknown,
+                    not_sent,
+                } = self.counts[node][class as usize];
                 write!(
                     formatter,
                     "  {class:?}: {succeeded} succeeded, {refused} refused, {unknown} unknown, {not_sent} not sent"
                 )?;
-                if let Some(delay) = self.delays[node].find_longest_delay(class, &(Duration::ZERO..Duration::MAX)) {
-                    let (milliseconds, time) = (delay.duration.as_millis(), self.clock.format_time(delay.start));
-                    write!(formatter, "; longest delay while up {milliseconds} ms from {time}")?;
+                if let Some(delay) =
+                    self.delays[node].find_longest_delay(class, &(Duration::ZERO..Duration::MAX))
+                {
+                    let (milliseconds, time) = (
+                        delay.duration.as_millis(),
+                        self.clock.format_time(delay.start),
+                    );
+                    write!(
+                        formatter,
+                        "; longest delay while up {milliseconds} ms from {time}"
+                    )?;
                 }
                 writeln!(formatter)?;
             }
@@ -100,6 +133,10 @@ impl fmt::Display for Report {
                 writeln!(formatter, "  first failure: {failure}")?;
             }
         }
-        write!(formatter, "{} operations checked, {} violations", self.checked_operation_count, self.violation_count)
+        write!(
+            formatter,
+            "{} operations checked, {} violations",
+            self.checked_operation_count, self.violation_count
+        )
     }
 }

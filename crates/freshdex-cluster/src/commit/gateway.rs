@@ -110,7 +110,12 @@ impl Gateway {
         for request in self.inbox.collect_requests(context) {
             match request.arrival_time < self.pause_refusal_time {
                 true => request.fail_request(create_pause_error()),
-                false => self.indexes.entry(request.index_id).or_default().queue.push_back(request),
+                false => self
+                    .indexes
+                    .entry(request.index_id)
+                    .or_default()
+                    .queue
+                    .push_back(request),
             }
         }
     }
@@ -119,7 +124,10 @@ impl Gateway {
     pub(crate) fn refuse_held_requests(&mut self, now: Time) {
         self.pause_refusal_time = now + PAUSE_REFUSAL_PERIOD;
         for index in self.indexes.values_mut() {
-            index.queue.drain(..).for_each(|request| request.fail_request(create_pause_error()));
+            index
+                .queue
+                .drain(..)
+                .for_each(|request| request.fail_request(create_pause_error()));
         }
     }
 
@@ -127,20 +135,34 @@ impl Gateway {
         self.has_progress = true;
     }
 
-    pub(crate) fn receive_answers(&mut self, context: &mut Context, key: ShardKey, answers: Vec<(BatchId, Verdict)>) {
-        let Some(index) = self.indexes.get_mut(&key.index_id) else { return };
+    pub(crate) fn receive_answers(
+        &mut self,
+        context: &mut Context,
+        key: ShardKey,
+        answers: Vec<(BatchId, Verdict)>,
+    ) {
+        let Some(index) = self.indexes.get_mut(&key.index_id) else {
+            return;
+        };
         for (batch_id, verdict) in answers {
             // Nothing more can be learned, and an unfinished batch would hold up every later one.
             if matches!(verdict, Verdict::Forgotten)
                 && let Some(batch) = index.batches.remove(&batch_id.sequence)
             {
                 index.bytes_in_flight -= batch.size_bytes;
-                batch.fail_as_unknown(format!("shard {} no longer remembers the outcome of the write", key.shard_id));
+                batch.fail_as_unknown(format!(
+                    "shard {} no longer remembers the outcome of the write",
+                    key.shard_id
+                ));
                 continue;
             }
-            let Some(batch) = index.batches.get_mut(&batch_id.sequence) else { continue };
-            let outcome =
-                batch.tally.record_verdict(key.shard_id, &verdict).filter(|_| batch.commit_timestamp.is_none());
+            let Some(batch) = index.batches.get_mut(&batch_id.sequence) else {
+                continue;
+            };
+            let outcome = batch
+                .tally
+                .record_verdict(key.shard_id, &verdict)
+                .filter(|_| batch.commit_timestamp.is_none());
             // The participants derive a commit from shared votes, but only the gateway hears of a refused prepare.
             let needs_announcement = |outcome: &Outcome| match outcome {
                 Outcome::Committed(_) => !are_votes_shared(&batch.tally.participants),
@@ -148,8 +170,18 @@ impl Gateway {
             };
             if let Some(outcome) = outcome.filter(needs_announcement) {
                 for participant in batch.tally.participants.iter() {
-                    let key = ShardKey { shard_id: participant.shard_id, ..key };
-                    context.send_to_owner(key, ControlMessage::Decision { key, batch_id, outcome });
+                    let key = ShardKey {
+                        shard_id: participant.shard_id,
+                        ..key
+                    };
+                    context.send_to_owner(
+                        key,
+                        ControlMessage::Decision {
+                            key,
+                            batch_id,
+                            outcome,
+                        },
+                    );
                 }
             }
             if let (Verdict::Applied(_, results), Some(position)) =
@@ -205,7 +237,11 @@ fn create_pause_error() -> Error {
 impl IndexGateway {
     /// Returns how long the oldest batch has been waiting for its outcome.
     fn get_undecided_duration(&self, context: &Context) -> Duration {
-        let oldest = self.batches.values().next().filter(|batch| batch.commit_timestamp.is_none());
+        let oldest = self
+            .batches
+            .values()
+            .next()
+            .filter(|batch| batch.commit_timestamp.is_none());
         oldest.map_or(Duration::ZERO, |batch| context.get_elapsed(batch.send_time))
     }
 
@@ -220,7 +256,9 @@ impl IndexGateway {
     }
 
     fn can_dispatch(&self, context: &mut Context, index_id: IndexId) -> bool {
-        let Some(first) = self.queue.front() else { return false };
+        let Some(first) = self.queue.front() else {
+            return false;
+        };
         context.get_publication(index_id).is_writable
             && (self.get_free_window_bytes(context, index_id) > 0 || first.operations.is_none())
             && self.batches.len() < MAX_BATCHES_IN_FLIGHT
@@ -229,31 +267,64 @@ impl IndexGateway {
     }
 
     fn dispatch_batch(&mut self, context: &mut Context, index: &IndexState, sequence: u64) {
-        let Some(first) = self.queue.pop_front() else { return };
-        let (mut size_bytes, is_freeze, mut requests) = (first.size_bytes, first.operations.is_none(), vec![first]);
-        let target_bytes = TARGET_BATCH_BYTES.min(self.get_free_window_bytes(context, index.index.id));
+        let Some(first) = self.queue.pop_front() else {
+            return;
+        };
+        let (mut size_bytes, is_freeze, mut requests) =
+            (first.size_bytes, first.operations.is_none(), vec![first]);
+        let target_bytes =
+            TARGET_BATCH_BYTES.min(self.get_free_window_bytes(context, index.index.id));
         while !is_freeze
             && size_bytes < target_bytes
-            && let Some(request) = self.queue.pop_front_if(|request| request.operations.is_some())
+            && let Some(request) = self
+                .queue
+                .pop_front_if(|request| request.operations.is_some())
         {
             size_bytes += request.size_bytes;
             requests.push(request);
         }
         let payloads = match is_freeze {
-            true => index.list_placements().map(|(key, _)| (key.shard_id, Payload::Freeze)).collect(),
+            true => index
+                .list_placements()
+                .map(|(key, _)| (key.shard_id, Payload::Freeze))
+                .collect(),
             false => concatenate_operations(&requests),
         };
         let participants: Arc<[_]> = (payloads.iter())
-            .map(|&(shard_id, _)| Participant { shard_id, epoch: index.shards[shard_id as usize].epoch })
+            .map(|&(shard_id, _)| Participant {
+                shard_id,
+                epoch: index.shards[shard_id as usize].epoch,
+            })
             .collect();
-        let (id, not_before) = (BatchId { gateway: context.node_id, sequence }, context.read_clock_timestamp());
+        let (id, not_before) = (
+            BatchId {
+                gateway: context.node_id,
+                sequence,
+            },
+            context.read_clock_timestamp(),
+        );
         for (shard_id, payload) in payloads {
-            let key = ShardKey { index_id: index.index.id, shard_id };
-            let batch = Batch { id, participants: participants.clone(), payload };
-            context.send_to_owner(key, ControlMessage::Prepare { key, not_before, batch });
+            let key = ShardKey {
+                index_id: index.index.id,
+                shard_id,
+            };
+            let batch = Batch {
+                id,
+                participants: participants.clone(),
+                payload,
+            };
+            context.send_to_owner(
+                key,
+                ControlMessage::Prepare {
+                    key,
+                    not_before,
+                    batch,
+                },
+            );
         }
         if size_bytes < TARGET_BATCH_BYTES {
-            self.next_dispatch_time = context.now + DISPATCH_INTERVAL_PER_SHARD * index.shards.len().min(32) as u32;
+            self.next_dispatch_time =
+                context.now + DISPATCH_INTERVAL_PER_SHARD * index.shards.len().min(32) as u32;
         }
         self.bytes_in_flight += size_bytes;
         let (results, tally) = (vec![None; participants.len()], Tally::new(participants));
@@ -270,13 +341,17 @@ impl IndexGateway {
     }
 
     fn requeue_batch(&mut self, sequence: u64, pause_refusal_time: Time) {
-        let Some(batch) = self.batches.remove(&sequence) else { return };
+        let Some(batch) = self.batches.remove(&sequence) else {
+            return;
+        };
         self.bytes_in_flight -= batch.size_bytes;
         for request in batch.requests {
             if request.arrival_time < pause_refusal_time {
                 request.fail_request(create_pause_error());
             } else {
-                let position = self.queue.partition_point(|queued| queued.arrival_time <= request.arrival_time);
+                let position = self
+                    .queue
+                    .partition_point(|queued| queued.arrival_time <= request.arrival_time);
                 self.queue.insert(position, request);
             }
         }
@@ -285,14 +360,22 @@ impl IndexGateway {
     fn acknowledge_batches(&mut self, context: &Context, index_id: IndexId) {
         let read_timestamp = context.get_publication(index_id).read_timestamp;
         // A batch commits above its `not_before`, and those ascend with the sequence.
-        let end =
-            self.batches.iter().find(|(_, batch)| batch.not_before >= read_timestamp).map_or(u64::MAX, |(end, _)| *end);
+        let end = self
+            .batches
+            .iter()
+            .find(|(_, batch)| batch.not_before >= read_timestamp)
+            .map_or(u64::MAX, |(end, _)| *end);
         let is_visible = |_: &u64, batch: &mut BatchInFlight| {
-            batch.commit_timestamp.is_some_and(|timestamp| timestamp <= read_timestamp)
+            batch
+                .commit_timestamp
+                .is_some_and(|timestamp| timestamp <= read_timestamp)
                 && batch.results.iter().all(Option::is_some)
         };
         for (_, batch) in self.batches.extract_if(..end, is_visible) {
-            context.shared.metrics.add_count(Counter::BatchesCommitted, 1);
+            context
+                .shared
+                .metrics
+                .add_count(Counter::BatchesCommitted, 1);
             self.bytes_in_flight -= batch.size_bytes;
             batch.send_results();
         }
@@ -300,15 +383,22 @@ impl IndexGateway {
 
     fn check_timeouts(&mut self, context: &mut Context, index_id: IndexId) {
         let write_timeout = context.shared.config.write_timeout;
-        let is_expired = |_: &u64, batch: &mut BatchInFlight| context.get_elapsed(batch.send_time) > write_timeout * 2;
+        let is_expired = |_: &u64, batch: &mut BatchInFlight| {
+            context.get_elapsed(batch.send_time) > write_timeout * 2
+        };
         for (_, batch) in self.batches.extract_if(.., is_expired) {
             self.bytes_in_flight -= batch.size_bytes;
-            batch.fail_as_unknown(format!("the outcome of the write is unknown after {:?}", write_timeout * 2));
+            batch.fail_as_unknown(format!(
+                "the outcome of the write is unknown after {:?}",
+                write_timeout * 2
+            ));
         }
 
         let mut questions = QuestionSet::default();
-        for (&sequence, batch) in
-            self.batches.iter().take_while(|(_, batch)| context.get_elapsed(batch.send_time) > QUESTION_DELAY)
+        for (&sequence, batch) in self
+            .batches
+            .iter()
+            .take_while(|(_, batch)| context.get_elapsed(batch.send_time) > QUESTION_DELAY)
         {
             for (index, participant) in batch.tally.participants.iter().enumerate() {
                 let is_answered = if batch.commit_timestamp.is_some() {
@@ -317,8 +407,15 @@ impl IndexGateway {
                     batch.tally.has_voted(index)
                 };
                 if !is_answered {
-                    let batch_id = BatchId { gateway: context.node_id, sequence };
-                    questions.add_question(*participant, batch_id, batch.commit_timestamp.unwrap_or(batch.not_before));
+                    let batch_id = BatchId {
+                        gateway: context.node_id,
+                        sequence,
+                    };
+                    questions.add_question(
+                        *participant,
+                        batch_id,
+                        batch.commit_timestamp.unwrap_or(batch.not_before),
+                    );
                 }
             }
         }
@@ -327,7 +424,10 @@ impl IndexGateway {
     }
 
     fn refuse_expired_requests(&mut self, context: &Context, index_id: IndexId) {
-        let (publication, write_timeout) = (context.get_publication(index_id), context.shared.config.write_timeout);
+        let (publication, write_timeout) = (
+            context.get_publication(index_id),
+            context.shared.config.write_timeout,
+        );
         if !publication.is_writable || self.get_undecided_duration(context) > OUTAGE_THRESHOLD {
             self.last_outage_time = context.now;
         }
@@ -340,21 +440,30 @@ impl IndexGateway {
         };
         // A request whose client has disconnected is dropped too, before it can overwrite that client's retry.
         self.queue.retain(|request| !request.reply.is_closed());
-        while let Some(request) = self.queue.pop_front_if(|request| context.get_elapsed(request.arrival_time) > timeout)
+        while let Some(request) = self
+            .queue
+            .pop_front_if(|request| context.get_elapsed(request.arrival_time) > timeout)
         {
             request.fail_request(match is_available {
-                true => {
-                    Error::overloaded(format!("the write waited {timeout:?} behind earlier writes, flushes or merges"))
-                }
-                false => Error::unavailable(format!("a shard of the index accepted no write for {timeout:?}")),
+                true => Error::overloaded(format!(
+                    "the write waited {timeout:?} behind earlier writes, flushes or merges"
+                )),
+                false => Error::unavailable(format!(
+                    "a shard of the index accepted no write for {timeout:?}"
+                )),
             });
         }
     }
 
     fn fail_all_requests(&mut self) {
-        let in_flight = std::mem::take(&mut self.batches).into_values().flat_map(|batch| batch.requests);
+        let in_flight = std::mem::take(&mut self.batches)
+            .into_values()
+            .flat_map(|batch| batch.requests);
         for request in self.queue.drain(..).chain(in_flight) {
-            request.fail_request(Error::new(ErrorKind::IndexNotFound, "the index was deleted"));
+            request.fail_request(Error::new(
+                ErrorKind::IndexNotFound,
+                "the index was deleted",
+            ));
         }
     }
 }
@@ -362,37 +471,69 @@ impl IndexGateway {
 /// Returns each shard's operations in request order, in ascending shard order.
 fn concatenate_operations(requests: &[WriteRequest]) -> Vec<(ShardId, Payload)> {
     let mut parts: BTreeMap<_, Vec<&Bytes>> = BTreeMap::new();
-    for shard in requests.iter().flat_map(|request| request.operations.iter().flatten()) {
-        parts.entry(shard.shard_id).or_default().push(&shard.encoded);
+    for shard in requests
+        .iter()
+        .flat_map(|request| request.operations.iter().flatten())
+    {
+        parts
+            .entry(shard.shard_id)
+            .or_default()
+            .push(&shard.encoded);
     }
     let concatenate = |parts: Vec<&Bytes>| match parts[..] {
         [only] => only.clone(),
-        _ => parts.iter().map(|part| &part[..]).collect::<Vec<_>>().concat().into(),
+        _ => parts
+            .iter()
+            .map(|part| &part[..])
+            .collect::<Vec<_>>()
+            .concat()
+            .into(),
     };
-    parts.into_iter().map(|(shard_id, parts)| (shard_id, Payload::Operations(concatenate(parts)))).collect()
+    parts
+        .into_iter()
+        .map(|(shard_id, parts)| (shard_id, Payload::Operations(concatenate(parts))))
+        .collect()
 }
 
 impl BatchInFlight {
     fn fail_as_unknown(self, message: String) {
         let error = Error::new(ErrorKind::OutcomeUnknown, message);
-        self.requests.into_iter().for_each(|request| request.fail_request(error.clone()));
+        self.requests
+            .into_iter()
+            .for_each(|request| request.fail_request(error.clone()));
     }
 
     /// Splits each participant's results among the requests, in the order of [`concatenate_operations`].
     fn send_results(self) {
         let commit_timestamp = self.commit_timestamp.unwrap_or_default();
-        let mut remaining: Vec<&[OperationResult]> =
-            self.results.iter().flatten().map(|results| &results[..]).collect();
+        let mut remaining: Vec<&[OperationResult]> = self
+            .results
+            .iter()
+            .flatten()
+            .map(|results| &results[..])
+            .collect();
         for request in self.requests {
             let take_results = |shard: &ShardOperations| {
                 let results = &mut remaining[self.tally.find_participant(shard.shard_id)?];
-                Some(results.split_off(..shard.operation_count as usize)?.to_vec())
+                Some(
+                    results
+                        .split_off(..shard.operation_count as usize)?
+                        .to_vec(),
+                )
             };
-            let results: Option<_> = request.operations.iter().flatten().map(take_results).collect();
-            let reply = results.map(|results| WriteReply { commit_timestamp, results });
-            drop(
-                request.reply.send(reply.ok_or_else(|| Error::internal("a shard returned too few operation results"))),
-            );
+            let results: Option<_> = request
+                .operations
+                .iter()
+                .flatten()
+                .map(take_results)
+                .collect();
+            let reply = results.map(|results| WriteReply {
+                commit_timestamp,
+                results,
+            });
+            drop(request.reply.send(
+                reply.ok_or_else(|| Error::internal("a shard returned too few operation results")),
+            ));
         }
     }
 }

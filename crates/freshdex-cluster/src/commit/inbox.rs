@@ -48,7 +48,10 @@ pub(super) struct InboxCollector {
 
 impl InboxCollector {
     /// Returns the requests that are due. Call it in every poll of the loop.
-    pub(super) fn collect_requests(&mut self, context: &mut Context) -> impl Iterator<Item = WriteRequest> + use<'_> {
+    pub(super) fn collect_requests(
+        &mut self,
+        context: &mut Context,
+    ) -> impl Iterator<Item = WriteRequest> + use<'_> {
         if context.is_due(self.next_collection_time) {
             let mut state = context.shared.write_inbox.0.lock();
             std::mem::swap(&mut state.requests, &mut self.requests);

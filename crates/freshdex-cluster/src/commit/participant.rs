@@ -21,7 +21,8 @@ use super::tally::{QuestionSet, Tally};
 use super::votes::{EarlyVotes, VoteSet};
 use crate::control::{Context, HEARTBEAT_INTERVAL};
 use crate::message::{
-    Asker, Batch, BatchId, CommittedBatch, Outcome, Participant, Payload, Question, Verdict, Watermark,
+    Asker, Batch, BatchId, CommittedBatch, Outcome, Participant, Payload, Question, Verdict,
+    Watermark,
 };
 use crate::replica::history::History;
 use crate::state::ShardKey;
@@ -75,8 +76,17 @@ pub(crate) struct ShardParticipant {
 }
 
 impl ShardParticipant {
-    pub(crate) fn new(context: &mut Context, key: ShardKey, wal: WalWriter, replayed: Vec<ReplayedPrepare>) -> Self {
-        let highest_stamp = replayed.iter().map(|prepare| prepare.stamp).max().unwrap_or_default();
+    pub(crate) fn new(
+        context: &mut Context,
+        key: ShardKey,
+        wal: WalWriter,
+        replayed: Vec<ReplayedPrepare>,
+    ) -> Self {
+        let highest_stamp = replayed
+            .iter()
+            .map(|prepare| prepare.stamp)
+            .max()
+            .unwrap_or_default();
         let mut participant = Self {
             key,
             epoch: wal.get_durable_end().epoch,
@@ -95,9 +105,17 @@ impl ShardParticipant {
             next_resolution_time: Time::ZERO,
         };
         context.observe_clock(highest_stamp.to_micros());
-        for ReplayedPrepare { stamp, position, batch, commit_timestamp } in replayed {
+        for ReplayedPrepare {
+            stamp,
+            position,
+            batch,
+            commit_timestamp,
+        } in replayed
+        {
             let prepare = participant.insert_prepare(stamp, position, batch, Time::ZERO);
-            prepare.tally.record_verdict(key.shard_id, &Verdict::Prepared(stamp));
+            prepare
+                .tally
+                .record_verdict(key.shard_id, &Verdict::Prepared(stamp));
             if let Some(timestamp) = commit_timestamp {
                 prepare.is_outcome_durable = true;
                 participant.decide_prepare(context, stamp, Outcome::Committed(timestamp));
@@ -128,11 +146,17 @@ impl ShardParticipant {
 
     /// Returns `None` while replayed prepares are undecided.
     pub(crate) fn get_watermark(&self) -> Option<Watermark> {
-        Some(Watermark { epoch: self.epoch, timestamp: self.watermark? })
+        Some(Watermark {
+            epoch: self.epoch,
+            timestamp: self.watermark?,
+        })
     }
 
     pub(crate) fn get_settled_timestamp(&self) -> Timestamp {
-        let first_pending = self.pending.first_key_value().map_or(Timestamp::MAX, |(stamp, _)| stamp.to_previous());
+        let first_pending = self
+            .pending
+            .first_key_value()
+            .map_or(Timestamp::MAX, |(stamp, _)| stamp.to_previous());
         first_pending.min(self.watermark.unwrap_or_default())
     }
 
@@ -149,11 +173,17 @@ impl ShardParticipant {
     }
 
     /// Returns whether the batch was logged. If not, it never is: its gateway sends each prepare once.
-    pub(crate) fn log_prepare(&mut self, context: &mut Context, not_before: Timestamp, batch: Batch) -> bool {
+    pub(crate) fn log_prepare(
+        &mut self,
+        context: &mut Context,
+        not_before: Timestamp,
+        batch: Batch,
+    ) -> bool {
         context.observe_clock(not_before.to_micros());
         let stamp = Timestamp::new(context.read_clock(), self.key.shard_id);
-        let is_named =
-            |participant: &Participant| (participant.shard_id, participant.epoch) == (self.key.shard_id, self.epoch);
+        let is_named = |participant: &Participant| {
+            (participant.shard_id, participant.epoch) == (self.key.shard_id, self.epoch)
+        };
         if self.watermark.is_none()
             || !batch.participants.iter().any(is_named)
             || self.refusals.contains_key(&batch.id)
@@ -161,12 +191,21 @@ impl ShardParticipant {
         {
             return false;
         }
-        let record = LogRecord::Prepare { stamp, batch: batch.clone() };
-        let position = self.wal.append_record(context.now, Urgency::Immediate, |buffer| record.encode_record(buffer));
+        let record = LogRecord::Prepare {
+            stamp,
+            batch: batch.clone(),
+        };
+        let position = self
+            .wal
+            .append_record(context.now, Urgency::Immediate, |buffer| {
+                record.encode_record(buffer)
+            });
         let early_votes = self.early_votes.take_votes(batch.id);
         let prepare = self.insert_prepare(stamp, position, batch, context.now + RESOLUTION_DELAY);
         for (from, voter_stamp) in early_votes {
-            prepare.tally.record_verdict(from, &Verdict::Prepared(voter_stamp));
+            prepare
+                .tally
+                .record_verdict(from, &Verdict::Prepared(voter_stamp));
         }
         self.highest_stamp = stamp;
         context.schedule_report(STAMP_REPORT_DELAY);
@@ -177,15 +216,24 @@ impl ShardParticipant {
     pub(crate) fn log_freeze(&mut self, context: &mut Context) -> bool {
         let not_before = context.read_clock_timestamp();
         let batch = Batch {
-            id: BatchId { gateway: context.node_id, sequence: not_before.0 | 1 << 63 },
-            participants: [Participant { shard_id: self.key.shard_id, epoch: self.epoch }].into(),
+            id: BatchId {
+                gateway: context.node_id,
+                sequence: not_before.0 | 1 << 63,
+            },
+            participants: [Participant {
+                shard_id: self.key.shard_id,
+                epoch: self.epoch,
+            }]
+            .into(),
             payload: Payload::Freeze,
         };
         self.log_prepare(context, not_before, batch)
     }
 
     pub(crate) fn poll_segment(&mut self, context: &mut Context) -> Option<SegmentUpload> {
-        self.wal.get_upload_deadline().filter(|deadline| context.is_due(*deadline))?;
+        self.wal
+            .get_upload_deadline()
+            .filter(|deadline| context.is_due(*deadline))?;
         self.wal.poll_segment(context.now)
     }
 
@@ -194,8 +242,10 @@ impl ShardParticipant {
         self.wal.complete_upload(position);
         let durable_end = self.wal.get_durable_end();
         let mut votes = VoteSet::default();
-        while let Some((&stamp, prepare)) =
-            self.pending.range_mut((Bound::Excluded(self.voted_through), Bound::Unbounded)).next()
+        while let Some((&stamp, prepare)) = self
+            .pending
+            .range_mut((Bound::Excluded(self.voted_through), Bound::Unbounded))
+            .next()
             && prepare.position < durable_end
         {
             self.voted_through = stamp;
@@ -203,13 +253,21 @@ impl ShardParticipant {
                 1 => prepare.is_outcome_durable = true,
                 _ => votes.add_vote(prepare.batch_id, stamp, &prepare.tally.participants),
             }
-            if let Some(outcome) = prepare.tally.record_verdict(self.key.shard_id, &Verdict::Prepared(stamp)) {
+            if let Some(outcome) = prepare
+                .tally
+                .record_verdict(self.key.shard_id, &Verdict::Prepared(stamp))
+            {
                 self.decide_prepare(context, stamp, outcome);
             }
         }
         votes.send_votes(context, self.key);
-        while let Some((_, stamp)) = self.logged_outcomes.pop_front_if(|(position, _)| *position < durable_end) {
-            self.pending.entry(stamp).and_modify(|prepare| prepare.is_outcome_durable = true);
+        while let Some((_, stamp)) = self
+            .logged_outcomes
+            .pop_front_if(|(position, _)| *position < durable_end)
+        {
+            self.pending
+                .entry(stamp)
+                .and_modify(|prepare| prepare.is_outcome_durable = true);
             self.remove_if_finished(stamp);
         }
     }
@@ -227,17 +285,25 @@ impl ShardParticipant {
             }
             return;
         };
-        if let Some(outcome) =
-            self.pending.get_mut(&stamp).and_then(|prepare| prepare.tally.record_verdict(from, verdict))
+        if let Some(outcome) = self
+            .pending
+            .get_mut(&stamp)
+            .and_then(|prepare| prepare.tally.record_verdict(from, verdict))
         {
             self.decide_prepare(context, stamp, outcome);
         }
     }
 
     fn decide_prepare(&mut self, context: &mut Context, stamp: Timestamp, outcome: Outcome) {
-        let Some(prepare) = self.pending.get_mut(&stamp) else { return };
+        let Some(prepare) = self.pending.get_mut(&stamp) else {
+            return;
+        };
         if let Some(earlier) = prepare.outcome.replace(outcome) {
-            return assert_eq!(earlier, outcome, "shard {:?} has two outcomes for stamp {stamp:?}", self.key);
+            return assert_eq!(
+                earlier, outcome,
+                "shard {:?} has two outcomes for stamp {stamp:?}",
+                self.key
+            );
         }
         self.undecided.remove(&stamp);
         match outcome {
@@ -248,16 +314,24 @@ impl ShardParticipant {
             Outcome::Aborted => prepare.payload = None,
         }
         if !prepare.is_outcome_durable {
-            let record = LogRecord::Decision { batch_id: prepare.batch_id, outcome };
-            let position =
-                self.wal.append_record(context.now, Urgency::Deferred, |buffer| record.encode_record(buffer));
+            let record = LogRecord::Decision {
+                batch_id: prepare.batch_id,
+                outcome,
+            };
+            let position = self
+                .wal
+                .append_record(context.now, Urgency::Deferred, |buffer| {
+                    record.encode_record(buffer)
+                });
             self.logged_outcomes.push_back((position, stamp));
         }
     }
 
     fn remove_if_finished(&mut self, stamp: Timestamp) {
-        if let Some(prepare) =
-            self.pending.get(&stamp).filter(|prepare| prepare.payload.is_none() && prepare.is_outcome_durable)
+        if let Some(prepare) = self
+            .pending
+            .get(&stamp)
+            .filter(|prepare| prepare.payload.is_none() && prepare.is_outcome_durable)
         {
             self.stamps.remove(&prepare.batch_id);
             self.pending.remove(&stamp);
@@ -284,7 +358,10 @@ impl ShardParticipant {
         }
         let may_be_in_transit = asker.shard_id.is_some()
             && question.epoch == self.epoch
-            && context.read_clock_timestamp().duration_since(question.not_before) < PREPARE_GRACE_PERIOD;
+            && context
+                .read_clock_timestamp()
+                .duration_since(question.not_before)
+                < PREPARE_GRACE_PERIOD;
         if may_be_in_transit {
             return remembered;
         }
@@ -295,7 +372,11 @@ impl ShardParticipant {
     }
 
     /// Advances the watermark, and passes each committed batch below it to `release`, in timestamp order.
-    pub(crate) fn release_batches(&mut self, context: &mut Context, mut release: impl FnMut(CommittedBatch)) {
+    pub(crate) fn release_batches(
+        &mut self,
+        context: &mut Context,
+        mut release: impl FnMut(CommittedBatch),
+    ) {
         let final_through = match (self.undecided.first(), self.watermark) {
             (Some(stamp), _) => stamp.to_previous(),
             (None, Some(watermark))
@@ -307,12 +388,29 @@ impl ShardParticipant {
             }
             (None, _) => context.read_clock_timestamp(),
         };
-        while let Some(entry) = self.committed.first_entry().filter(|entry| *entry.key() <= final_through) {
+        while let Some(entry) = self
+            .committed
+            .first_entry()
+            .filter(|entry| *entry.key() <= final_through)
+        {
             let (timestamp, stamp) = entry.remove_entry();
-            let replay_point = self.pending.values().next().expect("the batch itself is pending").position;
-            let prepare = self.pending.get_mut(&stamp).expect("a batch is pending until it is released");
+            let replay_point = self
+                .pending
+                .values()
+                .next()
+                .expect("the batch itself is pending")
+                .position;
+            let prepare = self
+                .pending
+                .get_mut(&stamp)
+                .expect("a batch is pending until it is released");
             let payload = prepare.payload.take().expect("a batch is released once");
-            release(CommittedBatch { timestamp, id: prepare.batch_id, payload, replay_point });
+            release(CommittedBatch {
+                timestamp,
+                id: prepare.batch_id,
+                payload,
+                replay_point,
+            });
             self.remove_if_finished(stamp);
         }
         if self.watermark.is_some() || self.undecided.is_empty() {
@@ -327,8 +425,13 @@ impl ShardParticipant {
         }
         self.next_resolution_time = context.now + RESOLUTION_INTERVAL;
         let mut questions = QuestionSet::default();
-        let undecided = self.undecided.iter().map(|stamp| (*stamp, &self.pending[stamp]));
-        for (stamp, prepare) in undecided.take_while(|(_, prepare)| prepare.resolution_time <= context.now) {
+        let undecided = self
+            .undecided
+            .iter()
+            .map(|stamp| (*stamp, &self.pending[stamp]));
+        for (stamp, prepare) in
+            undecided.take_while(|(_, prepare)| prepare.resolution_time <= context.now)
+        {
             for (index, participant) in prepare.tally.participants.iter().enumerate() {
                 if participant.shard_id != self.key.shard_id && !prepare.tally.has_voted(index) {
                     questions.add_question(*participant, prepare.batch_id, stamp);
@@ -336,8 +439,11 @@ impl ShardParticipant {
             }
         }
         questions.send_questions(context, self.key.index_id, Some(self.key.shard_id));
-        let oldest_acceptable = context.read_clock_timestamp().saturating_sub(MAX_PREPARE_AGE * 2);
-        self.refusals.retain(|_, not_before| *not_before >= oldest_acceptable);
+        let oldest_acceptable = context
+            .read_clock_timestamp()
+            .saturating_sub(MAX_PREPARE_AGE * 2);
+        self.refusals
+            .retain(|_, not_before| *not_before >= oldest_acceptable);
         self.early_votes.remove_votes_before(oldest_acceptable);
     }
 }

@@ -41,15 +41,30 @@ pub(crate) struct ReplayedPrepare {
 pub(crate) fn collect_prepares(records: Vec<(LogPosition, Bytes)>) -> Result<Vec<ReplayedPrepare>> {
     let mut prepares = BTreeMap::new();
     for (position, encoded) in records {
-        let record = postcard::from_bytes(&encoded)
-            .map_err(|error| Error::internal(format!("WAL record at {position:?} is malformed: {error}")))?;
+        let record = postcard::from_bytes(&encoded).map_err(|error| {
+            Error::internal(format!("WAL record at {position:?} is malformed: {error}"))
+        })?;
         match record {
             LogRecord::Prepare { stamp, batch } => {
                 let commit_timestamp = (batch.participants.len() == 1).then_some(stamp);
-                prepares.insert(batch.id, ReplayedPrepare { stamp, position, batch, commit_timestamp });
+                prepares.insert(
+                    batch.id,
+                    ReplayedPrepare {
+                        stamp,
+                        position,
+                        batch,
+                        commit_timestamp,
+                    },
+                );
             }
-            LogRecord::Decision { batch_id, outcome: Outcome::Aborted } => drop(prepares.remove(&batch_id)),
-            LogRecord::Decision { batch_id, outcome: Outcome::Committed(timestamp) } => {
+            LogRecord::Decision {
+                batch_id,
+                outcome: Outcome::Aborted,
+            } => drop(prepares.remove(&batch_id)),
+            LogRecord::Decision {
+                batch_id,
+                outcome: Outcome::Committed(timestamp),
+            } => {
                 if let Some(prepare) = prepares.get_mut(&batch_id) {
                     prepare.commit_timestamp = Some(timestamp);
                 }

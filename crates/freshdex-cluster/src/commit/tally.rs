@@ -18,11 +18,16 @@ pub(super) struct Tally {
 
 impl Tally {
     pub(super) fn new(participants: Arc<[Participant]>) -> Self {
-        Self { stamps: vec![None; participants.len()], participants }
+        Self {
+            stamps: vec![None; participants.len()],
+            participants,
+        }
     }
 
     pub(super) fn find_participant(&self, shard_id: ShardId) -> Option<usize> {
-        self.participants.binary_search_by_key(&shard_id, |participant| participant.shard_id).ok()
+        self.participants
+            .binary_search_by_key(&shard_id, |participant| participant.shard_id)
+            .ok()
     }
 
     pub(super) fn has_voted(&self, participant_index: usize) -> bool {
@@ -30,13 +35,21 @@ impl Tally {
     }
 
     /// Returns the outcome if this verdict reveals it.
-    pub(super) fn record_verdict(&mut self, shard_id: ShardId, verdict: &Verdict) -> Option<Outcome> {
+    pub(super) fn record_verdict(
+        &mut self,
+        shard_id: ShardId,
+        verdict: &Verdict,
+    ) -> Option<Outcome> {
         match *verdict {
             Verdict::Prepared(stamp) => {
                 let participant_index = self.find_participant(shard_id)?;
                 self.stamps[participant_index] = Some(stamp);
-                let highest =
-                    self.stamps.iter().try_fold(Timestamp::ZERO, |highest, stamp| Some(highest.max((*stamp)?)));
+                let highest = self
+                    .stamps
+                    .iter()
+                    .try_fold(Timestamp::ZERO, |highest, stamp| {
+                        Some(highest.max((*stamp)?))
+                    });
                 highest.map(Outcome::Committed)
             }
             Verdict::Decided(outcome) => Some(outcome),
@@ -51,19 +64,42 @@ impl Tally {
 pub(super) struct QuestionSet(BTreeMap<ShardId, Vec<Question>>);
 
 impl QuestionSet {
-    pub(super) fn add_question(&mut self, participant: Participant, batch_id: BatchId, not_before: Timestamp) {
-        self.0.entry(participant.shard_id).or_default().push(Question {
-            batch_id,
-            epoch: participant.epoch,
-            not_before,
-        });
+    pub(super) fn add_question(
+        &mut self,
+        participant: Participant,
+        batch_id: BatchId,
+        not_before: Timestamp,
+    ) {
+        self.0
+            .entry(participant.shard_id)
+            .or_default()
+            .push(Question {
+                batch_id,
+                epoch: participant.epoch,
+                not_before,
+            });
     }
 
-    pub(super) fn send_questions(self, context: &mut Context, index_id: IndexId, asking_shard: Option<ShardId>) {
-        let asker = Asker { node_id: context.node_id, shard_id: asking_shard };
+    pub(super) fn send_questions(
+        self,
+        context: &mut Context,
+        index_id: IndexId,
+        asking_shard: Option<ShardId>,
+    ) {
+        let asker = Asker {
+            node_id: context.node_id,
+            shard_id: asking_shard,
+        };
         for (shard_id, questions) in self.0 {
             let key = ShardKey { index_id, shard_id };
-            context.send_to_owner(key, ControlMessage::Questions { key, asker, questions });
+            context.send_to_owner(
+                key,
+                ControlMessage::Questions {
+                    key,
+                    asker,
+                    questions,
+                },
+            );
         }
     }
 }

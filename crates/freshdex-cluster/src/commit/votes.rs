@@ -28,25 +28,47 @@ pub(super) struct VoteSet {
 }
 
 impl VoteSet {
-    pub(super) fn add_vote(&mut self, batch_id: BatchId, stamp: Timestamp, participants: &[Participant]) {
+    pub(super) fn add_vote(
+        &mut self,
+        batch_id: BatchId,
+        stamp: Timestamp,
+        participants: &[Participant],
+    ) {
         let vote = (batch_id, Verdict::Prepared(stamp));
         if are_votes_shared(participants) {
             for participant in participants {
-                self.by_participant.entry(participant.shard_id).or_default().push(vote.clone());
+                self.by_participant
+                    .entry(participant.shard_id)
+                    .or_default()
+                    .push(vote.clone());
             }
         }
-        self.by_gateway.entry(batch_id.gateway).or_default().push(vote);
+        self.by_gateway
+            .entry(batch_id.gateway)
+            .or_default()
+            .push(vote);
     }
 
     /// `key` is the shard that votes.
     pub(super) fn send_votes(mut self, context: &mut Context, key: ShardKey) {
         self.by_participant.remove(&key.shard_id);
         for (shard_id, answers) in self.by_participant {
-            let message = ControlMessage::Answers { key, asking_shard: Some(shard_id), answers };
+            let message = ControlMessage::Answers {
+                key,
+                asking_shard: Some(shard_id),
+                answers,
+            };
             context.send_to_owner(ShardKey { shard_id, ..key }, message);
         }
         for (gateway, answers) in self.by_gateway {
-            context.send_message(gateway, ControlMessage::Answers { key, asking_shard: None, answers });
+            context.send_message(
+                gateway,
+                ControlMessage::Answers {
+                    key,
+                    asking_shard: None,
+                    answers,
+                },
+            );
         }
     }
 }
@@ -65,6 +87,7 @@ impl EarlyVotes {
     }
 
     pub(super) fn remove_votes_before(&mut self, oldest_stamp: Timestamp) {
-        self.0.retain(|_, votes| votes.iter().any(|(_, stamp)| *stamp >= oldest_stamp));
+        self.0
+            .retain(|_, votes| votes.iter().any(|(_, stamp)| *stamp >= oldest_stamp));
     }
 }

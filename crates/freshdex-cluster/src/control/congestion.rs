@@ -29,16 +29,24 @@ pub(crate) struct Congestion {
 }
 
 impl Congestion {
-    pub(super) const NONE: Self = Self { chunk_limit: MAX_CHUNK_LIMIT, write_pressure: 0.0 };
+    pub(super) const NONE: Self = Self {
+        chunk_limit: MAX_CHUNK_LIMIT,
+        write_pressure: 0.0,
+    };
 
     pub(super) fn record_delay(&mut self, queueing_delay: Duration, has_stream_backlog: bool) {
-        let write_target_delay = if has_stream_backlog { CATCH_UP_TARGET_DELAY } else { WRITE_TARGET_DELAY };
+        let write_target_delay = if has_stream_backlog {
+            CATCH_UP_TARGET_DELAY
+        } else {
+            WRITE_TARGET_DELAY
+        };
         let (chunk_limit, headroom_factor) = match queueing_delay {
             delay if delay > write_target_delay => (self.chunk_limit / 2, 0.9),
             delay if delay > TRANSFER_TARGET_DELAY => (self.chunk_limit / 2, 1.03),
             _ => (self.chunk_limit + 1, 1.1),
         };
         self.chunk_limit = chunk_limit.clamp(1, MAX_CHUNK_LIMIT);
-        self.write_pressure = (1.0 - (1.0 - self.write_pressure) * headroom_factor).clamp(0.0, MAX_PRESSURE);
+        self.write_pressure =
+            (1.0 - (1.0 - self.write_pressure) * headroom_factor).clamp(0.0, MAX_PRESSURE);
     }
 }

@@ -85,7 +85,10 @@ impl Context {
     }
 
     pub(crate) fn get_publication(&self, index_id: IndexId) -> IndexPublication {
-        self.publications.get(&index_id).copied().unwrap_or_default()
+        self.publications
+            .get(&index_id)
+            .copied()
+            .unwrap_or_default()
     }
 
     /// Returns the least mean time between two reports or publications, which bounds the coordinator's message rate.
@@ -100,7 +103,9 @@ impl Context {
         if to == self.node_id {
             self.local_messages.push_back(message);
         } else {
-            self.shared.network.send_message(to, Message(Body::Control(message)));
+            self.shared
+                .network
+                .send_message(to, Message(Body::Control(message)));
         }
     }
 
@@ -111,7 +116,13 @@ impl Context {
             self.send_directly(to, ControlMessage::Ping(self.now));
         }
         if to != coordinator && self.node_id != coordinator && self.paths.is_broken(self.now, to) {
-            self.send_directly(coordinator, ControlMessage::Relay { to, message: Box::new(message) });
+            self.send_directly(
+                coordinator,
+                ControlMessage::Relay {
+                    to,
+                    message: Box::new(message),
+                },
+            );
         } else {
             self.send_directly(to, message);
         }
@@ -130,14 +141,20 @@ impl Context {
     pub(super) fn update_congestion(&mut self, has_stream_backlog: impl FnOnce() -> bool) {
         if self.get_elapsed(self.last_congestion_time) >= CONGESTION_INTERVAL {
             self.last_congestion_time = self.now;
-            self.congestion.record_delay(self.paths.take_median_delay(), has_stream_backlog());
-            self.shared.transfer_throttle.set_chunk_limit(self.congestion.chunk_limit);
+            self.congestion
+                .record_delay(self.paths.take_median_delay(), has_stream_backlog());
+            self.shared
+                .transfer_throttle
+                .set_chunk_limit(self.congestion.chunk_limit);
         }
     }
 
     pub(super) fn set_state(&mut self, state: Arc<ClusterState>) {
-        self.paths.retain_peers(|node_id| state.members.contains_key(node_id));
-        self.shared.network.set_members(&state.members.values().collect::<Vec<_>>());
+        self.paths
+            .retain_peers(|node_id| state.members.contains_key(node_id));
+        self.shared
+            .network
+            .set_members(&state.members.values().collect::<Vec<_>>());
         self.shared.state.store(state.clone());
         self.state = state;
     }

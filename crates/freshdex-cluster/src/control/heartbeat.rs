@@ -34,13 +34,19 @@ pub(super) struct Heartbeat {
 }
 
 impl Heartbeat {
-    pub(super) fn receive_publication(&mut self, context: &mut Context, publication: Arc<Publication>) {
+    pub(super) fn receive_publication(
+        &mut self,
+        context: &mut Context,
+        publication: Arc<Publication>,
+    ) {
         if context.get_elapsed(self.last_publication_time) > COORDINATOR_SILENCE_LIMIT {
             context.schedule_report(Duration::ZERO);
         }
         self.last_publication_time = context.now;
         context.observe_clock(publication.clock_micros);
-        context.publications.retain(|index_id, _| publication.indexes.contains_key(index_id));
+        context
+            .publications
+            .retain(|index_id, _| publication.indexes.contains_key(index_id));
         for (&index_id, &received) in &publication.indexes {
             // A new coordinator starts from zero, but what its predecessor published stays true.
             let known = context.publications.entry(index_id).or_default();
@@ -53,7 +59,9 @@ impl Heartbeat {
     }
 
     pub(super) fn poll_heartbeat(&mut self, context: &mut Context, replicas: &mut ReplicaSet) {
-        let report_time = context.report_time.max(self.report_pacer.get_earliest_time());
+        let report_time = context
+            .report_time
+            .max(self.report_pacer.get_earliest_time());
         if context.state.revision == 0 || !context.is_due(report_time) {
             return;
         }
@@ -65,7 +73,8 @@ impl Heartbeat {
             self.check_store(context, replicas.get_store_wait_start());
         }
         self.report_count += 1;
-        self.report_pacer.record_message(context.now, context.get_progress_interval());
+        self.report_pacer
+            .record_message(context.now, context.get_progress_interval());
         context.report_time = context.now + HEARTBEAT_INTERVAL;
         let report = Report {
             member: context.shared.member.clone(),
@@ -73,7 +82,8 @@ impl Heartbeat {
             state_revision: context.state.revision,
             clock_micros: context.read_clock(),
             condition: NodeCondition {
-                hears_coordinator: context.get_elapsed(self.last_publication_time) <= COORDINATOR_SILENCE_LIMIT,
+                hears_coordinator: context.get_elapsed(self.last_publication_time)
+                    <= COORDINATOR_SILENCE_LIMIT,
                 is_store_unreachable: self.is_store_unreachable,
                 is_draining: self.is_draining,
                 free_cache_bytes: self.free_cache_bytes,
@@ -92,18 +102,25 @@ impl Heartbeat {
         if context.get_elapsed(store.get_last_answer_time()) < STORE_SILENCE_LIMIT {
             self.store_probe = None;
         } else if self.store_probe.is_none()
-            && wait_start.is_some_and(|start_time| context.get_elapsed(start_time) >= STORE_SILENCE_LIMIT)
+            && wait_start
+                .is_some_and(|start_time| context.get_elapsed(start_time) >= STORE_SILENCE_LIMIT)
         {
             let store = store.clone();
             let probe = async move { drop(store.get_object(LEASE_PATH, 0).await) };
-            self.store_probe = Some((context.now, context.shared.runtime.spawn(Executor::Control, probe)));
+            self.store_probe = Some((
+                context.now,
+                context.shared.runtime.spawn(Executor::Control, probe),
+            ));
         }
         let is_unreachable = self
             .store_probe
             .as_ref()
             .is_some_and(|(start_time, _)| context.get_elapsed(*start_time) >= STORE_SILENCE_LIMIT);
         if !std::mem::replace(&mut self.is_store_unreachable, is_unreachable) && is_unreachable {
-            tracing::warn!("the object store has not answered for {:?}", STORE_SILENCE_LIMIT * 2);
+            tracing::warn!(
+                "the object store has not answered for {:?}",
+                STORE_SILENCE_LIMIT * 2
+            );
         }
     }
 }

@@ -36,10 +36,20 @@ const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 const MAX_EVENTS_PER_POLL: usize = 256;
 
 pub(crate) enum Event {
-    Message { from: NodeId, message: ControlMessage },
+    Message {
+        from: NodeId,
+        message: ControlMessage,
+    },
     Writes,
-    Administration { request: Administration, reply: oneshot::Sender<Result<Reply>> },
-    Replica { key: ShardKey, generation: u64, event: ReplicaEvent },
+    Administration {
+        request: Administration,
+        reply: oneshot::Sender<Result<Reply>>,
+    },
+    Replica {
+        key: ShardKey,
+        generation: u64,
+        event: ReplicaEvent,
+    },
     Lease(LeaseEvent),
     Drain(oneshot::Sender<()>),
 }
@@ -98,18 +108,24 @@ impl ControlLoop {
         let gap = now.saturating_sub(self.context.now);
         self.context.now = now;
         if gap > PAUSE_THRESHOLD {
-            tracing::warn!(?gap, "the process was paused; refusing the writes that it held");
+            tracing::warn!(
+                ?gap,
+                "the process was paused; refusing the writes that it held"
+            );
             self.gateway.refuse_held_requests(now);
             self.candidate.restart_failure_detection(now);
         }
     }
 
     fn poll_components(&mut self) {
-        self.context.update_congestion(|| self.replicas.has_stream_backlog());
+        self.context
+            .update_congestion(|| self.replicas.has_stream_backlog());
         self.gateway.poll_gateway(&mut self.context);
         self.replicas.poll_replicas(&mut self.context);
-        self.heartbeat.poll_heartbeat(&mut self.context, &mut self.replicas);
-        self.candidate.poll_candidate(&mut self.context, self.heartbeat.is_draining);
+        self.heartbeat
+            .poll_heartbeat(&mut self.context, &mut self.replicas);
+        self.candidate
+            .poll_candidate(&mut self.context, self.heartbeat.is_draining);
         if !self.drain_waiters.is_empty() && self.is_drained() {
             self.drain_waiters.clear();
         }
@@ -117,8 +133,13 @@ impl ControlLoop {
 
     fn is_drained(&self) -> bool {
         let Context { state, node_id, .. } = &self.context;
-        let has_replica = state.list_placements().any(|(_, placement)| placement.has_replica(*node_id));
-        let has_successor = state.members.keys().any(|member| member != node_id && !state.draining.contains(member));
+        let has_replica = state
+            .list_placements()
+            .any(|(_, placement)| placement.has_replica(*node_id));
+        let has_successor = state
+            .members
+            .keys()
+            .any(|member| member != node_id && !state.draining.contains(member));
         !has_successor || (!has_replica && state.coordinator != *node_id)
     }
 
@@ -130,9 +151,15 @@ impl ControlLoop {
             Event::Writes => {}
             Event::Administration { request, reply } => match self.candidate.get_coordinator() {
                 Some(coordinator) => coordinator.administer_cluster(context, request, reply),
-                None => drop(reply.send(Err(Error::unavailable("the node is no longer the coordinator")))),
+                None => drop(reply.send(Err(Error::unavailable(
+                    "the node is no longer the coordinator",
+                )))),
             },
-            Event::Replica { key, generation, event } => self.replicas.handle_event(context, key, generation, event),
+            Event::Replica {
+                key,
+                generation,
+                event,
+            } => self.replicas.handle_event(context, key, generation, event),
             Event::Lease(event) => {
                 if let Some(state) = self.candidate.handle_event(context, event) {
                     self.adopt_state(state);
@@ -155,16 +182,23 @@ impl ControlLoop {
                 }
             }
             ControlMessage::Publication(publication) if publication.term == context.state.term => {
-                self.candidate.observe_publication(context.now, publication.lease_renewal);
+                self.candidate
+                    .observe_publication(context.now, publication.lease_renewal);
                 self.heartbeat.receive_publication(context, publication);
                 self.gateway.notify_progress();
             }
             ControlMessage::Publication(_) => {}
             ControlMessage::State(state) => self.adopt_state(state),
-            ControlMessage::Answers { key, asking_shard: None, answers } => {
+            ControlMessage::Answers {
+                key,
+                asking_shard: None,
+                answers,
+            } => {
                 self.gateway.receive_answers(context, key, answers);
             }
-            ControlMessage::Ping(send_time) => context.send_directly(from, ControlMessage::Pong(send_time)),
+            ControlMessage::Ping(send_time) => {
+                context.send_directly(from, ControlMessage::Pong(send_time))
+            }
             ControlMessage::Pong(send_time) => context.receive_pong(from, send_time),
             ControlMessage::Relay { to, message } => context.send_directly(to, *message),
             message => self.replicas.handle_message(context, message),

@@ -54,12 +54,19 @@ impl PeerPaths {
     }
 
     pub(super) fn is_broken(&self, now: Time, to: NodeId) -> bool {
-        self.paths.get(&to).and_then(|path| path.unanswered_since).is_some_and(|since| now > since + PATH_TIMEOUT)
+        self.paths
+            .get(&to)
+            .and_then(|path| path.unanswered_since)
+            .is_some_and(|since| now > since + PATH_TIMEOUT)
     }
 
     pub(super) fn record_pong(&mut self, from: NodeId, round_trip: Duration) {
-        let Some(path) = self.paths.get_mut(&from) else { return };
-        let base_round_trip = path.base_round_trip.map_or(round_trip, |base| round_trip.min(base + BASE_DRIFT));
+        let Some(path) = self.paths.get_mut(&from) else {
+            return;
+        };
+        let base_round_trip = path
+            .base_round_trip
+            .map_or(round_trip, |base| round_trip.min(base + BASE_DRIFT));
         let delay = round_trip - base_round_trip;
         (path.unanswered_since, path.base_round_trip) = (None, Some(base_round_trip));
         path.smoothed_delay = (path.smoothed_delay * 7 + delay.min(MAX_SMOOTHED_SAMPLE)) / 8;
@@ -70,15 +77,25 @@ impl PeerPaths {
     pub(super) fn take_median_delay(&mut self) -> Duration {
         let mut delays = std::mem::take(&mut self.recent_delays);
         delays.sort_unstable();
-        delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+        delays
+            .get(delays.len().saturating_sub(1) / 2)
+            .copied()
+            .unwrap_or_default()
     }
 
     /// Returns the peer that answers far more slowly than the others, if there is one.
     pub(super) fn find_slow_peer(&self, now: Time) -> Option<NodeId> {
-        let current_paths = self.paths.iter().filter(|(_, path)| now < path.last_ping_time + DELAY_VALIDITY);
-        let mut delays: Vec<_> = current_paths.map(|(node_id, path)| (path.smoothed_delay, *node_id)).collect();
+        let current_paths = self
+            .paths
+            .iter()
+            .filter(|(_, path)| now < path.last_ping_time + DELAY_VALIDITY);
+        let mut delays: Vec<_> = current_paths
+            .map(|(node_id, path)| (path.smoothed_delay, *node_id))
+            .collect();
         delays.sort_unstable();
-        let [.., (second_delay, _), (delay, node_id)] = delays[..] else { return None };
+        let [.., (second_delay, _), (delay, node_id)] = delays[..] else {
+            return None;
+        };
         (delay > MIN_SLOW_PEER_DELAY.max(second_delay * SLOW_PEER_FACTOR)).then_some(node_id)
     }
 
@@ -98,7 +115,10 @@ mod tests {
             now += PING_INTERVAL;
             for (node_id, delay_ms) in (0..).map(NodeId).zip(delays_ms) {
                 assert!(paths.start_ping(now, node_id));
-                paths.record_pong(node_id, Duration::from_millis(base_ms + delay_ms * u64::from(round > 0)));
+                paths.record_pong(
+                    node_id,
+                    Duration::from_millis(base_ms + delay_ms * u64::from(round > 0)),
+                );
             }
         }
         (paths, now)
@@ -107,19 +127,31 @@ mod tests {
     #[test]
     fn distance_is_not_queueing_delay() {
         let (mut paths, now) = measure_paths(150, &[0, 0, 0]);
-        assert_eq!((paths.find_slow_peer(now), paths.take_median_delay()), (None, Duration::ZERO));
+        assert_eq!(
+            (paths.find_slow_peer(now), paths.take_median_delay()),
+            (None, Duration::ZERO)
+        );
     }
 
     #[test]
     fn delay_on_one_path_is_attributed_to_its_peer_while_it_is_measured() {
         let (mut paths, now) = measure_paths(1, &[0, 300, 0]);
-        assert_eq!((paths.find_slow_peer(now), paths.take_median_delay()), (Some(NodeId(1)), Duration::ZERO));
+        assert_eq!(
+            (paths.find_slow_peer(now), paths.take_median_delay()),
+            (Some(NodeId(1)), Duration::ZERO)
+        );
         assert_eq!(paths.find_slow_peer(now + DELAY_VALIDITY), None);
     }
 
     #[test]
     fn delay_on_all_paths_is_attributed_to_this_node() {
         let (mut paths, now) = measure_paths(1, &[200, 300, 200]);
-        assert_eq!((paths.find_slow_peer(now), paths.take_median_delay().as_millis()), (None, 199));
+        assert_eq!(
+            (
+                paths.find_slow_peer(now),
+                paths.take_median_delay().as_millis()
+            ),
+            (None, 199)
+        );
     }
 }

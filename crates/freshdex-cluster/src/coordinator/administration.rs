@@ -39,7 +39,8 @@ impl Coordinator {
     ) {
         let reply = match request {
             Administration::GetStatus => {
-                let json = serde_json::to_string(&self.get_status()).expect("a status has only string keys");
+                let json = serde_json::to_string(&self.get_status())
+                    .expect("a status has only string keys");
                 return drop(sender.send(Ok(Reply::Status(json))));
             }
             Administration::CreateIndex { definition, token } => {
@@ -57,7 +58,11 @@ impl Coordinator {
         };
         self.state.revision += 1;
         self.last_planning_time = Time::ZERO;
-        self.deferred_replies.push(DeferredReply { revision: self.state.revision, reply, sender });
+        self.deferred_replies.push(DeferredReply {
+            revision: self.state.revision,
+            reply,
+            sender,
+        });
         context.schedule_report(Duration::ZERO);
     }
 
@@ -66,7 +71,10 @@ impl Coordinator {
             return;
         }
         let adopted_revision = self.membership.get_adopted_revision();
-        for deferred in self.deferred_replies.extract_if(.., |deferred| deferred.revision <= adopted_revision) {
+        for deferred in self
+            .deferred_replies
+            .extract_if(.., |deferred| deferred.revision <= adopted_revision)
+        {
             drop(deferred.sender.send(deferred.reply));
         }
     }
@@ -74,33 +82,70 @@ impl Coordinator {
     fn create_index(&mut self, definition: &IndexDefinition, creation_token: u64) -> Result<Index> {
         let name = &definition.name;
         match self.state.find_index(name) {
-            Some(existing) if existing.creation_token == creation_token => return Ok(existing.index.clone()),
-            Some(_) => return Err(Error::new(ErrorKind::IndexAlreadyExists, format!("index [{name}] already exists"))),
+            Some(existing) if existing.creation_token == creation_token => {
+                return Ok(existing.index.clone());
+            }
+            Some(_) => {
+                return Err(Error::new(
+                    ErrorKind::IndexAlreadyExists,
+                    format!("index [{name}] already exists"),
+                ));
+            }
             None if self.state.indexes.len() >= MAX_INDEX_COUNT => {
-                return Err(Error::invalid_request(format!("the cluster has its limit of {MAX_INDEX_COUNT} indexes")));
+                return Err(Error::invalid_request(format!(
+                    "the cluster has its limit of {MAX_INDEX_COUNT} indexes"
+                )));
             }
             None => {}
         }
         let default_shard_count = self.state.members.len().max(MIN_DEFAULT_SHARD_COUNT) as u32;
         let shard_count = definition.shard_count.unwrap_or(default_shard_count);
-        let definition = Arc::new(IndexDefinition { shard_count: Some(shard_count), ..definition.clone() });
-        let index = Index { id: self.state.next_index_id, definition };
+        let definition = Arc::new(IndexDefinition {
+            shard_count: Some(shard_count),
+            ..definition.clone()
+        });
+        let index = Index {
+            id: self.state.next_index_id,
+            definition,
+        };
         let shards = vec![Placement::default(); shard_count as usize];
         self.state.next_index_id += 1;
-        self.progress.insert(index.id, IndexProgress::new(shards.len()));
-        self.state.indexes.insert(index.id, IndexState { index: index.clone(), creation_token, shards });
+        self.progress
+            .insert(index.id, IndexProgress::new(shards.len()));
+        self.state.indexes.insert(
+            index.id,
+            IndexState {
+                index: index.clone(),
+                creation_token,
+                shards,
+            },
+        );
         Ok(index)
     }
 
     fn get_status(&self) -> ClusterStatus {
         let mut shards = Vec::new();
         for index in self.state.indexes.values() {
-            shards.extend(index.list_placements().map(|(key, placement)| self.get_shard_status(index, key, placement)));
+            shards.extend(
+                index
+                    .list_placements()
+                    .map(|(key, placement)| self.get_shard_status(index, key, placement)),
+            );
         }
-        let mut nodes: Vec<_> = self.durable.state.members.values().map(|member| member.name.clone()).collect();
+        let mut nodes: Vec<_> = self
+            .durable
+            .state
+            .members
+            .values()
+            .map(|member| member.name.clone())
+            .collect();
         nodes.sort();
         ClusterStatus {
-            health: shards.iter().map(|shard| shard.health).min().unwrap_or(Health::Green),
+            health: shards
+                .iter()
+                .map(|shard| shard.health)
+                .min()
+                .unwrap_or(Health::Green),
             coordinator: self.get_member_name(self.state.coordinator),
             term: self.state.term,
             nodes,
@@ -110,25 +155,43 @@ impl Coordinator {
     }
 
     fn get_member_name(&self, node_id: NodeId) -> String {
-        self.state.members.get(&node_id).map(|member| member.name.clone()).unwrap_or_default()
+        self.state
+            .members
+            .get(&node_id)
+            .map(|member| member.name.clone())
+            .unwrap_or_default()
     }
 
-    fn get_shard_status(&self, index: &IndexState, key: ShardKey, placement: &Placement) -> ShardStatus {
+    fn get_shard_status(
+        &self,
+        index: &IndexState,
+        key: ShardKey,
+        placement: &Placement,
+    ) -> ShardStatus {
         let progress = &self.progress[&key.index_id];
         let condition = Self::get_shard_condition(progress, key, placement);
         let is_serving = |node_id: &NodeId| condition.serving_replicas.contains(node_id);
         let (standbys, recovering_standbys): (Vec<_>, Vec<_>) =
             placement.standbys.iter().copied().partition(is_serving);
-        let desired_count = get_desired_replica_count(index, self.state.members.len() - self.state.draining.len());
-        let is_readable = self.find_read_timestamp(key.index_id).is_some() && !condition.serving_replicas.is_empty();
+        let desired_count =
+            get_desired_replica_count(index, self.state.members.len() - self.state.draining.len());
+        let is_readable = self.find_read_timestamp(key.index_id).is_some()
+            && !condition.serving_replicas.is_empty();
         let health = if !condition.is_owner_active || !is_readable {
             Health::Red
-        } else if condition.serving_replicas.len() < desired_count.max(placement.list_replicas().count()) {
+        } else if condition.serving_replicas.len()
+            < desired_count.max(placement.list_replicas().count())
+        {
             Health::Yellow
         } else {
             Health::Green
         };
-        let list_names = |node_ids: Vec<NodeId>| node_ids.into_iter().map(|id| self.get_member_name(id)).collect();
+        let list_names = |node_ids: Vec<NodeId>| {
+            node_ids
+                .into_iter()
+                .map(|id| self.get_member_name(id))
+                .collect()
+        };
         ShardStatus {
             index: index.index.definition.name.clone(),
             shard: key.shard_id,
@@ -138,7 +201,9 @@ impl Coordinator {
             standbys: list_names(standbys),
             recovering_standbys: list_names(recovering_standbys),
             read_timestamp: progress.publication.read_timestamp,
-            tiers: progress.shards[key.shard_id as usize].tiers.unwrap_or_default(),
+            tiers: progress.shards[key.shard_id as usize]
+                .tiers
+                .unwrap_or_default(),
         }
     }
 }
@@ -154,19 +219,39 @@ pub(super) struct IndexCollector {
 impl IndexCollector {
     pub(super) fn poll_collector(&mut self, context: &Context, durable_state: &Arc<ClusterState>) {
         let deleted_index_count = durable_state.next_index_id - durable_state.indexes.len() as u64;
-        let is_due = deleted_index_count > 0 && context.get_elapsed(self.last_start_time) >= COLLECTION_INTERVAL;
+        let is_due = deleted_index_count > 0
+            && context.get_elapsed(self.last_start_time) >= COLLECTION_INTERVAL;
         if !is_due && deleted_index_count == self.deleted_index_count {
             return;
         }
         (self.deleted_index_count, self.last_start_time) = (deleted_index_count, context.now);
         let (store, state) = (context.shared.transfer_store.clone(), durable_state.clone());
-        self.task = Some(context.shared.runtime.spawn(Executor::Transfer, async move {
-            let is_deleted = |id: &IndexId| *id < state.next_index_id && !state.indexes.contains_key(id);
-            let directories = store.list_directories(INDEXES_DIRECTORY).await;
-            for index_id in directories.iter().filter_map(|name| name.parse().ok()).filter(is_deleted) {
-                let objects = store.list_objects(&format!("{INDEXES_DIRECTORY}/{index_id}")).await;
-                store.delete_objects(&objects.into_iter().map(|(path, _)| path).collect::<Vec<_>>()).await;
-            }
-        }));
+        self.task = Some(
+            context
+                .shared
+                .runtime
+                .spawn(Executor::Transfer, async move {
+                    let is_deleted =
+                        |id: &IndexId| *id < state.next_index_id && !state.indexes.contains_key(id);
+                    let directories = store.list_directories(INDEXES_DIRECTORY).await;
+                    for index_id in directories
+                        .iter()
+                        .filter_map(|name| name.parse().ok())
+                        .filter(is_deleted)
+                    {
+                        let objects = store
+                            .list_objects(&format!("{INDEXES_DIRECTORY}/{index_id}"))
+                            .await;
+                        store
+                            .delete_objects(
+                                &objects
+                                    .into_iter()
+                                    .map(|(path, _)| path)
+                                    .collect::<Vec<_>>(),
+                            )
+                            .await;
+                    }
+                }),
+        );
     }
 }

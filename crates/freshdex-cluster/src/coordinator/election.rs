@@ -47,7 +47,10 @@ pub(crate) struct LeaseRecord {
 }
 
 impl Record for LeaseRecord {
-    const FORMAT: Format = Format { magic: *b"FDXC", version: 1 };
+    const FORMAT: Format = Format {
+        magic: *b"FDXC",
+        version: 1,
+    };
 }
 
 pub(crate) enum LeaseEvent {
@@ -95,8 +98,13 @@ impl Candidate {
     }
 
     pub(crate) fn observe_state(&mut self, context: &mut Context, previous: &ClusterState) {
-        self.losses.observe_change(context.now, previous, &context.state);
-        if self.coordinator.as_ref().is_some_and(|coordinator| coordinator.get_term() < context.state.term) {
+        self.losses
+            .observe_change(context.now, previous, &context.state);
+        if self
+            .coordinator
+            .as_ref()
+            .is_some_and(|coordinator| coordinator.get_term() < context.state.term)
+        {
             self.request = None;
             self.step_down(context);
         }
@@ -118,7 +126,11 @@ impl Candidate {
     }
 
     /// Returns the state that the event has shown to be durable.
-    pub(crate) fn handle_event(&mut self, context: &mut Context, event: LeaseEvent) -> Option<Arc<ClusterState>> {
+    pub(crate) fn handle_event(
+        &mut self,
+        context: &mut Context,
+        event: LeaseEvent,
+    ) -> Option<Arc<ClusterState>> {
         self.request = None;
         let record = match event {
             LeaseEvent::Found(found) => {
@@ -143,21 +155,37 @@ impl Candidate {
         Some(record.state)
     }
 
-    fn accept_written_record(&mut self, context: &mut Context, send_time: Time, record: &LeaseRecord) {
+    fn accept_written_record(
+        &mut self,
+        context: &mut Context,
+        send_time: Time,
+        record: &LeaseRecord,
+    ) {
         if record.is_released {
             self.candidacy_time = context.now + RESIGNATION_DELAY;
             return;
         }
         if self.coordinator.is_none() && record.state.term >= context.state.term {
-            let previous = self.stored.as_ref().and_then(Option::as_ref).map(|stored| &stored.value);
+            let previous = self
+                .stored
+                .as_ref()
+                .and_then(Option::as_ref)
+                .map(|stored| &stored.value);
             let mut last_heard_times = std::mem::take(&mut self.last_heard_times);
             if let Some(previous) = previous.filter(|_| self.last_publication_time > Time::ZERO) {
-                last_heard_times.entry(previous.state.coordinator).or_insert(self.last_publication_time);
+                last_heard_times
+                    .entry(previous.state.coordinator)
+                    .or_insert(self.last_publication_time);
             }
             tracing::info!(term = record.state.term, "elected coordinator");
             context.shared.metrics.add_count(Counter::Elections, 1);
-            self.coordinator =
-                Some(Coordinator::new(context, record, previous, &last_heard_times, self.losses.clone()));
+            self.coordinator = Some(Coordinator::new(
+                context,
+                record,
+                previous,
+                &last_heard_times,
+                self.losses.clone(),
+            ));
         }
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.extend_lease(context, send_time, record);
@@ -171,9 +199,14 @@ impl Candidate {
         if self.request.is_some() {
             return;
         }
-        let Some(coordinator) = &mut self.coordinator else { return self.poll_election(context, is_draining) };
+        let Some(coordinator) = &mut self.coordinator else {
+            return self.poll_election(context, is_draining);
+        };
         if coordinator.should_resign(context) {
-            let (state, last_heard_times) = (coordinator.get_state(), coordinator.membership.list_last_heard_times());
+            let (state, last_heard_times) = (
+                coordinator.get_state(),
+                coordinator.membership.list_last_heard_times(),
+            );
             self.step_down(context);
             self.last_heard_times = last_heard_times;
             self.write_record(context, state, true);
@@ -188,14 +221,17 @@ impl Candidate {
         let vacant_state = match &self.stored {
             Some(None) if context.state.revision == 0 => Some(ClusterState::default()),
             Some(Some(Versioned { value, .. })) if value.renewal == self.newest_renewal => {
-                (value.is_released || context.is_due(expiry_time)).then(|| ClusterState::clone(&value.state))
+                (value.is_released || context.is_due(expiry_time))
+                    .then(|| ClusterState::clone(&value.state))
             }
             _ => None,
         };
         // A draining coordinator is about to release the lease, and every moment of vacancy delays searches.
         let is_suspected = context.get_elapsed(self.newest_renewal_time) >= SUSPICION_DELAY
             || context.state.draining.contains(&context.state.coordinator);
-        if let Some(mut state) = vacant_state.filter(|_| !is_draining && context.now >= self.candidacy_time) {
+        if let Some(mut state) =
+            vacant_state.filter(|_| !is_draining && context.now >= self.candidacy_time)
+        {
             state.revision += 1;
             state.term += 1;
             state.coordinator = context.node_id;
@@ -205,27 +241,41 @@ impl Candidate {
         } else if is_suspected && context.now >= self.next_read_time {
             let shared = context.shared.clone();
             self.request = Some(context.shared.runtime.spawn(Executor::Control, async move {
-                shared.send_event(Event::Lease(LeaseEvent::Found(shared.control_store.get_record(LEASE_PATH).await)));
+                shared.send_event(Event::Lease(LeaseEvent::Found(
+                    shared.control_store.get_record(LEASE_PATH).await,
+                )));
             }));
         }
     }
 
     fn write_record(&mut self, context: &mut Context, state: Arc<ClusterState>, is_released: bool) {
         let previous = self.stored.clone().flatten();
-        let (renewal, previous_limit_micros) =
-            previous.as_ref().map_or((0, 0), |stored| (stored.value.renewal, stored.value.clock_limit_micros));
+        let (renewal, previous_limit_micros) = previous.as_ref().map_or((0, 0), |stored| {
+            (stored.value.renewal, stored.value.clock_limit_micros)
+        });
         if self.coordinator.is_none() && !is_released {
             context.observe_clock(previous_limit_micros);
         }
-        let clock_limit_micros = previous_limit_micros.max(context.read_clock() + LEASE_DURATION.as_micros() as u64);
-        let value = LeaseRecord { renewal: renewal + 1, clock_limit_micros, is_released, state };
+        let clock_limit_micros =
+            previous_limit_micros.max(context.read_clock() + LEASE_DURATION.as_micros() as u64);
+        let value = LeaseRecord {
+            renewal: renewal + 1,
+            clock_limit_micros,
+            is_released,
+            state,
+        };
         let (shared, send_time) = (context.shared.clone(), context.now);
         self.request = Some(context.shared.runtime.spawn(Executor::Control, async move {
             let expected = previous.as_ref().map(|stored| &stored.version);
-            let event = match shared.control_store.put_record_if(LEASE_PATH, &value, expected).await {
-                Ok(PutOutcome::Written(version)) => {
-                    LeaseEvent::Written { send_time, record: Versioned { value, version } }
-                }
+            let event = match shared
+                .control_store
+                .put_record_if(LEASE_PATH, &value, expected)
+                .await
+            {
+                Ok(PutOutcome::Written(version)) => LeaseEvent::Written {
+                    send_time,
+                    record: Versioned { value, version },
+                },
                 Ok(PutOutcome::Conflict(current)) => LeaseEvent::Found(Ok(current)),
                 Err(error) => LeaseEvent::Found(Err(error)),
             };

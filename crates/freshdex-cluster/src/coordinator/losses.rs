@@ -29,11 +29,17 @@ impl Losses {
     /// Records that `member` was removed or began to drain. `state` still places its replicas.
     pub(super) fn record_loss(&mut self, now: Time, state: &ClusterState, member: &Member) {
         self.0.retain(|_, loss| now < loss.time + RETENTION);
-        let loss =
-            self.0.entry(member.name.clone()).or_insert(Loss { node_id: member.id, time: now, shards: Vec::new() });
+        let loss = self.0.entry(member.name.clone()).or_insert(Loss {
+            node_id: member.id,
+            time: now,
+            shards: Vec::new(),
+        });
         loss.time = now;
         loss.shards.extend(
-            state.list_placements().filter(|(_, placement)| placement.has_replica(member.id)).map(|(key, _)| key),
+            state
+                .list_placements()
+                .filter(|(_, placement)| placement.has_replica(member.id))
+                .map(|(key, _)| key),
         );
     }
 
@@ -42,17 +48,35 @@ impl Losses {
     }
 
     /// Records the departures and returns between two states.
-    pub(super) fn observe_change(&mut self, now: Time, previous: &ClusterState, next: &ClusterState) {
-        let is_staying = |state: &ClusterState, id| state.members.contains_key(&id) && !state.draining.contains(&id);
-        for member in previous.members.values().filter(|member| !is_staying(next, member.id)) {
+    pub(super) fn observe_change(
+        &mut self,
+        now: Time,
+        previous: &ClusterState,
+        next: &ClusterState,
+    ) {
+        let is_staying = |state: &ClusterState, id| {
+            state.members.contains_key(&id) && !state.draining.contains(&id)
+        };
+        for member in previous
+            .members
+            .values()
+            .filter(|member| !is_staying(next, member.id))
+        {
             self.record_loss(now, previous, member);
         }
-        for member in next.members.values().filter(|member| is_staying(next, member.id)) {
+        for member in next
+            .members
+            .values()
+            .filter(|member| is_staying(next, member.id))
+        {
             self.take_loss(&member.name);
         }
     }
 
     pub(super) fn count_recent(&self, now: Time, period: Duration) -> usize {
-        self.0.values().filter(|loss| now < loss.time + period).count()
+        self.0
+            .values()
+            .filter(|loss| now < loss.time + period)
+            .count()
     }
 }

@@ -25,7 +25,9 @@ use self::placement::{PlacementInput, ShardCondition};
 use self::progress::IndexProgress;
 use self::straggler::StragglerDetector;
 use crate::control::{Context, HEARTBEAT_INTERVAL, Pacer};
-use crate::message::{ControlMessage, OwnerReport, Publication, ReplicaState, Report, Routing, ViewTimestamps};
+use crate::message::{
+    ControlMessage, OwnerReport, Publication, ReplicaState, Report, Routing, ViewTimestamps,
+};
 use crate::metrics::Counter;
 use crate::read::view::{LeasedView, View};
 use crate::state::{ClusterState, NodeId, Placement, ShardKey};
@@ -76,18 +78,37 @@ impl Coordinator {
         Self {
             durable: record.clone(),
             lease_start_time: Time::ZERO,
-            term_start: Timestamp::end_of_micros(previous.map_or(0, |previous| previous.clock_limit_micros)),
-            resignation_allowed_time: context.now + if was_released { MIN_TENURE } else { Duration::ZERO },
+            term_start: Timestamp::end_of_micros(
+                previous.map_or(0, |previous| previous.clock_limit_micros),
+            ),
+            resignation_allowed_time: context.now
+                + if was_released {
+                    MIN_TENURE
+                } else {
+                    Duration::ZERO
+                },
             membership: Membership::new(context.now, &state, last_heard_times, losses),
             straggler_detector: StragglerDetector::new(context, previous),
-            progress: state.indexes.iter().map(|(id, index)| (*id, IndexProgress::new(index.shards.len()))).collect(),
-            routing: Arc::new(Routing { revision: (state.term, 0), replicas: BTreeMap::new() }),
+            progress: state
+                .indexes
+                .iter()
+                .map(|(id, index)| (*id, IndexProgress::new(index.shards.len())))
+                .collect(),
+            routing: Arc::new(Routing {
+                revision: (state.term, 0),
+                replicas: BTreeMap::new(),
+            }),
             has_new_reports: true,
             can_advance_read_timestamp: false,
             update_pacer: Pacer::default(),
             last_update_time: Time::ZERO,
             last_planning_time: Time::ZERO,
-            publication: Arc::new(Publication { term: 0, lease_renewal: 0, clock_micros: 0, indexes: BTreeMap::new() }),
+            publication: Arc::new(Publication {
+                term: 0,
+                lease_renewal: 0,
+                clock_micros: 0,
+                indexes: BTreeMap::new(),
+            }),
             last_publication_time: Time::ZERO,
             deferred_replies: Vec::new(),
             index_collector: IndexCollector::default(),
@@ -100,7 +121,11 @@ impl Coordinator {
     }
 
     fn get_state(&self) -> Arc<ClusterState> {
-        if self.has_unwritten_state() { Arc::new(self.state.clone()) } else { self.durable.state.clone() }
+        if self.has_unwritten_state() {
+            Arc::new(self.state.clone())
+        } else {
+            self.durable.state.clone()
+        }
     }
 
     fn has_unwritten_state(&self) -> bool {
@@ -116,7 +141,9 @@ impl Coordinator {
         // Shards move first: a new coordinator serves no read timestamp while a shard is between owners.
         let is_drained = state.draining.contains(&context.node_id)
             && state.members.len() > state.draining.len()
-            && !state.list_placements().any(|(_, placement)| placement.has_replica(context.node_id));
+            && !state
+                .list_placements()
+                .any(|(_, placement)| placement.has_replica(context.node_id));
         // A straggler does not wait for that, because its takeovers and all searches are slow until it resigns.
         let is_impaired = self.membership.is_isolated(context.now)
             || self.straggler_detector.get_straggler() == Some(context.node_id);
@@ -125,18 +152,24 @@ impl Coordinator {
 
     fn extend_lease(&mut self, context: &mut Context, send_time: Time, record: &LeaseRecord) {
         if record.state.revision > context.state.revision {
-            context.shared.network.set_members(&record.state.members.values().collect::<Vec<_>>());
+            context
+                .shared
+                .network
+                .set_members(&record.state.members.values().collect::<Vec<_>>());
             for &node_id in record.state.members.keys() {
                 context.send_directly(node_id, ControlMessage::State(record.state.clone()));
             }
         }
-        (self.durable, self.lease_start_time, self.has_new_reports) = (record.clone(), send_time, true);
+        (self.durable, self.lease_start_time, self.has_new_reports) =
+            (record.clone(), send_time, true);
     }
 
     pub(crate) fn receive_report(&mut self, context: &mut Context, report: Report) {
         let from = report.member.id;
         context.observe_clock(report.clock_micros);
-        let is_accepted = self.membership.accept_report(context.now, &mut self.state, &report);
+        let is_accepted = self
+            .membership
+            .accept_report(context.now, &mut self.state, &report);
         if report.state_revision < self.durable.state.revision && !report.has_only_progress {
             context.send_directly(from, ControlMessage::State(self.durable.state.clone()));
         }
@@ -150,16 +183,30 @@ impl Coordinator {
         self.has_new_reports = true;
         for replica in &report.replicas {
             let ShardKey { index_id, shard_id } = replica.key;
-            let Some((index, progress)) = self.state.indexes.get_mut(&index_id).zip(self.progress.get_mut(&index_id))
+            let Some((index, progress)) = self
+                .state
+                .indexes
+                .get_mut(&index_id)
+                .zip(self.progress.get_mut(&index_id))
             else {
                 continue;
             };
             self.can_advance_read_timestamp |= progress.can_advance_read_timestamp(from, replica);
             // A standby relays its owner's watermark, which can be ahead of the standby's own clock.
-            context.observe_clock(replica.applied.map_or(0, |watermark| watermark.timestamp.to_micros()));
+            context.observe_clock(
+                replica
+                    .applied
+                    .map_or(0, |watermark| watermark.timestamp.to_micros()),
+            );
             let placement = &mut index.shards[shard_id as usize];
-            progress.shards[shard_id as usize].receive_report(context.now, placement, from, replica);
-            if matches!(replica.owner, Some(OwnerReport::Stopped { epoch }) if epoch == placement.epoch) {
+            progress.shards[shard_id as usize].receive_report(
+                context.now,
+                placement,
+                from,
+                replica,
+            );
+            if matches!(replica.owner, Some(OwnerReport::Stopped { epoch }) if epoch == placement.epoch)
+            {
                 placement.assign_owner(from, context.read_clock());
                 self.state.revision += 1;
             }
@@ -167,19 +214,31 @@ impl Coordinator {
     }
 
     fn poll_coordinator(&mut self, context: &mut Context) {
-        if context.get_elapsed(self.last_planning_time) >= PLANNING_INTERVAL && self.membership.is_informed(context.now)
+        if context.get_elapsed(self.last_planning_time) >= PLANNING_INTERVAL
+            && self.membership.is_informed(context.now)
         {
             self.last_planning_time = context.now;
             self.plan_placement(context);
-            self.index_collector.poll_collector(context, &self.durable.state);
+            self.index_collector
+                .poll_collector(context, &self.durable.state);
             self.has_new_reports = true;
         }
         let interval = context.get_progress_interval();
         let is_deferred = !self.can_advance_read_timestamp && !interval.is_zero();
-        let update_time = self.last_update_time + if is_deferred { DEFERRED_UPDATE_INTERVAL } else { Duration::ZERO };
-        if self.has_new_reports && context.is_due(update_time.max(self.update_pacer.get_earliest_time())) {
-            (self.has_new_reports, self.can_advance_read_timestamp, self.last_update_time) =
-                (false, false, context.now);
+        let update_time = self.last_update_time
+            + if is_deferred {
+                DEFERRED_UPDATE_INTERVAL
+            } else {
+                Duration::ZERO
+            };
+        if self.has_new_reports
+            && context.is_due(update_time.max(self.update_pacer.get_earliest_time()))
+        {
+            (
+                self.has_new_reports,
+                self.can_advance_read_timestamp,
+                self.last_update_time,
+            ) = (false, false, context.now);
             self.update_pacer.record_message(context.now, interval);
             self.update_view(context);
             self.send_publication(context);
@@ -187,20 +246,28 @@ impl Coordinator {
         }
     }
 
-    fn get_shard_condition(progress: &IndexProgress, key: ShardKey, placement: &Placement) -> ShardCondition {
+    fn get_shard_condition(
+        progress: &IndexProgress,
+        key: ShardKey,
+        placement: &Placement,
+    ) -> ShardCondition {
         let shard = &progress.shards[key.shard_id as usize];
         ShardCondition {
             is_owner_active: shard.is_owner_active(placement),
             has_been_active: placement.epoch > 1 || shard.is_owner_active(placement),
             size_bytes: shard.tiers.map(|tiers| tiers.run_bytes + tiers.base_bytes),
-            serving_replicas: shard.list_serving_replicas(progress.publication.read_timestamp).collect(),
+            serving_replicas: shard
+                .list_serving_replicas(progress.publication.read_timestamp)
+                .collect(),
             // An owner that has not reported to this coordinator yet is not replaced for that.
             open_replicas: (placement.list_replicas())
                 .filter(|replica| {
                     shard
                         .states
                         .get(replica)
-                        .map_or(placement.owner == Some(*replica), |state| *state == ReplicaState::Open)
+                        .map_or(placement.owner == Some(*replica), |state| {
+                            *state == ReplicaState::Open
+                        })
                 })
                 .collect(),
             failed_replicas: placement
@@ -211,20 +278,35 @@ impl Coordinator {
     }
 
     fn update_straggler(&mut self, context: &Context) {
-        self.straggler_detector.retain_member(|node_id| self.state.members.contains_key(node_id));
-        let (previous, mut slow_members) =
-            (self.straggler_detector.get_straggler(), self.membership.list_slow_members());
+        self.straggler_detector
+            .retain_member(|node_id| self.state.members.contains_key(node_id));
+        let (previous, mut slow_members) = (
+            self.straggler_detector.get_straggler(),
+            self.membership.list_slow_members(),
+        );
         // A standby can be behind because of its owner or a download, so only a straggler counts as slow for that.
         for (key, placement) in self.state.list_placements() {
             let shard = &self.progress[&key.index_id].shards[key.shard_id as usize];
             let active_owner = placement.owner.filter(|_| shard.is_owner_active(placement));
-            slow_members.extend(active_owner.into_iter().chain(previous).filter(|node_id| shard.is_behind(*node_id)));
+            slow_members.extend(
+                active_owner
+                    .into_iter()
+                    .chain(previous)
+                    .filter(|node_id| shard.is_behind(*node_id)),
+            );
         }
-        self.straggler_detector.record_observation(context.now, &slow_members);
-        let straggler = self.straggler_detector.get_straggler().filter(|_| previous.is_none());
+        self.straggler_detector
+            .record_observation(context.now, &slow_members);
+        let straggler = self
+            .straggler_detector
+            .get_straggler()
+            .filter(|_| previous.is_none());
         if let Some(member) = straggler.and_then(|node_id| self.state.members.get(&node_id)) {
             context.shared.metrics.add_count(Counter::Stragglers, 1);
-            tracing::warn!(node = member.name, "node is far slower than the others; moving its roles to other nodes");
+            tracing::warn!(
+                node = member.name,
+                "node is far slower than the others; moving its roles to other nodes"
+            );
         }
     }
 
@@ -234,16 +316,23 @@ impl Coordinator {
         membership.remove_silent_members(now, &mut self.state);
         let members = || self.state.members.keys().copied();
         let input = PlacementInput {
-            recent_loss_count: membership.count_recent_losses(now, context.shared.config.standby_replacement_delay),
+            recent_loss_count: membership
+                .count_recent_losses(now, context.shared.config.standby_replacement_delay),
             usable_nodes: members()
-                .filter(|node_id| membership.is_usable(now, *node_id) && !self.state.draining.contains(node_id))
+                .filter(|node_id| {
+                    membership.is_usable(now, *node_id) && !self.state.draining.contains(node_id)
+                })
                 .collect(),
             has_silent_member: members().any(|node_id| !membership.is_reporting(now, node_id)),
-            nodes_without_store: members().filter(|node_id| membership.is_store_unreachable(*node_id)).collect(),
+            nodes_without_store: members()
+                .filter(|node_id| membership.is_store_unreachable(*node_id))
+                .collect(),
             straggler: self.straggler_detector.get_straggler(),
             clock_micros: context.read_clock(),
             get_free_cache_bytes: &|node_id| membership.get_free_cache_bytes(node_id),
-            get_condition: &|key, placement| Self::get_shard_condition(&self.progress[&key.index_id], key, placement),
+            get_condition: &|key, placement| {
+                Self::get_shard_condition(&self.progress[&key.index_id], key, placement)
+            },
         };
         placement::update_placement(&mut self.state, &input);
     }
@@ -254,48 +343,92 @@ impl Coordinator {
         let straggler = self.straggler_detector.get_current_straggler(context.now);
         let mut is_routing_current = self.routing.replicas.len() == self.progress.len();
         for (index_id, progress) in &mut self.progress {
-            progress.update_publication(context.now, &self.state.indexes[index_id].shards, straggler, limit);
+            progress.update_publication(
+                context.now,
+                &self.state.indexes[index_id].shards,
+                straggler,
+                limit,
+            );
             let read_timestamp = progress.publication.read_timestamp;
             is_routing_current &= self.routing.replicas.get(index_id).is_some_and(|routes| {
                 let mut shards = progress.shards.iter().zip(routes);
-                shards.all(|(shard, route)| shard.list_serving_replicas(read_timestamp).eq(route.iter().copied()))
+                shards.all(|(shard, route)| {
+                    shard
+                        .list_serving_replicas(read_timestamp)
+                        .eq(route.iter().copied())
+                })
             });
         }
         if !is_routing_current {
             let list_routes = |progress: &IndexProgress| {
                 let read_timestamp = progress.publication.read_timestamp;
-                progress.shards.iter().map(|shard| shard.list_serving_replicas(read_timestamp).collect()).collect()
+                progress
+                    .shards
+                    .iter()
+                    .map(|shard| shard.list_serving_replicas(read_timestamp).collect())
+                    .collect()
             };
             self.routing = Arc::new(Routing {
                 revision: (self.state.term, self.routing.revision.1 + 1),
-                replicas: self.progress.iter().map(|(index_id, progress)| (*index_id, list_routes(progress))).collect(),
+                replicas: self
+                    .progress
+                    .iter()
+                    .map(|(index_id, progress)| (*index_id, list_routes(progress)))
+                    .collect(),
             });
         }
         // An index whose deletion is not durable yet is unavailable, not missing.
-        let read_timestamps =
-            self.durable.state.indexes.keys().map(|id| (*id, self.find_read_timestamp(*id))).collect();
-        let timestamps = Arc::new(ViewTimestamps { state_revision: self.durable.state.revision, read_timestamps });
-        let view = View { timestamps, routing: self.routing.clone() };
+        let read_timestamps = self
+            .durable
+            .state
+            .indexes
+            .keys()
+            .map(|id| (*id, self.find_read_timestamp(*id)))
+            .collect();
+        let timestamps = Arc::new(ViewTimestamps {
+            state_revision: self.durable.state.revision,
+            read_timestamps,
+        });
+        let view = View {
+            timestamps,
+            routing: self.routing.clone(),
+        };
         let expiry_time = self.lease_start_time + LEASE_DURATION;
         *context.shared.leased_view.write() = Some(LeasedView { expiry_time, view });
     }
 
     fn find_read_timestamp(&self, index_id: IndexId) -> Option<Timestamp> {
-        Some(self.progress.get(&index_id)?.publication.read_timestamp).filter(|timestamp| *timestamp >= self.term_start)
+        Some(self.progress.get(&index_id)?.publication.read_timestamp)
+            .filter(|timestamp| *timestamp >= self.term_start)
     }
 
     fn send_publication(&mut self, context: &mut Context) {
-        let indexes = self.progress.iter().map(|(index_id, progress)| (*index_id, progress.publication)).collect();
-        let is_unchanged =
-            indexes == self.publication.indexes && self.durable.renewal == self.publication.lease_renewal;
-        if is_unchanged && context.get_elapsed(self.last_publication_time) < HEARTBEAT_INTERVAL - PLANNING_INTERVAL {
+        let indexes = self
+            .progress
+            .iter()
+            .map(|(index_id, progress)| (*index_id, progress.publication))
+            .collect();
+        let is_unchanged = indexes == self.publication.indexes
+            && self.durable.renewal == self.publication.lease_renewal;
+        if is_unchanged
+            && context.get_elapsed(self.last_publication_time)
+                < HEARTBEAT_INTERVAL - PLANNING_INTERVAL
+        {
             return;
         }
         let (term, lease_renewal) = (self.state.term, self.durable.renewal);
-        self.publication = Arc::new(Publication { term, lease_renewal, clock_micros: context.read_clock(), indexes });
+        self.publication = Arc::new(Publication {
+            term,
+            lease_renewal,
+            clock_micros: context.read_clock(),
+            indexes,
+        });
         self.last_publication_time = context.now;
         for &node_id in self.state.members.keys() {
-            context.send_directly(node_id, ControlMessage::Publication(self.publication.clone()));
+            context.send_directly(
+                node_id,
+                ControlMessage::Publication(self.publication.clone()),
+            );
         }
     }
 }

@@ -49,7 +49,13 @@ struct ReplicaProgress {
 }
 
 impl ShardProgress {
-    pub(super) fn receive_report(&mut self, now: Time, placement: &Placement, from: NodeId, report: &ReplicaReport) {
+    pub(super) fn receive_report(
+        &mut self,
+        now: Time,
+        placement: &Placement,
+        from: NodeId,
+        report: &ReplicaReport,
+    ) {
         if !placement.has_replica(from) {
             return;
         }
@@ -58,12 +64,18 @@ impl ShardProgress {
             None => drop(self.replicas.remove(&from)),
             Some(watermark) if watermark.epoch == placement.epoch => {
                 let replica = self.replicas.entry(from).or_default();
-                (replica.applied_through, replica.pressure) = (watermark.timestamp, report.pressure);
+                (replica.applied_through, replica.pressure) =
+                    (watermark.timestamp, report.pressure);
                 replica.report_time = now;
             }
             Some(_) => {}
         }
-        if let Some(OwnerReport::Active { epoch, settled_through, highest_stamp, tiers }) = report.owner
+        if let Some(OwnerReport::Active {
+            epoch,
+            settled_through,
+            highest_stamp,
+            tiers,
+        }) = report.owner
             && epoch == placement.epoch
         {
             self.active_epoch = epoch;
@@ -78,24 +90,41 @@ impl ShardProgress {
     }
 
     /// Returns the replicas that can answer queries at `read_timestamp` and keep up with it.
-    pub(super) fn list_serving_replicas(&self, read_timestamp: Timestamp) -> impl Iterator<Item = NodeId> {
+    pub(super) fn list_serving_replicas(
+        &self,
+        read_timestamp: Timestamp,
+    ) -> impl Iterator<Item = NodeId> {
         let replicas = self.list_in_sync_replicas();
-        replicas.filter(move |(_, replica)| replica.applied_through >= read_timestamp).map(|(node_id, _)| *node_id)
+        replicas
+            .filter(move |(_, replica)| replica.applied_through >= read_timestamp)
+            .map(|(node_id, _)| *node_id)
     }
 
     /// Returns whether a node's replica applies batches more slowly than another one.
     pub(super) fn is_behind(&self, node_id: NodeId) -> bool {
-        self.replicas.get(&node_id).is_some_and(|replica| !replica.is_in_sync)
+        self.replicas
+            .get(&node_id)
+            .is_some_and(|replica| !replica.is_in_sync)
     }
 
     /// Returns the lowest watermark of the replicas that are in sync.
-    fn update_replicas(&mut self, now: Time, placement: &Placement, straggler: Option<NodeId>) -> Option<Timestamp> {
-        self.replicas.retain(|node_id, _| placement.has_replica(*node_id));
-        self.states.retain(|node_id, _| placement.has_replica(*node_id));
+    fn update_replicas(
+        &mut self,
+        now: Time,
+        placement: &Placement,
+        straggler: Option<NodeId>,
+    ) -> Option<Timestamp> {
+        self.replicas
+            .retain(|node_id, _| placement.has_replica(*node_id));
+        self.states
+            .retain(|node_id, _| placement.has_replica(*node_id));
         // Lag counts only while the best replica reports. An owner often fails slightly ahead of its standby, and
         // dropping the standby then would leave queries no replica until the takeover.
-        let (best, best_report_time) =
-            self.replicas.values().map(|replica| (replica.applied_through, replica.report_time)).max()?;
+        let (best, best_report_time) = self
+            .replicas
+            .values()
+            .map(|replica| (replica.applied_through, replica.report_time))
+            .max()?;
         for replica in self.replicas.values_mut() {
             let (target, since) = *replica.target.get_or_insert((best, now));
             let lag = now.saturating_sub(since);
@@ -108,28 +137,42 @@ impl ShardProgress {
                 replica.is_in_sync = false;
             }
         }
-        let has_alternative =
-            self.replicas.iter().any(|(node_id, other)| other.is_in_sync && Some(*node_id) != straggler);
-        self.excluded_standby = straggler.filter(|_| has_alternative && straggler != placement.owner);
-        self.list_in_sync_replicas().map(|(_, replica)| replica.applied_through).min()
+        let has_alternative = self
+            .replicas
+            .iter()
+            .any(|(node_id, other)| other.is_in_sync && Some(*node_id) != straggler);
+        self.excluded_standby =
+            straggler.filter(|_| has_alternative && straggler != placement.owner);
+        self.list_in_sync_replicas()
+            .map(|(_, replica)| replica.applied_through)
+            .min()
     }
 
     fn list_in_sync_replicas(&self) -> impl Iterator<Item = (&NodeId, &ReplicaProgress)> {
-        self.replicas.iter().filter(|(node_id, replica)| replica.is_in_sync && Some(**node_id) != self.excluded_standby)
+        self.replicas.iter().filter(|(node_id, replica)| {
+            replica.is_in_sync && Some(**node_id) != self.excluded_standby
+        })
     }
 }
 
 impl IndexProgress {
     pub(super) fn new(shard_count: usize) -> Self {
-        Self { shards: (0..shard_count).map(|_| ShardProgress::default()).collect(), ..Self::default() }
+        Self {
+            shards: (0..shard_count).map(|_| ShardProgress::default()).collect(),
+            ..Self::default()
+        }
     }
 
     /// Returns whether `report` moves a replica past the read timestamp, which may have been waiting for it.
     pub(super) fn can_advance_read_timestamp(&self, from: NodeId, report: &ReplicaReport) -> bool {
-        let replica = self.shards[report.key.shard_id as usize].replicas.get(&from);
+        let replica = self.shards[report.key.shard_id as usize]
+            .replicas
+            .get(&from);
         let read_timestamp = self.publication.read_timestamp;
         replica.is_none_or(|replica| replica.applied_through <= read_timestamp)
-            && report.applied.is_some_and(|watermark| watermark.timestamp > read_timestamp)
+            && report
+                .applied
+                .is_some_and(|watermark| watermark.timestamp > read_timestamp)
     }
 
     /// Recomputes the publication. The read timestamp never decreases and never exceeds `limit`.
@@ -140,15 +183,24 @@ impl IndexProgress {
         straggler: Option<NodeId>,
         limit: Timestamp,
     ) {
-        let mut next =
-            IndexPublication { read_timestamp: limit, settled_through: limit, is_writable: true, ..Default::default() };
+        let mut next = IndexPublication {
+            read_timestamp: limit,
+            settled_through: limit,
+            is_writable: true,
+            ..Default::default()
+        };
         for (shard, placement) in self.shards.iter_mut().zip(placements) {
-            next.read_timestamp =
-                next.read_timestamp.min(shard.update_replicas(now, placement, straggler).unwrap_or_default());
+            next.read_timestamp = next.read_timestamp.min(
+                shard
+                    .update_replicas(now, placement, straggler)
+                    .unwrap_or_default(),
+            );
             next.settled_through = next.settled_through.min(shard.settled_through);
             next.highest_stamp = next.highest_stamp.max(shard.highest_stamp);
-            next.pressure =
-                shard.list_in_sync_replicas().map(|(_, replica)| replica.pressure).fold(next.pressure, f32::max);
+            next.pressure = shard
+                .list_in_sync_replicas()
+                .map(|(_, replica)| replica.pressure)
+                .fold(next.pressure, f32::max);
             next.is_writable &= shard.is_owner_active(placement);
         }
         next.read_timestamp = next.read_timestamp.max(self.publication.read_timestamp);

@@ -34,11 +34,16 @@ impl StragglerDetector {
     /// A coordinator that finds itself to be the straggler gives its shards away and releases the lease. Its successor
     /// continues that probation.
     pub(super) fn new(context: &Context, previous: Option<&LeaseRecord>) -> Self {
-        let state = previous.filter(|record| record.is_released).map(|record| &record.state).filter(|state| {
-            state.coordinator != context.node_id
-                && !state.draining.contains(&state.coordinator)
-                && state.list_placements().all(|(_, placement)| placement.owner != Some(state.coordinator))
-        });
+        let state = previous
+            .filter(|record| record.is_released)
+            .map(|record| &record.state)
+            .filter(|state| {
+                state.coordinator != context.node_id
+                    && !state.draining.contains(&state.coordinator)
+                    && state
+                        .list_placements()
+                        .all(|(_, placement)| placement.owner != Some(state.coordinator))
+            });
         let (first_slow_time, last_slow_time) = (context.now, context.now);
         Self(state.map(|state| Suspect {
             node_id: state.coordinator,
@@ -50,13 +55,29 @@ impl StragglerDetector {
 
     pub(super) fn record_observation(&mut self, now: Time, slow_members: &BTreeSet<NodeId>) {
         self.0.take_if(|suspect| {
-            now > suspect.last_slow_time + if suspect.is_confirmed { PROBATION_PERIOD } else { MAX_EVIDENCE_GAP }
+            now > suspect.last_slow_time
+                + if suspect.is_confirmed {
+                    PROBATION_PERIOD
+                } else {
+                    MAX_EVIDENCE_GAP
+                }
         });
-        let only_slow_member = slow_members.first().copied().filter(|_| slow_members.len() == 1);
-        let slow_straggler = self.get_straggler().filter(|node_id| slow_members.contains(node_id));
-        let Some(node_id) = slow_straggler.or(only_slow_member) else { return };
-        let suspect =
-            self.0.get_or_insert(Suspect { node_id, first_slow_time: now, last_slow_time: now, is_confirmed: false });
+        let only_slow_member = slow_members
+            .first()
+            .copied()
+            .filter(|_| slow_members.len() == 1);
+        let slow_straggler = self
+            .get_straggler()
+            .filter(|node_id| slow_members.contains(node_id));
+        let Some(node_id) = slow_straggler.or(only_slow_member) else {
+            return;
+        };
+        let suspect = self.0.get_or_insert(Suspect {
+            node_id,
+            first_slow_time: now,
+            last_slow_time: now,
+            is_confirmed: false,
+        });
         if suspect.node_id == node_id {
             suspect.last_slow_time = now;
             suspect.is_confirmed |= now >= suspect.first_slow_time + DETECTION_PERIOD;
@@ -70,12 +91,18 @@ impl StragglerDetector {
 
     /// Returns the straggler unless it has recovered and is only on probation.
     pub(super) fn get_current_straggler(&self, now: Time) -> Option<NodeId> {
-        let is_current = self.0.as_ref().is_some_and(|suspect| now <= suspect.last_slow_time + MAX_EVIDENCE_GAP);
+        let is_current = self
+            .0
+            .as_ref()
+            .is_some_and(|suspect| now <= suspect.last_slow_time + MAX_EVIDENCE_GAP);
         self.get_straggler().filter(|_| is_current)
     }
 
     pub(super) fn get_straggler(&self) -> Option<NodeId> {
-        self.0.as_ref().filter(|suspect| suspect.is_confirmed).map(|suspect| suspect.node_id)
+        self.0
+            .as_ref()
+            .filter(|suspect| suspect.is_confirmed)
+            .map(|suspect| suspect.node_id)
     }
 }
 
@@ -89,7 +116,8 @@ mod tests {
         for &(slow_members, seconds) in observations {
             for _ in 0..seconds * 10 {
                 now += Duration::from_millis(100);
-                detector.record_observation(now, &slow_members.iter().copied().map(NodeId).collect());
+                detector
+                    .record_observation(now, &slow_members.iter().copied().map(NodeId).collect());
             }
         }
         detector.get_straggler().map(|node_id| node_id.0)

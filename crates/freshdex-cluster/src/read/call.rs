@@ -63,13 +63,16 @@ impl Drop for CallGuard<'_> {
 
 impl Shared {
     fn send_call_message(&self, to: NodeId, lane: Lane, message: CallMessage) {
-        self.network.send_message(to, Message(Body::Call(message, lane)));
+        self.network
+            .send_message(to, Message(Body::Call(message, lane)));
     }
 
     /// Returns whether queries should avoid `node_id`, which lasts until it answers one of the probes sent from here.
     pub(crate) fn is_suspected(&self, node_id: NodeId) -> bool {
         let mut suspects = self.calls.suspects.lock();
-        let Some(suspicion) = suspects.get_mut(&node_id) else { return false };
+        let Some(suspicion) = suspects.get_mut(&node_id) else {
+            return false;
+        };
         if self.runtime.get_elapsed(suspicion.last_probe_time) >= PROBE_INTERVAL {
             suspicion.last_probe_time = self.runtime.get_time();
             drop(suspects);
@@ -88,25 +91,54 @@ impl Shared {
         if to == self.member.id {
             return self.handle_request(request).await;
         }
-        let (call_id, lane) = (self.calls.call_count.fetch_add(1, Relaxed) + 1, request.get_lane());
+        let (call_id, lane) = (
+            self.calls.call_count.fetch_add(1, Relaxed) + 1,
+            request.get_lane(),
+        );
         let (reply, receiver) = oneshot::channel();
-        self.calls.outgoing.lock().insert(call_id, OutgoingCall { reply, unanswered_probe_count: 0 });
+        self.calls.outgoing.lock().insert(
+            call_id,
+            OutgoingCall {
+                reply,
+                unanswered_probe_count: 0,
+            },
+        );
         let (_guard, mut receiver) = (CallGuard(&self.calls, call_id), pin!(receiver));
         self.send_call_message(to, lane, CallMessage::Request { call_id, request });
-        let probe_limit = if alternative == Alternative::Replica { 1 } else { MAX_UNANSWERED_PROBES };
+        let probe_limit = if alternative == Alternative::Replica {
+            1
+        } else {
+            MAX_UNANSWERED_PROBES
+        };
         loop {
-            if let Some(reply) = self.runtime.run_with_timeout(PROBE_INTERVAL, &mut receiver).await {
-                return reply.unwrap_or_else(|_| Err(Error::unavailable("a message between nodes was lost")));
+            if let Some(reply) = self
+                .runtime
+                .run_with_timeout(PROBE_INTERVAL, &mut receiver)
+                .await
+            {
+                return reply.unwrap_or_else(|_| {
+                    Err(Error::unavailable("a message between nodes was lost"))
+                });
             }
-            let has_given_up = self.calls.outgoing.lock().get_mut(&call_id).is_some_and(|call| {
-                call.unanswered_probe_count += 1;
-                call.unanswered_probe_count > probe_limit
-            });
+            let has_given_up = self
+                .calls
+                .outgoing
+                .lock()
+                .get_mut(&call_id)
+                .is_some_and(|call| {
+                    call.unanswered_probe_count += 1;
+                    call.unanswered_probe_count > probe_limit
+                });
             let state = self.state.load();
             let is_replaced = alternative == Alternative::Successor && state.coordinator != to;
             if has_given_up || is_replaced || !state.members.contains_key(&to) {
                 let mut suspects = self.calls.suspects.lock();
-                suspects.insert(to, Suspicion { last_probe_time: Time::ZERO });
+                suspects.insert(
+                    to,
+                    Suspicion {
+                        last_probe_time: Time::ZERO,
+                    },
+                );
                 suspects.retain(|node_id, _| state.members.contains_key(node_id));
                 let name = state.members.get(&to).map_or("", |member| &member.name);
                 return Err(Error::unavailable(format!("node [{name}] does not answer")));
@@ -115,9 +147,16 @@ impl Shared {
         }
     }
 
-    pub(crate) fn receive_call_message(self: &Arc<Self>, from: NodeId, lane: Lane, message: CallMessage) {
+    pub(crate) fn receive_call_message(
+        self: &Arc<Self>,
+        from: NodeId,
+        lane: Lane,
+        message: CallMessage,
+    ) {
         match message {
-            CallMessage::Request { call_id, request } => self.start_incoming_call(from, call_id, request),
+            CallMessage::Request { call_id, request } => {
+                self.start_incoming_call(from, call_id, request)
+            }
             CallMessage::Reply { call_id, reply } => {
                 let call = self.calls.outgoing.lock().remove(&call_id);
                 if let Some(call) = call {
@@ -126,9 +165,19 @@ impl Shared {
             }
             CallMessage::Probe { call_id } => {
                 let is_running = self.calls.incoming.lock().contains(&(from, call_id));
-                self.send_call_message(from, lane, CallMessage::ProbeReply { call_id, is_running });
+                self.send_call_message(
+                    from,
+                    lane,
+                    CallMessage::ProbeReply {
+                        call_id,
+                        is_running,
+                    },
+                );
             }
-            CallMessage::ProbeReply { call_id, is_running } => {
+            CallMessage::ProbeReply {
+                call_id,
+                is_running,
+            } => {
                 self.calls.suspects.lock().remove(&from);
                 let mut outgoing = self.calls.outgoing.lock();
                 if !is_running {
@@ -154,14 +203,19 @@ impl Shared {
     async fn handle_request(self: &Arc<Self>, request: Request) -> Result<Reply> {
         match request {
             Request::View { known_routing } => {
-                let view =
-                    self.load_leased_view().ok_or_else(|| Error::unavailable("no coordinator holds the lease"))?;
+                let view = self
+                    .load_leased_view()
+                    .ok_or_else(|| Error::unavailable("no coordinator holds the lease"))?;
                 Ok(Reply::View {
                     timestamps: view.timestamps,
                     routing: Some(view.routing).filter(|routing| routing.revision != known_routing),
                 })
             }
-            Request::Read { index_id, timestamp, read } => self.execute_read(index_id, timestamp, read).await,
+            Request::Read {
+                index_id,
+                timestamp,
+                read,
+            } => self.execute_read(index_id, timestamp, read).await,
             Request::Export(request) => self.handle_export_request(request).await,
             Request::Maintenance { key, merge_through } => {
                 let table = self.find_table(key)?;
@@ -173,14 +227,23 @@ impl Shared {
                     merged_through: manifest.get_merged_timestamp(),
                 })
             }
-            Request::Tiers(key) => Ok(Reply::Tiers(self.find_table(key)?.shard.get_statistics(Timestamp::ZERO).tiers)),
-            Request::Prefetch { key, files } => {
-                self.find_table(key)?.prefetch_files(self, files).await.map(|()| Reply::Done)
-            }
+            Request::Tiers(key) => Ok(Reply::Tiers(
+                self.find_table(key)?
+                    .shard
+                    .get_statistics(Timestamp::ZERO)
+                    .tiers,
+            )),
+            Request::Prefetch { key, files } => self
+                .find_table(key)?
+                .prefetch_files(self, files)
+                .await
+                .map(|()| Reply::Done),
             Request::Administration(request) => {
                 let (reply, receiver) = oneshot::channel();
                 self.send_event(Event::Administration { request, reply });
-                receiver.await.unwrap_or_else(|_| Err(Error::unavailable("the coordinator changed")))
+                receiver
+                    .await
+                    .unwrap_or_else(|_| Err(Error::unavailable("the coordinator changed")))
             }
         }
     }
@@ -188,5 +251,8 @@ impl Shared {
 
 /// Reports a reply that does not belong to its request, which only a different release can send.
 pub(crate) fn create_reply_error(reply: &Reply) -> Error {
-    Error::internal(format!("unexpected reply {:?} from another node", std::mem::discriminant(reply)))
+    Error::internal(format!(
+        "unexpected reply {:?} from another node",
+        std::mem::discriminant(reply)
+    ))
 }

@@ -12,8 +12,8 @@ use freshdex_core::search::{Document, Hit, SearchRequest, SearchResponse, Source
 use freshdex_core::service::IndexId;
 use freshdex_core::{Error, ErrorKind, Result, RowId, ShardId, Timestamp};
 use freshdex_query::{
-    Budget, MergedResult, QueryClass, ShardResult, classify_request, fetch_documents, get_documents, merge_results,
-    search_shard, select_best_hits,
+    Budget, MergedResult, QueryClass, ShardResult, classify_request, fetch_documents,
+    get_documents, merge_results, search_shard, select_best_hits,
 };
 use freshdex_runtime::{Pool, get_thread_cpu_time};
 use freshdex_shard::Snapshot;
@@ -62,9 +62,20 @@ impl Shared {
             ShardRead::Rank { shard_ids, .. } => shard_ids.clone(),
             ShardRead::Search { shard_count, .. } => (0..*shard_count).collect(),
         };
-        let get_snapshot = |shard_id| self.find_table(ShardKey { index_id, shard_id })?.get_snapshot(timestamp);
-        let snapshots = shard_ids.into_iter().map(get_snapshot).collect::<Result<_>>()?;
-        let pinned = PinnedRead { shared: self.clone(), read, snapshots, finished_results: Mutex::default() };
+        let get_snapshot = |shard_id| {
+            self.find_table(ShardKey { index_id, shard_id })?
+                .get_snapshot(timestamp)
+        };
+        let snapshots = shard_ids
+            .into_iter()
+            .map(get_snapshot)
+            .collect::<Result<_>>()?;
+        let pinned = PinnedRead {
+            shared: self.clone(),
+            read,
+            snapshots,
+            finished_results: Mutex::default(),
+        };
         if pinned.count_rows() <= MAX_INLINE_ROWS
             && !pinned.has_aggregations()
             && let Some(reply) = pinned.run_read(INLINE_TIME_SLICE, &|| false)
@@ -72,7 +83,9 @@ impl Shared {
             return reply;
         }
         let _permit = self.query_permits.try_acquire().map_err(|_| {
-            Error::overloaded(format!("the node has its limit of {MAX_PENDING_QUERIES} pending expensive queries"))
+            Error::overloaded(format!(
+                "the node has its limit of {MAX_PENDING_QUERIES} pending expensive queries"
+            ))
         })?;
         let (pinned, query_timeout) = (Arc::new(pinned), self.config.query_timeout);
         let deadline = self.runtime.get_time() + query_timeout;
@@ -81,15 +94,24 @@ impl Shared {
             let job_read = pinned.clone();
             let job = move || {
                 // Once the caller is cancelled, the job holds the only reference.
-                let is_abandoned =
-                    || job_read.shared.runtime.get_time() >= deadline || Arc::strong_count(&job_read) == 1;
-                if is_abandoned() { None } else { job_read.run_read(time_slice, &is_abandoned) }
+                let is_abandoned = || {
+                    job_read.shared.runtime.get_time() >= deadline
+                        || Arc::strong_count(&job_read) == 1
+                };
+                if is_abandoned() {
+                    None
+                } else {
+                    job_read.run_read(time_slice, &is_abandoned)
+                }
             };
             if let Some(reply) = self.runtime.run_job(pool, job).await {
                 return reply;
             }
         }
-        Err(Error::new(ErrorKind::DeadlineExceeded, format!("the query exceeded its deadline of {query_timeout:?}")))
+        Err(Error::new(
+            ErrorKind::DeadlineExceeded,
+            format!("the query exceeded its deadline of {query_timeout:?}"),
+        ))
     }
 }
 
@@ -112,7 +134,11 @@ impl PinnedRead {
 
     /// Returns `None` if the read used `time_slice` of CPU time or was abandoned. Time spent preempted does not count,
     /// or a busy machine would demote cheap queries.
-    fn run_read(&self, time_slice: Duration, is_abandoned: &dyn Fn() -> bool) -> Option<Result<Reply>> {
+    fn run_read(
+        &self,
+        time_slice: Duration,
+        is_abandoned: &dyn Fn() -> bool,
+    ) -> Option<Result<Reply>> {
         let runtime = &self.shared.runtime;
         let (start_time, start_cpu_time) = (runtime.get_time(), get_thread_cpu_time());
         // The CPU clock needs a system call, so it is consulted only once the slice can be over.
@@ -123,44 +149,68 @@ impl PinnedRead {
         };
         let is_last_attempt = time_slice == self.shared.config.query_timeout;
         let budget = Budget::new(is_exceeded);
-        let reply = self.read_snapshots(&if is_last_attempt { budget } else { budget.with_time_slice(time_slice) });
+        let reply = self.read_snapshots(&if is_last_attempt {
+            budget
+        } else {
+            budget.with_time_slice(time_slice)
+        });
         let counter = match &self.read {
             ShardRead::Get { .. } => Counter::QueryCpuNanosecondsGet,
             ShardRead::Fetch { .. } => Counter::QueryCpuNanosecondsFetch,
-            ShardRead::Rank { request, .. } | ShardRead::Search { request, .. } => match classify_request(request) {
-                QueryClass::Filter => Counter::QueryCpuNanosecondsFilter,
-                QueryClass::Keyword => Counter::QueryCpuNanosecondsKeyword,
-                QueryClass::Vector => Counter::QueryCpuNanosecondsVector,
-                QueryClass::ExactVector => Counter::QueryCpuNanosecondsExactVector,
-            },
+            ShardRead::Rank { request, .. } | ShardRead::Search { request, .. } => {
+                match classify_request(request) {
+                    QueryClass::Filter => Counter::QueryCpuNanosecondsFilter,
+                    QueryClass::Keyword => Counter::QueryCpuNanosecondsKeyword,
+                    QueryClass::Vector => Counter::QueryCpuNanosecondsVector,
+                    QueryClass::ExactVector => Counter::QueryCpuNanosecondsExactVector,
+                }
+            }
         };
-        self.shared.metrics.add_count(counter, (get_thread_cpu_time() - start_cpu_time).as_nanos() as u64);
-        Some(reply).filter(|reply| !matches!(reply, Err(error) if error.kind == ErrorKind::DeadlineExceeded))
+        self.shared.metrics.add_count(
+            counter,
+            (get_thread_cpu_time() - start_cpu_time).as_nanos() as u64,
+        );
+        Some(reply).filter(
+            |reply| !matches!(reply, Err(error) if error.kind == ErrorKind::DeadlineExceeded),
+        )
     }
 
     fn read_snapshots(&self, budget: &Budget<'_>) -> Result<Reply> {
         let snapshots = self.snapshots.iter();
-        let rank_shards = |shard_ids: &mut dyn Iterator<Item = ShardId>, request: &SearchRequest| -> Result<_> {
-            let mut results = self.finished_results.lock();
-            for (shard_id, snapshot) in shard_ids.zip(&self.snapshots).skip(results.len()) {
-                results.push(search_shard(snapshot, shard_id, request, budget)?);
-            }
-            Ok(std::mem::take(&mut *results))
-        };
+        let rank_shards =
+            |shard_ids: &mut dyn Iterator<Item = ShardId>, request: &SearchRequest| -> Result<_> {
+                let mut results = self.finished_results.lock();
+                for (shard_id, snapshot) in shard_ids.zip(&self.snapshots).skip(results.len()) {
+                    results.push(search_shard(snapshot, shard_id, request, budget)?);
+                }
+                Ok(std::mem::take(&mut *results))
+            };
         // Each shard checks the source limit for itself, and this checks it for all of them.
         let source_bytes = Cell::new(0);
         let check_sources = |filter: &SourceFilter, documents: Vec<Option<Document>>| {
-            let added_bytes: usize = documents.iter().flatten().map(|document| document.source_json.len()).sum();
+            let added_bytes: usize = documents
+                .iter()
+                .flatten()
+                .map(|document| document.source_json.len())
+                .sum();
             source_bytes.set(source_bytes.get() + added_bytes);
             filter.check_size(source_bytes.get()).map(|()| documents)
         };
         let fetch_rows = |snapshot, row_ids: &[RowId], filter: &SourceFilter| {
-            check_sources(filter, fetch_documents(snapshot, row_ids, filter)?.into_iter().map(Some).collect())
+            check_sources(
+                filter,
+                fetch_documents(snapshot, row_ids, filter)?
+                    .into_iter()
+                    .map(Some)
+                    .collect(),
+            )
         };
         match &self.read {
             ShardRead::Get { keys, filter } => snapshots
                 .zip(keys)
-                .map(|(snapshot, (_, keys))| check_sources(filter, get_documents(snapshot, keys, filter)?))
+                .map(|(snapshot, (_, keys))| {
+                    check_sources(filter, get_documents(snapshot, keys, filter)?)
+                })
                 .collect::<Result<_>>()
                 .map(Reply::Documents),
             ShardRead::Fetch { rows, filter } => snapshots
@@ -168,29 +218,52 @@ impl PinnedRead {
                 .map(|(snapshot, (_, row_ids))| fetch_rows(snapshot, row_ids, filter))
                 .collect::<Result<_>>()
                 .map(Reply::Documents),
-            ShardRead::Rank { shard_ids, request, prefetch_count } => {
+            ShardRead::Rank {
+                shard_ids,
+                request,
+                prefetch_count,
+            } => {
                 let results = rank_shards(&mut shard_ids.iter().copied(), request)?;
                 let best_hits = select_best_hits(request, &results, *prefetch_count);
                 let mut documents = Vec::with_capacity(best_hits.len());
                 for (&shard_id, snapshot) in shard_ids.iter().zip(snapshots) {
-                    let row_ids: Vec<_> =
-                        best_hits.iter().filter(|hit| hit.shard_id == shard_id).map(|hit| hit.row_id).collect();
+                    let row_ids: Vec<_> = best_hits
+                        .iter()
+                        .filter(|hit| hit.shard_id == shard_id)
+                        .map(|hit| hit.row_id)
+                        .collect();
                     // Prefetched rows may exceed the source limit although the final hits do not.
-                    let fetched = fetch_rows(snapshot, &row_ids, &request.source_filter).unwrap_or_default();
+                    let fetched =
+                        fetch_rows(snapshot, &row_ids, &request.source_filter).unwrap_or_default();
                     documents.extend(
-                        row_ids.into_iter().map(|row_id| (shard_id, row_id)).zip(fetched.into_iter().flatten()),
+                        row_ids
+                            .into_iter()
+                            .map(|row_id| (shard_id, row_id))
+                            .zip(fetched.into_iter().flatten()),
                     );
                 }
                 Ok(Reply::Ranked { results, documents })
             }
-            ShardRead::Search { shard_count, request } => {
+            ShardRead::Search {
+                shard_count,
+                request,
+            } => {
                 let merged = merge_results(request, rank_shards(&mut (0..*shard_count), request)?)?;
                 let fetch_shard = |(shard_id, row_ids): (ShardId, Vec<RowId>)| {
-                    Ok((shard_id, fetch_rows(&self.snapshots[shard_id as usize], &row_ids, &request.source_filter)?))
+                    Ok((
+                        shard_id,
+                        fetch_rows(
+                            &self.snapshots[shard_id as usize],
+                            &row_ids,
+                            &request.source_filter,
+                        )?,
+                    ))
                 };
-                let groups = group_by_shard(merged.hits.iter().map(|hit| (hit.shard_id, hit.row_id)));
+                let groups =
+                    group_by_shard(merged.hits.iter().map(|hit| (hit.shard_id, hit.row_id)));
                 let documents = groups.into_iter().map(fetch_shard).collect::<Result<_>>()?;
-                let documents = restore_order(merged.hits.iter().map(|hit| hit.shard_id), documents).collect();
+                let documents =
+                    restore_order(merged.hits.iter().map(|hit| hit.shard_id), documents).collect();
                 assemble_response(merged, documents).map(Reply::Searched)
             }
         }
@@ -198,7 +271,9 @@ impl PinnedRead {
 }
 
 /// Groups values by shard, in ascending shard order and otherwise in their given order.
-pub(super) fn group_by_shard<T>(values: impl Iterator<Item = (ShardId, T)>) -> Vec<(ShardId, Vec<T>)> {
+pub(super) fn group_by_shard<T>(
+    values: impl Iterator<Item = (ShardId, T)>,
+) -> Vec<(ShardId, Vec<T>)> {
     let mut groups: Vec<(ShardId, Vec<T>)> = Vec::new();
     for (shard_id, value) in values {
         match groups.binary_search_by_key(&shard_id, |(id, _)| *id) {
@@ -214,18 +289,45 @@ pub(super) fn restore_order(
     shard_ids: impl Iterator<Item = ShardId>,
     groups: Vec<(ShardId, Vec<Option<Document>>)>,
 ) -> impl Iterator<Item = Option<Document>> {
-    let mut groups: std::collections::BTreeMap<_, _> =
-        groups.into_iter().map(|(id, documents)| (id, documents.into_iter())).collect();
+    let mut groups: std::collections::BTreeMap<_, _> = groups
+        .into_iter()
+        .map(|(id, documents)| (id, documents.into_iter()))
+        .collect();
     shard_ids.map(move |shard_id| groups.get_mut(&shard_id)?.next()?)
 }
 
 /// `documents` has one element per hit.
-pub(super) fn assemble_response(merged: MergedResult, documents: Vec<Option<Document>>) -> Result<SearchResponse> {
-    let hits = merged.hits.into_iter().zip(documents).map(|(row, document)| {
-        let document = document
-            .ok_or_else(|| Error::internal(format!("shard {} did not return row {}", row.shard_id, row.row_id)))?;
-        Ok(Hit { document, score: row.score, sort_values: row.sort_values })
-    });
-    let MergedResult { match_count, max_score, aggregations, .. } = merged;
-    Ok(SearchResponse { hits: hits.collect::<Result<_>>()?, match_count, max_score, aggregations })
+pub(super) fn assemble_response(
+    merged: MergedResult,
+    documents: Vec<Option<Document>>,
+) -> Result<SearchResponse> {
+    let hits = merged
+        .hits
+        .into_iter()
+        .zip(documents)
+        .map(|(row, document)| {
+            let document = document.ok_or_else(|| {
+                Error::internal(format!(
+                    "shard {} did not return row {}",
+                    row.shard_id, row.row_id
+                ))
+            })?;
+            Ok(Hit {
+                document,
+                score: row.score,
+                sort_values: row.sort_values,
+            })
+        });
+    let MergedResult {
+        match_count,
+        max_score,
+        aggregations,
+        ..
+    } = merged;
+    Ok(SearchResponse {
+        hits: hits.collect::<Result<_>>()?,
+        match_count,
+        max_score,
+        aggregations,
+    })
 }

@@ -35,7 +35,12 @@ const FETCH_ROW_COUNT: usize = 8;
 /// A request to the node that holds, or is to hold, snapshots of an export.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ExportRequest {
-    Pin { export_id: ExportId, index_id: IndexId, timestamp: Timestamp, shard_ids: Vec<ShardId> },
+    Pin {
+        export_id: ExportId,
+        index_id: IndexId,
+        timestamp: Timestamp,
+        shard_ids: Vec<ShardId>,
+    },
     ReadPage(ExportCursor),
     Release(ExportId),
 }
@@ -59,15 +64,27 @@ fn create_lost_error(export_id: ExportId) -> Error {
 /// The gateway's side.
 impl Shared {
     pub(crate) async fn open_export(self: &Arc<Self>, index: &Index) -> Result<Export> {
-        self.retry_while_unavailable(|| self.attempt_export(index)).await
+        self.retry_while_unavailable(|| self.attempt_export(index))
+            .await
     }
 
     async fn attempt_export(self: &Arc<Self>, index: &Index) -> Result<Export> {
-        let plan = self.plan_read(index, 0..index.definition.get_shard_count(), self.runtime.get_time()).await?;
+        let plan = self
+            .plan_read(
+                index,
+                0..index.definition.get_shard_count(),
+                self.runtime.get_time(),
+            )
+            .await?;
         let export_id = self.runtime.generate_random();
         let calls = plan.assignments.iter().map(|assignment| {
             let shard_ids = assignment.shard_ids.clone();
-            let request = ExportRequest::Pin { export_id, index_id: index.id, timestamp: plan.timestamp, shard_ids };
+            let request = ExportRequest::Pin {
+                export_id,
+                index_id: index.id,
+                timestamp: plan.timestamp,
+                shard_ids,
+            };
             self.call_export_node(assignment.node_id, request)
         });
         let list_shards = |reply| match reply? {
@@ -75,11 +92,19 @@ impl Shared {
             reply => Err(create_reply_error(&reply)),
         };
         // Every call finishes first, so that no release overtakes its pin.
-        match join_all(calls).await.into_iter().map(list_shards).collect::<Result<Vec<_>>>() {
+        match join_all(calls)
+            .await
+            .into_iter()
+            .map(list_shards)
+            .collect::<Result<Vec<_>>>()
+        {
             Ok(shard_lists) => {
                 let mut shards = shard_lists.concat();
                 shards.sort_by_key(|shard| shard.first_cursor.shard_id);
-                Ok(Export { id: export_id, shards })
+                Ok(Export {
+                    id: export_id,
+                    shards,
+                })
             }
             Err(error) => {
                 self.close_export(export_id).await;
@@ -88,13 +113,17 @@ impl Shared {
         }
     }
 
-    pub(crate) async fn read_export_page(self: &Arc<Self>, cursor: ExportCursor) -> Result<ExportPage> {
+    pub(crate) async fn read_export_page(
+        self: &Arc<Self>,
+        cursor: ExportCursor,
+    ) -> Result<ExportPage> {
         let node_id = NodeId(cursor.node_id);
         let attempt = || async {
             if !self.state.load().members.contains_key(&node_id) {
                 return Err(create_lost_error(cursor.export_id));
             }
-            self.call_export_node(node_id, ExportRequest::ReadPage(cursor)).await
+            self.call_export_node(node_id, ExportRequest::ReadPage(cursor))
+                .await
         };
         match self.retry_while_unavailable(attempt).await? {
             Reply::ExportPage(page) => Ok(page),
@@ -105,34 +134,69 @@ impl Shared {
     /// A node that misses the request releases the export at its idle timeout.
     pub(crate) async fn close_export(self: &Arc<Self>, export_id: ExportId) {
         let node_ids: Vec<NodeId> = self.state.load().members.keys().copied().collect();
-        join_all(node_ids.into_iter().map(|id| self.call_export_node(id, ExportRequest::Release(export_id)))).await;
+        join_all(
+            node_ids
+                .into_iter()
+                .map(|id| self.call_export_node(id, ExportRequest::Release(export_id))),
+        )
+        .await;
     }
 
-    async fn call_export_node(self: &Arc<Self>, node_id: NodeId, request: ExportRequest) -> Result<Reply> {
-        self.call_node(node_id, Request::Export(request), Alternative::None).await
+    async fn call_export_node(
+        self: &Arc<Self>,
+        node_id: NodeId,
+        request: ExportRequest,
+    ) -> Result<Reply> {
+        self.call_node(node_id, Request::Export(request), Alternative::None)
+            .await
     }
 }
 
 /// The replica's side.
 impl Shared {
-    pub(super) async fn handle_export_request(self: &Arc<Self>, request: ExportRequest) -> Result<Reply> {
+    pub(super) async fn handle_export_request(
+        self: &Arc<Self>,
+        request: ExportRequest,
+    ) -> Result<Reply> {
         match request {
-            ExportRequest::Pin { export_id, index_id, timestamp, shard_ids } => {
+            ExportRequest::Pin {
+                export_id,
+                index_id,
+                timestamp,
+                shard_ids,
+            } => {
                 let get_snapshot = |shard_id| {
-                    Ok((shard_id, self.find_table(ShardKey { index_id, shard_id })?.get_snapshot(timestamp)?))
+                    Ok((
+                        shard_id,
+                        self.find_table(ShardKey { index_id, shard_id })?
+                            .get_snapshot(timestamp)?,
+                    ))
                 };
-                let snapshots = shard_ids.into_iter().map(get_snapshot).collect::<Result<_>>()?;
-                self.pin_snapshots(export_id, snapshots).await.map(Reply::ExportShards)
+                let snapshots = shard_ids
+                    .into_iter()
+                    .map(get_snapshot)
+                    .collect::<Result<_>>()?;
+                self.pin_snapshots(export_id, snapshots)
+                    .await
+                    .map(Reply::ExportShards)
             }
             ExportRequest::ReadPage(cursor) => {
-                let snapshot = self.exports.lock().get_mut(&cursor.export_id).and_then(|export| {
-                    export.last_use_time = self.runtime.get_time();
-                    export.snapshots.get(&cursor.shard_id).cloned()
-                });
+                let snapshot = self
+                    .exports
+                    .lock()
+                    .get_mut(&cursor.export_id)
+                    .and_then(|export| {
+                        export.last_use_time = self.runtime.get_time();
+                        export.snapshots.get(&cursor.shard_id).cloned()
+                    });
                 let snapshot = snapshot.ok_or_else(|| create_lost_error(cursor.export_id))?;
-                let _permit = (self.query_permits.try_acquire())
-                    .map_err(|_| Error::overloaded("the node has its limit of pending expensive queries"))?;
-                self.runtime.run_job(Pool::Scan, move || read_page(&snapshot, cursor)).await.map(Reply::ExportPage)
+                let _permit = (self.query_permits.try_acquire()).map_err(|_| {
+                    Error::overloaded("the node has its limit of pending expensive queries")
+                })?;
+                self.runtime
+                    .run_job(Pool::Scan, move || read_page(&snapshot, cursor))
+                    .await
+                    .map(Reply::ExportPage)
             }
             ExportRequest::Release(export_id) => {
                 self.release_export(export_id);
@@ -148,24 +212,36 @@ impl Shared {
     ) -> Result<Vec<ExportShard>> {
         self.register_export(export_id)?;
         let jobs = snapshots.into_iter().map(|(shard_id, snapshot)| {
-            self.runtime.run_job(Pool::Scan, move || snapshot.detach_from_shard().map(|copy| (shard_id, copy)))
+            self.runtime.run_job(Pool::Scan, move || {
+                snapshot.detach_from_shard().map(|copy| (shard_id, copy))
+            })
         });
         let snapshots = try_join_all(jobs.collect::<Vec<_>>()).await?;
         let describe_shard = |&(shard_id, ref snapshot): &(ShardId, Snapshot)| {
             let is_multi_valued = |field_id: &FieldId| {
-                snapshot.get_attribute(*field_id).is_some_and(|column| column.may_have_multiple_cells())
+                snapshot
+                    .get_attribute(*field_id)
+                    .is_some_and(|column| column.may_have_multiple_cells())
             };
             let field_ids = 0..snapshot.get_schema().fields.len() as FieldId;
             ExportShard {
-                first_cursor: ExportCursor { export_id, node_id: self.member.id.0, shard_id, row_id: 0 },
+                first_cursor: ExportCursor {
+                    export_id,
+                    node_id: self.member.id.0,
+                    shard_id,
+                    row_id: 0,
+                },
                 row_count: snapshot.get_row_count(),
                 multi_valued_fields: field_ids.filter(is_multi_valued).collect(),
             }
         };
         let shards = snapshots.iter().map(describe_shard).collect();
         let mut exports = self.exports.lock();
-        let export = exports.get_mut(&export_id).ok_or_else(|| create_lost_error(export_id))?;
-        (export.snapshots, export.last_use_time) = (snapshots.into_iter().collect(), self.runtime.get_time());
+        let export = exports
+            .get_mut(&export_id)
+            .ok_or_else(|| create_lost_error(export_id))?;
+        (export.snapshots, export.last_use_time) =
+            (snapshots.into_iter().collect(), self.runtime.get_time());
         Ok(shards)
     }
 
@@ -174,11 +250,16 @@ impl Shared {
         let mut exports = self.exports.lock();
         if exports.len() >= MAX_EXPORT_COUNT {
             let name = &self.member.name;
-            return Err(Error::overloaded(format!("node [{name}] has its limit of {MAX_EXPORT_COUNT} open exports")));
+            return Err(Error::overloaded(format!(
+                "node [{name}] has its limit of {MAX_EXPORT_COUNT} open exports"
+            )));
         }
         let (weak_shared, runtime) = (Arc::downgrade(self), self.runtime.clone());
         let expire_when_idle = async move {
-            while let Some(delay) = weak_shared.upgrade().and_then(|shared| shared.release_if_idle(export_id)) {
+            while let Some(delay) = weak_shared
+                .upgrade()
+                .and_then(|shared| shared.release_if_idle(export_id))
+            {
                 runtime.sleep(delay).await;
             }
         };
@@ -193,7 +274,9 @@ impl Shared {
 
     /// Returns the time until the idle timeout, or `None` if the export is released.
     fn release_if_idle(&self, export_id: ExportId) -> Option<Duration> {
-        let idle_duration = self.runtime.get_elapsed(self.exports.lock().get(&export_id)?.last_use_time);
+        let idle_duration = self
+            .runtime
+            .get_elapsed(self.exports.lock().get(&export_id)?.last_use_time);
         if idle_duration < IDLE_TIMEOUT {
             return Some(IDLE_TIMEOUT - idle_duration);
         }
@@ -206,13 +289,16 @@ impl Shared {
         let export = self.exports.lock().remove(&export_id);
         if let Some(export) = export {
             // Freeing the directory copies takes time proportional to the row count.
-            self.runtime.spawn_job(Pool::Scan, Box::new(move || drop(export)));
+            self.runtime
+                .spawn_job(Pool::Scan, Box::new(move || drop(export)));
         }
     }
 }
 
 fn read_page(snapshot: &Snapshot, cursor: ExportCursor) -> Result<ExportPage> {
-    let mut row_ids = (cursor.row_id..snapshot.get_row_id_bound()).filter(|&id| snapshot.contains_row(id)).peekable();
+    let mut row_ids = (cursor.row_id..snapshot.get_row_id_bound())
+        .filter(|&id| snapshot.contains_row(id))
+        .peekable();
     let (mut documents, mut size_bytes) = (Vec::new(), 0);
     while size_bytes < PAGE_BYTES && row_ids.peek().is_some() {
         let fetched_ids: Vec<_> = row_ids.by_ref().take(FETCH_ROW_COUNT).collect();
@@ -221,5 +307,10 @@ fn read_page(snapshot: &Snapshot, cursor: ExportCursor) -> Result<ExportPage> {
             documents.push(document);
         }
     }
-    Ok(ExportPage { documents, next_cursor: row_ids.next().map(|row_id| ExportCursor { row_id, ..cursor }) })
+    Ok(ExportPage {
+        documents,
+        next_cursor: row_ids
+            .next()
+            .map(|row_id| ExportCursor { row_id, ..cursor }),
+    })
 }

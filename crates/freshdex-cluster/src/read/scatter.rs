@@ -72,7 +72,11 @@ impl Shared {
         shard_count: u32,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
-        self.retry_while_unavailable(|| self.read_window.run_read(&self.runtime, shard_count, attempt())).await
+        self.retry_while_unavailable(|| {
+            self.read_window
+                .run_read(&self.runtime, shard_count, attempt())
+        })
+        .await
     }
 
     /// Covers the shards with few nodes, this one first, so that a search needs few messages.
@@ -83,7 +87,11 @@ impl Shared {
         start_time: Time,
     ) -> Result<ReadPlan> {
         let (view, name) = (self.fetch_view().await?, &index.definition.name);
-        let timestamp = view.timestamps.read_timestamps.get(&index.id).ok_or_else(|| Error::index_not_found(name))?;
+        let timestamp = view
+            .timestamps
+            .read_timestamps
+            .get(&index.id)
+            .ok_or_else(|| Error::index_not_found(name))?;
         let (timestamp, routes) = timestamp
             .zip(view.routing.replicas.get(&index.id))
             .ok_or_else(|| Error::unavailable(format!("index [{name}] is recovering")))?;
@@ -96,14 +104,22 @@ impl Shared {
         // A shard's only replica takes part in every search, so it is spared the shards that have another. The
         // neighbors of a lost node would otherwise get twice their load.
         let sole_replicas = LazyCell::new(|| {
-            routes.iter().filter(|replicas| replicas.len() == 1).map(|replicas| replicas[0]).collect::<BTreeSet<_>>()
+            routes
+                .iter()
+                .filter(|replicas| replicas.len() == 1)
+                .map(|replicas| replicas[0])
+                .collect::<BTreeSet<_>>()
         });
         let is_sole_replica = |node_id: NodeId| sole_replicas.contains(&node_id);
         let (mut assignments, mut salt) = (Vec::new(), None);
         while let Some(&shard_id) = remaining.first() {
             let replicas = &routes[shard_id as usize];
-            let count_shards =
-                |node_id: &NodeId| remaining.iter().filter(|id| routes[**id as usize].contains(node_id)).count();
+            let count_shards = |node_id: &NodeId| {
+                remaining
+                    .iter()
+                    .filter(|id| routes[**id as usize].contains(node_id))
+                    .count()
+            };
             let node_id = if is_local(&shard_id) {
                 self.member.id
             } else {
@@ -117,24 +133,40 @@ impl Shared {
                     )
                 };
                 *replicas.iter().min_by_key(rank_replica).ok_or_else(|| {
-                    Error::unavailable(format!("shard {shard_id} of index [{name}] has no replica that is caught up"))
+                    Error::unavailable(format!(
+                        "shard {shard_id} of index [{name}] has no replica that is caught up"
+                    ))
                 })?
             };
             let is_suspected = node_id != self.member.id && self.is_suspected(node_id);
             let is_spared = is_suspected || (node_id != self.member.id && is_sole_replica(node_id));
             let is_assigned = |id: &mut ShardId| {
                 let replicas = &routes[*id as usize];
-                *id == shard_id || (replicas.contains(&node_id) && (!is_spared || replicas.len() == 1))
+                *id == shard_id
+                    || (replicas.contains(&node_id) && (!is_spared || replicas.len() == 1))
             };
             let shard_ids: Vec<_> = remaining.extract_if(.., is_assigned).collect();
-            let has_alternative =
-                may_switch_replica && !is_suspected && shard_ids.iter().any(|id| routes[*id as usize].len() > 1);
-            let alternative = if has_alternative { Alternative::Replica } else { Alternative::None };
-            assignments.push(Assignment { node_id, shard_ids, alternative });
+            let has_alternative = may_switch_replica
+                && !is_suspected
+                && shard_ids.iter().any(|id| routes[*id as usize].len() > 1);
+            let alternative = if has_alternative {
+                Alternative::Replica
+            } else {
+                Alternative::None
+            };
+            assignments.push(Assignment {
+                node_id,
+                shard_ids,
+                alternative,
+            });
         }
         // The local read runs inline, so it comes last: the other nodes then work meanwhile.
         assignments.sort_by_key(|assignment| assignment.node_id == self.member.id);
-        Ok(ReadPlan { index_id: index.id, timestamp, assignments })
+        Ok(ReadPlan {
+            index_id: index.id,
+            timestamp,
+            assignments,
+        })
     }
 
     async fn read_from_node(
@@ -143,8 +175,13 @@ impl Shared {
         assignment: &Assignment,
         read: ShardRead,
     ) -> Result<Reply> {
-        let request = Request::Read { index_id: plan.index_id, timestamp: plan.timestamp, read };
-        self.call_node(assignment.node_id, request, assignment.alternative).await
+        let request = Request::Read {
+            index_id: plan.index_id,
+            timestamp: plan.timestamp,
+            read,
+        };
+        self.call_node(assignment.node_id, request, assignment.alternative)
+            .await
     }
 
     /// Sends each group to the node that reads its shard, and returns the groups' documents.
@@ -156,8 +193,11 @@ impl Shared {
     ) -> Result<Vec<(ShardId, Vec<Option<Document>>)>> {
         let mut calls = Vec::new();
         for assignment in &plan.assignments {
-            let own_groups: Vec<_> =
-                groups.iter().filter(|(shard_id, _)| assignment.shard_ids.contains(shard_id)).cloned().collect();
+            let own_groups: Vec<_> = groups
+                .iter()
+                .filter(|(shard_id, _)| assignment.shard_ids.contains(shard_id))
+                .cloned()
+                .collect();
             if own_groups.is_empty() {
                 continue;
             }
@@ -179,18 +219,32 @@ impl Shared {
         keys: Vec<String>,
         filter: SourceFilter,
     ) -> Result<Vec<Option<Document>>> {
-        let shard_ids: Vec<_> = keys.iter().map(|key| index.definition.route_key(key)).collect();
-        let (groups, filter) = (group_by_shard(shard_ids.iter().copied().zip(keys)), Arc::new(filter));
+        let shard_ids: Vec<_> = keys
+            .iter()
+            .map(|key| index.definition.route_key(key))
+            .collect();
+        let (groups, filter) = (
+            group_by_shard(shard_ids.iter().copied().zip(keys)),
+            Arc::new(filter),
+        );
         let start_time = self.runtime.get_time();
         let attempt = || async {
             let plan = self
                 .plan_read(
                     index,
-                    groups.iter().map(|(shard_id, _)| *shard_id).collect::<Vec<_>>().into_iter(),
+                    groups
+                        .iter()
+                        .map(|(shard_id, _)| *shard_id)
+                        .collect::<Vec<_>>()
+                        .into_iter(),
                     start_time,
                 )
                 .await?;
-            self.read_documents(&plan, &groups, |keys| ShardRead::Get { keys, filter: filter.clone() }).await
+            self.read_documents(&plan, &groups, |keys| ShardRead::Get {
+                keys,
+                filter: filter.clone(),
+            })
+            .await
         };
         let documents = self.retry_read(groups.len() as u32, attempt).await?;
         Ok(restore_order(shard_ids.into_iter(), documents).collect())
@@ -202,7 +256,10 @@ impl Shared {
         request: SearchRequest,
     ) -> Result<SearchResponse> {
         let (request, start_time) = (Arc::new(request), self.runtime.get_time());
-        self.retry_read(index.definition.get_shard_count(), || self.attempt_search(index, &request, start_time)).await
+        self.retry_read(index.definition.get_shard_count(), || {
+            self.attempt_search(index, &request, start_time)
+        })
+        .await
     }
 
     async fn attempt_search(
@@ -215,7 +272,14 @@ impl Shared {
         let plan = &self.plan_read(index, 0..shard_count, start_time).await?;
         if let [assignment] = &plan.assignments[..] {
             return match self
-                .read_from_node(plan, assignment, ShardRead::Search { shard_count, request: request.clone() })
+                .read_from_node(
+                    plan,
+                    assignment,
+                    ShardRead::Search {
+                        shard_count,
+                        request: request.clone(),
+                    },
+                )
                 .await?
             {
                 Reply::Searched(response) => Ok(response),
@@ -240,26 +304,46 @@ impl Shared {
                 }
             });
         }
-        let (results, prefetched): (Vec<_>, Vec<_>) = try_join_all(calls).await?.into_iter().unzip();
+        let (results, prefetched): (Vec<_>, Vec<_>) =
+            try_join_all(calls).await?.into_iter().unzip();
         let merged = merge_results(request, results.into_iter().flatten().collect())?;
         let mut prefetched: BTreeMap<_, _> = prefetched.into_iter().flatten().collect();
-        let mut documents: Vec<_> =
-            merged.hits.iter().map(|hit| prefetched.remove(&(hit.shard_id, hit.row_id))).collect();
+        let mut documents: Vec<_> = merged
+            .hits
+            .iter()
+            .map(|hit| prefetched.remove(&(hit.shard_id, hit.row_id)))
+            .collect();
 
-        let missing: Vec<_> =
-            merged.hits.iter().zip(&mut documents).filter(|(_, document)| document.is_none()).collect();
+        let missing: Vec<_> = merged
+            .hits
+            .iter()
+            .zip(&mut documents)
+            .filter(|(_, document)| document.is_none())
+            .collect();
         if !missing.is_empty() {
             self.metrics.add_count(Counter::SearchesWithSecondPhase, 1);
             let rows = group_by_shard(missing.iter().map(|(hit, _)| (hit.shard_id, hit.row_id)));
             let filter = Arc::new(request.source_filter.clone());
-            let groups =
-                self.read_documents(plan, &rows, |rows| ShardRead::Fetch { rows, filter: filter.clone() }).await?;
-            let fetched: Vec<_> = restore_order(missing.iter().map(|(hit, _)| hit.shard_id), groups).collect();
-            missing.into_iter().zip(fetched).for_each(|((_, slot), document)| *slot = document);
+            let groups = self
+                .read_documents(plan, &rows, |rows| ShardRead::Fetch {
+                    rows,
+                    filter: filter.clone(),
+                })
+                .await?;
+            let fetched: Vec<_> =
+                restore_order(missing.iter().map(|(hit, _)| hit.shard_id), groups).collect();
+            missing
+                .into_iter()
+                .zip(fetched)
+                .for_each(|((_, slot), document)| *slot = document);
         }
-        request
-            .source_filter
-            .check_size(documents.iter().flatten().map(|document| document.source_json.len()).sum())?;
+        request.source_filter.check_size(
+            documents
+                .iter()
+                .flatten()
+                .map(|document| document.source_json.len())
+                .sum(),
+        )?;
         assemble_response(merged, documents)
     }
 }
@@ -278,5 +362,6 @@ fn choose_prefetch_count(request: &SearchRequest, share: f64, is_slow: bool) -> 
         return 0;
     }
     let mean = ranked_count as f64 * share;
-    ((mean + 2.0 * (mean * (1.0 - share)).sqrt()).round() as usize).clamp(ranked_count.min(1), ranked_count)
+    ((mean + 2.0 * (mean * (1.0 - share)).sqrt()).round() as usize)
+        .clamp(ranked_count.min(1), ranked_count)
 }

@@ -29,7 +29,10 @@ pub(crate) struct LeasedView {
 impl Shared {
     pub(super) fn load_leased_view(&self) -> Option<View> {
         let leased = self.leased_view.read();
-        leased.as_ref().filter(|leased| self.runtime.get_time() < leased.expiry_time).map(|leased| leased.view.clone())
+        leased
+            .as_ref()
+            .filter(|leased| self.runtime.get_time() < leased.expiry_time)
+            .map(|leased| leased.view.clone())
     }
 
     pub(crate) async fn fetch_view(&self) -> Result<View> {
@@ -38,7 +41,9 @@ impl Shared {
         }
         let (sender, receiver) = oneshot::channel();
         drop(self.view_requests.send(sender));
-        receiver.await.unwrap_or_else(|_| Err(Error::unavailable("the node is stopping")))
+        receiver
+            .await
+            .unwrap_or_else(|_| Err(Error::unavailable("the node is stopping")))
     }
 
     /// Serves all waiting queries with one call. A query that arrives during a call waits for the next one.
@@ -48,17 +53,35 @@ impl Shared {
     ) {
         let (mut waiters, mut known) = (Vec::new(), Arc::<Routing>::default());
         while requests.recv_many(&mut waiters, usize::MAX).await > 0 {
-            let (coordinator, request) =
-                (self.state.load().coordinator, Request::View { known_routing: known.revision });
-            let view = match self.call_node(coordinator, request, Alternative::Successor).await {
-                Ok(Reply::View { timestamps, routing }) => {
+            let (coordinator, request) = (
+                self.state.load().coordinator,
+                Request::View {
+                    known_routing: known.revision,
+                },
+            );
+            let view = match self
+                .call_node(coordinator, request, Alternative::Successor)
+                .await
+            {
+                Ok(Reply::View {
+                    timestamps,
+                    routing,
+                }) => {
                     known = routing.unwrap_or(known);
-                    Ok(View { timestamps, routing: known.clone() })
+                    Ok(View {
+                        timestamps,
+                        routing: known.clone(),
+                    })
                 }
                 Ok(reply) => Err(create_reply_error(&reply)),
-                Err(error) => Err(Error::new(error.kind, format!("cannot reach a coordinator: {error}"))),
+                Err(error) => Err(Error::new(
+                    error.kind,
+                    format!("cannot reach a coordinator: {error}"),
+                )),
             };
-            waiters.drain(..).for_each(|waiter| drop(waiter.send(view.clone())));
+            waiters
+                .drain(..)
+                .for_each(|waiter| drop(waiter.send(view.clone())));
         }
     }
 }

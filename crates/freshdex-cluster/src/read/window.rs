@@ -36,7 +36,10 @@ pub(crate) struct ReadWindow {
 
 impl ReadWindow {
     pub(crate) fn new() -> Self {
-        Self { permits: Semaphore::new(PERMIT_COUNT), congestion: Mutex::default() }
+        Self {
+            permits: Semaphore::new(PERMIT_COUNT),
+            congestion: Mutex::default(),
+        }
     }
 
     pub(super) async fn run_read<T>(
@@ -46,7 +49,10 @@ impl ReadWindow {
         read: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let permit = self
-            .acquire_permits(runtime, shard_count.clamp(*PERMITS_PER_READ.start(), *PERMITS_PER_READ.end()))
+            .acquire_permits(
+                runtime,
+                shard_count.clamp(*PERMITS_PER_READ.start(), *PERMITS_PER_READ.end()),
+            )
             .await?;
         let mut read = pin!(read);
         if let Some(result) = runtime.run_with_timeout(MAX_OCCUPANCY, &mut read).await {
@@ -63,13 +69,22 @@ impl ReadWindow {
         let now = runtime.get_time();
         let start_time = {
             let mut congestion = self.congestion.lock();
-            let ongoing = congestion.filter(|(_, last_time)| now <= *last_time + MAX_STANDING_DELAY);
-            congestion.insert((ongoing.map_or(now, |(start_time, _)| start_time), now)).0
+            let ongoing =
+                congestion.filter(|(_, last_time)| now <= *last_time + MAX_STANDING_DELAY);
+            congestion
+                .insert((ongoing.map_or(now, |(start_time, _)| start_time), now))
+                .0
         };
-        let timeout = (start_time + STANDING_QUEUE_PERIOD).saturating_sub(now).max(MAX_STANDING_DELAY);
-        let permit =
-            runtime.run_with_timeout(timeout, self.permits.acquire_many(count)).await.and_then(|permit| permit.ok());
-        permit.ok_or_else(|| Error::overloaded("the node has its limit of reads that wait for other nodes"))
+        let timeout = (start_time + STANDING_QUEUE_PERIOD)
+            .saturating_sub(now)
+            .max(MAX_STANDING_DELAY);
+        let permit = runtime
+            .run_with_timeout(timeout, self.permits.acquire_many(count))
+            .await
+            .and_then(|permit| permit.ok());
+        permit.ok_or_else(|| {
+            Error::overloaded("the node has its limit of reads that wait for other nodes")
+        })
     }
 }
 
@@ -83,13 +98,19 @@ mod tests {
     use super::*;
 
     /// Offers `rate` reads a second for 10 s. Returns each one's latency, or `None` if it was refused.
-    async fn offer_reads<F: Future>(runtime: &Runtime, rate: u32, serve_read: impl Fn() -> F) -> Vec<Option<Duration>> {
+    async fn offer_reads<F: Future>(
+        runtime: &Runtime,
+        rate: u32,
+        serve_read: impl Fn() -> F,
+    ) -> Vec<Option<Duration>> {
         let (window, serve_read) = (&ReadWindow::new(), &serve_read);
         let send_read = |index: u32| async move {
             runtime.sleep(Duration::from_secs(1) * index / rate).await;
             let start_time = runtime.get_time();
             let result = window.run_read(runtime, 1, serve_read().map(Ok)).await;
-            result.inspect_err(|error| assert_eq!(error.kind, ErrorKind::Overloaded)).ok()?;
+            result
+                .inspect_err(|error| assert_eq!(error.kind, ErrorKind::Overloaded))
+                .ok()?;
             Some(runtime.get_elapsed(start_time))
         };
         join_all((0..rate * 10).map(send_read)).await
@@ -100,12 +121,20 @@ mod tests {
         let runtime = &Runtime::new(SimulatedEnvironment::new(1, 1.0));
         let end_time = runtime.get_time() + Duration::from_secs(3);
         let wait_for_end = || runtime.sleep(end_time.saturating_sub(runtime.get_time()));
-        assert!(offer_reads(runtime, 2000, wait_for_end).await.iter().all(Option::is_some));
+        assert!(
+            offer_reads(runtime, 2000, wait_for_end)
+                .await
+                .iter()
+                .all(Option::is_some)
+        );
     }
 
     #[tokio::test(start_paused = true)]
     async fn standing_overload_is_shed_while_the_replica_stays_busy() {
-        let (runtime, replica) = (&Runtime::new(SimulatedEnvironment::new(1, 1.0)), &Semaphore::new(10));
+        let (runtime, replica) = (
+            &Runtime::new(SimulatedEnvironment::new(1, 1.0)),
+            &Semaphore::new(10),
+        );
         // The replica serves 1,000 reads a second, a third of those offered.
         let serve_read = || async {
             let _permit = replica.acquire().await;
@@ -113,7 +142,15 @@ mod tests {
         };
         let latencies = offer_reads(runtime, 3000, serve_read).await;
         let last_latencies: Vec<_> = latencies[latencies.len() / 2..].iter().flatten().collect();
-        assert!(last_latencies.len() >= 4500, "{} reads were served in 5 s", last_latencies.len());
-        assert!(last_latencies.iter().all(|latency| **latency < Duration::from_millis(750)));
+        assert!(
+            last_latencies.len() >= 4500,
+            "{} reads were served in 5 s",
+            last_latencies.len()
+        );
+        assert!(
+            last_latencies
+                .iter()
+                .all(|latency| **latency < Duration::from_millis(750))
+        );
     }
 }

@@ -58,10 +58,18 @@ pub(crate) struct ApplyProgress {
 }
 
 impl Engine {
-    pub(super) fn new(context: &mut Context, table: Arc<Table>, writer: Box<ShardWriter>, events: EventSender) -> Self {
+    pub(super) fn new(
+        context: &mut Context,
+        table: Arc<Table>,
+        writer: Box<ShardWriter>,
+        events: EventSender,
+    ) -> Self {
         let manifest = table.get_manifest();
         Self {
-            history: History::new(manifest.table.get_flushed_timestamp(), manifest.replay_point),
+            history: History::new(
+                manifest.table.get_flushed_timestamp(),
+                manifest.replay_point,
+            ),
             statistics: table.shard.get_statistics(context.read_clock_timestamp()),
             table,
             applied: None,
@@ -119,23 +127,46 @@ impl Engine {
     }
 
     /// Releases what no query, standby or question needs any more, and refreshes the statistics.
-    pub(super) fn perform_housekeeping(&mut self, context: &mut Context, stream_needed_after: Timestamp) {
+    pub(super) fn perform_housekeeping(
+        &mut self,
+        context: &mut Context,
+        stream_needed_after: Timestamp,
+    ) {
         let publication = context.get_publication(self.events.key.index_id);
-        let oldest_snapshot = publication.read_timestamp.saturating_sub(SNAPSHOT_RETENTION);
+        let oldest_snapshot = publication
+            .read_timestamp
+            .saturating_sub(SNAPSHOT_RETENTION);
         let sources = self.table.shard.release_snapshots_before(oldest_snapshot);
         self.table.signals.lock().settled_through = publication.settled_through;
-        self.history.forget_outcomes(context.now, publication.settled_through);
+        self.history
+            .forget_outcomes(context.now, publication.settled_through);
         let flushed_timestamp = self.table.get_manifest().table.get_flushed_timestamp();
-        let batches = self.history.truncate_stream(flushed_timestamp, stream_needed_after);
+        let batches = self
+            .history
+            .truncate_stream(flushed_timestamp, stream_needed_after);
         // Freeing these takes up to tens of milliseconds, for which the control loop would delay every write.
         if sources.is_some() || !batches.is_empty() {
-            context.shared.runtime.drop_in_background((sources, batches));
+            context
+                .shared
+                .runtime
+                .drop_in_background((sources, batches));
         }
-        self.statistics = self.table.shard.get_statistics(context.read_clock_timestamp());
+        self.statistics = self
+            .table
+            .shard
+            .get_statistics(context.read_clock_timestamp());
         if self.get_pressure() > 0.0 && context.now >= self.next_warning_time {
             self.next_warning_time = context.now + PRESSURE_WARNING_INTERVAL;
-            let ShardStatistics { tiers, source_count, .. } = &self.statistics;
-            let (shard, memtable_mib, run_mib) = (self.events.key, tiers.memtable_bytes >> 20, tiers.run_bytes >> 20);
+            let ShardStatistics {
+                tiers,
+                source_count,
+                ..
+            } = &self.statistics;
+            let (shard, memtable_mib, run_mib) = (
+                self.events.key,
+                tiers.memtable_bytes >> 20,
+                tiers.run_bytes >> 20,
+            );
             tracing::warn!(
                 ?shard,
                 memtable_mib,
@@ -148,7 +179,8 @@ impl Engine {
 
     /// Returns whether the memtables exceed a standby's limit, and opening the announced manifest would replace some.
     pub(super) fn exceeds_standby_memory_limit(&self) -> bool {
-        self.statistics.tiers.memtable_bytes > self.events.shared.config.freeze_bytes * MAX_STANDBY_MEMTABLES
+        self.statistics.tiers.memtable_bytes
+            > self.events.shared.config.freeze_bytes * MAX_STANDBY_MEMTABLES
             && self.table.has_pending_manifest()
     }
 
@@ -156,7 +188,8 @@ impl Engine {
     pub(super) fn get_pressure(&self) -> f32 {
         let (config, tiers) = (&self.events.shared.config, &self.statistics.tiers);
         let pressures = [
-            tiers.memtable_bytes as f32 / (config.freeze_bytes * MEMTABLES_WITHOUT_PRESSURE) as f32 - 1.0,
+            tiers.memtable_bytes as f32 / (config.freeze_bytes * MEMTABLES_WITHOUT_PRESSURE) as f32
+                - 1.0,
             tiers.run_bytes as f32 / config.max_merge_backlog_bytes as f32 * 3.0 - 2.0,
             self.statistics.source_count as f32 / MAX_SOURCE_COUNT * 3.0 - 2.0,
         ];
@@ -186,12 +219,23 @@ fn apply_batches(
             && let Some(next) = batches.get(index + 1)
         {
             let applied_through = next.timestamp.to_previous();
-            let watermark = watermark.map(|last| Watermark { timestamp: last.timestamp.min(applied_through), ..last });
-            let progress = ApplyProgress { results: std::mem::take(&mut results), watermark, writer: None };
+            let watermark = watermark.map(|last| Watermark {
+                timestamp: last.timestamp.min(applied_through),
+                ..last
+            });
+            let progress = ApplyProgress {
+                results: std::mem::take(&mut results),
+                watermark,
+                writer: None,
+            };
             events.send_event(ReplicaEvent::Applied(progress));
             remaining_count = OPERATIONS_PER_PROGRESS_EVENT;
         }
     }
-    events.send_event(ReplicaEvent::Applied(ApplyProgress { results, watermark, writer: Some(writer) }));
+    events.send_event(ReplicaEvent::Applied(ApplyProgress {
+        results,
+        watermark,
+        writer: Some(writer),
+    }));
     Ok(())
 }

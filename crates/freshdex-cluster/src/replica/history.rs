@@ -53,7 +53,10 @@ impl History {
             last_timestamp: flushed_timestamp,
             replay_point,
             stream: VecDeque::new(),
-            stream_start: StreamOffset { timestamp: flushed_timestamp, offset_bytes: 0 },
+            stream_start: StreamOffset {
+                timestamp: flushed_timestamp,
+                offset_bytes: 0,
+            },
             outcomes: VecDeque::new(),
             forgotten_through: flushed_timestamp,
         }
@@ -73,8 +76,9 @@ impl History {
         if batch.timestamp <= self.last_timestamp {
             return false;
         }
-        let end_offset =
-            self.get_offset(self.last_timestamp) + batch.payload.get_size_bytes() as u64 + BATCH_OVERHEAD_BYTES;
+        let end_offset = self.get_offset(self.last_timestamp)
+            + batch.payload.get_size_bytes() as u64
+            + BATCH_OVERHEAD_BYTES;
         self.stream.push_back((batch.clone(), end_offset));
         self.outcomes.push_back(RememberedBatch {
             timestamp: batch.timestamp,
@@ -87,25 +91,37 @@ impl History {
     }
 
     pub(super) fn record_results(&mut self, timestamp: Timestamp, results: Arc<[OperationResult]>) {
-        if let Ok(index) = self.outcomes.binary_search_by_key(&timestamp, |batch| batch.timestamp) {
+        if let Ok(index) = self
+            .outcomes
+            .binary_search_by_key(&timestamp, |batch| batch.timestamp)
+        {
             self.outcomes[index].results = Some(results);
         }
     }
 
     /// Returns `None` only if the batch is certainly not among those that this replica has received.
     pub(crate) fn find_verdict(&self, batch_id: BatchId, not_before: Timestamp) -> Option<Verdict> {
-        let start = self.outcomes.partition_point(|batch| batch.timestamp < not_before);
-        match self.outcomes.range(start..).find(|batch| batch.id == batch_id) {
-            Some(RememberedBatch { timestamp, results: Some(results), .. }) => {
-                Some(Verdict::Applied(*timestamp, results.clone()))
-            }
+        let start = self
+            .outcomes
+            .partition_point(|batch| batch.timestamp < not_before);
+        match self
+            .outcomes
+            .range(start..)
+            .find(|batch| batch.id == batch_id)
+        {
+            Some(RememberedBatch {
+                timestamp,
+                results: Some(results),
+                ..
+            }) => Some(Verdict::Applied(*timestamp, results.clone())),
             Some(batch) => Some(Verdict::Decided(Outcome::Committed(batch.timestamp))),
             None => (not_before <= self.forgotten_through).then_some(Verdict::Forgotten),
         }
     }
 
     fn count_batches_through(&self, timestamp: Timestamp) -> usize {
-        self.stream.partition_point(|(batch, _)| batch.timestamp <= timestamp)
+        self.stream
+            .partition_point(|(batch, _)| batch.timestamp <= timestamp)
     }
 
     /// Returns the stream's size up to and including `timestamp`.
@@ -119,7 +135,8 @@ impl History {
         &self,
         timestamp: Timestamp,
     ) -> Option<impl Iterator<Item = &(Arc<CommittedBatch>, u64)>> {
-        (timestamp >= self.stream_start.timestamp).then(|| self.stream.range(self.count_batches_through(timestamp)..))
+        (timestamp >= self.stream_start.timestamp)
+            .then(|| self.stream.range(self.count_batches_through(timestamp)..))
     }
 
     /// Removes and returns flushed batches, except those above `needed_after` while they fit.
@@ -131,19 +148,25 @@ impl History {
         let end_offset = self.get_offset(self.last_timestamp);
         let removed_count = self.stream.partition_point(|(batch, offset_bytes)| {
             batch.timestamp <= flushed_timestamp
-                && (batch.timestamp <= needed_after || end_offset - *offset_bytes > MAX_STREAM_BYTES)
+                && (batch.timestamp <= needed_after
+                    || end_offset - *offset_bytes > MAX_STREAM_BYTES)
         });
         if let Some((batch, offset_bytes)) = self.stream.range(..removed_count).next_back() {
-            self.stream_start = StreamOffset { timestamp: batch.timestamp, offset_bytes: *offset_bytes };
+            self.stream_start = StreamOffset {
+                timestamp: batch.timestamp,
+                offset_bytes: *offset_bytes,
+            };
         }
-        self.stream.drain(..removed_count).map(|(batch, _)| batch).collect()
+        self.stream
+            .drain(..removed_count)
+            .map(|(batch, _)| batch)
+            .collect()
     }
 
     pub(super) fn forget_outcomes(&mut self, now: Time, settled_through: Timestamp) {
-        while let Some(batch) = self
-            .outcomes
-            .pop_front_if(|batch| batch.timestamp <= settled_through && now >= batch.record_time + OUTCOME_RETENTION)
-        {
+        while let Some(batch) = self.outcomes.pop_front_if(|batch| {
+            batch.timestamp <= settled_through && now >= batch.record_time + OUTCOME_RETENTION
+        }) {
             self.forgotten_through = batch.timestamp;
         }
     }

@@ -63,7 +63,14 @@ enum Role {
 impl Replica {
     pub(super) fn new(context: &mut Context, key: ShardKey, index: Index) -> Self {
         let events = EventSender::new(context, key);
-        Self { index, owned_epoch: None, spent_epoch: 0, engine: None, role: Role::New, events }
+        Self {
+            index,
+            owned_epoch: None,
+            spent_epoch: 0,
+            engine: None,
+            role: Role::New,
+            events,
+        }
     }
 
     pub(super) fn apply_placement(&mut self, context: &mut Context, placement: &Placement) {
@@ -74,7 +81,11 @@ impl Replica {
         }
     }
 
-    fn set_role(&mut self, context: &mut Context, create_role: impl FnOnce(&mut Self, &mut Context) -> Role) {
+    fn set_role(
+        &mut self,
+        context: &mut Context,
+        create_role: impl FnOnce(&mut Self, &mut Context) -> Role,
+    ) {
         self.events = EventSender::new(context, self.events.key);
         self.role = create_role(self, context);
         context.schedule_report(Duration::ZERO);
@@ -82,7 +93,11 @@ impl Replica {
 
     fn start_role(&mut self, context: &mut Context) {
         self.set_role(context, |replica, context| {
-            let (events, index, runtime) = (replica.events.clone(), replica.index.clone(), &context.shared.runtime);
+            let (events, index, runtime) = (
+                replica.events.clone(),
+                replica.index.clone(),
+                &context.shared.runtime,
+            );
             match (replica.owned_epoch, &replica.engine) {
                 (Some(epoch), _) if epoch <= replica.spent_epoch => Role::Stopped,
                 (Some(epoch), engine) => {
@@ -91,23 +106,32 @@ impl Replica {
                         replay_point: engine.history.get_replay_point(),
                     });
                     let task = runtime.spawn(Executor::Control, async move {
-                        events.send_event(match take_over_shard(&events, &index, epoch, position).await {
-                            Ok(Some(takeover)) => ReplicaEvent::TakenOver(Box::new(takeover)),
-                            Ok(None) => ReplicaEvent::Fenced,
-                            Err(error) => ReplicaEvent::Failed(error),
-                        });
+                        events.send_event(
+                            match take_over_shard(&events, &index, epoch, position).await {
+                                Ok(Some(takeover)) => ReplicaEvent::TakenOver(Box::new(takeover)),
+                                Ok(None) => ReplicaEvent::Fenced,
+                                Err(error) => ReplicaEvent::Failed(error),
+                            },
+                        );
                     });
-                    Role::TakingOver { start_time: context.now, _task: task }
+                    Role::TakingOver {
+                        start_time: context.now,
+                        _task: task,
+                    }
                 }
                 (None, Some(engine)) => Role::Standby {
                     receiver: StreamReceiver::default(),
-                    _manifest_follower: runtime
-                        .spawn(Executor::Transfer, follow_manifests(events.shared, engine.table.clone())),
+                    _manifest_follower: runtime.spawn(
+                        Executor::Transfer,
+                        follow_manifests(events.shared, engine.table.clone()),
+                    ),
                 },
                 (None, None) => Role::Opening {
                     _task: runtime.spawn(Executor::Transfer, async move {
                         events.send_event(
-                            open_standby(&events, &index).await.map_or_else(ReplicaEvent::Failed, ReplicaEvent::Opened),
+                            open_standby(&events, &index)
+                                .await
+                                .map_or_else(ReplicaEvent::Failed, ReplicaEvent::Opened),
                         );
                     }),
                 },
@@ -132,25 +156,40 @@ impl Replica {
     }
 
     fn become_owner(&mut self, context: &mut Context, takeover: Takeover) {
-        let Takeover { manifest, prepares, table } = takeover;
+        let Takeover {
+            manifest,
+            prepares,
+            table,
+        } = takeover;
         if let Some(table) = table {
             self.open_engine(context, table);
         }
-        let Some(engine) = &self.engine else { return self.start_role(context) };
+        let Some(engine) = &self.engine else {
+            return self.start_role(context);
+        };
         let (key, epoch, events) = (self.events.key, manifest.value.epoch, self.events.clone());
         if let Role::TakingOver { start_time, .. } = self.role {
             let elapsed = context.get_elapsed(start_time);
             tracing::info!(shard = ?key, epoch, replayed_batches = prepares.len(), ?elapsed, "took over shard");
         }
-        context.shared.metrics.add_count(Counter::Failovers, u64::from(epoch > 1));
+        context
+            .shared
+            .metrics
+            .add_count(Counter::Failovers, u64::from(epoch > 1));
         context.observe_clock(engine.history.get_last_timestamp().to_micros());
         self.spent_epoch = epoch;
-        let interval = context.shared.config.get_wal_interval(self.index.definition.get_shard_count());
+        let interval = context
+            .shared
+            .config
+            .get_wal_interval(self.index.definition.get_shard_count());
         let wal = WalWriter::new(key.to_wal_directory(), epoch, interval)
             .with_duplicate_puts(context.shared.config.duplicates_wal_puts);
         let participant = ShardParticipant::new(context, key, wal, prepares);
         let maintenance = maintain_table(events.clone(), engine.table.clone(), manifest);
-        let maintenance = context.shared.runtime.spawn(Executor::Transfer, maintenance);
+        let maintenance = context
+            .shared
+            .runtime
+            .spawn(Executor::Transfer, maintenance);
         let mut owner = Box::new(Owner::new(context, participant, events, maintenance));
         if epoch > 1 {
             owner.stream.expect_returning_replica(context.now);
@@ -158,8 +197,16 @@ impl Replica {
         self.role = Role::Owner(owner);
     }
 
-    pub(super) fn handle_event(&mut self, context: &mut Context, generation: u64, event: ReplicaEvent) {
-        let engine = self.engine.as_mut().filter(|engine| engine.events.generation == generation);
+    pub(super) fn handle_event(
+        &mut self,
+        context: &mut Context,
+        generation: u64,
+        event: ReplicaEvent,
+    ) {
+        let engine = self
+            .engine
+            .as_mut()
+            .filter(|engine| engine.events.generation == generation);
         if engine.is_none() && self.events.generation != generation {
             return;
         }
@@ -172,7 +219,9 @@ impl Replica {
             // The coordinator then prefers any replica that is open.
             (ReplicaEvent::Outdated, ..) => self.close_engine(context),
             (ReplicaEvent::TakenOver(takeover), ..) => self.become_owner(context, *takeover),
-            (ReplicaEvent::Uploaded(position), Role::Owner(owner), _) => owner.complete_upload(context, position),
+            (ReplicaEvent::Uploaded(position), Role::Owner(owner), _) => {
+                owner.complete_upload(context, position)
+            }
             (ReplicaEvent::Applied(mut progress), role, Some(engine)) => {
                 engine.record_progress(context, &mut progress);
                 if let Role::Owner(owner) = role {
@@ -188,14 +237,18 @@ impl Replica {
                 if failed_engine.is_some() {
                     self.close_engine(context);
                 }
-                self.set_role(context, |_, context| Role::Failed { retry_time: context.now + FAILURE_RETRY_DELAY });
+                self.set_role(context, |_, context| Role::Failed {
+                    retry_time: context.now + FAILURE_RETRY_DELAY,
+                });
             }
             (ReplicaEvent::Uploaded(_) | ReplicaEvent::Applied(_), ..) => {}
         }
     }
 
     pub(super) fn get_owner(&mut self) -> Option<(&mut Owner, &Engine)> {
-        let Role::Owner(owner) = &mut self.role else { return None };
+        let Role::Owner(owner) = &mut self.role else {
+            return None;
+        };
         Some((owner, self.engine.as_ref()?))
     }
 
@@ -209,9 +262,15 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_expired_stream(&mut self, context: &mut Context, received_through: Timestamp) {
-        let is_current =
-            self.engine.as_ref().is_some_and(|engine| engine.history.get_last_timestamp() == received_through);
+    pub(super) fn handle_expired_stream(
+        &mut self,
+        context: &mut Context,
+        received_through: Timestamp,
+    ) {
+        let is_current = self
+            .engine
+            .as_ref()
+            .is_some_and(|engine| engine.history.get_last_timestamp() == received_through);
         if is_current && matches!(self.role, Role::Standby { .. }) {
             self.reopen_standby(context, "the owner no longer has its stream");
         }
@@ -227,16 +286,26 @@ impl Replica {
         match self.role {
             Role::New => self.start_role(context),
             Role::Failed { retry_time } if context.now >= retry_time => self.start_role(context),
-            Role::Standby { .. } if self.engine.as_ref().is_some_and(Engine::exceeds_standby_memory_limit) => {
+            Role::Standby { .. }
+                if self
+                    .engine
+                    .as_ref()
+                    .is_some_and(Engine::exceeds_standby_memory_limit) =>
+            {
                 self.reopen_standby(context, "its memtables exceed the limit");
             }
             _ => {}
         }
-        let (key, Some(engine)) = (self.events.key, &mut self.engine) else { return };
+        let (key, Some(engine)) = (self.events.key, &mut self.engine) else {
+            return;
+        };
         match &mut self.role {
             Role::Owner(owner) => {
                 if is_housekeeping_due {
-                    let standbys = context.state.find_placement(key).map_or(&[][..], |placement| &placement.standbys);
+                    let standbys = context
+                        .state
+                        .find_placement(key)
+                        .map_or(&[][..], |placement| &placement.standbys);
                     let stream_needed_after = owner.stream.retain_standbys(context.now, standbys);
                     engine.perform_housekeeping(context, stream_needed_after);
                     owner.check_freeze(context, engine);
@@ -259,23 +328,42 @@ impl Replica {
     pub(super) fn create_report(&self, has_statistics: bool, link_pressure: f32) -> ReplicaReport {
         let engine = self.engine.as_ref();
         let owner = match &self.role {
-            Role::Owner(owner) => owner.participant.get_watermark().map(|watermark| OwnerReport::Active {
-                epoch: watermark.epoch,
-                settled_through: owner.participant.get_settled_timestamp(),
-                highest_stamp: owner.participant.get_highest_stamp(),
-                tiers: engine.filter(|_| has_statistics).map(|engine| engine.statistics.tiers),
-            }),
+            Role::Owner(owner) => {
+                owner
+                    .participant
+                    .get_watermark()
+                    .map(|watermark| OwnerReport::Active {
+                        epoch: watermark.epoch,
+                        settled_through: owner.participant.get_settled_timestamp(),
+                        highest_stamp: owner.participant.get_highest_stamp(),
+                        tiers: engine
+                            .filter(|_| has_statistics)
+                            .map(|engine| engine.statistics.tiers),
+                    })
+            }
             Role::Stopped => self.owned_epoch.map(|epoch| OwnerReport::Stopped { epoch }),
             _ => None,
         };
-        let (applied, pressure) = engine.map_or((None, 0.0), |engine| (engine.applied, engine.get_pressure()));
-        let pressure = if owner.is_some() { pressure.max(link_pressure) } else { pressure };
+        let (applied, pressure) = engine.map_or((None, 0.0), |engine| {
+            (engine.applied, engine.get_pressure())
+        });
+        let pressure = if owner.is_some() {
+            pressure.max(link_pressure)
+        } else {
+            pressure
+        };
         let state = match (engine, &self.role) {
             (Some(_), _) => ReplicaState::Open,
             (None, Role::Failed { .. }) => ReplicaState::Failed,
             (None, _) => ReplicaState::Opening,
         };
-        ReplicaReport { key: self.events.key, state, applied, pressure, owner }
+        ReplicaReport {
+            key: self.events.key,
+            state,
+            applied,
+            pressure,
+            owner,
+        }
     }
 
     pub(super) fn get_store_wait_start(&self) -> Option<Time> {
@@ -287,7 +375,10 @@ impl Replica {
     }
 }
 
-fn update_tables(context: &Context, update: impl FnOnce(&mut BTreeMap<ShardKey, Arc<crate::table::Table>>)) {
+fn update_tables(
+    context: &Context,
+    update: impl FnOnce(&mut BTreeMap<ShardKey, Arc<crate::table::Table>>),
+) {
     let mut tables = BTreeMap::clone(&context.shared.tables.load());
     update(&mut tables);
     context.shared.tables.store(Arc::new(tables));

@@ -52,11 +52,19 @@ pub(crate) struct EventSender {
 
 impl EventSender {
     fn new(context: &mut Context, key: ShardKey) -> Self {
-        Self { shared: context.shared.clone(), key, generation: context.read_clock() }
+        Self {
+            shared: context.shared.clone(),
+            key,
+            generation: context.read_clock(),
+        }
     }
 
     pub(crate) fn send_event(&self, event: ReplicaEvent) {
-        self.shared.send_event(Event::Replica { key: self.key, generation: self.generation, event });
+        self.shared.send_event(Event::Replica {
+            key: self.key,
+            generation: self.generation,
+            event,
+        });
     }
 }
 
@@ -74,7 +82,9 @@ impl ReplicaSet {
         // A node that was removed for a short silence rejoins at once and gets its shards back, so it keeps them open.
         let is_member = state.members.contains_key(&node_id);
         let is_removed = |key: &ShardKey, _: &mut Replica| {
-            state.find_placement(*key).is_none_or(|placement| is_member && !placement.has_replica(node_id))
+            state
+                .find_placement(*key)
+                .is_none_or(|placement| is_member && !placement.has_replica(node_id))
         };
         for (key, mut replica) in self.replicas.extract_if(.., is_removed) {
             tracing::info!(shard = ?key, "closing replica");
@@ -83,7 +93,9 @@ impl ReplicaSet {
         for (key, placement) in state.list_placements() {
             if placement.has_replica(node_id) {
                 let index = &state.indexes[&key.index_id].index;
-                self.replicas.entry(key).or_insert_with(|| Replica::new(context, key, index.clone()));
+                self.replicas
+                    .entry(key)
+                    .or_insert_with(|| Replica::new(context, key, index.clone()));
             }
             if let Some(replica) = self.replicas.get_mut(&key) {
                 replica.apply_placement(context, placement);
@@ -97,26 +109,42 @@ impl ReplicaSet {
         if is_housekeeping_due {
             self.next_housekeeping_time = context.now + HOUSEKEEPING_INTERVAL;
         }
-        self.replicas.values_mut().for_each(|replica| replica.poll_replica(context, is_housekeeping_due));
-        if self.cache_cleanup_time.take_if(|cleanup_time| context.now >= *cleanup_time).is_some() {
+        self.replicas
+            .values_mut()
+            .for_each(|replica| replica.poll_replica(context, is_housekeeping_due));
+        if self
+            .cache_cleanup_time
+            .take_if(|cleanup_time| context.now >= *cleanup_time)
+            .is_some()
+        {
             let shared = context.shared.clone();
             let remove_unused_directories = move || {
                 for name in shared.cache.list_directories() {
                     let state = shared.state.load();
                     let mut placements = state.list_placements();
-                    if !placements
-                        .any(|(key, placement)| key.to_cache_name() == name && placement.has_replica(shared.member.id))
-                    {
+                    if !placements.any(|(key, placement)| {
+                        key.to_cache_name() == name && placement.has_replica(shared.member.id)
+                    }) {
                         shared.cache.remove_directory(&name);
                     }
                 }
             };
-            context.shared.runtime.spawn_job(Pool::Merge, Box::new(remove_unused_directories));
+            context
+                .shared
+                .runtime
+                .spawn_job(Pool::Merge, Box::new(remove_unused_directories));
         }
     }
 
-    pub(crate) fn collect_reports(&self, has_statistics: bool, link_pressure: f32) -> Vec<ReplicaReport> {
-        self.replicas.values().map(|replica| replica.create_report(has_statistics, link_pressure)).collect()
+    pub(crate) fn collect_reports(
+        &self,
+        has_statistics: bool,
+        link_pressure: f32,
+    ) -> Vec<ReplicaReport> {
+        self.replicas
+            .values()
+            .map(|replica| replica.create_report(has_statistics, link_pressure))
+            .collect()
     }
 
     pub(crate) fn has_stream_backlog(&self) -> bool {
@@ -125,10 +153,19 @@ impl ReplicaSet {
 
     /// Returns since when an owner on this node has been waiting for the store.
     pub(crate) fn get_store_wait_start(&self) -> Option<Time> {
-        self.replicas.values().filter_map(Replica::get_store_wait_start).min()
+        self.replicas
+            .values()
+            .filter_map(Replica::get_store_wait_start)
+            .min()
     }
 
-    pub(crate) fn handle_event(&mut self, context: &mut Context, key: ShardKey, generation: u64, event: ReplicaEvent) {
+    pub(crate) fn handle_event(
+        &mut self,
+        context: &mut Context,
+        key: ShardKey,
+        generation: u64,
+        event: ReplicaEvent,
+    ) {
         if let Some(replica) = self.replicas.get_mut(&key) {
             replica.handle_event(context, generation, event);
         }
@@ -136,7 +173,11 @@ impl ReplicaSet {
 
     pub(crate) fn handle_message(&mut self, context: &mut Context, message: ControlMessage) {
         match message {
-            ControlMessage::Prepare { key, not_before, batch } => {
+            ControlMessage::Prepare {
+                key,
+                not_before,
+                batch,
+            } => {
                 let batch_id = batch.id;
                 let is_logged = self.find_owner(key).is_some_and(|(owner, _)| {
                     if matches!(batch.payload, Payload::Operations(_)) {
@@ -146,24 +187,52 @@ impl ReplicaSet {
                 });
                 if !is_logged {
                     let answers = vec![(batch_id, Verdict::Decided(Outcome::Aborted))];
-                    context
-                        .send_message(batch_id.gateway, ControlMessage::Answers { key, asking_shard: None, answers });
+                    context.send_message(
+                        batch_id.gateway,
+                        ControlMessage::Answers {
+                            key,
+                            asking_shard: None,
+                            answers,
+                        },
+                    );
                 }
             }
-            ControlMessage::Decision { key, batch_id, outcome } => {
+            ControlMessage::Decision {
+                key,
+                batch_id,
+                outcome,
+            } => {
                 if let Some((owner, _)) = self.find_owner(key) {
-                    owner.participant.receive_verdict(context, key.shard_id, batch_id, &Verdict::Decided(outcome));
+                    owner.participant.receive_verdict(
+                        context,
+                        key.shard_id,
+                        batch_id,
+                        &Verdict::Decided(outcome),
+                    );
                 }
             }
-            ControlMessage::Questions { key, asker, questions } => {
+            ControlMessage::Questions {
+                key,
+                asker,
+                questions,
+            } => {
                 if let Some((owner, engine)) = self.find_owner(key) {
                     owner.answer_questions(context, engine, asker, questions);
                 }
             }
-            ControlMessage::Answers { key, asking_shard: Some(shard_id), answers } => {
+            ControlMessage::Answers {
+                key,
+                asking_shard: Some(shard_id),
+                answers,
+            } => {
                 if let Some((owner, _)) = self.find_owner(ShardKey { shard_id, ..key }) {
                     for (batch_id, verdict) in answers {
-                        owner.participant.receive_verdict(context, key.shard_id, batch_id, &verdict);
+                        owner.participant.receive_verdict(
+                            context,
+                            key.shard_id,
+                            batch_id,
+                            &verdict,
+                        );
                     }
                 }
             }
@@ -177,7 +246,10 @@ impl ReplicaSet {
                     replica.receive_replication(context, replication);
                 }
             }
-            ControlMessage::StreamExpired { key, received_through } => {
+            ControlMessage::StreamExpired {
+                key,
+                received_through,
+            } => {
                 if let Some(replica) = self.replicas.get_mut(&key) {
                     replica.handle_expired_stream(context, received_through);
                 }

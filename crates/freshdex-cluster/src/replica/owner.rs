@@ -51,33 +51,42 @@ impl Owner {
     pub(super) fn schedule_freeze(&mut self, context: &Context) {
         if self.freeze_deadline.is_none() {
             let percent = 75 + context.shared.runtime.generate_random() % 26;
-            self.freeze_deadline = Some(context.now + context.shared.config.freeze_interval * percent as u32 / 100);
+            self.freeze_deadline =
+                Some(context.now + context.shared.config.freeze_interval * percent as u32 / 100);
         }
     }
 
     pub(super) fn poll_owner(&mut self, context: &mut Context, engine: &mut Engine) {
         let mut released = Vec::new();
-        self.participant.release_batches(context, |batch| released.push(Arc::new(batch)));
+        self.participant
+            .release_batches(context, |batch| released.push(Arc::new(batch)));
         // A pending prepare holds the freeze's replay point back, so another freeze must follow even if no write does.
         if self.participant.has_pending_prepares()
-            && released.iter().any(|batch| matches!(batch.payload, Payload::Freeze))
+            && released
+                .iter()
+                .any(|batch| matches!(batch.payload, Payload::Freeze))
         {
             self.schedule_freeze(context);
         }
-        released.into_iter().for_each(|batch| engine.enqueue_batch(context, batch));
+        released
+            .into_iter()
+            .for_each(|batch| engine.enqueue_batch(context, batch));
         engine.enqueue_watermark(self.participant.get_watermark());
         if let Some(watermark) = self.participant.get_watermark() {
-            self.stream.poll_sender(context, self.events.key, engine, watermark);
+            self.stream
+                .poll_sender(context, self.events.key, engine, watermark);
         }
         self.participant.resolve_overdue_batches(context);
         while let Some(segment) = self.participant.poll_segment(context) {
             context.shared.metrics.add_count(Counter::WalSegments, 1);
             let (position, events) = (segment.position, self.events.clone());
             let upload = context.shared.runtime.spawn(Executor::Control, async move {
-                events.send_event(match segment.upload_segment(&events.shared.control_store).await {
-                    UploadOutcome::Stored => ReplicaEvent::Uploaded(position),
-                    UploadOutcome::Fenced => ReplicaEvent::Fenced,
-                });
+                events.send_event(
+                    match segment.upload_segment(&events.shared.control_store).await {
+                        UploadOutcome::Stored => ReplicaEvent::Uploaded(position),
+                        UploadOutcome::Fenced => ReplicaEvent::Fenced,
+                    },
+                );
             });
             self.uploads.insert(position, upload);
         }
@@ -85,7 +94,10 @@ impl Owner {
 
     /// Logs a freeze if one is due. `engine.statistics` must be fresh.
     pub(super) fn check_freeze(&mut self, context: &mut Context, engine: &Engine) {
-        if engine.applied.is_none_or(|applied| applied.timestamp < self.freeze_stamp) {
+        if engine
+            .applied
+            .is_none_or(|applied| applied.timestamp < self.freeze_stamp)
+        {
             return;
         }
         // A batch that was logged before the last freeze can commit after it.
@@ -93,10 +105,13 @@ impl Owner {
             self.schedule_freeze(context);
         }
         let is_due = engine.statistics.active_memtable_bytes >= context.shared.config.freeze_bytes
-            || self.freeze_deadline.is_some_and(|deadline| context.now >= deadline)
+            || self
+                .freeze_deadline
+                .is_some_and(|deadline| context.now >= deadline)
             || engine.table.is_freeze_requested();
         if is_due && self.participant.log_freeze(context) {
-            (self.freeze_stamp, self.freeze_deadline) = (self.participant.get_highest_stamp(), None);
+            (self.freeze_stamp, self.freeze_deadline) =
+                (self.participant.get_highest_stamp(), None);
         }
     }
 
@@ -113,18 +128,29 @@ impl Owner {
         questions: Vec<Question>,
     ) {
         let answer_question = |question: Question| {
-            let verdict = match self.participant.answer_question(context, asker, question, &engine.history)? {
-                Verdict::Applied(timestamp, _) if asker.shard_id.is_some() => {
-                    Verdict::Decided(crate::message::Outcome::Committed(timestamp))
-                }
-                verdict => verdict,
-            };
+            let verdict =
+                match self
+                    .participant
+                    .answer_question(context, asker, question, &engine.history)?
+                {
+                    Verdict::Applied(timestamp, _) if asker.shard_id.is_some() => {
+                        Verdict::Decided(crate::message::Outcome::Committed(timestamp))
+                    }
+                    verdict => verdict,
+                };
             Some((question.batch_id, verdict))
         };
         let answers: Vec<_> = questions.into_iter().filter_map(answer_question).collect();
         if !answers.is_empty() {
             let key = self.events.key;
-            context.send_message(asker.node_id, ControlMessage::Answers { key, asking_shard: asker.shard_id, answers });
+            context.send_message(
+                asker.node_id,
+                ControlMessage::Answers {
+                    key,
+                    asking_shard: asker.shard_id,
+                    answers,
+                },
+            );
         }
     }
 
@@ -137,8 +163,14 @@ impl Owner {
                 .push((batch_id, Verdict::Applied(timestamp, results)));
         }
         for (gateway, answers) in answers_by_gateway {
-            context
-                .send_message(gateway, ControlMessage::Answers { key: self.events.key, asking_shard: None, answers });
+            context.send_message(
+                gateway,
+                ControlMessage::Answers {
+                    key: self.events.key,
+                    asking_shard: None,
+                    answers,
+                },
+            );
         }
     }
 }

@@ -39,8 +39,15 @@ pub(super) struct ReplicaPosition {
 pub(super) async fn open_standby(events: &EventSender, index: &Index) -> Result<OpenTable> {
     let (shared, key) = (&events.shared, events.key);
     let manifest = read_manifest(&shared.transfer_store, key).await?;
-    let size_mib = manifest.table.list_files().map(|file| file.size_bytes >> 20).sum::<u64>();
-    let permit = shared.download_permits.acquire_many(size_mib.min(MAX_CONCURRENT_DOWNLOAD_MIB.into()) as u32).await;
+    let size_mib = manifest
+        .table
+        .list_files()
+        .map(|file| file.size_bytes >> 20)
+        .sum::<u64>();
+    let permit = shared
+        .download_permits
+        .acquire_many(size_mib.min(MAX_CONCURRENT_DOWNLOAD_MIB.into()) as u32)
+        .await;
     let cached = CachedManifest::fetch_files(shared, key, manifest).await?;
     drop(permit);
     Table::open(shared, key, index, cached).await
@@ -56,11 +63,20 @@ pub(super) async fn take_over_shard(
     let (shared, key) = (&events.shared, events.key);
     let store = &shared.control_store;
     // From here on no former owner can commit a manifest, so the replay point and the files stay where they are.
-    let Some(manifest) = claim_manifest(store, key, epoch).await? else { return Ok(None) };
-    if position.take_if(|position| position.received_through < manifest.value.table.get_flushed_timestamp()).is_some() {
+    let Some(manifest) = claim_manifest(store, key, epoch).await? else {
+        return Ok(None);
+    };
+    if position
+        .take_if(|position| {
+            position.received_through < manifest.value.table.get_flushed_timestamp()
+        })
+        .is_some()
+    {
         events.send_event(ReplicaEvent::Outdated);
     }
-    let start = position.map_or(LogPosition::START, |position| position.replay_point).max(manifest.value.replay_point);
+    let start = position
+        .map_or(LogPosition::START, |position| position.replay_point)
+        .max(manifest.value.replay_point);
 
     let (open_table, table) = {
         let (shared, index, manifest) = (shared.clone(), index.clone(), manifest.value.clone());
@@ -81,5 +97,9 @@ pub(super) async fn take_over_shard(
     if read_manifest(store, key).await?.epoch != epoch {
         return Ok(None);
     }
-    Ok(Some(Takeover { manifest, prepares: collect_prepares(records?)?, table: table.await? }))
+    Ok(Some(Takeover {
+        manifest,
+        prepares: collect_prepares(records?)?,
+        table: table.await?,
+    }))
 }

@@ -46,15 +46,30 @@ struct Subscriber {
 }
 
 impl StreamSender {
-    pub(super) fn receive_subscription(&mut self, context: &mut Context, subscription: &Subscription) {
-        let Subscription { key, standby, received_through, applied_through, gap_stream_id } = *subscription;
+    pub(super) fn receive_subscription(
+        &mut self,
+        context: &mut Context,
+        subscription: &Subscription,
+    ) {
+        let Subscription {
+            key,
+            standby,
+            received_through,
+            applied_through,
+            gap_stream_id,
+        } = *subscription;
         // A removed node subscribes until it has rejoined, and would be forgotten and sent a window each time.
-        if context.state.find_placement(key).is_none_or(|placement| !placement.standbys.contains(&standby)) {
+        if context
+            .state
+            .find_placement(key)
+            .is_none_or(|placement| !placement.standbys.contains(&standby))
+        {
             return;
         }
         match self.subscribers.get_mut(&standby) {
             Some(subscriber) if gap_stream_id != Some(subscriber.stream_id) => {
-                (subscriber.received_through, subscriber.applied_through) = (received_through, applied_through);
+                (subscriber.received_through, subscriber.applied_through) =
+                    (received_through, applied_through);
             }
             _ => {
                 context.shared.metrics.add_count(Counter::StreamStarts, 1);
@@ -85,24 +100,47 @@ impl StreamSender {
 
     /// Forgets former standbys, and returns the timestamp above which a standby may need the stream.
     pub(super) fn retain_standbys(&mut self, now: Time, standbys: &[NodeId]) -> Timestamp {
-        if self.subscribers.extract_if(.., |node_id, _| !standbys.contains(node_id)).count() > 0 {
+        if self
+            .subscribers
+            .extract_if(.., |node_id, _| !standbys.contains(node_id))
+            .count()
+            > 0
+        {
             self.expect_returning_replica(now);
         }
         if now < self.return_deadline {
             return Timestamp::ZERO;
         }
-        let get_progress =
-            |node_id| self.subscribers.get(node_id).map_or(Timestamp::ZERO, |subscriber| subscriber.applied_through);
-        standbys.iter().map(get_progress).min().unwrap_or(Timestamp::MAX)
+        let get_progress = |node_id| {
+            self.subscribers
+                .get(node_id)
+                .map_or(Timestamp::ZERO, |subscriber| subscriber.applied_through)
+        };
+        standbys
+            .iter()
+            .map(get_progress)
+            .min()
+            .unwrap_or(Timestamp::MAX)
     }
 
-    pub(super) fn poll_sender(&mut self, context: &mut Context, key: ShardKey, engine: &Engine, watermark: Watermark) {
+    pub(super) fn poll_sender(
+        &mut self,
+        context: &mut Context,
+        key: ShardKey,
+        engine: &Engine,
+        watermark: Watermark,
+    ) {
         self.subscribers.retain(|&standby, subscriber| {
-            let is_expired = subscriber.send_batches(context, standby, key, engine, watermark).is_none();
+            let is_expired = subscriber
+                .send_batches(context, standby, key, engine, watermark)
+                .is_none();
             if is_expired {
                 context.send_message(
                     standby,
-                    ControlMessage::StreamExpired { key, received_through: subscriber.sent_through },
+                    ControlMessage::StreamExpired {
+                        key,
+                        received_through: subscriber.sent_through,
+                    },
                 );
             }
             !is_expired
@@ -146,8 +184,14 @@ impl Subscriber {
             self.sent_through = batches.last().map_or(after, |batch| batch.timestamp);
             (self.sent_watermark, self.last_send_time) = (covered.timestamp, context.now);
             let manifest_revision = engine.table.get_manifest().revision;
-            let replication =
-                Replication { key, stream_id: self.stream_id, after, batches, watermark: covered, manifest_revision };
+            let replication = Replication {
+                key,
+                stream_id: self.stream_id,
+                after,
+                batches,
+                watermark: covered,
+                manifest_revision,
+            };
             context.send_message(standby, ControlMessage::Replication(replication));
         }
         Some(())
@@ -162,17 +206,28 @@ pub(super) struct StreamReceiver {
 }
 
 impl StreamReceiver {
-    pub(super) fn receive_replication(&mut self, context: &Context, engine: &mut Engine, replication: Replication) {
+    pub(super) fn receive_replication(
+        &mut self,
+        context: &Context,
+        engine: &mut Engine,
+        replication: Replication,
+    ) {
         // A late watermark of a replaced owner would let a reopened replica answer above what it has applied.
         let placement = context.state.find_placement(replication.key);
         if placement.is_none_or(|placement| placement.epoch != replication.watermark.epoch) {
             return;
         }
-        self.gap_stream_id = (replication.after > engine.history.get_last_timestamp()).then_some(replication.stream_id);
+        self.gap_stream_id = (replication.after > engine.history.get_last_timestamp())
+            .then_some(replication.stream_id);
         if self.gap_stream_id.is_none() {
-            replication.batches.into_iter().for_each(|batch| engine.enqueue_batch(context, batch));
+            replication
+                .batches
+                .into_iter()
+                .for_each(|batch| engine.enqueue_batch(context, batch));
             engine.enqueue_watermark(Some(replication.watermark));
-            engine.table.announce_manifest(replication.manifest_revision);
+            engine
+                .table
+                .announce_manifest(replication.manifest_revision);
         }
     }
 
@@ -182,9 +237,10 @@ impl StreamReceiver {
         }
         self.last_subscription_time = context.now;
         let received_through = engine.history.get_last_timestamp();
-        let applied = engine
-            .applied
-            .map_or(engine.table.get_manifest().table.get_flushed_timestamp(), |applied| applied.timestamp);
+        let applied = engine.applied.map_or(
+            engine.table.get_manifest().table.get_flushed_timestamp(),
+            |applied| applied.timestamp,
+        );
         let subscription = Subscription {
             key,
             standby: context.node_id,

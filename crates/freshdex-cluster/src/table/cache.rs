@@ -42,9 +42,14 @@ impl DiskCache {
         let root = directory.join(format!("cluster-{cluster_id:016x}"));
         fs::create_dir_all(&root)?;
         let lock = File::open(&root)?;
-        lock.try_lock().map_err(|error| io::Error::other(format!("another node uses this directory: {error}")))?;
+        lock.try_lock().map_err(|error| {
+            io::Error::other(format!("another node uses this directory: {error}"))
+        })?;
         for shard_directory in list_names(&root).into_iter().map(|name| root.join(name)) {
-            for name in list_names(&shard_directory).into_iter().filter(|name| name.starts_with(TEMPORARY_PREFIX)) {
+            for name in list_names(&shard_directory)
+                .into_iter()
+                .filter(|name| name.starts_with(TEMPORARY_PREFIX))
+            {
                 fs::remove_file(shard_directory.join(name))?;
             }
         }
@@ -54,11 +59,16 @@ impl DiskCache {
 
 fn list_names(directory: &Path) -> Vec<String> {
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
-    entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
+    entries
+        .filter_map(|entry| entry.file_name().into_string().ok())
+        .collect()
 }
 
 fn warn_if_not_removed(path: &Path, result: io::Result<()>) {
-    if let Some(error) = result.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
+    if let Some(error) = result
+        .err()
+        .filter(|error| error.kind() != io::ErrorKind::NotFound)
+    {
         tracing::warn!(path = %path.display(), %error, "cannot remove cached data");
     }
 }
@@ -78,7 +88,8 @@ impl Cache for DiskCache {
     }
 
     fn get_free_bytes(&self) -> u64 {
-        rustix::fs::fstatvfs(&self.lock).map_or(0, |file_system| file_system.f_bavail * file_system.f_frsize)
+        rustix::fs::fstatvfs(&self.lock)
+            .map_or(0, |file_system| file_system.f_bavail * file_system.f_frsize)
     }
 }
 
@@ -87,9 +98,15 @@ struct DiskDirectory(PathBuf);
 impl FileStore for DiskDirectory {
     fn create_file(&self, name: &str) -> io::Result<Box<dyn Write + Send>> {
         fs::create_dir_all(&self.0)?;
-        let file = tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempfile_in(&self.0)?;
+        let file = tempfile::Builder::new()
+            .prefix(TEMPORARY_PREFIX)
+            .tempfile_in(&self.0)?;
         let file = Some(BufWriter::with_capacity(WRITE_BUFFER_BYTES, file));
-        Ok(Box::new(DiskFileWriter { file, path: self.0.join(name), is_flushed: false }))
+        Ok(Box::new(DiskFileWriter {
+            file,
+            path: self.0.join(name),
+            is_flushed: false,
+        }))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Bytes> {
@@ -124,16 +141,25 @@ impl AsRef<[u8]> for FileMapping {
 impl Drop for FileMapping {
     fn drop(&mut self) {
         const MAX_INLINE_UNMAP_BYTES: usize = 1 << 20;
-        if let Some(mapping) = self.0.take().filter(|mapping| mapping.len() > MAX_INLINE_UNMAP_BYTES) {
+        if let Some(mapping) = self
+            .0
+            .take()
+            .filter(|mapping| mapping.len() > MAX_INLINE_UNMAP_BYTES)
+        {
             // If no thread can start, the closure is dropped, which unmaps here.
-            _ = std::thread::Builder::new().name("unmap".to_owned()).spawn(move || drop(mapping));
+            _ = std::thread::Builder::new()
+                .name("unmap".to_owned())
+                .spawn(move || drop(mapping));
         }
     }
 }
 
 impl CacheDirectory for DiskDirectory {
     fn list_cached_files(&self) -> Vec<String> {
-        list_names(&self.0).into_iter().filter(|name| !name.starts_with(TEMPORARY_PREFIX)).collect()
+        list_names(&self.0)
+            .into_iter()
+            .filter(|name| !name.starts_with(TEMPORARY_PREFIX))
+            .collect()
     }
 
     fn remove_cached_file(&self, name: &str) {
@@ -191,7 +217,12 @@ pub struct MemoryCache {
 
 impl Cache for MemoryCache {
     fn open_directory(&self, name: &str) -> io::Result<Arc<dyn CacheDirectory>> {
-        Ok(self.directories.lock().entry(name.to_owned()).or_default().clone())
+        Ok(self
+            .directories
+            .lock()
+            .entry(name.to_owned())
+            .or_default()
+            .clone())
     }
 
     fn list_directories(&self) -> Vec<String> {
@@ -203,7 +234,11 @@ impl Cache for MemoryCache {
     }
 
     fn get_free_bytes(&self) -> u64 {
-        if self.is_full.load(Relaxed) { 0 } else { u64::MAX }
+        if self.is_full.load(Relaxed) {
+            0
+        } else {
+            u64::MAX
+        }
     }
 }
 

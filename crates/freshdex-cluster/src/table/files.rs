@@ -50,7 +50,10 @@ impl ShardFiles {
             store: shared.transfer_store.clone(),
             runtime: shared.runtime.clone(),
             store_directory: format!("{}/files", key.to_directory()),
-            cache: shared.cache.open_directory(&key.to_cache_name()).map_err(convert_cache_error)?,
+            cache: shared
+                .cache
+                .open_directory(&key.to_cache_name())
+                .map_err(convert_cache_error)?,
         })
     }
 
@@ -58,28 +61,48 @@ impl ShardFiles {
         format!("{}/{}/{chunk_index}", self.store_directory, file.name)
     }
 
-    pub(super) async fn upload_files(&self, files: &[FileReference], limit: &TransferLimit) -> Result<()> {
+    pub(super) async fn upload_files(
+        &self,
+        files: &[FileReference],
+        limit: &TransferLimit,
+    ) -> Result<()> {
         let mut chunks = Vec::new();
         for file in files {
             let (cache, name) = (self.cache.clone(), file.name.clone());
-            let mut content =
-                self.runtime.run_job(Pool::Flush, move || cache.open_file(&name)).await.map_err(convert_cache_error)?;
+            let mut content = self
+                .runtime
+                .run_job(Pool::Flush, move || cache.open_file(&name))
+                .await
+                .map_err(convert_cache_error)?;
             for chunk_index in 0..count_chunks(file) {
-                chunks.push((self.get_chunk_path(file, chunk_index), content.split_to(content.len().min(CHUNK_BYTES))));
+                chunks.push((
+                    self.get_chunk_path(file, chunk_index),
+                    content.split_to(content.len().min(CHUNK_BYTES)),
+                ));
             }
         }
         let upload_chunk = |(path, content): (String, _)| async move {
-            limit.run_transfer(Direction::Upload, self.store.put_object(&path, content)).await
+            limit
+                .run_transfer(Direction::Upload, self.store.put_object(&path, content))
+                .await
         };
-        stream::iter(chunks).for_each_concurrent(CONCURRENT_CHUNKS_PER_FILE, upload_chunk).await;
+        stream::iter(chunks)
+            .for_each_concurrent(CONCURRENT_CHUNKS_PER_FILE, upload_chunk)
+            .await;
         Ok(())
     }
 
     /// Fails, and frees this shard's part of the cache, unless the missing ones of `files` fit with an eighth to spare.
     /// A download that filled the cache would stop the flushes of the node's other shards.
-    pub(super) async fn check_cache_space(&self, shared: &Shared, files: &[FileReference]) -> Result<()> {
+    pub(super) async fn check_cache_space(
+        &self,
+        shared: &Shared,
+        files: &[FileReference],
+    ) -> Result<()> {
         let cached_names = self.cache.list_cached_files();
-        let missing_files = files.iter().filter(|file| !cached_names.contains(&file.name));
+        let missing_files = files
+            .iter()
+            .filter(|file| !cached_names.contains(&file.name));
         let required_bytes = missing_files.map(|file| file.size_bytes).sum::<u64>() * 9 / 8;
         let free_bytes = shared.cache.get_free_bytes();
         if required_bytes <= free_bytes {
@@ -112,13 +135,21 @@ impl ShardFiles {
                 self.store_directory, file.name
             )))
         };
-        stream::iter(files).map(Ok).try_for_each_concurrent(CONCURRENT_FILE_DOWNLOADS, fetch_file).await
+        stream::iter(files)
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_FILE_DOWNLOADS, fetch_file)
+            .await
     }
 
     /// Downloads files that are being uploaded in this order, without verifying them.
-    pub(super) async fn download_during_upload(&self, files: &[FileReference], limit: &TransferLimit) -> Result<()> {
+    pub(super) async fn download_during_upload(
+        &self,
+        files: &[FileReference],
+        limit: &TransferLimit,
+    ) -> Result<()> {
         for file in files {
-            self.download_file(file, limit, CHUNK_UPLOAD_TIMEOUT).await?;
+            self.download_file(file, limit, CHUNK_UPLOAD_TIMEOUT)
+                .await?;
         }
         Ok(())
     }
@@ -128,43 +159,72 @@ impl ShardFiles {
         let verify_file = move || {
             let content = cache.open_file(&file.name);
             content.is_ok_and(|content| {
-                content.len() as u64 == file.size_bytes && crc32fast::hash(&content) == file.checksum
+                content.len() as u64 == file.size_bytes
+                    && crc32fast::hash(&content) == file.checksum
             })
         };
         self.runtime.run_job(Pool::Flush, verify_file).await
     }
 
     /// Fails once a chunk has been missing for `upload_timeout`.
-    async fn download_file(&self, file: &FileReference, limit: &TransferLimit, upload_timeout: Duration) -> Result<()> {
-        let mut writer = self.cache.create_file(&file.name).map_err(convert_cache_error)?;
+    async fn download_file(
+        &self,
+        file: &FileReference,
+        limit: &TransferLimit,
+        upload_timeout: Duration,
+    ) -> Result<()> {
+        let mut writer = self
+            .cache
+            .create_file(&file.name)
+            .map_err(convert_cache_error)?;
         let download_chunk = |chunk_index| async move {
             let path = self.get_chunk_path(file, chunk_index);
             let deadline = self.runtime.get_time() + upload_timeout;
             loop {
-                let download = self.store.get_object(&path, CHUNK_BYTES.min(file.size_bytes as usize));
+                let download = self
+                    .store
+                    .get_object(&path, CHUNK_BYTES.min(file.size_bytes as usize));
                 match limit.run_transfer(Direction::Download, download).await {
                     Some(chunk) => return Ok(chunk),
-                    None if self.runtime.get_time() < deadline => self.runtime.sleep(CHUNK_POLL_INTERVAL).await,
+                    None if self.runtime.get_time() < deadline => {
+                        self.runtime.sleep(CHUNK_POLL_INTERVAL).await
+                    }
                     None => return Err(Error::unavailable(format!("object {path} is missing"))),
                 }
             }
         };
-        let mut chunks = stream::iter(0..count_chunks(file)).map(download_chunk).buffered(CONCURRENT_CHUNKS_PER_FILE);
+        let mut chunks = stream::iter(0..count_chunks(file))
+            .map(download_chunk)
+            .buffered(CONCURRENT_CHUNKS_PER_FILE);
         while let Some(chunk) = chunks.try_next().await? {
             let write_chunk = move || writer.write_all(&chunk.value).map(|()| writer);
-            writer = self.runtime.run_job(Pool::Flush, write_chunk).await.map_err(convert_cache_error)?;
+            writer = self
+                .runtime
+                .run_job(Pool::Flush, write_chunk)
+                .await
+                .map_err(convert_cache_error)?;
         }
-        self.runtime.run_job(Pool::Flush, move || writer.flush()).await.map_err(convert_cache_error)
+        self.runtime
+            .run_job(Pool::Flush, move || writer.flush())
+            .await
+            .map_err(convert_cache_error)
     }
 
     /// Returns the path of every stored chunk, with the name of its file.
     pub(super) async fn list_stored_chunks(&self) -> Vec<(String, String)> {
         let objects = self.store.list_objects(&self.store_directory).await;
-        objects.into_iter().filter_map(|(path, _)| Some((path.rsplit('/').nth(1)?.to_owned(), path))).collect()
+        objects
+            .into_iter()
+            .filter_map(|(path, _)| Some((path.rsplit('/').nth(1)?.to_owned(), path)))
+            .collect()
     }
 
     pub(super) async fn remove_cached_files(&self, names: Vec<String>) {
         let cache = self.cache.clone();
-        self.runtime.run_job(Pool::Flush, move || names.iter().for_each(|name| cache.remove_cached_file(name))).await;
+        self.runtime
+            .run_job(Pool::Flush, move || {
+                names.iter().for_each(|name| cache.remove_cached_file(name))
+            })
+            .await;
     }
 }

@@ -40,8 +40,14 @@ pub(super) async fn wait_until(shared: &Shared, mut condition: impl FnMut() -> b
 pub(crate) async fn follow_manifests(shared: Arc<Shared>, table: Arc<Table>) {
     loop {
         wait_until(&shared, || table.has_pending_manifest()).await;
-        let adoption =
-            async { table.adopt_manifest(&shared, read_manifest(&shared.transfer_store, table.key).await?).await };
+        let adoption = async {
+            table
+                .adopt_manifest(
+                    &shared,
+                    read_manifest(&shared.transfer_store, table.key).await?,
+                )
+                .await
+        };
         // A missing file has been replaced by a newer manifest.
         if let Err(error) = adoption.await {
             if error.kind != ErrorKind::Unavailable {
@@ -53,7 +59,11 @@ pub(crate) async fn follow_manifests(shared: Arc<Shared>, table: Arc<Table>) {
 }
 
 /// Runs on the owner, from the manifest that it has claimed, until it is fenced.
-pub(crate) async fn maintain_table(events: EventSender, table: Arc<Table>, claimed: Versioned<Manifest>) {
+pub(crate) async fn maintain_table(
+    events: EventSender,
+    table: Arc<Table>,
+    claimed: Versioned<Manifest>,
+) {
     let shared = &events.shared;
     while let Err(error) = table.adopt_manifest(shared, claimed.value.clone()).await {
         tracing::error!(shard = ?table.key, %error, "cannot install the claimed manifest");
@@ -65,10 +75,15 @@ pub(crate) async fn maintain_table(events: EventSender, table: Arc<Table>, claim
         epoch: claimed.value.epoch,
         committed: tokio::sync::Mutex::new(claimed),
         jobs: Mutex::default(),
-        upload_limits: std::array::from_fn(|_| TransferLimit::for_background(&shared.transfer_throttle)),
+        upload_limits: std::array::from_fn(|_| {
+            TransferLimit::for_background(&shared.transfer_throttle)
+        }),
     };
-    let kinds = [JobKind::Flush].into_iter().chain([JobKind::Merge; CONCURRENT_MERGES]);
-    let workers = futures::future::select_all(kinds.map(|kind| Box::pin(maintainer.run_jobs(kind))));
+    let kinds = [JobKind::Flush]
+        .into_iter()
+        .chain([JobKind::Merge; CONCURRENT_MERGES]);
+    let workers =
+        futures::future::select_all(kinds.map(|kind| Box::pin(maintainer.run_jobs(kind))));
     tokio::select! {
         biased;
         (event, ..) = workers => events.send_event(event),
@@ -128,9 +143,11 @@ impl Maintainer<'_> {
         let prefix = format!("{}-{job_number}-", self.epoch);
         let job = match kind {
             JobKind::Flush => shard.plan_flush(&prefix),
-            JobKind::Merge => {
-                self.list_merge_goals().into_iter().flatten().find_map(|goal| shard.plan_merge(&prefix, goal))
-            }
+            JobKind::Merge => self
+                .list_merge_goals()
+                .into_iter()
+                .flatten()
+                .find_map(|goal| shard.plan_merge(&prefix, goal)),
         }?;
         jobs.next += 1;
         jobs.running.insert(job_number);
@@ -147,11 +164,18 @@ impl Maintainer<'_> {
         let is_paused = self.shared.state.load().merges_paused;
         // Runs normally wait until they are old, but not while they are about to delay writes.
         let run_bytes = self.table.shard.get_statistics(now).tiers.run_bytes;
-        let is_backlogged = !is_paused && run_bytes >= self.shared.config.max_merge_backlog_bytes / 2;
+        let is_backlogged =
+            !is_paused && run_bytes >= self.shared.config.max_merge_backlog_bytes / 2;
         [
-            is_forced.then_some(MergeGoal::Base { through: merge_through }),
+            is_forced.then_some(MergeGoal::Base {
+                through: merge_through,
+            }),
             is_backlogged.then_some(MergeGoal::Base { through: now }),
-            Some(if is_paused { MergeGoal::RunsOnly } else { MergeGoal::Background { now } }),
+            Some(if is_paused {
+                MergeGoal::RunsOnly
+            } else {
+                MergeGoal::Background { now }
+            }),
         ]
     }
 
@@ -160,7 +184,9 @@ impl Maintainer<'_> {
         let now = self.table.signals.lock().settled_through;
         let urgent_bytes = self.shared.config.freeze_bytes * 3 / 2;
         match kind {
-            JobKind::Flush if self.table.shard.get_statistics(now).tiers.memtable_bytes >= urgent_bytes => {
+            JobKind::Flush
+                if self.table.shard.get_statistics(now).tiers.memtable_bytes >= urgent_bytes =>
+            {
                 Pool::UrgentFlush
             }
             JobKind::Flush => Pool::Flush,
@@ -169,16 +195,24 @@ impl Maintainer<'_> {
     }
 
     async fn prepare_edit(&self, kind: JobKind, job: Job) -> Result<TableEdit> {
-        let edit = self.shared.runtime.run_job(self.select_pool(kind), move || job.run()).await?;
+        let edit = self
+            .shared
+            .runtime
+            .run_job(self.select_pool(kind), move || job.run())
+            .await?;
         let (files, limit) = (edit.list_new_files(), &self.upload_limits[kind as usize]);
         if kind == JobKind::Flush {
             self.table.files.upload_files(files, limit).await?;
         } else {
-            self.table.upload_merge_output(self.shared, files, limit).await?;
+            self.table
+                .upload_merge_output(self.shared, files, limit)
+                .await?;
             let required_timestamp = edit.get_required_flushed_timestamp();
             self.request_freeze(required_timestamp);
-            wait_until(self.shared, || self.table.get_manifest().table.get_flushed_timestamp() >= required_timestamp)
-                .await;
+            wait_until(self.shared, || {
+                self.table.get_manifest().table.get_flushed_timestamp() >= required_timestamp
+            })
+            .await;
         }
         Ok(edit)
     }
@@ -200,17 +234,41 @@ impl Maintainer<'_> {
         }
         if kind == JobKind::Flush {
             // A replica that opens this manifest can neither read below it nor answer questions about batches in it.
-            wait_until(shared, || table.signals.lock().settled_through >= flushed_timestamp).await;
+            wait_until(shared, || {
+                table.signals.lock().settled_through >= flushed_timestamp
+            })
+            .await;
         }
         let path = get_manifest_path(table.key);
-        match shared.transfer_store.put_record_if(&path, &value, Some(&committed.version)).await {
-            Ok(PutOutcome::Written(version)) => *committed = Versioned { value: value.clone(), version },
+        match shared
+            .transfer_store
+            .put_record_if(&path, &value, Some(&committed.version))
+            .await
+        {
+            Ok(PutOutcome::Written(version)) => {
+                *committed = Versioned {
+                    value: value.clone(),
+                    version,
+                }
+            }
             Ok(PutOutcome::Conflict(_)) => return Err(ReplicaEvent::Fenced),
             Err(error) => return Err(ReplicaEvent::Failed(error)),
         }
-        table.install_manifest(shared, value).await.map_err(ReplicaEvent::Failed)?;
-        shared.metrics.add_count(if kind == JobKind::Flush { Counter::Flushes } else { Counter::Merges }, 1);
-        shared.metrics.add_count(Counter::BaseMerges, u64::from(edit.is_base_merge()));
+        table
+            .install_manifest(shared, value)
+            .await
+            .map_err(ReplicaEvent::Failed)?;
+        shared.metrics.add_count(
+            if kind == JobKind::Flush {
+                Counter::Flushes
+            } else {
+                Counter::Merges
+            },
+            1,
+        );
+        shared
+            .metrics
+            .add_count(Counter::BaseMerges, u64::from(edit.is_base_merge()));
         Ok(())
     }
 
@@ -223,7 +281,10 @@ impl Maintainer<'_> {
             if progress != collected_progress {
                 (collected_progress, late_collection_time) =
                     (progress, Some(runtime.get_time() + LATE_COLLECTION_DELAY));
-            } else if late_collection_time.take_if(|time| runtime.get_time() >= *time).is_none() {
+            } else if late_collection_time
+                .take_if(|time| runtime.get_time() >= *time)
+                .is_none()
+            {
                 continue;
             }
             self.collect_garbage().await;
@@ -237,22 +298,45 @@ impl Maintainer<'_> {
         // A job installs its manifest before it stops running, so this order sees each file in one or the other.
         let jobs = self.jobs.lock().clone();
         let manifest = self.table.get_manifest();
-        let used_names: BTreeSet<_> = manifest.table.list_files().map(|file| file.name.as_str()).collect();
+        let used_names: BTreeSet<_> = manifest
+            .table
+            .list_files()
+            .map(|file| file.name.as_str())
+            .collect();
         let is_garbage = |name: &str| {
             let mut numbers = name.split('-').map(|part| part.parse::<u64>().ok());
-            let Some((epoch, job_number)) = numbers.next().flatten().zip(numbers.next().flatten()) else {
+            let Some((epoch, job_number)) = numbers.next().flatten().zip(numbers.next().flatten())
+            else {
                 return false;
             };
             let is_finished = job_number < jobs.next && !jobs.running.contains(&job_number);
-            !used_names.contains(name) && (epoch < self.epoch || (epoch == self.epoch && is_finished))
+            !used_names.contains(name)
+                && (epoch < self.epoch || (epoch == self.epoch && is_finished))
         };
         files
-            .remove_cached_files(files.cache.list_cached_files().into_iter().filter(|name| is_garbage(name)).collect())
+            .remove_cached_files(
+                files
+                    .cache
+                    .list_cached_files()
+                    .into_iter()
+                    .filter(|name| is_garbage(name))
+                    .collect(),
+            )
             .await;
         let chunks = files.list_stored_chunks().await.into_iter();
         store
-            .delete_objects(&chunks.filter(|(name, _)| is_garbage(name)).map(|(_, path)| path).collect::<Vec<_>>())
+            .delete_objects(
+                &chunks
+                    .filter(|(name, _)| is_garbage(name))
+                    .map(|(_, path)| path)
+                    .collect::<Vec<_>>(),
+            )
             .await;
-        delete_segments_before(store, &self.table.key.to_wal_directory(), manifest.replay_point).await;
+        delete_segments_before(
+            store,
+            &self.table.key.to_wal_directory(),
+            manifest.replay_point,
+        )
+        .await;
     }
 }

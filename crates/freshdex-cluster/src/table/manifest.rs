@@ -20,12 +20,20 @@ pub(crate) struct Manifest {
 }
 
 impl Record for Manifest {
-    const FORMAT: Format = Format { magic: *b"FDXM", version: 1 };
+    const FORMAT: Format = Format {
+        magic: *b"FDXM",
+        version: 1,
+    };
 }
 
 impl Default for Manifest {
     fn default() -> Self {
-        Self { revision: 0, epoch: 0, replay_point: LogPosition::START, table: TableManifest::default() }
+        Self {
+            revision: 0,
+            epoch: 0,
+            replay_point: LogPosition::START,
+            table: TableManifest::default(),
+        }
     }
 }
 
@@ -35,11 +43,19 @@ pub(super) fn get_manifest_path(key: ShardKey) -> String {
 
 /// Returns the newest manifest; an empty one before the shard's first owner has claimed it.
 pub(crate) async fn read_manifest(store: &Store, key: ShardKey) -> Result<Manifest> {
-    Ok(store.get_record(&get_manifest_path(key)).await?.map(|stored| stored.value).unwrap_or_default())
+    Ok(store
+        .get_record(&get_manifest_path(key))
+        .await?
+        .map(|stored| stored.value)
+        .unwrap_or_default())
 }
 
 /// Raises the manifest's epoch to `epoch`. Returns `None` if it is higher already.
-pub(crate) async fn claim_manifest(store: &Store, key: ShardKey, epoch: Epoch) -> Result<Option<Versioned<Manifest>>> {
+pub(crate) async fn claim_manifest(
+    store: &Store,
+    key: ShardKey,
+    epoch: Epoch,
+) -> Result<Option<Versioned<Manifest>>> {
     let path = get_manifest_path(key);
     let mut current = store.get_record::<Manifest>(&path).await?;
     loop {
@@ -48,7 +64,11 @@ pub(crate) async fn claim_manifest(store: &Store, key: ShardKey, epoch: Epoch) -
         if previous.epoch > epoch {
             return Ok(None);
         }
-        let value = Manifest { revision: previous.revision + 1, epoch, ..previous };
+        let value = Manifest {
+            revision: previous.revision + 1,
+            epoch,
+            ..previous
+        };
         match store.put_record_if(&path, &value, version.as_ref()).await? {
             PutOutcome::Written(version) => return Ok(Some(Versioned { value, version })),
             PutOutcome::Conflict(newer) => current = newer,

@@ -68,26 +68,45 @@ pub(crate) struct CachedManifest {
 
 impl CachedManifest {
     /// Fetches `manifest`, or a newer one if its owner has deleted some of its files or the transfer was long.
-    pub(crate) async fn fetch_files(shared: &Shared, key: ShardKey, mut manifest: Manifest) -> Result<Self> {
-        let (files, limit) = (ShardFiles::new(shared, key)?, TransferLimit::for_recovery(&shared.transfer_throttle));
+    pub(crate) async fn fetch_files(
+        shared: &Shared,
+        key: ShardKey,
+        mut manifest: Manifest,
+    ) -> Result<Self> {
+        let (files, limit) = (
+            ShardFiles::new(shared, key)?,
+            TransferLimit::for_recovery(&shared.transfer_throttle),
+        );
         let (mut verified_files, mut previous_bytes) = (Vec::new(), u64::MAX);
         loop {
-            files.remove_cached_files(list_unused_names(files.cache.list_cached_files(), &manifest)).await;
-            let new_files: Vec<_> =
-                manifest.table.list_files().filter(|file| !verified_files.contains(*file)).cloned().collect();
+            files
+                .remove_cached_files(list_unused_names(
+                    files.cache.list_cached_files(),
+                    &manifest,
+                ))
+                .await;
+            let new_files: Vec<_> = manifest
+                .table
+                .list_files()
+                .filter(|file| !verified_files.contains(*file))
+                .cloned()
+                .collect();
             let new_bytes: u64 = new_files.iter().map(|file| file.size_bytes).sum();
             files.check_cache_space(shared, &new_files).await?;
             let result = files.fetch_files(shared, new_files.clone(), &limit).await;
             if result.is_ok() {
                 // The rounds must shrink, or the owner writes files faster than they arrive.
-                if new_bytes <= MAX_FINAL_ROUND_BYTES || new_bytes >= std::mem::replace(&mut previous_bytes, new_bytes)
+                if new_bytes <= MAX_FINAL_ROUND_BYTES
+                    || new_bytes >= std::mem::replace(&mut previous_bytes, new_bytes)
                 {
                     return Ok(Self { manifest, files });
                 }
                 verified_files.extend(new_files);
             }
             let newest = read_manifest(&shared.transfer_store, key).await?;
-            if result.as_ref().is_err_and(|error| error.kind != ErrorKind::Unavailable)
+            if result
+                .as_ref()
+                .is_err_and(|error| error.kind != ErrorKind::Unavailable)
                 || newest.revision == manifest.revision
             {
                 return result.map(|()| Self { manifest, files });
@@ -108,7 +127,10 @@ impl Table {
         let flushed_timestamp = manifest.table.get_flushed_timestamp();
         let table = Self {
             shard,
-            signals: Mutex::new(Signals { frozen_through: flushed_timestamp, ..Signals::default() }),
+            signals: Mutex::new(Signals {
+                frozen_through: flushed_timestamp,
+                ..Signals::default()
+            }),
             key,
             files,
             prefetch_limit: TransferLimit::for_background(&shared.transfer_throttle),
@@ -124,19 +146,26 @@ impl Table {
     }
 
     pub(crate) fn extend_readable_range(&self, timestamp: Timestamp) {
-        self.readable_through.fetch_max(timestamp.0, Ordering::Release);
+        self.readable_through
+            .fetch_max(timestamp.0, Ordering::Release);
     }
 
     /// The coordinator routes a query here only if this replica has applied that far, but it may have reopened since.
     pub(crate) fn get_snapshot(&self, timestamp: Timestamp) -> Result<Snapshot> {
         if timestamp.0 > self.readable_through.load(Ordering::Acquire) {
-            return Err(Error::unavailable(format!("the replica of shard {:?} is catching up", self.key)));
+            return Err(Error::unavailable(format!(
+                "the replica of shard {:?} is catching up",
+                self.key
+            )));
         }
         self.shard.get_snapshot(timestamp)
     }
 
     pub(crate) fn freeze_memtables(&self, writer: &mut ShardWriter, freeze: &CommittedBatch) {
-        self.signals.lock().freeze_points.insert(freeze.timestamp, freeze.replay_point);
+        self.signals
+            .lock()
+            .freeze_points
+            .insert(freeze.timestamp, freeze.replay_point);
         writer.freeze_memtables(freeze.timestamp);
         self.signals.lock().frozen_through = freeze.timestamp;
     }
@@ -154,14 +183,21 @@ impl Table {
     /// Hands queries over to the files of a committed manifest, which must all be in the cache.
     async fn install_manifest(self: &Arc<Self>, shared: &Shared, manifest: Manifest) -> Result<()> {
         let flushed_timestamp = manifest.table.get_flushed_timestamp();
-        maintenance::wait_until(shared, || self.signals.lock().frozen_through >= flushed_timestamp).await;
+        maintenance::wait_until(shared, || {
+            self.signals.lock().frozen_through >= flushed_timestamp
+        })
+        .await;
         let table = self.clone();
         let install = move || {
             let _guard = table.installation_lock.lock();
             if manifest.revision > table.manifest.load().revision {
                 table.shard.install_manifest(&manifest.table)?;
                 table.manifest.store(Arc::new(manifest));
-                table.signals.lock().freeze_points.retain(|timestamp, _| *timestamp > flushed_timestamp);
+                table
+                    .signals
+                    .lock()
+                    .freeze_points
+                    .retain(|timestamp, _| *timestamp > flushed_timestamp);
             }
             Ok(())
         };
@@ -176,21 +212,37 @@ impl Table {
     /// Installs a manifest that another node has committed.
     async fn adopt_manifest(self: &Arc<Self>, shared: &Shared, manifest: Manifest) -> Result<()> {
         let installed = self.get_manifest();
-        let is_new = |file: &&freshdex_shard::FileReference| !installed.table.list_files().any(|known| known == *file);
+        let is_new = |file: &&freshdex_shard::FileReference| {
+            !installed.table.list_files().any(|known| known == *file)
+        };
         self.files
             .fetch_files(
                 shared,
-                manifest.table.list_files().filter(is_new).cloned().collect(),
+                manifest
+                    .table
+                    .list_files()
+                    .filter(is_new)
+                    .cloned()
+                    .collect(),
                 &TransferLimit::for_background(&shared.transfer_throttle),
             )
             .await?;
         self.install_manifest(shared, manifest).await?;
-        let mut unused_names = list_unused_names(self.files.cache.list_cached_files(), &self.get_manifest());
+        let mut unused_names =
+            list_unused_names(self.files.cache.list_cached_files(), &self.get_manifest());
         {
             let prefetched_files = &mut self.signals.lock().prefetched_files;
             // A prefetched file that the manifest names is an ordinary one from now on.
-            let is_pending = |name: &String| !self.get_manifest().table.list_files().any(|file| file.name == *name);
-            prefetched_files.retain(|name, expiry_time| shared.runtime.get_time() < *expiry_time && is_pending(name));
+            let is_pending = |name: &String| {
+                !self
+                    .get_manifest()
+                    .table
+                    .list_files()
+                    .any(|file| file.name == *name)
+            };
+            prefetched_files.retain(|name, expiry_time| {
+                shared.runtime.get_time() < *expiry_time && is_pending(name)
+            });
             unused_names.retain(|name| !prefetched_files.contains_key(name));
         }
         self.files.remove_cached_files(unused_names).await;
@@ -208,13 +260,28 @@ async fn open_shard(
     /// More threads would wait for the lock of the key table.
     const MAX_LOAD_JOB_COUNT: usize = 8;
     const POOL: Pool = Pool::UrgentFlush;
-    let (definition, options) = (index.definition.clone(), shared.config.shard_options.clone());
+    let (definition, options) = (
+        index.definition.clone(),
+        shared.config.shard_options.clone(),
+    );
     let (cache, runtime) = (files.cache.clone(), &shared.runtime);
+    let opener = Arc::new(
+        runtime
+            .run_job(POOL, move || {
+                ShardOpener::new(definition, options, cache, &manifest)
+            })
+            .await?,
+    );
+    let openers = std::iter::repeat_n(
+        opener.clone(),
+        opener.get_max_concurrency().min(MAX_LOAD_JOB_COUNT),
+    );
+    futures::future::join_all(
+        openers.map(|opener| runtime.run_job(POOL, move || opener.load_rows())),
+    )
+    .await;
     let opener =
-        Arc::new(runtime.run_job(POOL, move || ShardOpener::new(definition, options, cache, &manifest)).await?);
-    let openers = std::iter::repeat_n(opener.clone(), opener.get_max_concurrency().min(MAX_LOAD_JOB_COUNT));
-    futures::future::join_all(openers.map(|opener| runtime.run_job(POOL, move || opener.load_rows()))).await;
-    let opener = Arc::into_inner(opener).expect("a job drops its captures before it returns its result");
+        Arc::into_inner(opener).expect("a job drops its captures before it returns its result");
     runtime.run_job(POOL, move || opener.finish_open()).await
 }
 

@@ -40,7 +40,14 @@ impl Table {
             .into_iter()
             .flat_map(|placement| placement.standbys);
         let request_prefetch = |standby| {
-            shared.call_node(standby, Request::Prefetch { key: self.key, files: files.to_vec() }, Alternative::None)
+            shared.call_node(
+                standby,
+                Request::Prefetch {
+                    key: self.key,
+                    files: files.to_vec(),
+                },
+                Alternative::None,
+            )
         };
         let mut prefetches = join_all(standbys.map(request_prefetch)).map(drop).boxed();
         let mut upload = self.files.upload_files(files, limit).boxed();
@@ -57,19 +64,31 @@ impl Table {
     }
 
     /// Runs on a standby: downloads files that the owner is uploading.
-    pub(crate) async fn prefetch_files(self: Arc<Self>, shared: &Arc<Shared>, files: Vec<FileReference>) -> Result<()> {
+    pub(crate) async fn prefetch_files(
+        self: Arc<Self>,
+        shared: &Arc<Shared>,
+        files: Vec<FileReference>,
+    ) -> Result<()> {
         let task_shared = shared.clone();
         let (download, result) = async move {
             let set_expiry_time = |time| {
-                self.signals.lock().prefetched_files.extend(files.iter().map(|file| (file.name.clone(), time)));
+                self.signals
+                    .lock()
+                    .prefetched_files
+                    .extend(files.iter().map(|file| (file.name.clone(), time)));
             };
             set_expiry_time(Duration::MAX);
-            let result = self.files.download_during_upload(&files, &self.prefetch_limit).await;
+            let result = self
+                .files
+                .download_during_upload(&files, &self.prefetch_limit)
+                .await;
             set_expiry_time(task_shared.runtime.get_time() + RETENTION);
             result
         }
         .remote_handle();
-        shared.runtime.spawn_task(Executor::Transfer, download.boxed());
+        shared
+            .runtime
+            .spawn_task(Executor::Transfer, download.boxed());
         result.await
     }
 }

@@ -33,11 +33,20 @@ impl TransferThrottle {
     }
 
     pub(crate) fn set_chunk_limit(&self, limit: u32) {
-        self.permits_per_chunk.store(if limit < MAX_CHUNK_LIMIT { PERMIT_COUNT / limit } else { 0 }, Relaxed);
+        self.permits_per_chunk.store(
+            if limit < MAX_CHUNK_LIMIT {
+                PERMIT_COUNT / limit
+            } else {
+                0
+            },
+            Relaxed,
+        );
     }
 
     pub(crate) fn get_chunk_limit(&self) -> u32 {
-        PERMIT_COUNT.checked_div(self.permits_per_chunk.load(Relaxed)).unwrap_or(MAX_CHUNK_LIMIT)
+        PERMIT_COUNT
+            .checked_div(self.permits_per_chunk.load(Relaxed))
+            .unwrap_or(MAX_CHUNK_LIMIT)
     }
 }
 
@@ -50,18 +59,33 @@ pub(super) struct TransferLimit {
 impl TransferLimit {
     /// For a replica that serves requests meanwhile.
     pub(super) fn for_background(throttle: &Arc<TransferThrottle>) -> Self {
-        Self { permits: Semaphore::new(3), throttle: throttle.clone() }
+        Self {
+            permits: Semaphore::new(3),
+            throttle: throttle.clone(),
+        }
     }
 
     /// For a replica that serves nothing until the transfer has finished.
     pub(super) fn for_recovery(throttle: &Arc<TransferThrottle>) -> Self {
-        Self { permits: Semaphore::new(8), throttle: throttle.clone() }
+        Self {
+            permits: Semaphore::new(8),
+            throttle: throttle.clone(),
+        }
     }
 
-    pub(super) async fn run_transfer<T>(&self, direction: Direction, transfer: impl Future<Output = T>) -> T {
+    pub(super) async fn run_transfer<T>(
+        &self,
+        direction: Direction,
+        transfer: impl Future<Output = T>,
+    ) -> T {
         let _permit = self.permits.acquire().await;
-        let TransferThrottle { permits, permits_per_chunk } = &*self.throttle;
-        let _node_permits = permits[direction as usize].acquire_many(permits_per_chunk.load(Relaxed)).await;
+        let TransferThrottle {
+            permits,
+            permits_per_chunk,
+        } = &*self.throttle;
+        let _node_permits = permits[direction as usize]
+            .acquire_many(permits_per_chunk.load(Relaxed))
+            .await;
         transfer.await
     }
 }
@@ -83,13 +107,17 @@ mod tests {
         for (chunk_limit, expected_seconds) in [(1, 24), (4, 6), (MAX_CHUNK_LIMIT, 2)] {
             throttle.set_chunk_limit(chunk_limit);
             let start_time = Instant::now();
-            let series = limits.iter().zip([Direction::Upload, Direction::Download].into_iter().cycle());
-            let transfers = series
-                .cycle()
-                .take(48)
-                .map(|(limit, direction)| limit.run_transfer(direction, async { sleep(Duration::from_secs(1)).await }));
+            let series = limits
+                .iter()
+                .zip([Direction::Upload, Direction::Download].into_iter().cycle());
+            let transfers = series.cycle().take(48).map(|(limit, direction)| {
+                limit.run_transfer(direction, async { sleep(Duration::from_secs(1)).await })
+            });
             join_all(transfers).await;
-            assert_eq!((throttle.get_chunk_limit(), start_time.elapsed().as_secs()), (chunk_limit, expected_seconds));
+            assert_eq!(
+                (throttle.get_chunk_limit(), start_time.elapsed().as_secs()),
+                (chunk_limit, expected_seconds)
+            );
         }
     }
 }

@@ -25,9 +25,18 @@ pub(super) struct Greeting {
 
 type Nonce = [u8; 16];
 
-fn compute_proof(secret: &[u8; 32], role: &str, nonces: [Nonce; 2], greeting: &[u8]) -> blake3::Hash {
+fn compute_proof(
+    secret: &[u8; 32],
+    role: &str,
+    nonces: [Nonce; 2],
+    greeting: &[u8],
+) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new_keyed(secret);
-    hasher.update(role.as_bytes()).update(nonces.as_flattened()).update(greeting).finalize()
+    hasher
+        .update(role.as_bytes())
+        .update(nonces.as_flattened())
+        .update(greeting)
+        .finalize()
 }
 
 fn create_refusal(reason: impl Into<String>) -> io::Error {
@@ -37,7 +46,9 @@ fn create_refusal(reason: impl Into<String>) -> io::Error {
 async fn write_value(stream: &mut TcpStream, value: &impl Serialize) -> io::Result<()> {
     let encoded = postcard::to_stdvec(value).map_err(io::Error::other)?;
     let length = u16::try_from(encoded.len()).map_err(io::Error::other)?;
-    stream.write_all(&[&length.to_le_bytes(), &encoded[..]].concat()).await
+    stream
+        .write_all(&[&length.to_le_bytes(), &encoded[..]].concat())
+        .await
 }
 
 async fn read_value<T: DeserializeOwned>(stream: &mut TcpStream) -> io::Result<T> {
@@ -51,14 +62,22 @@ async fn exchange_nonces(stream: &mut TcpStream) -> io::Result<(Nonce, Nonce)> {
     write_value(stream, &(PROTOCOL_VERSION, own_nonce)).await?;
     let (version, peer_nonce): (u32, Nonce) = read_value(stream).await?;
     if version != PROTOCOL_VERSION {
-        return Err(create_refusal(format!("the peer speaks protocol version {version}, not {PROTOCOL_VERSION}")));
+        return Err(create_refusal(format!(
+            "the peer speaks protocol version {version}, not {PROTOCOL_VERSION}"
+        )));
     }
     Ok((own_nonce, peer_nonce))
 }
 
 fn verify_proof(expected: blake3::Hash, proof: [u8; 32]) -> io::Result<()> {
     // The comparison of `blake3::Hash` takes constant time.
-    if expected == proof { Ok(()) } else { Err(create_refusal("the peer does not have this cluster's secret")) }
+    if expected == proof {
+        Ok(())
+    } else {
+        Err(create_refusal(
+            "the peer does not have this cluster's secret",
+        ))
+    }
 }
 
 pub(super) async fn authenticate_outgoing(
@@ -68,8 +87,18 @@ pub(super) async fn authenticate_outgoing(
 ) -> io::Result<()> {
     let nonces = exchange_nonces(stream).await?.into();
     let greeting = postcard::to_stdvec(greeting).map_err(io::Error::other)?;
-    write_value(stream, &(&greeting, compute_proof(secret, "connect", nonces, &greeting).as_bytes())).await?;
-    verify_proof(compute_proof(secret, "accept", nonces, &greeting), read_value(stream).await?)
+    write_value(
+        stream,
+        &(
+            &greeting,
+            compute_proof(secret, "connect", nonces, &greeting).as_bytes(),
+        ),
+    )
+    .await?;
+    verify_proof(
+        compute_proof(secret, "accept", nonces, &greeting),
+        read_value(stream).await?,
+    )
 }
 
 pub(super) async fn authenticate_incoming(
@@ -83,9 +112,16 @@ pub(super) async fn authenticate_incoming(
     verify_proof(compute_proof(secret, "connect", nonces, &encoded), proof)?;
     let greeting: Greeting = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
     if greeting.to != own_id {
-        return Err(io::Error::new(io::ErrorKind::NotFound, "the connection is meant for an earlier process"));
+        return Err(io::Error::new(
+            io::ErrorKind::NotFound,
+            "the connection is meant for an earlier process",
+        ));
     }
-    write_value(stream, compute_proof(secret, "accept", nonces, &encoded).as_bytes()).await?;
+    write_value(
+        stream,
+        compute_proof(secret, "accept", nonces, &encoded).as_bytes(),
+    )
+    .await?;
     Ok(greeting)
 }
 
@@ -97,12 +133,26 @@ mod tests {
 
     async fn run_handshake(client_secret: [u8; 32], to: NodeId) -> (bool, bool) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let greeting =
-            Greeting { from: Member { id: NodeId(1), name: "a".into(), address: String::new() }, to, lane: 0 };
-        let accept =
-            async { authenticate_incoming(&mut listener.accept().await.unwrap().0, &[7; 32], NodeId(2)).await };
-        let (outgoing, incoming) = tokio::join!(authenticate_outgoing(&mut client, &client_secret, &greeting), accept);
+        let mut client = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        let greeting = Greeting {
+            from: Member {
+                id: NodeId(1),
+                name: "a".into(),
+                address: String::new(),
+            },
+            to,
+            lane: 0,
+        };
+        let accept = async {
+            authenticate_incoming(&mut listener.accept().await.unwrap().0, &[7; 32], NodeId(2))
+                .await
+        };
+        let (outgoing, incoming) = tokio::join!(
+            authenticate_outgoing(&mut client, &client_secret, &greeting),
+            accept
+        );
         (outgoing.is_ok(), incoming.is_ok())
     }
 

@@ -38,7 +38,11 @@ struct LinkState {
 impl Link {
     pub(super) fn send_message(&self, message: &Message) {
         let mut state = self.state.lock();
-        let LinkState { frames, idle_stream, .. } = &mut *state;
+        let LinkState {
+            frames,
+            idle_stream,
+            ..
+        } = &mut *state;
         let start = frames.len();
         if start >= MAX_QUEUED_BYTES {
             return;
@@ -68,8 +72,12 @@ impl Link {
     }
 
     /// `prefers_offers` says whether the peer has the lower node id.
-    pub(super) async fn run_writer<F>(&self, address: &str, prefers_offers: bool, connect: impl Fn() -> F)
-    where
+    pub(super) async fn run_writer<F>(
+        &self,
+        address: &str,
+        prefers_offers: bool,
+        connect: impl Fn() -> F,
+    ) where
         F: Future<Output = io::Result<OwnedWriteHalf>>,
     {
         loop {
@@ -86,7 +94,11 @@ impl Link {
         }
     }
 
-    async fn write_frames(&self, mut stream: OwnedWriteHalf, prefers_offers: bool) -> io::Result<Infallible> {
+    async fn write_frames(
+        &self,
+        mut stream: OwnedWriteHalf,
+        prefers_offers: bool,
+    ) -> io::Result<Infallible> {
         let mut frames = Vec::new();
         loop {
             std::mem::swap(&mut frames, &mut self.state.lock().frames);
@@ -96,10 +108,21 @@ impl Link {
             // Every frame that was started is complete here, so the next one may take another connection.
             {
                 let mut state = self.state.lock();
-                state.idle_stream = Some(state.offered_stream.take().filter(|_| prefers_offers).unwrap_or(stream));
+                state.idle_stream = Some(
+                    state
+                        .offered_stream
+                        .take()
+                        .filter(|_| prefers_offers)
+                        .unwrap_or(stream),
+                );
             }
             self.has_work.notified().await;
-            stream = self.state.lock().idle_stream.take().expect("only this task takes the stream");
+            stream = self
+                .state
+                .lock()
+                .idle_stream
+                .take()
+                .expect("only this task takes the stream");
         }
     }
 }

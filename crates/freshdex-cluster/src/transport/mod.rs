@@ -55,14 +55,23 @@ struct Peer {
 
 impl Drop for Peer {
     fn drop(&mut self) {
-        self.writers.iter().filter_map(OnceLock::get).for_each(AbortHandle::abort);
+        self.writers
+            .iter()
+            .filter_map(OnceLock::get)
+            .for_each(AbortHandle::abort);
     }
 }
 
 impl TcpNetwork {
     pub fn new(member: Member, identity: &ClusterIdentity, threads: &Threads) -> Arc<Self> {
         let handles = Lane::ALL.map(|lane| threads.get_handle(lane.get_executor()).clone());
-        Arc::new(Self { member, secret: identity.peer_secret, handles, peers: RwLock::default(), node: Arc::default() })
+        Arc::new(Self {
+            member,
+            secret: identity.peer_secret,
+            handles,
+            peers: RwLock::default(),
+            node: Arc::default(),
+        })
     }
 
     /// Accepts peers' connections, and passes all messages to `node`. Never returns.
@@ -88,9 +97,16 @@ impl TcpNetwork {
 
     async fn serve_connection(self: Arc<Self>, mut stream: TcpStream) -> io::Result<()> {
         configure_socket(&stream)?;
-        let Greeting { from, lane, .. } =
-            timeout(CONNECT_TIMEOUT * 4, authenticate_incoming(&mut stream, &self.secret, self.member.id)).await??;
-        let handle = self.handles.get(lane).ok_or_else(|| io::Error::other("unknown lane"))?.clone();
+        let Greeting { from, lane, .. } = timeout(
+            CONNECT_TIMEOUT * 4,
+            authenticate_incoming(&mut stream, &self.secret, self.member.id),
+        )
+        .await??;
+        let handle = self
+            .handles
+            .get(lane)
+            .ok_or_else(|| io::Error::other("unknown lane"))?
+            .clone();
         let peer = Self::insert_peer(&mut self.peers.write(), &from);
         // The socket moves to its lane's executor.
         let stream = stream.into_std()?;
@@ -105,7 +121,12 @@ impl TcpNetwork {
     fn insert_peer(peers: &mut BTreeMap<NodeId, Arc<Peer>>, member: &Member) -> Arc<Peer> {
         let create_peer = || {
             let address = member.address.clone();
-            Arc::new(Peer { id: member.id, address, links: Default::default(), writers: Default::default() })
+            Arc::new(Peer {
+                id: member.id,
+                address,
+                links: Default::default(),
+                writers: Default::default(),
+            })
         };
         peers.entry(member.id).or_insert_with(create_peer).clone()
     }
@@ -116,20 +137,35 @@ impl TcpNetwork {
     }
 
     fn start_writer(&self, peer: &Arc<Peer>, lane: usize) -> AbortHandle {
-        let greeting = Greeting { from: self.member.clone(), to: peer.id, lane };
-        let (address, link, peer) = (peer.address.clone(), peer.links[lane].clone(), Arc::downgrade(peer));
+        let greeting = Greeting {
+            from: self.member.clone(),
+            to: peer.id,
+            lane,
+        };
+        let (address, link, peer) = (
+            peer.address.clone(),
+            peer.links[lane].clone(),
+            Arc::downgrade(peer),
+        );
         let (secret, node) = (self.secret, self.node.clone());
         let writer = self.handles[lane].spawn(async move {
             let connect = || async {
                 let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&address)).await??;
                 configure_socket(&stream)?;
-                timeout(CONNECT_TIMEOUT * 2, authenticate_outgoing(&mut stream, &secret, &greeting)).await??;
+                timeout(
+                    CONNECT_TIMEOUT * 2,
+                    authenticate_outgoing(&mut stream, &secret, &greeting),
+                )
+                .await??;
                 let (reader, writer) = stream.into_split();
-                let peer = peer.upgrade().ok_or_else(|| io::Error::other("the peer has left"))?;
+                let peer = peer
+                    .upgrade()
+                    .ok_or_else(|| io::Error::other("the peer has left"))?;
                 tokio::spawn(read_frames(reader, peer, node.clone()));
                 Ok(writer)
             };
-            link.run_writer(&address, greeting.to < greeting.from.id, connect).await;
+            link.run_writer(&address, greeting.to < greeting.from.id, connect)
+                .await;
         });
         writer.abort_handle()
     }
@@ -137,13 +173,19 @@ impl TcpNetwork {
 
 impl Network for TcpNetwork {
     fn send_message(&self, to: NodeId, message: Message) {
-        let Some(peer) = self.peers.read().get(&to).cloned() else { return };
-        self.get_link(&peer, message.get_lane() as usize).send_message(&message);
+        let Some(peer) = self.peers.read().get(&to).cloned() else {
+            return;
+        };
+        self.get_link(&peer, message.get_lane() as usize)
+            .send_message(&message);
     }
 
     fn set_members(&self, members: &[&Member]) {
         let mut peers = self.peers.write();
-        let _members: Vec<_> = members.iter().map(|member| Self::insert_peer(&mut peers, member)).collect();
+        let _members: Vec<_> = members
+            .iter()
+            .map(|member| Self::insert_peer(&mut peers, member))
+            .collect();
         peers.retain(|_, peer| Arc::strong_count(peer) > 1);
     }
 }
@@ -158,17 +200,25 @@ fn log_connection_error(address: &str, error: &io::Error) {
 
 fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     let socket = socket2::SockRef::from(stream);
-    socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(ACKNOWLEDGEMENT_TIMEOUT * 5))?;
+    socket
+        .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(ACKNOWLEDGEMENT_TIMEOUT * 5))?;
     socket.set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
     stream.set_nodelay(true)
 }
 
-async fn read_frames(mut stream: OwnedReadHalf, peer: Arc<Peer>, node: Arc<OnceLock<Weak<Node>>>) -> io::Result<()> {
+async fn read_frames(
+    mut stream: OwnedReadHalf,
+    peer: Arc<Peer>,
+    node: Arc<OnceLock<Weak<Node>>>,
+) -> io::Result<()> {
     let mut buffer = BytesMut::new();
     loop {
-        let frame_bytes = buffer.first_chunk().map(|length| 4 + u32::from_le_bytes(*length) as usize);
+        let frame_bytes = buffer
+            .first_chunk()
+            .map(|length| 4 + u32::from_le_bytes(*length) as usize);
         if let Some(frame_bytes) = frame_bytes.filter(|frame_bytes| *frame_bytes <= buffer.len()) {
-            let message = postcard::from_bytes(&buffer[4..frame_bytes]).map_err(io::Error::other)?;
+            let message =
+                postcard::from_bytes(&buffer[4..frame_bytes]).map_err(io::Error::other)?;
             if let Some(node) = node.get().and_then(Weak::upgrade) {
                 node.receive_message(peer.id, message);
             }
@@ -178,7 +228,8 @@ async fn read_frames(mut stream: OwnedReadHalf, peer: Arc<Peer>, node: Arc<OnceL
         if buffer.is_empty() && buffer.try_reclaim(RETAINED_BUFFER_BYTES * 2) {
             buffer = BytesMut::new();
         }
-        buffer.reserve(READ_BUFFER_BYTES.max(frame_bytes.unwrap_or(0).saturating_sub(buffer.len())));
+        buffer
+            .reserve(READ_BUFFER_BYTES.max(frame_bytes.unwrap_or(0).saturating_sub(buffer.len())));
         if stream.read_buf(&mut buffer).await? == 0 {
             return Ok(());
         }

@@ -26,7 +26,10 @@ impl From<JsonError> for Error {
 /// Validates `bytes` as UTF-8 and removes a leading byte order mark.
 pub fn decode_text(bytes: &[u8]) -> crate::Result<&str> {
     let text = simdutf8::compat::from_utf8(bytes).map_err(|error| {
-        Error::invalid_request(format!("input is not valid UTF-8 at byte offset {}", error.valid_up_to()))
+        Error::invalid_request(format!(
+            "input is not valid UTF-8 at byte offset {}",
+            error.valid_up_to()
+        ))
     })?;
     Ok(text.strip_prefix('\u{feff}').unwrap_or(text))
 }
@@ -59,7 +62,10 @@ impl<'a> JsonReader<'a> {
     /// Returns a syntax error at the current offset.
     #[cold]
     pub fn create_error(&self, expected: &'static str) -> JsonError {
-        JsonError { offset: self.offset, expected }
+        JsonError {
+            offset: self.offset,
+            expected,
+        }
     }
 
     #[inline]
@@ -89,7 +95,11 @@ impl<'a> JsonReader<'a> {
 
     #[inline]
     fn expect_byte(&mut self, byte: u8, expected: &'static str) -> Result<(), JsonError> {
-        if self.consume_byte(byte) { Ok(()) } else { Err(self.create_error(expected)) }
+        if self.consume_byte(byte) {
+            Ok(())
+        } else {
+            Err(self.create_error(expected))
+        }
     }
 
     /// Consumes `literal` if it is next.
@@ -104,7 +114,8 @@ impl<'a> JsonReader<'a> {
     /// Fails unless only whitespace remains.
     #[inline]
     pub fn expect_end(&mut self) -> Result<(), JsonError> {
-        self.peek_byte().map_or(Ok(()), |_| Err(self.create_error("the end of the input")))
+        self.peek_byte()
+            .map_or(Ok(()), |_| Err(self.create_error("the end of the input")))
     }
 
     /// Reads an object. `read_value` receives each key and must consume its value.
@@ -175,7 +186,11 @@ impl<'a> JsonReader<'a> {
                     return Ok(string);
                 }
                 Some(b'\\') => string.push(self.read_escape()?),
-                Some(_) => return Err(self.create_error("an escape sequence instead of a control character")),
+                Some(_) => {
+                    return Err(
+                        self.create_error("an escape sequence instead of a control character")
+                    );
+                }
                 None => return Err(self.create_error("the closing quote of a string")),
             }
             string.push_str(self.read_unescaped_run());
@@ -193,7 +208,8 @@ impl<'a> JsonReader<'a> {
             _ => {
                 let code_units = std::iter::from_fn(|| self.read_code_unit());
                 let character = char::decode_utf16(code_units).next().and_then(Result::ok);
-                return character.ok_or_else(|| self.create_error("a valid escape sequence or surrogate pair"));
+                return character
+                    .ok_or_else(|| self.create_error("a valid escape sequence or surrogate pair"));
             }
         };
         self.offset += 2;
@@ -201,7 +217,11 @@ impl<'a> JsonReader<'a> {
     }
 
     fn read_code_unit(&mut self) -> Option<u16> {
-        let digits = self.get_remainder().strip_prefix("\\u")?.get(..4).filter(|digits| !digits.starts_with('+'))?;
+        let digits = self
+            .get_remainder()
+            .strip_prefix("\\u")?
+            .get(..4)
+            .filter(|digits| !digits.starts_with('+'))?;
         let code_unit = u16::from_str_radix(digits, 16).ok()?;
         self.offset += 6;
         Some(code_unit)
@@ -229,7 +249,9 @@ impl<'a> JsonReader<'a> {
         }
         let integer = match is_negative {
             _ if self.offset != digits_offset + digit_count || digit_count > 19 => None,
-            true => 0_i64.checked_sub_unsigned(magnitude).filter(|&integer| integer != 0),
+            true => 0_i64
+                .checked_sub_unsigned(magnitude)
+                .filter(|&integer| integer != 0),
             false => i64::try_from(magnitude).ok(),
         };
         Ok((&self.text[start..self.offset], integer))
@@ -244,14 +266,21 @@ impl<'a> JsonReader<'a> {
             value = value.wrapping_mul(10).wrapping_add(u64::from(digit - b'0'));
             self.offset += 1;
         }
-        if self.offset == start { Err(self.create_error(expected)) } else { Ok(value) }
+        if self.offset == start {
+            Err(self.create_error(expected))
+        } else {
+            Ok(value)
+        }
     }
 
     /// Reads a number, quoted or not, in one pass. The result may be infinite or NaN.
     #[inline]
     pub fn read_f32(&mut self) -> Result<f32, JsonError> {
         if self.peek_byte() == Some(b'"') {
-            return self.read_string()?.parse().map_err(|_| self.create_error("a number"));
+            return self
+                .read_string()?
+                .parse()
+                .map_err(|_| self.create_error("a number"));
         }
         let bytes = &self.text.as_bytes()[self.offset..];
         let parsed = parse_plain_decimal(bytes).or_else(|| fast_float2::parse_partial(bytes).ok());
@@ -269,7 +298,8 @@ pub(super) fn find_special_byte(bytes: &[u8]) -> usize {
     #[cfg(target_arch = "x86_64")]
     while let Some(chunk) = bytes[offset..].first_chunk::<16>() {
         use std::arch::x86_64::{
-            _mm_cmpeq_epi8, _mm_loadu_si128, _mm_min_epu8, _mm_movemask_epi8, _mm_or_si128, _mm_set1_epi8,
+            _mm_cmpeq_epi8, _mm_loadu_si128, _mm_min_epu8, _mm_movemask_epi8, _mm_or_si128,
+            _mm_set1_epi8,
         };
         // SAFETY: SSE2 is part of the x86-64 baseline, and the unaligned load reads exactly the 16 bytes of `chunk`.
         let mask = unsafe {
@@ -300,8 +330,16 @@ mod tests {
             for index in 0..40 {
                 let mut bytes = [b'a'; 40];
                 bytes[index] = byte;
-                let expected = if byte == b'"' || byte == b'\\' || byte < 0x20 { index } else { bytes.len() };
-                assert_eq!(find_special_byte(&bytes), expected, "byte {byte} at index {index}");
+                let expected = if byte == b'"' || byte == b'\\' || byte < 0x20 {
+                    index
+                } else {
+                    bytes.len()
+                };
+                assert_eq!(
+                    find_special_byte(&bytes),
+                    expected,
+                    "byte {byte} at index {index}"
+                );
             }
         }
     }
@@ -324,8 +362,20 @@ mod tests {
 
     #[test]
     fn read_string_decodes_surrogate_pair_and_refuses_lone_surrogate() {
-        assert_eq!(JsonReader::new(r#""a\ud83d\ude00\u00e9\n""#).read_string().unwrap(), "a😀é\n");
-        for text in [r#""\ud83d""#, r#""\ude00""#, r#""\ud83d\u0041""#, r#""\u+041""#, r#""\é""#, "\"\n\""] {
+        assert_eq!(
+            JsonReader::new(r#""a\ud83d\ude00\u00e9\n""#)
+                .read_string()
+                .unwrap(),
+            "a😀é\n"
+        );
+        for text in [
+            r#""\ud83d""#,
+            r#""\ude00""#,
+            r#""\ud83d\u0041""#,
+            r#""\u+041""#,
+            r#""\é""#,
+            "\"\n\"",
+        ] {
             assert!(JsonReader::new(text).read_string().is_err(), "{text}");
         }
     }

@@ -40,12 +40,15 @@ impl<'a> JsonValue<'a> {
         Ok(match reader.peek_byte() {
             Some(b'"') => Self::String(reader.read_string()?),
             Some(b'{' | b'[') if depth == MAX_NESTING_DEPTH => {
-                return Err(Error::invalid_request(format!("JSON nesting exceeds the limit of {depth} levels")));
+                return Err(Error::invalid_request(format!(
+                    "JSON nesting exceeds the limit of {depth} levels"
+                )));
             }
             Some(b'{') => {
                 let mut members = JsonMembers::new();
                 reader.read_object(|reader, key| {
-                    Self::read_nested_value(reader, depth + 1).map(|value| members.push((key, value)))
+                    Self::read_nested_value(reader, depth + 1)
+                        .map(|value| members.push((key, value)))
                 })?;
                 if members.len() > 1 {
                     check_unique_keys(members.iter().map(|(key, _)| key.as_ref()))?;
@@ -70,7 +73,9 @@ impl<'a> JsonValue<'a> {
     pub fn write_json(&self, output: &mut Vec<u8>) {
         match self {
             Self::Null => output.extend_from_slice(b"null"),
-            Self::Boolean(_) | Self::Number(_) => output.extend(self.get_scalar_text().unwrap_or_default().bytes()),
+            Self::Boolean(_) | Self::Number(_) => {
+                output.extend(self.get_scalar_text().unwrap_or_default().bytes())
+            }
             Self::String(string) => write_string(output, string),
             Self::Array(elements) => {
                 output.push(b'[');
@@ -97,9 +102,16 @@ impl<'a> JsonValue<'a> {
     pub fn merge_patch(&mut self, patch: Self) {
         match (self, patch) {
             (Self::Object(members), Self::Object(patch_members)) => {
-                let indexes: BTreeMap<_, _> = members.iter().map(|(key, _)| key.clone()).zip(0..).collect();
+                let indexes: BTreeMap<_, _> = members
+                    .iter()
+                    .map(|(key, _)| key.clone())
+                    .zip(0..)
+                    .collect();
                 for (key, value) in patch_members {
-                    match indexes.get(&key).and_then(|&index: &usize| members.get_mut(index)) {
+                    match indexes
+                        .get(&key)
+                        .and_then(|&index: &usize| members.get_mut(index))
+                    {
                         Some((_, existing)) => existing.merge_patch(value),
                         None => members.push((key, value)),
                     }
@@ -111,13 +123,22 @@ impl<'a> JsonValue<'a> {
 
     /// Returns the value of `key` if this is an object that has it.
     pub fn find_member(&self, key: &str) -> Option<&Self> {
-        let Self::Object(members) = self else { return None };
-        members.iter().find(|(name, _)| name == key).map(|(_, value)| value)
+        let Self::Object(members) = self else {
+            return None;
+        };
+        members
+            .iter()
+            .find(|(name, _)| name == key)
+            .map(|(_, value)| value)
     }
 
     /// Returns the elements of an array, or any other value as a list of one.
     pub fn list_elements(&self) -> &[Self] {
-        if let Self::Array(elements) = self { elements } else { std::slice::from_ref(self) }
+        if let Self::Array(elements) = self {
+            elements
+        } else {
+            std::slice::from_ref(self)
+        }
     }
 
     /// Returns the text of a string, number or boolean.
@@ -133,22 +154,34 @@ impl<'a> JsonValue<'a> {
     /// Returns the error for a `parameter` that has this value instead of `expected`.
     #[cold]
     pub fn create_type_error(&self, parameter: &str, expected: &str) -> Error {
-        Error::invalid_request(format!("[{parameter:.100}] must be {expected}, found [{self:.100}]"))
+        Error::invalid_request(format!(
+            "[{parameter:.100}] must be {expected}, found [{self:.100}]"
+        ))
     }
 
     /// Iterates over the members of an object. Like the other `expect_` methods, its error names `parameter`.
-    pub fn expect_object(&self, parameter: &str) -> Result<impl ExactSizeIterator<Item = (&str, &Self)> + use<'_, 'a>> {
-        let Self::Object(members) = self else { return Err(self.create_type_error(parameter, "an object")) };
+    pub fn expect_object(
+        &self,
+        parameter: &str,
+    ) -> Result<impl ExactSizeIterator<Item = (&str, &Self)> + use<'_, 'a>> {
+        let Self::Object(members) = self else {
+            return Err(self.create_type_error(parameter, "an object"));
+        };
         Ok(members.iter().map(|(key, value)| (key.as_ref(), value)))
     }
 
     pub fn expect_array(&self, parameter: &str) -> Result<&[Self]> {
-        if let Self::Array(elements) = self { Ok(elements) } else { Err(self.create_type_error(parameter, "an array")) }
+        if let Self::Array(elements) = self {
+            Ok(elements)
+        } else {
+            Err(self.create_type_error(parameter, "an array"))
+        }
     }
 
     /// Returns the text of a string, number or boolean.
     pub fn expect_text(&self, parameter: &str) -> Result<&str> {
-        self.get_scalar_text().ok_or_else(|| self.create_type_error(parameter, "a string"))
+        self.get_scalar_text()
+            .ok_or_else(|| self.create_type_error(parameter, "a string"))
     }
 
     /// Returns a boolean, quoted or not.
@@ -162,19 +195,34 @@ impl<'a> JsonValue<'a> {
 
     /// Returns a finite number, quoted or not.
     pub fn expect_float(&self, parameter: &str) -> Result<f64> {
-        let float = self.get_scalar_text().and_then(|text| text.parse::<f64>().ok());
-        float.filter(|float| float.is_finite()).ok_or_else(|| self.create_type_error(parameter, "a finite number"))
+        let float = self
+            .get_scalar_text()
+            .and_then(|text| text.parse::<f64>().ok());
+        float
+            .filter(|float| float.is_finite())
+            .ok_or_else(|| self.create_type_error(parameter, "a finite number"))
     }
 
     /// Returns an integer, quoted or not, within `range`.
-    pub fn expect_integer<T>(&self, parameter: &str, range: std::ops::RangeInclusive<T>) -> Result<T>
+    pub fn expect_integer<T>(
+        &self,
+        parameter: &str,
+        range: std::ops::RangeInclusive<T>,
+    ) -> Result<T>
     where
         T: std::str::FromStr + PartialOrd + fmt::Display,
     {
-        let integer = self.get_scalar_text().and_then(|text| text.strip_suffix(".0").unwrap_or(text).parse().ok());
-        integer.filter(|integer| range.contains(integer)).ok_or_else(|| {
-            self.create_type_error(parameter, &format!("an integer from {} to {}", range.start(), range.end()))
-        })
+        let integer = self
+            .get_scalar_text()
+            .and_then(|text| text.strip_suffix(".0").unwrap_or(text).parse().ok());
+        integer
+            .filter(|integer| range.contains(integer))
+            .ok_or_else(|| {
+                self.create_type_error(
+                    parameter,
+                    &format!("an integer from {} to {}", range.start(), range.end()),
+                )
+            })
     }
 }
 
@@ -191,7 +239,9 @@ impl fmt::Display for JsonValue<'_> {
 pub(crate) fn check_unique_keys<'k>(keys: impl Iterator<Item = &'k str>) -> Result<()> {
     let mut keys: smallvec::SmallVec<[&str; 16]> = keys.collect();
     keys.sort_unstable_by_key(|key| (key.len(), *key));
-    keys.windows(2).find(|pair| pair[0] == pair[1]).map_or(Ok(()), |pair| Err(create_duplicate_key_error(pair[0])))
+    keys.windows(2)
+        .find(|pair| pair[0] == pair[1])
+        .map_or(Ok(()), |pair| Err(create_duplicate_key_error(pair[0])))
 }
 
 #[cold]

@@ -10,7 +10,9 @@ pub fn write_string(output: &mut Vec<u8>, string: &str) {
     loop {
         let (plain, escaped) = remainder.split_at(find_special_byte(remainder));
         output.extend_from_slice(plain);
-        let Some((&byte, rest)) = escaped.split_first() else { return output.push(b'"') };
+        let Some((&byte, rest)) = escaped.split_first() else {
+            return output.push(b'"');
+        };
         match byte {
             b'"' | b'\\' => output.extend_from_slice(&[b'\\', byte]),
             b'\n' => output.extend_from_slice(b"\\n"),
@@ -18,7 +20,9 @@ pub fn write_string(output: &mut Vec<u8>, string: &str) {
             b'\t' => output.extend_from_slice(b"\\t"),
             _ => {
                 output.extend_from_slice(b"\\u00");
-                output.extend([byte >> 4, byte & 15].map(|digit| b"0123456789abcdef"[usize::from(digit)]));
+                output.extend(
+                    [byte >> 4, byte & 15].map(|digit| b"0123456789abcdef"[usize::from(digit)]),
+                );
             }
         }
         remainder = rest;
@@ -34,6 +38,10 @@ pub fn write_integer(output: &mut Vec<u8>, integer: impl itoa::Integer) {
 #[inline]
 pub fn write_float<F: ryu::Float + Into<f64>>(output: &mut Vec<u8>, float: F) {
     let mut buffer = ryu::Buffer::new();
-    let text = if float.into().is_finite() { buffer.format_finite(float) } else { "null" };
+    let text = if float.into().is_finite() {
+        buffer.format_finite(float)
+    } else {
+        "null"
+    };
     output.extend_from_slice(text.as_bytes());
 }

@@ -20,18 +20,37 @@ const DEFAULT_DELETE_RETENTION: Duration = Duration::from_secs(3600);
 const DEFAULT_PLAIN_DELETE_RETENTION: Duration = Duration::from_secs(60);
 
 /// Names that neither a mapping nor a document may use at the top level.
-pub(crate) const METADATA_FIELDS: [&str; 7] =
-    ["_id", "_index", "_source", "_version", "_seq_no", "_primary_term", "_routing"];
+pub(crate) const METADATA_FIELDS: [&str; 7] = [
+    "_id",
+    "_index",
+    "_source",
+    "_version",
+    "_seq_no",
+    "_primary_term",
+    "_routing",
+];
 
 /// Prefixes of settings that only tune OpenSearch's implementation.
-const TUNING_SETTINGS: [&str; 8] =
-    ["refresh_interval", "knn", "codec", "translog.", "merge.", "merge_on_flush.", "queries.cache.", "requests.cache."];
+const TUNING_SETTINGS: [&str; 8] = [
+    "refresh_interval",
+    "knn",
+    "codec",
+    "translog.",
+    "merge.",
+    "merge_on_flush.",
+    "queries.cache.",
+    "requests.cache.",
+];
 
 /// Validates `name` and parses the settings and mappings in `body`, which may be empty.
 pub fn parse_index_definition(name: &str, body: &[u8]) -> Result<IndexDefinition> {
     validate_index_name(name)?;
     let text = decode_text(body)?;
-    let body = JsonValue::parse_text(if text.trim_ascii().is_empty() { "{}" } else { text })?;
+    let body = JsonValue::parse_text(if text.trim_ascii().is_empty() {
+        "{}"
+    } else {
+        text
+    })?;
     let mut settings = Vec::new();
     let mut mappings = &JsonValue::Object(Vec::new());
     for (key, value) in body.expect_object("request body")? {
@@ -52,7 +71,11 @@ pub fn parse_index_definition(name: &str, body: &[u8]) -> Result<IndexDefinition
         mappings_json: mappings.to_string(),
     };
     for (key, value) in settings {
-        apply_setting(&mut definition, key.strip_prefix("index.").unwrap_or(&key), value)?;
+        apply_setting(
+            &mut definition,
+            key.strip_prefix("index.").unwrap_or(&key),
+            value,
+        )?;
     }
     Ok(definition)
 }
@@ -60,9 +83,17 @@ pub fn parse_index_definition(name: &str, body: &[u8]) -> Result<IndexDefinition
 /// Accepts the body of `PUT /{index}/_settings` if it has only tuning hints, because a definition is immutable.
 pub fn check_settings_update(body: &JsonValue<'_>) -> Result<()> {
     let mut settings = Vec::new();
-    flatten_settings("", body.find_member("settings").unwrap_or(body), &mut settings)?;
-    let refused = settings.iter().find(|(key, _)| !is_tuning_setting(key.strip_prefix("index.").unwrap_or(key)));
-    refused.map_or(Ok(()), |(key, _)| Err(create_unsupported_error(key, "update of settings")))
+    flatten_settings(
+        "",
+        body.find_member("settings").unwrap_or(body),
+        &mut settings,
+    )?;
+    let refused = settings
+        .iter()
+        .find(|(key, _)| !is_tuning_setting(key.strip_prefix("index.").unwrap_or(key)));
+    refused.map_or(Ok(()), |(key, _)| {
+        Err(create_unsupported_error(key, "update of settings"))
+    })
 }
 
 fn is_tuning_setting(key: &str) -> bool {
@@ -71,10 +102,13 @@ fn is_tuning_setting(key: &str) -> bool {
 
 /// Accepts only names that are safe as a segment of a URL, an object key and a file path.
 pub fn validate_index_name(name: &str) -> Result<()> {
-    let is_alphanumeric = |character: char| character.is_ascii_lowercase() || character.is_ascii_digit();
+    let is_alphanumeric =
+        |character: char| character.is_ascii_lowercase() || character.is_ascii_digit();
     let is_valid = name.len() <= MAX_INDEX_NAME_BYTES
         && name.starts_with(is_alphanumeric)
-        && name.chars().all(|character| is_alphanumeric(character) || matches!(character, '-' | '_' | '.'));
+        && name
+            .chars()
+            .all(|character| is_alphanumeric(character) || matches!(character, '-' | '_' | '.'));
     if is_valid && name != "metrics" {
         return Ok(());
     }
@@ -91,7 +125,9 @@ fn flatten_settings<'v, 'a>(
 ) -> Result<()> {
     for (key, value) in object.expect_object("settings")? {
         match value {
-            _ if key.len() > MAX_INDEX_NAME_BYTES => return Err(create_unsupported_error(key, "settings")),
+            _ if key.len() > MAX_INDEX_NAME_BYTES => {
+                return Err(create_unsupported_error(key, "settings"));
+            }
             JsonValue::Object(_) => flatten_settings(&format!("{prefix}{key}."), value, settings)?,
             JsonValue::Null => {}
             _ => settings.push((format!("{prefix}{key}"), value)),
@@ -102,13 +138,19 @@ fn flatten_settings<'v, 'a>(
 
 fn apply_setting(definition: &mut IndexDefinition, key: &str, value: &JsonValue<'_>) -> Result<()> {
     match key {
-        "number_of_shards" => definition.shard_count = Some(value.expect_integer(key, 1..=MAX_SHARD_COUNT)?),
-        "number_of_replicas" => definition.replica_count = Some(value.expect_integer(key, 0..=MAX_REPLICA_COUNT)?),
+        "number_of_shards" => {
+            definition.shard_count = Some(value.expect_integer(key, 1..=MAX_SHARD_COUNT)?)
+        }
+        "number_of_replicas" => {
+            definition.replica_count = Some(value.expect_integer(key, 0..=MAX_REPLICA_COUNT)?)
+        }
         "gc_deletes" => {
             definition.delete_retention = parse_duration(key, value.expect_text(key)?)?;
             definition.plain_delete_retention = definition.delete_retention;
         }
-        "max_result_window" => drop(value.expect_integer(key, MAX_RESULT_WINDOW..=MAX_RESULT_WINDOW)?),
+        "max_result_window" => {
+            drop(value.expect_integer(key, MAX_RESULT_WINDOW..=MAX_RESULT_WINDOW)?)
+        }
         "sort.field" => {
             let schema = &mut definition.schema;
             for name in value.list_elements() {
@@ -116,21 +158,34 @@ fn apply_setting(definition: &mut IndexDefinition, key: &str, value: &JsonValue<
                     .find_field(name.expect_text(key)?)
                     .filter(|field_id| schema.get_field(*field_id).has_doc_values)
                     .filter(|field_id| !schema.sort_fields.contains(field_id))
-                    .ok_or_else(|| name.create_type_error("index.sort.field", "distinct fields with doc_values"))?;
+                    .ok_or_else(|| {
+                        name.create_type_error(
+                            "index.sort.field",
+                            "distinct fields with doc_values",
+                        )
+                    })?;
                 schema.sort_fields.push(field_id);
             }
         }
         // The composite index serves both directions, and no result depends on the physical order.
         "sort.order" | "sort.mode" | "sort.missing" => {}
         _ if is_tuning_setting(key) => {}
-        _ => return Err(create_unsupported_error(&format!("index.{key}"), "settings")),
+        _ => {
+            return Err(create_unsupported_error(
+                &format!("index.{key}"),
+                "settings",
+            ));
+        }
     }
     Ok(())
 }
 
 /// Parses an OpenSearch time value such as `30s` or `500ms`.
 pub fn parse_duration(parameter: &str, text: &str) -> Result<Duration> {
-    let (digits, unit) = text.split_at(text.find(|character: char| !character.is_ascii_digit()).unwrap_or(text.len()));
+    let (digits, unit) = text.split_at(
+        text.find(|character: char| !character.is_ascii_digit())
+            .unwrap_or(text.len()),
+    );
     let unit = match unit.to_ascii_lowercase().as_str() {
         "" if digits == "0" => Some(Duration::ZERO),
         "nanos" => Some(Duration::from_nanos(1)),
@@ -153,5 +208,7 @@ pub fn parse_duration(parameter: &str, text: &str) -> Result<Duration> {
 /// Returns the error for the unknown or unimplemented `parameter` of `context`.
 #[cold]
 pub fn create_unsupported_error(parameter: &str, context: &str) -> Error {
-    Error::invalid_request(format!("[{parameter:.100}] is not supported in [{context:.300}]"))
+    Error::invalid_request(format!(
+        "[{parameter:.100}] is not supported in [{context:.300}]"
+    ))
 }

@@ -45,7 +45,9 @@ struct SchemaBuilder {
 
 pub(super) fn parse_schema(mappings: &JsonValue<'_>) -> Result<Schema> {
     let mut builder = SchemaBuilder::default();
-    builder.schema.is_strict = mappings.find_member("dynamic").map_or(Ok(false), parse_is_strict)?;
+    builder.schema.is_strict = mappings
+        .find_member("dynamic")
+        .map_or(Ok(false), parse_is_strict)?;
     for (key, value) in mappings.expect_object("mappings")? {
         match key {
             "properties" => builder.add_properties("", value)?,
@@ -61,7 +63,10 @@ fn parse_is_strict(dynamic: &JsonValue<'_>) -> Result<bool> {
     match dynamic.get_scalar_text() {
         Some("strict") => Ok(true),
         Some("false") => Ok(false),
-        _ => Err(dynamic.create_type_error("dynamic", "false or strict, because a mapping is immutable")),
+        _ => {
+            Err(dynamic
+                .create_type_error("dynamic", "false or strict, because a mapping is immutable"))
+        }
     }
 }
 
@@ -74,7 +79,8 @@ impl SchemaBuilder {
         for (key, mapping) in properties.expect_object("properties")? {
             let name = format!("{prefix}{key}");
             if name.len() > MAX_FIELD_NAME_BYTES || name.split('.').count() > MAX_PATH_LENGTH {
-                let problem = format!("exceeds {MAX_FIELD_NAME_BYTES} bytes or {MAX_PATH_LENGTH} levels");
+                let problem =
+                    format!("exceeds {MAX_FIELD_NAME_BYTES} bytes or {MAX_PATH_LENGTH} levels");
                 return Err(create_field_error(&name, &problem));
             }
             let member_name = name.split('.').next().unwrap_or_default();
@@ -82,10 +88,20 @@ impl SchemaBuilder {
                 return Err(create_field_error(&name, "has an empty or reserved name"));
             }
             if self.schema.find_member(member_name).is_none() {
-                check_count("top-level fields", self.schema.members.len() + 1, MAX_FIELD_COUNT)?;
-                self.schema.members.push(Member { name: member_name.to_owned(), inputs: Vec::new() });
+                check_count(
+                    "top-level fields",
+                    self.schema.members.len() + 1,
+                    MAX_FIELD_COUNT,
+                )?;
+                self.schema.members.push(Member {
+                    name: member_name.to_owned(),
+                    inputs: Vec::new(),
+                });
             }
-            match mapping.find_member("type").map_or(Ok("object"), |value| value.expect_text("type"))? {
+            match mapping
+                .find_member("type")
+                .map_or(Ok("object"), |value| value.expect_text("type"))?
+            {
                 "object" => self.add_object(&name, mapping)?,
                 _ => self.add_leaf(name, mapping)?,
             }
@@ -94,14 +110,21 @@ impl SchemaBuilder {
     }
 
     fn add_object(&mut self, name: &str, mapping: &JsonValue<'_>) -> Result<()> {
-        let is_enabled = mapping.find_member("enabled").map_or(Ok(true), |value| value.expect_boolean("enabled"))?;
+        let is_enabled = mapping
+            .find_member("enabled")
+            .map_or(Ok(true), |value| value.expect_boolean("enabled"))?;
         let leaf_count = self.leaves.len();
         for (key, value) in mapping.expect_object(name)? {
             match key {
                 "properties" if is_enabled => self.add_properties(&format!("{name}."), value)?,
                 "type" | "enabled" | "properties" => {}
                 "dynamic" if parse_is_strict(value)? == self.schema.is_strict => {}
-                "dynamic" => return Err(create_field_error(name, "must have the same [dynamic] as the mapping")),
+                "dynamic" => {
+                    return Err(create_field_error(
+                        name,
+                        "must have the same [dynamic] as the mapping",
+                    ));
+                }
                 _ => return Err(create_unsupported_error(key, name)),
             }
         }
@@ -119,15 +142,29 @@ impl SchemaBuilder {
         if let Some(multi_fields) = mapping.find_member("fields") {
             for (key, mapping) in multi_fields.expect_object("fields")? {
                 let field = parse_field(&format!("{name}.{key}"), mapping)?;
-                if mapping.find_member("fields").or(mapping.find_member("copy_to")).is_some() {
-                    return Err(create_field_error(&field.name, "is a multi-field with [fields] or [copy_to]"));
+                if mapping
+                    .find_member("fields")
+                    .or(mapping.find_member("copy_to"))
+                    .is_some()
+                {
+                    return Err(create_field_error(
+                        &field.name,
+                        "is a multi-field with [fields] or [copy_to]",
+                    ));
                 }
                 field_ids.push(self.add_field(field)?);
             }
         }
-        let copy_targets = mapping.find_member("copy_to").map_or(&[][..], JsonValue::list_elements).iter();
+        let copy_targets = mapping
+            .find_member("copy_to")
+            .map_or(&[][..], JsonValue::list_elements)
+            .iter();
         let copy_targets = copy_targets.map(|target| Ok(target.expect_text("copy_to")?.to_owned()));
-        self.leaves.push(Leaf { name, field_ids, copy_targets: copy_targets.collect::<Result<_>>()? });
+        self.leaves.push(Leaf {
+            name,
+            field_ids,
+            copy_targets: copy_targets.collect::<Result<_>>()?,
+        });
         Ok(())
     }
 
@@ -144,9 +181,17 @@ impl SchemaBuilder {
         let Self { mut schema, leaves } = self;
         let mut input_count = 0;
         for leaf in &leaves {
-            let is_child = |other: &Leaf| other.name.strip_prefix(&leaf.name).is_some_and(|rest| rest.starts_with('.'));
+            let is_child = |other: &Leaf| {
+                other
+                    .name
+                    .strip_prefix(&leaf.name)
+                    .is_some_and(|rest| rest.starts_with('.'))
+            };
             if leaves.iter().any(is_child) {
-                return Err(create_field_error(&leaf.name, "is both an object and a leaf field"));
+                return Err(create_field_error(
+                    &leaf.name,
+                    "is both an object and a leaf field",
+                ));
             }
             let mut field_ids = leaf.field_ids.clone();
             for target_name in &leaf.copy_targets {
@@ -156,7 +201,10 @@ impl SchemaBuilder {
                         format!("has [copy_to] target [{target_name:.100}], expected another mapped leaf, once");
                     create_field_error(&leaf.name, &problem)
                 })?;
-                if matches!(schema.get_field(target.field_ids[0]).kind, FieldKind::Vector { .. }) {
+                if matches!(
+                    schema.get_field(target.field_ids[0]).kind,
+                    FieldKind::Vector { .. }
+                ) {
                     return Err(create_field_error(
                         target_name,
                         "is a [knn_vector], which cannot be a [copy_to] target",
@@ -169,8 +217,17 @@ impl SchemaBuilder {
             let mut segments = leaf.name.split('.');
             let member_name = segments.next().unwrap_or_default();
             let path: Vec<String> = segments.map(str::to_owned).collect();
-            for member in schema.members.iter_mut().filter(|member| member.name == member_name) {
-                member.inputs.extend(field_ids.iter().map(|&field_id| FieldInput { path: path.clone(), field_id }));
+            for member in schema
+                .members
+                .iter_mut()
+                .filter(|member| member.name == member_name)
+            {
+                member
+                    .inputs
+                    .extend(field_ids.iter().map(|&field_id| FieldInput {
+                        path: path.clone(),
+                        field_id,
+                    }));
             }
         }
         Ok(schema)
@@ -179,7 +236,9 @@ impl SchemaBuilder {
 
 fn check_count(description: &str, count: usize, limit: usize) -> Result<()> {
     if count > limit {
-        return Err(Error::invalid_request(format!("mapping exceeds the limit of {limit} {description}")));
+        return Err(Error::invalid_request(format!(
+            "mapping exceeds the limit of {limit} {description}"
+        )));
     }
     Ok(())
 }
@@ -188,22 +247,39 @@ fn parse_field(name: &str, mapping: &JsonValue<'_>) -> Result<Field> {
     let kind = parse_field_kind(name, mapping)?;
     let is_vector = matches!(kind, FieldKind::Vector { .. });
     if is_vector && name.contains('.') {
-        return Err(create_field_error(name, "is a [knn_vector], which must be a top-level field"));
+        return Err(create_field_error(
+            name,
+            "is a [knn_vector], which must be a top-level field",
+        ));
     }
     let supports_doc_values = !is_vector && !matches!(kind, FieldKind::Text { .. });
-    let mut field = Field { name: name.to_owned(), kind, is_indexed: true, has_doc_values: supports_doc_values };
+    let mut field = Field {
+        name: name.to_owned(),
+        kind,
+        is_indexed: true,
+        has_doc_values: supports_doc_values,
+    };
     for (key, value) in mapping.expect_object(name)? {
         match (key, kind) {
             ("index", _) => field.is_indexed = value.expect_boolean(key)?,
-            ("doc_values", _) if supports_doc_values => field.has_doc_values = value.expect_boolean(key)?,
+            ("doc_values", _) if supports_doc_values => {
+                field.has_doc_values = value.expect_boolean(key)?
+            }
             ("doc_values", _) if is_vector || !value.expect_boolean(key)? => {}
             ("fields" | "copy_to", _) if !is_vector => {}
             ("type" | "meta" | "store" | "eager_global_ordinals", _)
             | ("ignore_above" | "norms", FieldKind::Keyword { .. })
-            | ("analyzer" | "index_prefixes" | "index_phrases" | "term_vector", FieldKind::Text { .. })
+            | (
+                "analyzer" | "index_prefixes" | "index_phrases" | "term_vector",
+                FieldKind::Text { .. },
+            )
             | ("scaling_factor", FieldKind::ScaledFloat { .. })
-            | ("dimension" | "space_type" | "method" | "mode" | "compression_level", FieldKind::Vector { .. }) => {}
-            ("search_analyzer", FieldKind::Text { analyzer }) if parse_analyzer(value)? == analyzer => {}
+            | (
+                "dimension" | "space_type" | "method" | "mode" | "compression_level",
+                FieldKind::Vector { .. },
+            ) => {}
+            ("search_analyzer", FieldKind::Text { analyzer })
+                if parse_analyzer(value)? == analyzer => {}
             ("index_options", FieldKind::Text { .. }) if value.expect_text(key)? != "docs" => {}
             ("data_type", FieldKind::Vector { .. }) if value.expect_text(key)? == "float" => {}
             ("coerce", _) if value.expect_boolean(key)? => {}
@@ -216,16 +292,23 @@ fn parse_field(name: &str, mapping: &JsonValue<'_>) -> Result<Field> {
 }
 
 fn parse_field_kind(name: &str, mapping: &JsonValue<'_>) -> Result<FieldKind> {
-    let get_required =
-        |key| mapping.find_member(key).ok_or_else(|| create_field_error(name, &format!("needs [{key}]")));
+    let get_required = |key| {
+        mapping
+            .find_member(key)
+            .ok_or_else(|| create_field_error(name, &format!("needs [{key}]")))
+    };
     Ok(match get_required("type")?.expect_text("type")? {
         "keyword" => {
             let limit = mapping.find_member("ignore_above");
             let limit = limit.map(|value| value.expect_integer("ignore_above", 0..=u32::MAX));
-            FieldKind::Keyword { ignore_above: limit.transpose()? }
+            FieldKind::Keyword {
+                ignore_above: limit.transpose()?,
+            }
         }
         "text" => FieldKind::Text {
-            analyzer: mapping.find_member("analyzer").map_or(Ok(Analyzer::Standard), parse_analyzer)?,
+            analyzer: mapping
+                .find_member("analyzer")
+                .map_or(Ok(Analyzer::Standard), parse_analyzer)?,
         },
         "integer" | "short" | "byte" => FieldKind::Integer,
         "long" => FieldKind::Long,
@@ -235,16 +318,27 @@ fn parse_field_kind(name: &str, mapping: &JsonValue<'_>) -> Result<FieldKind> {
         "date" => FieldKind::Date,
         "scaled_float" => match get_required("scaling_factor")?.expect_float("scaling_factor")? {
             scaling_factor if scaling_factor > 0.0 => FieldKind::ScaledFloat { scaling_factor },
-            _ => return Err(create_field_error(name, "needs a positive [scaling_factor]")),
+            _ => {
+                return Err(create_field_error(
+                    name,
+                    "needs a positive [scaling_factor]",
+                ));
+            }
         },
         "knn_vector" => {
-            let method_space = mapping.find_member("method").and_then(|method| method.find_member("space_type"));
+            let method_space = mapping
+                .find_member("method")
+                .and_then(|method| method.find_member("space_type"));
             let space = mapping.find_member("space_type").or(method_space);
             if method_space.is_some() && method_space != space {
-                return Err(create_field_error(name, "has a different [space_type] in its [method]"));
+                return Err(create_field_error(
+                    name,
+                    "has a different [space_type] in its [method]",
+                ));
             }
             FieldKind::Vector {
-                dimension: get_required("dimension")?.expect_integer("dimension", 1..=MAX_VECTOR_DIMENSION)?,
+                dimension: get_required("dimension")?
+                    .expect_integer("dimension", 1..=MAX_VECTOR_DIMENSION)?,
                 space: space.map_or(Ok(VectorSpace::L2), parse_vector_space)?,
             }
         }
@@ -272,8 +366,15 @@ pub fn parse_vector_space(value: &JsonValue<'_>) -> Result<VectorSpace> {
 
 /// Accepts a date `format` whose alternatives the default date parser reads with the same meaning.
 pub fn check_date_format(value: &JsonValue<'_>) -> Result<()> {
-    if value.expect_text("format")?.split("||").all(|format| DATE_FORMATS.contains(&format)) {
+    if value
+        .expect_text("format")?
+        .split("||")
+        .all(|format| DATE_FORMATS.contains(&format))
+    {
         return Ok(());
     }
-    Err(value.create_type_error("format", &format!("a combination of [{}]", DATE_FORMATS.join(", "))))
+    Err(value.create_type_error(
+        "format",
+        &format!("a combination of [{}]", DATE_FORMATS.join(", ")),
+    ))
 }

@@ -26,7 +26,9 @@ use std::time::Duration;
 use clap::Parser;
 use freshdex_core::search::{SearchRequest, SourceFilter};
 use freshdex_core::source_filter::matches_wildcard;
-use freshdex_query::{Budget, PlanHint, fetch_documents, get_documents, merge_results, search_shard_with_hint};
+use freshdex_query::{
+    Budget, PlanHint, fetch_documents, get_documents, merge_results, search_shard_with_hint,
+};
 use freshdex_runtime::get_thread_cpu_time;
 use freshdex_shard::Snapshot;
 use rand::SeedableRng;
@@ -93,38 +95,68 @@ fn format_samples(samples: &[f64]) -> String {
 }
 
 fn search_rows(snapshot: &Snapshot, request: &SearchRequest, plan_hint: PlanHint) -> Vec<u32> {
-    let result = search_shard_with_hint(snapshot, 0, request, &Budget::unlimited(), plan_hint).unwrap();
-    merge_results(request, vec![result]).unwrap().hits.iter().map(|hit| hit.row_id).collect()
+    let result =
+        search_shard_with_hint(snapshot, 0, request, &Budget::unlimited(), plan_hint).unwrap();
+    merge_results(request, vec![result])
+        .unwrap()
+        .hits
+        .iter()
+        .map(|hit| hit.row_id)
+        .collect()
 }
 
 /// Returns the fraction of the general plan's hits that the chosen plans return: 1 unless they are approximate.
 fn measure_recall(snapshot: &Snapshot, requests: impl Iterator<Item = SearchRequest>) -> f64 {
     let (mut found_count, mut expected_count) = (0, 0);
     for request in requests {
-        let [expected, actual] =
-            [PlanHint::ScanOnly, PlanHint::Cheapest].map(|hint| search_rows(snapshot, &request, hint));
-        found_count += expected.iter().filter(|row_id| actual.contains(row_id)).count();
+        let [expected, actual] = [PlanHint::ScanOnly, PlanHint::Cheapest]
+            .map(|hint| search_rows(snapshot, &request, hint));
+        found_count += expected
+            .iter()
+            .filter(|row_id| actual.contains(row_id))
+            .count();
         expected_count += expected.len();
     }
-    if expected_count == 0 { 1.0 } else { found_count as f64 / expected_count as f64 }
+    if expected_count == 0 {
+        1.0
+    } else {
+        found_count as f64 / expected_count as f64
+    }
 }
 
 fn main() {
     let arguments = Arguments::parse();
-    let is_selected =
-        |name: &str| arguments.names.is_empty() || arguments.names.iter().any(|part| matches_wildcard(part, name));
+    let is_selected = |name: &str| {
+        arguments.names.is_empty()
+            || arguments
+                .names
+                .iter()
+                .any(|part| matches_wildcard(part, name))
+    };
     let duration = Duration::from_millis(arguments.duration_ms);
     let catalog = workload::create_catalog(arguments.seed);
     let (_writer, snapshot) = table::build_churned_table(&catalog, &arguments);
     let rng = SmallRng::seed_from_u64(arguments.seed);
-    let mut generator =
-        RequestGenerator { catalog: &catalog, schema: snapshot.get_schema(), row_count: arguments.rows, rng };
-    println!("{:<30} {:>9} {:>9} {:>9} {:>7} {:>12}", "CPU µs", "mean", "p50", "p99", "recall", "general plan");
+    let mut generator = RequestGenerator {
+        catalog: &catalog,
+        schema: snapshot.get_schema(),
+        row_count: arguments.rows,
+        rng,
+    };
+    println!(
+        "{:<30} {:>9} {:>9} {:>9} {:>7} {:>12}",
+        "CPU µs", "mean", "p50", "p99", "recall", "general plan"
+    );
 
-    let source_filter = SourceFilter { excludes: vec!["embedding".to_owned()], ..SourceFilter::default() };
+    let source_filter = SourceFilter {
+        excludes: vec!["embedding".to_owned()],
+        ..SourceFilter::default()
+    };
     if is_selected("get") {
         let create_keys = || [catalog.format_id(generator.sample_key())];
-        let samples = measure_samples(duration, create_keys, |keys| get_documents(&snapshot, keys, &source_filter));
+        let samples = measure_samples(duration, create_keys, |keys| {
+            get_documents(&snapshot, keys, &source_filter)
+        });
         println!("{:<30} {}", "get", format_samples(&samples));
     }
     if is_selected("fetch_20") {
@@ -134,8 +166,9 @@ fn main() {
                 .take(20)
                 .collect::<Vec<_>>()
         };
-        let samples =
-            measure_samples(duration, create_rows, |row_ids| fetch_documents(&snapshot, row_ids, &source_filter));
+        let samples = measure_samples(duration, create_rows, |row_ids| {
+            fetch_documents(&snapshot, row_ids, &source_filter)
+        });
         println!("{:<30} {}", "fetch_20", format_samples(&samples));
     }
     for (name, create_request) in SHAPES.iter().filter(|(name, _)| is_selected(name)) {
@@ -147,10 +180,18 @@ fn main() {
             )
         };
         let samples = measure_plan(PlanHint::Cheapest);
-        let general_mean =
-            arguments.scan_only.then(|| format!("{:.1}", compute_mean(&measure_plan(PlanHint::ScanOnly))));
-        let recall = measure_recall(&snapshot, (0..arguments.recall_requests).map(|_| create_request(&mut generator)));
-        println!("{name:<30} {} {recall:>7.2} {:>12}", format_samples(&samples), general_mean.unwrap_or_default());
+        let general_mean = arguments
+            .scan_only
+            .then(|| format!("{:.1}", compute_mean(&measure_plan(PlanHint::ScanOnly))));
+        let recall = measure_recall(
+            &snapshot,
+            (0..arguments.recall_requests).map(|_| create_request(&mut generator)),
+        );
+        println!(
+            "{name:<30} {} {recall:>7.2} {:>12}",
+            format_samples(&samples),
+            general_mean.unwrap_or_default()
+        );
     }
     if is_selected("liveness") {
         liveness::compare_liveness_checks(&snapshot, &mut generator, duration);

@@ -4,7 +4,9 @@ use std::ops::Bound;
 
 use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::schema::VectorSpace;
-use freshdex_core::search::{Aggregation, AggregationKind, Metric, SearchRequest, SortKey, SortTarget, TermsOrder};
+use freshdex_core::search::{
+    Aggregation, AggregationKind, Metric, SearchRequest, SortKey, SortTarget, TermsOrder,
+};
 use freshdex_core::value::Scalar;
 use freshdex_core::{FieldId, Schema};
 use rand::Rng;
@@ -65,11 +67,24 @@ pub const SHAPES: &[Shape] = &[
 
 fn build_request(query: Query) -> SearchRequest {
     let (sort, aggregations, source_filter) = Default::default();
-    SearchRequest { query, offset: 0, limit: 10, sort, search_after: None, count_limit: 0, source_filter, aggregations }
+    SearchRequest {
+        query,
+        offset: 0,
+        limit: 10,
+        sort,
+        search_after: None,
+        count_limit: 0,
+        source_filter,
+        aggregations,
+    }
 }
 
 fn build_bool(must: Vec<Query>, filter: Vec<Query>) -> Query {
-    Query::Bool(BoolQuery { must, filter, ..BoolQuery::default() })
+    Query::Bool(BoolQuery {
+        must,
+        filter,
+        ..BoolQuery::default()
+    })
 }
 
 impl RequestGenerator<'_> {
@@ -79,11 +94,22 @@ impl RequestGenerator<'_> {
 
     /// Returns 1 to 3 uncommon words of the title of `key`, and how many of them have to match.
     pub fn sample_words(&mut self, key: u32) -> (Vec<String>, u32) {
-        let mut words: Vec<_> = self.catalog.get_title(key).filter(|&word| word >= COMMON_WORD_COUNT).collect();
+        let mut words: Vec<_> = self
+            .catalog
+            .get_title(key)
+            .filter(|&word| word >= COMMON_WORD_COUNT)
+            .collect();
         words.shuffle(&mut self.rng);
         words.truncate(self.rng.random_range(1..=3));
-        let minimum_match_count = if self.rng.random_bool(0.7) { words.len().max(1) as u32 } else { 1 };
-        (words.into_iter().map(|word| format_words([word])).collect(), minimum_match_count)
+        let minimum_match_count = if self.rng.random_bool(0.7) {
+            words.len().max(1) as u32
+        } else {
+            1
+        };
+        (
+            words.into_iter().map(|word| format_words([word])).collect(),
+            minimum_match_count,
+        )
     }
 
     pub fn get_field_id(&self, name: &str) -> FieldId {
@@ -91,13 +117,24 @@ impl RequestGenerator<'_> {
     }
 
     fn create_term(&self, field: Field, key: u32) -> Query {
-        let value = format!("{}{}", field.get_keyword_prefix().unwrap(), self.catalog.get_attributes(key, 0)[field]);
-        Query::Terms { field_id: self.get_field_id(field.get_name()), values: vec![Scalar::String(value)] }
+        let value = format!(
+            "{}{}",
+            field.get_keyword_prefix().unwrap(),
+            self.catalog.get_attributes(key, 0)[field]
+        );
+        Query::Terms {
+            field_id: self.get_field_id(field.get_name()),
+            values: vec![Scalar::String(value)],
+        }
     }
 
     fn create_range(&self, name: &str, lower: i64, upper: i64) -> Query {
         let [lower, upper] = [lower, upper].map(|bound| Bound::Included(Scalar::Integer(bound)));
-        Query::Range { field_id: self.get_field_id(name), lower, upper }
+        Query::Range {
+            field_id: self.get_field_id(name),
+            lower,
+            upper,
+        }
     }
 
     fn create_stock_filter(&self) -> Query {
@@ -115,25 +152,41 @@ impl RequestGenerator<'_> {
                 "_id" => SortTarget::Key,
                 _ => SortTarget::Field(self.get_field_id(name)),
             };
-            SortKey { target, is_descending: ["_score", "updated_at"].contains(&name), is_missing_first: false }
+            SortKey {
+                target,
+                is_descending: ["_score", "updated_at"].contains(&name),
+                is_missing_first: false,
+            }
         };
         names.iter().map(create_key).collect()
     }
 
     fn create_sorted(&self, query: Query, name: &str) -> SearchRequest {
-        SearchRequest { sort: self.create_sort(&[name]), limit: 20, ..build_request(query) }
+        SearchRequest {
+            sort: self.create_sort(&[name]),
+            limit: 20,
+            ..build_request(query)
+        }
     }
 
     fn create_facets(&self) -> Vec<Aggregation> {
-        let brands =
-            AggregationKind::Terms { bucket_limit: 10, order: TermsOrder::CountDescending, minimum_row_count: 1 };
+        let brands = AggregationKind::Terms {
+            bucket_limit: 10,
+            order: TermsOrder::CountDescending,
+            minimum_row_count: 1,
+        };
         let create_aggregation = |(name, kind): (&str, _)| Aggregation {
             name: name.to_owned(),
             field_id: self.get_field_id(name),
             kind,
             children: Vec::new(),
         };
-        [("brand", brands), ("price", AggregationKind::Metric(Metric::Stats))].map(create_aggregation).into()
+        [
+            ("brand", brands),
+            ("price", AggregationKind::Metric(Metric::Stats)),
+        ]
+        .map(create_aggregation)
+        .into()
     }
 
     fn create_reference_filter(&mut self) -> SearchRequest {
@@ -155,19 +208,29 @@ impl RequestGenerator<'_> {
     fn create_term_search(&mut self, field: Field, sort_name: &str) -> SearchRequest {
         let key = self.sample_key();
         self.create_sorted(
-            build_bool(Vec::new(), vec![self.create_term(field, key), self.create_stock_filter()]),
+            build_bool(
+                Vec::new(),
+                vec![self.create_term(field, key), self.create_stock_filter()],
+            ),
             sort_name,
         )
     }
 
     fn create_match(&self, name: &str, (tokens, minimum_match_count): (Vec<String>, u32)) -> Query {
-        Query::Match { field_id: self.get_field_id(name), tokens, minimum_match_count }
+        Query::Match {
+            field_id: self.get_field_id(name),
+            tokens,
+            minimum_match_count,
+        }
     }
 
     fn create_keyword_search(&mut self) -> SearchRequest {
         let key = self.sample_key();
         let words = self.sample_words(key);
-        build_request(build_bool(vec![self.create_match("text", words)], vec![self.create_stock_filter()]))
+        build_request(build_bool(
+            vec![self.create_match("text", words)],
+            vec![self.create_stock_filter()],
+        ))
     }
 
     fn create_keyword_search_within(&mut self, field: Field) -> SearchRequest {
@@ -182,20 +245,34 @@ impl RequestGenerator<'_> {
     fn create_multi_match(&mut self, tie_breaker: f32) -> SearchRequest {
         let key = self.sample_key();
         let words = self.sample_words(key);
-        let title = Query::Boost { query: self.create_match("title", words.clone()).into(), factor: 2.0 };
-        let query = Query::DisjunctionMax { queries: vec![title, self.create_match("text", words)], tie_breaker };
+        let title = Query::Boost {
+            query: self.create_match("title", words.clone()).into(),
+            factor: 2.0,
+        };
+        let query = Query::DisjunctionMax {
+            queries: vec![title, self.create_match("text", words)],
+            tie_breaker,
+        };
         build_request(build_bool(vec![query], vec![self.create_stock_filter()]))
     }
 
     fn sample_vector(&mut self) -> Vec<f32> {
         let (key, mut json) = (self.sample_key(), String::new());
-        self.catalog.sample_embedding(key, &mut self.rng).unwrap().append_json(&mut json);
+        self.catalog
+            .sample_embedding(key, &mut self.rng)
+            .unwrap()
+            .append_json(&mut json);
         serde_json::from_str(&json).unwrap()
     }
 
     fn create_knn(&mut self, filter: Query) -> SearchRequest {
         let (field_id, vector) = (self.get_field_id("embedding"), self.sample_vector());
-        build_request(Query::Knn { field_id, vector, neighbor_count: 10, filter: Some(filter.into()) })
+        build_request(Query::Knn {
+            field_id,
+            vector,
+            neighbor_count: 10,
+            filter: Some(filter.into()),
+        })
     }
 
     fn create_exact_search(&mut self) -> SearchRequest {

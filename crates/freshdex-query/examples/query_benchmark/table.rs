@@ -13,7 +13,8 @@ use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::{Condition, OperationKind, encode_operation};
 use freshdex_core::{IndexDefinition, Result};
 use freshdex_shard::{
-    FileStore, Job, MemoryFileStore, MergeGoal, Shard, ShardOptions, ShardWriter, Snapshot, TableManifest,
+    FileStore, Job, MemoryFileStore, MergeGoal, Shard, ShardOptions, ShardWriter, Snapshot,
+    TableManifest,
 };
 use memmap2::MmapOptions;
 use rand::rngs::SmallRng;
@@ -54,13 +55,17 @@ struct TableBuilder<'a> {
 
 /// Returns the row that `--hot-key-patches` changes. Its category is small, so its dead entries outnumber the live.
 pub fn find_hot_key(catalog: &Catalog) -> u32 {
-    (0..u32::MAX).find(|&key| catalog.get_attributes(key, 0)[Field::Category] > 1500).unwrap()
+    (0..u32::MAX)
+        .find(|&key| catalog.get_attributes(key, 0)[Field::Category] > 1500)
+        .unwrap()
 }
 
 /// Loads the rows, applies half as many writes of the reference mix, and returns a snapshot.
 pub fn build_churned_table(catalog: &Catalog, arguments: &Arguments) -> (ShardWriter, Snapshot) {
     let row_count = arguments.rows;
-    let directory = arguments.cache_dir.join(format!("rows-{row_count}-seed-{}", arguments.seed));
+    let directory = arguments
+        .cache_dir
+        .join(format!("rows-{row_count}-seed-{}", arguments.seed));
     if !directory.join(MANIFEST_NAME).exists() {
         let mut builder = TableBuilder::new(catalog, Arc::default(), TableManifest::default());
         (0..row_count).for_each(|key| builder.write_row(key, 0));
@@ -69,15 +74,29 @@ pub fn build_churned_table(catalog: &Catalog, arguments: &Arguments) -> (ShardWr
     }
     let mut builder = TableBuilder::open_files(catalog, &directory).unwrap();
 
-    let (mut rng, zipf) = (SmallRng::seed_from_u64(0), Zipf::new(f64::from(row_count), 0.99).unwrap());
+    let (mut rng, zipf) = (
+        SmallRng::seed_from_u64(0),
+        Zipf::new(f64::from(row_count), 0.99).unwrap(),
+    );
     let mut write_random_row = |builder: &mut TableBuilder<'_>| {
-        let rank = if rng.random() { rng.sample(zipf) as u64 } else { rng.random() };
-        let (key, generation) = ((mix_bits(rank) % u64::from(row_count)) as u32, builder.write_count);
+        let rank = if rng.random() {
+            rng.sample(zipf) as u64
+        } else {
+            rng.random()
+        };
+        let (key, generation) = (
+            (mix_bits(rank) % u64::from(row_count)) as u32,
+            builder.write_count,
+        );
         match rng.random_range(0..100) {
             0..70 => builder.patch_offer(key),
             70..92 => {
                 let description = format_words(catalog.get_description(key, generation));
-                builder.push_write(OperationKind::Update, key, &format!(r#"{{"description":"{description}"}}"#));
+                builder.push_write(
+                    OperationKind::Update,
+                    key,
+                    &format!(r#"{{"description":"{description}"}}"#),
+                );
             }
             92..97 => builder.write_row(key, generation),
             _ => builder.push_write(OperationKind::Delete, key, "{}"),
@@ -96,9 +115,15 @@ pub fn build_churned_table(catalog: &Catalog, arguments: &Arguments) -> (ShardWr
 
 impl<'a> TableBuilder<'a> {
     fn new(catalog: &'a Catalog, store: Arc<MemoryFileStore>, manifest: TableManifest) -> Self {
-        let definition = Arc::new(parse_index_definition("listings", INDEX_BODY.as_bytes()).unwrap());
-        let (shard, writer) =
-            Shard::open(definition.clone(), ShardOptions::default(), store.clone(), &manifest).unwrap();
+        let definition =
+            Arc::new(parse_index_definition("listings", INDEX_BODY.as_bytes()).unwrap());
+        let (shard, writer) = Shard::open(
+            definition.clone(),
+            ShardOptions::default(),
+            store.clone(),
+            &manifest,
+        )
+        .unwrap();
         let now = manifest.get_flushed_timestamp();
         let write_count = (now.to_micros() / WRITE_INTERVAL_MICROS) as u32;
         Self {
@@ -118,18 +143,28 @@ impl<'a> TableBuilder<'a> {
     fn save_files(&self, directory: &Path) -> io::Result<()> {
         fs::create_dir_all(directory)?;
         for file in self.manifest.list_files() {
-            fs::write(directory.join(&file.name), self.store.open_file(&file.name)?)?;
+            fs::write(
+                directory.join(&file.name),
+                self.store.open_file(&file.name)?,
+            )?;
         }
-        fs::write(directory.join(MANIFEST_NAME), serde_json::to_vec(&self.manifest)?)
+        fs::write(
+            directory.join(MANIFEST_NAME),
+            serde_json::to_vec(&self.manifest)?,
+        )
     }
 
     fn open_files(catalog: &'a Catalog, directory: &Path) -> io::Result<Self> {
-        let manifest: TableManifest = serde_json::from_slice(&fs::read(directory.join(MANIFEST_NAME))?)?;
+        let manifest: TableManifest =
+            serde_json::from_slice(&fs::read(directory.join(MANIFEST_NAME))?)?;
         let store = Arc::new(MemoryFileStore::default());
         for file in manifest.list_files() {
             let handle = fs::File::open(directory.join(&file.name))?;
             // SAFETY: nothing writes to a saved file.
-            store.insert_file(&file.name, Bytes::from_owner(unsafe { MmapOptions::new().populate().map(&handle)? }));
+            store.insert_file(
+                &file.name,
+                Bytes::from_owner(unsafe { MmapOptions::new().populate().map(&handle)? }),
+            );
         }
         Ok(Self::new(catalog, store, manifest))
     }
@@ -142,7 +177,11 @@ impl<'a> TableBuilder<'a> {
     }
 
     fn patch_offer(&mut self, key: u32) {
-        self.push_write(OperationKind::Update, key, &(self.format_offer(key, self.write_count) + "}"));
+        self.push_write(
+            OperationKind::Update,
+            key,
+            &(self.format_offer(key, self.write_count) + "}"),
+        );
     }
 
     fn write_row(&mut self, key: u32, generation: u32) {
@@ -150,27 +189,44 @@ impl<'a> TableBuilder<'a> {
         let attributes = self.catalog.get_attributes(key, generation);
         for field in Field::ALL {
             if let Some(prefix) = field.get_keyword_prefix() {
-                write!(json, r#","{}":"{prefix}{}""#, field.get_name(), attributes[field]).unwrap();
+                write!(
+                    json,
+                    r#","{}":"{prefix}{}""#,
+                    field.get_name(),
+                    attributes[field]
+                )
+                .unwrap();
             }
         }
-        let (title, updated_at) = (format_words(self.catalog.get_title(key)), attributes[Field::UpdatedAt]);
+        let (title, updated_at) = (
+            format_words(self.catalog.get_title(key)),
+            attributes[Field::UpdatedAt],
+        );
         let description = format_words(self.catalog.get_description(key, generation));
         write!(json, r#","updated_at":{updated_at},"title":"{title}","description":"{description}","embedding":"#)
             .unwrap();
-        self.catalog.get_embedding(key, generation).unwrap().append_json(&mut json);
+        self.catalog
+            .get_embedding(key, generation)
+            .unwrap()
+            .append_json(&mut json);
         self.push_write(OperationKind::Index, key, &(json + "}"));
     }
 
     fn push_write(&mut self, kind: OperationKind, key: u32, json: &str) {
-        let result: Result<()> =
-            encode_operation(&mut self.operations, kind, Condition::None, &self.catalog.format_id(key), |encoder| {
-                encode_document(&self.definition.schema, json.as_bytes(), encoder)
-            });
+        let result: Result<()> = encode_operation(
+            &mut self.operations,
+            kind,
+            Condition::None,
+            &self.catalog.format_id(key),
+            |encoder| encode_document(&self.definition.schema, json.as_bytes(), encoder),
+        );
         result.unwrap();
         self.write_count += 1;
         if self.write_count.is_multiple_of(BATCH_WRITE_COUNT) {
             self.now = Timestamp::new(u64::from(self.write_count) * WRITE_INTERVAL_MICROS, 0);
-            self.writer.apply_batch(self.now, &std::mem::take(&mut self.operations)).unwrap();
+            self.writer
+                .apply_batch(self.now, &std::mem::take(&mut self.operations))
+                .unwrap();
             self.shard.release_snapshots_before(self.now);
             if self.shard.get_statistics(self.now).active_memtable_bytes > MEMTABLE_LIMIT_BYTES {
                 self.flush_and_merge(|now| MergeGoal::Background { now });
@@ -184,7 +240,9 @@ impl<'a> TableBuilder<'a> {
         let mut next_job = self.shard.plan_flush(&format!("job{}-", self.job_count));
         while let Some(job) = next_job {
             self.complete_job(job);
-            next_job = self.shard.plan_merge(&format!("job{}-", self.job_count), create_goal(self.now));
+            next_job = self
+                .shard
+                .plan_merge(&format!("job{}-", self.job_count), create_goal(self.now));
         }
     }
 

@@ -5,7 +5,9 @@
 //! shards compare exactly. Counts are therefore exact on any number of shards.
 
 use foldhash::{HashMap, HashMapExt};
-use freshdex_core::search::{Aggregation, AggregationKind, AggregationResult, Bucket, Statistics, TermsOrder};
+use freshdex_core::search::{
+    Aggregation, AggregationKind, AggregationResult, Bucket, Statistics, TermsOrder,
+};
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, Result};
 
@@ -29,7 +31,11 @@ struct BucketParts {
 
 impl BucketParts {
     fn new(key: Scalar) -> Self {
-        Self { key, row_count: 0, children: Vec::new() }
+        Self {
+            key,
+            row_count: 0,
+            children: Vec::new(),
+        }
     }
 }
 
@@ -46,7 +52,9 @@ impl Merger {
     ) -> Result<Vec<AggregationResult>> {
         let mut shards: Vec<_> = partial_results.into_iter().map(Vec::into_iter).collect();
         (aggregations.iter())
-            .map(|aggregation| self.merge_aggregation(aggregation, shards.iter_mut().filter_map(Iterator::next)))
+            .map(|aggregation| {
+                self.merge_aggregation(aggregation, shards.iter_mut().filter_map(Iterator::next))
+            })
             .collect()
     }
 
@@ -61,42 +69,60 @@ impl Merger {
         for partial_result in partial_results {
             match partial_result {
                 AggregationResult::Statistics(partial) => add_statistics(&mut statistics, &partial),
-                AggregationResult::Buckets { buckets, other_row_count: omitted_row_count } => {
+                AggregationResult::Buckets {
+                    buckets,
+                    other_row_count: omitted_row_count,
+                } => {
                     partial_buckets.extend(buckets);
                     other_row_count += omitted_row_count;
                 }
             }
         }
         let mut buckets = group_by_key(partial_buckets);
-        let compare_keys = |left: &BucketParts, right: &BucketParts| compare_scalars(&left.key, &right.key);
+        let compare_keys =
+            |left: &BucketParts, right: &BucketParts| compare_scalars(&left.key, &right.key);
         if !matches!(aggregation.kind, AggregationKind::Terms { .. }) {
             buckets.sort_unstable_by(compare_keys);
         }
         match aggregation.kind {
             AggregationKind::Metric(_) => return Ok(AggregationResult::Statistics(statistics)),
-            AggregationKind::Terms { bucket_limit, order, minimum_row_count } => {
+            AggregationKind::Terms {
+                bucket_limit,
+                order,
+                minimum_row_count,
+            } => {
                 buckets.retain(|bucket| bucket.row_count >= minimum_row_count);
                 let compare = |left: &BucketParts, right: &BucketParts| match order {
-                    TermsOrder::CountDescending => {
-                        right.row_count.cmp(&left.row_count).then_with(|| compare_keys(left, right))
-                    }
+                    TermsOrder::CountDescending => right
+                        .row_count
+                        .cmp(&left.row_count)
+                        .then_with(|| compare_keys(left, right)),
                     TermsOrder::KeyAscending => compare_keys(left, right),
                     TermsOrder::KeyDescending => compare_keys(right, left),
                 };
                 if buckets.len() > bucket_limit as usize {
                     buckets.select_nth_unstable_by(bucket_limit as usize, compare);
-                    other_row_count +=
-                        buckets.drain(bucket_limit as usize..).map(|bucket| bucket.row_count).sum::<u64>();
+                    other_row_count += buckets
+                        .drain(bucket_limit as usize..)
+                        .map(|bucket| bucket.row_count)
+                        .sum::<u64>();
                 }
                 buckets.sort_unstable_by(compare);
             }
             AggregationKind::Range { ref ranges } => {
                 buckets = self.fill_gaps(aggregation, buckets, 0, ranges.len() as i64 - 1)?;
             }
-            AggregationKind::Histogram { interval, offset, minimum_row_count } => {
+            AggregationKind::Histogram {
+                interval,
+                offset,
+                minimum_row_count,
+            } => {
                 buckets.retain(|bucket| bucket.row_count >= minimum_row_count);
-                if let (0, Some(first), Some(last)) = (minimum_row_count, buckets.first(), buckets.last()) {
-                    let (first_index, last_index) = (get_bucket_index(first), get_bucket_index(last));
+                if let (0, Some(first), Some(last)) =
+                    (minimum_row_count, buckets.first(), buckets.last())
+                {
+                    let (first_index, last_index) =
+                        (get_bucket_index(first), get_bucket_index(last));
                     buckets = self.fill_gaps(aggregation, buckets, first_index, last_index)?;
                 }
                 for bucket in &mut buckets {
@@ -106,11 +132,25 @@ impl Merger {
         }
         self.check_bucket_count(aggregation, buckets.len() as u64)?;
         self.bucket_count += buckets.len() as u64;
-        let merge_bucket = |BucketParts { key, row_count, children }| {
-            Ok(Bucket { key, row_count, children: self.merge_list(&aggregation.children, children)? })
+        let merge_bucket = |BucketParts {
+                                key,
+                                row_count,
+                                children,
+                            }| {
+            Ok(Bucket {
+                key,
+                row_count,
+                children: self.merge_list(&aggregation.children, children)?,
+            })
         };
-        let buckets = buckets.into_iter().map(merge_bucket).collect::<Result<_>>()?;
-        Ok(AggregationResult::Buckets { buckets, other_row_count })
+        let buckets = buckets
+            .into_iter()
+            .map(merge_bucket)
+            .collect::<Result<_>>()?;
+        Ok(AggregationResult::Buckets {
+            buckets,
+            other_row_count,
+        })
     }
 
     /// Returns one bucket for each index of `first_index..=last_index`.
@@ -121,11 +161,16 @@ impl Merger {
         first_index: i64,
         last_index: i64,
     ) -> Result<Vec<BucketParts>> {
-        self.check_bucket_count(aggregation, last_index.saturating_sub(first_index).saturating_add(1) as u64)?;
+        self.check_bucket_count(
+            aggregation,
+            last_index.saturating_sub(first_index).saturating_add(1) as u64,
+        )?;
         let mut buckets = buckets.into_iter().peekable();
         let take_bucket = |index| {
             let key = Scalar::Integer(index);
-            buckets.next_if(|bucket| bucket.key == key).unwrap_or_else(|| BucketParts::new(key))
+            buckets
+                .next_if(|bucket| bucket.key == key)
+                .unwrap_or_else(|| BucketParts::new(key))
         };
         Ok((first_index..=last_index).map(take_bucket).collect())
     }
@@ -144,7 +189,11 @@ impl Merger {
 }
 
 fn get_bucket_index(bucket: &BucketParts) -> i64 {
-    if let Scalar::Integer(index) = bucket.key { index } else { 0 }
+    if let Scalar::Integer(index) = bucket.key {
+        index
+    } else {
+        0
+    }
 }
 
 /// A bucket key in a form that can be hashed. All keys of an aggregation have one type.
@@ -170,7 +219,15 @@ fn group_by_key(partial_buckets: Vec<Bucket>) -> Vec<BucketParts> {
         })
         .collect();
     let mut groups: Vec<BucketParts> = Vec::with_capacity(indexes_by_key.len());
-    for (Bucket { key, row_count, children }, group_index) in partial_buckets.into_iter().zip(group_indexes) {
+    for (
+        Bucket {
+            key,
+            row_count,
+            children,
+        },
+        group_index,
+    ) in partial_buckets.into_iter().zip(group_indexes)
+    {
         if group_index == groups.len() {
             groups.push(BucketParts::new(key));
         }

@@ -14,4 +14,9 @@ pub const MAX_BUCKET_COUNT: u64 = 65_535;
 /// The most buckets of one shard's partial results. Exact `terms` counts need every distinct value of each shard.
 const MAX_PARTIAL_BUCKET_COUNT: u64 = 1 << 20;
 
-const EMPTY_STATISTICS: Statistics = Statistics { value_count: 0, min: f64::MAX, max: f64::MIN, sum: 0.0 };
+const EMPTY_STATISTICS: Statistics = Statistics {
+    value_count: 0,
+    min: f64::MAX,
+    max: f64::MIN,
+    sum: 0.0,
+};

@@ -35,7 +35,8 @@ const SCAN_NANOS_PER_SEEK: u64 = 2000;
 pub(crate) fn estimate_scan_nanos(snapshot: &Snapshot, filter: &Filter<'_>) -> u64 {
     // Only the first conjunct is evaluated for every row.
     let has_lookups = matches!(filter.get_conjuncts(), [Filter::Attribute(first), ..] if first.needs_cell_lookups());
-    let block_nanos = BLOCK_NANOS * filter.count_leaves().max(1) + u64::from(has_lookups) * LOOKUP_BLOCK_NANOS;
+    let block_nanos =
+        BLOCK_NANOS * filter.count_leaves().max(1) + u64::from(has_lookups) * LOOKUP_BLOCK_NANOS;
     u64::from(snapshot.get_block_count()) * block_nanos
 }
 
@@ -61,28 +62,52 @@ type RowVisitor<'v> = dyn FnMut(&mut Vec<RowId>) -> ControlFlow<()> + 'v;
 impl<'a> IndexPath<'a> {
     /// Returns the cheapest index path of `filter`, if it has one.
     pub fn plan_cheapest(snapshot: &'a Snapshot, filter: &Filter<'a>) -> Option<Self> {
-        let conjunct_paths =
-            filter.get_conjuncts().iter().filter_map(|conjunct| Self::plan_conjunct(snapshot, filter, conjunct));
-        let attribute_paths =
-            snapshot.list_attribute_indexes().filter_map(|index| Self::plan_attribute_index(snapshot, filter, index));
-        conjunct_paths.chain(attribute_paths).min_by_key(|path| path.cost_nanos)
+        let conjunct_paths = filter
+            .get_conjuncts()
+            .iter()
+            .filter_map(|conjunct| Self::plan_conjunct(snapshot, filter, conjunct));
+        let attribute_paths = snapshot
+            .list_attribute_indexes()
+            .filter_map(|index| Self::plan_attribute_index(snapshot, filter, index));
+        conjunct_paths
+            .chain(attribute_paths)
+            .min_by_key(|path| path.cost_nanos)
     }
 
-    fn plan_conjunct(snapshot: &'a Snapshot, filter: &Filter<'a>, conjunct: &Filter<'a>) -> Option<Self> {
+    fn plan_conjunct(
+        snapshot: &'a Snapshot,
+        filter: &Filter<'a>,
+        conjunct: &Filter<'a>,
+    ) -> Option<Self> {
         let (source, candidate_count, source_nanos, is_exact) = match conjunct {
             Filter::Text(clause) => {
                 let candidate_count = clause.query.estimate_match_count();
-                (CandidateSource::Text(clause.clone()), candidate_count, clause.estimate_cost_nanos(), true)
+                (
+                    CandidateSource::Text(clause.clone()),
+                    candidate_count,
+                    clause.estimate_cost_nanos(),
+                    true,
+                )
             }
             Filter::Rows(set) => {
                 let row_count = set.rows.get_row_count() as u64;
-                (CandidateSource::Rows(set.clone()), row_count, row_count * 2, true)
+                (
+                    CandidateSource::Rows(set.clone()),
+                    row_count,
+                    row_count * 2,
+                    true,
+                )
             }
-            Filter::AtLeast { match_count, filters } => {
+            Filter::AtLeast {
+                match_count,
+                filters,
+            } => {
                 // A match satisfies one of any `filters.len() - match_count + 1` branches: take the cheapest.
                 let branch_count = (filters.len() + 1).saturating_sub(*match_count as usize);
-                let mut paths: Vec<_> =
-                    filters.iter().filter_map(|branch| Self::plan_cheapest(snapshot, branch)).collect();
+                let mut paths: Vec<_> = filters
+                    .iter()
+                    .filter_map(|branch| Self::plan_cheapest(snapshot, branch))
+                    .collect();
                 if paths.len() < branch_count {
                     return None;
                 }
@@ -90,22 +115,45 @@ impl<'a> IndexPath<'a> {
                 paths.truncate(branch_count);
                 let candidate_count = paths.iter().map(|path| path.candidate_count).sum();
                 let source_nanos = paths.iter().map(|path| path.cost_nanos).sum();
-                (CandidateSource::Union(paths), candidate_count, source_nanos, *match_count == 1)
+                (
+                    CandidateSource::Union(paths),
+                    candidate_count,
+                    source_nanos,
+                    *match_count == 1,
+                )
             }
             _ => return None,
         };
-        let residual =
-            if is_exact { filter.remove_conjuncts(|other| std::ptr::eq(other, conjunct)) } else { filter.clone() };
-        let cost_nanos = source_nanos + candidate_count * residual.count_leaves().min(2) * CELL_NANOS;
-        Some(Self { cost_nanos, candidate_count, source, residual })
+        let residual = if is_exact {
+            filter.remove_conjuncts(|other| std::ptr::eq(other, conjunct))
+        } else {
+            filter.clone()
+        };
+        let cost_nanos =
+            source_nanos + candidate_count * residual.count_leaves().min(2) * CELL_NANOS;
+        Some(Self {
+            cost_nanos,
+            candidate_count,
+            source,
+            residual,
+        })
     }
 
-    fn plan_attribute_index(snapshot: &Snapshot, filter: &Filter<'a>, index: AttributeIndex<'a>) -> Option<Self> {
+    fn plan_attribute_index(
+        snapshot: &Snapshot,
+        filter: &Filter<'a>,
+        index: AttributeIndex<'a>,
+    ) -> Option<Self> {
         let fields = index.get_fields();
-        let first = filter.list_attribute_conjuncts(fields[0]).min_by_key(|first| first.intervals.len())?;
-        let second = (fields.get(1).and_then(|&field_id| filter.list_attribute_conjuncts(field_id).next()))
-            .filter(|second| second.attribute.dictionary.is_none());
-        let seek_limit = (estimate_scan_nanos(snapshot, filter) / SCAN_NANOS_PER_SEEK).max(4) as usize;
+        let first = filter
+            .list_attribute_conjuncts(fields[0])
+            .min_by_key(|first| first.intervals.len())?;
+        let second = (fields
+            .get(1)
+            .and_then(|&field_id| filter.list_attribute_conjuncts(field_id).next()))
+        .filter(|second| second.attribute.dictionary.is_none());
+        let seek_limit =
+            (estimate_scan_nanos(snapshot, filter) / SCAN_NANOS_PER_SEEK).max(4) as usize;
         let first_values = first.list_index_values(seek_limit);
         let decides_first = match first_values {
             Some(_) => first.has_exact_index_values(),
@@ -125,17 +173,33 @@ impl<'a> IndexPath<'a> {
             }
         }
         let residual = filter.remove_attribute_conjuncts(|conjunct| {
-            decided_conjuncts.iter().flatten().any(|&decided| std::ptr::eq(conjunct, decided))
+            decided_conjuncts
+                .iter()
+                .flatten()
+                .any(|&decided| std::ptr::eq(conjunct, decided))
         });
-        let list_ranges = |value| second_intervals.iter().map(move |&(lower, upper)| ([value, lower], [value, upper]));
+        let list_ranges = |value| {
+            second_intervals
+                .iter()
+                .map(move |&(lower, upper)| ([value, lower], [value, upper]))
+        };
         let key_ranges: Vec<_> = match first_values {
             Some(values) => values.into_iter().flat_map(list_ranges).collect(),
-            None => vec![([first.get_hull().0, i64::MIN], [first.get_hull().1, i64::MAX])],
+            None => vec![(
+                [first.get_hull().0, i64::MIN],
+                [first.get_hull().1, i64::MAX],
+            )],
         };
         let ranges = Box::new(index.find_ranges(&key_ranges));
         let candidate_count = ranges.count_entries();
-        let cost_nanos = candidate_count * (ENTRY_NANOS + residual.count_leaves().min(2) * CELL_NANOS);
-        Some(Self { cost_nanos, candidate_count, source: CandidateSource::Attribute(ranges), residual })
+        let cost_nanos =
+            candidate_count * (ENTRY_NANOS + residual.count_leaves().min(2) * CELL_NANOS);
+        Some(Self {
+            cost_nanos,
+            candidate_count,
+            source: CandidateSource::Attribute(ranges),
+            residual,
+        })
     }
 
     /// Returns the text clause whose matches are the candidates, if they are streamed from its index, each once.
@@ -155,11 +219,18 @@ impl<'a> IndexPath<'a> {
     }
 
     /// Visits at least once every row that matches if it also satisfies [`Self::residual`].
-    pub fn visit_candidates(&self, budget: &Budget<'_>, visit: &mut RowVisitor<'_>) -> ControlFlow<()> {
+    pub fn visit_candidates(
+        &self,
+        budget: &Budget<'_>,
+        visit: &mut RowVisitor<'_>,
+    ) -> ControlFlow<()> {
         let mut buffer = Vec::new();
         let row_nanos = ENTRY_NANOS * (self.residual.count_leaves() + 1);
         let mut visit_candidates = |candidates: &[RowId]| {
-            if budget.charge_work(candidates.len() as u64 * row_nanos).is_err() {
+            if budget
+                .charge_work(candidates.len() as u64 * row_nanos)
+                .is_err()
+            {
                 return ControlFlow::Break(());
             }
             buffer.clear();
@@ -167,22 +238,29 @@ impl<'a> IndexPath<'a> {
             visit(&mut buffer)
         };
         match &self.source {
-            CandidateSource::Attribute(ranges) => ranges.visit_rows(|row_ids| visit_candidates(row_ids)),
-            CandidateSource::Text(clause) if clause.prefers_materialization() => {
-                clause.materialize_matches().rows.visit_batches(visit_candidates)
+            CandidateSource::Attribute(ranges) => {
+                ranges.visit_rows(|row_ids| visit_candidates(row_ids))
             }
+            CandidateSource::Text(clause) if clause.prefers_materialization() => clause
+                .materialize_matches()
+                .rows
+                .visit_batches(visit_candidates),
             CandidateSource::Text(clause) => {
                 let mut flow = ControlFlow::Continue(());
                 let result = clause.stream_matches(false, |row_ids, _| {
                     flow = visit_candidates(row_ids);
                     flow
                 });
-                if result.is_ok() { flow } else { ControlFlow::Break(()) }
+                if result.is_ok() {
+                    flow
+                } else {
+                    ControlFlow::Break(())
+                }
             }
             CandidateSource::Rows(set) => set.rows.visit_batches(visit_candidates),
-            CandidateSource::Union(paths) => {
-                paths.iter().try_for_each(|path| path.visit_matches(budget, &mut |row_ids| visit_candidates(row_ids)))
-            }
+            CandidateSource::Union(paths) => paths.iter().try_for_each(|path| {
+                path.visit_matches(budget, &mut |row_ids| visit_candidates(row_ids))
+            }),
         }
     }
 }
@@ -199,25 +277,41 @@ impl<'a> AccessPlan<'a> {
     pub fn new(context: SearchContext<'a>, filter: &'a Filter<'a>) -> Self {
         let scan_nanos = estimate_scan_nanos(context.snapshot, filter);
         // A scan has to materialize the text clauses first, even if it stops early.
-        let text_nanos: u64 = filter.list_text_clauses().iter().map(|clause| clause.estimate_cost_nanos()).sum();
-        let is_worthwhile =
-            |path: &IndexPath<'_>| context.chooses_index(path.cost_nanos <= scan_nanos + 3 * text_nanos);
-        Self { context, filter, index_path: IndexPath::plan_cheapest(context.snapshot, filter).filter(is_worthwhile) }
+        let text_nanos: u64 = filter
+            .list_text_clauses()
+            .iter()
+            .map(|clause| clause.estimate_cost_nanos())
+            .sum();
+        let is_worthwhile = |path: &IndexPath<'_>| {
+            context.chooses_index(path.cost_nanos <= scan_nanos + 3 * text_nanos)
+        };
+        Self {
+            context,
+            filter,
+            index_path: IndexPath::plan_cheapest(context.snapshot, filter).filter(is_worthwhile),
+        }
     }
 
     pub fn estimate_cost_nanos(&self) -> u64 {
-        (self.index_path.as_ref())
-            .map_or_else(|| estimate_scan_nanos(self.context.snapshot, self.filter), |path| path.cost_nanos)
+        (self.index_path.as_ref()).map_or_else(
+            || estimate_scan_nanos(self.context.snapshot, self.filter),
+            |path| path.cost_nanos,
+        )
     }
 
     /// Returns all matches.
     pub fn collect_matches(&self) -> Result<RowSet> {
-        Ok(self.collect_matches_up_to(u64::MAX)?.expect("a shard has fewer than u64::MAX rows"))
+        Ok(self
+            .collect_matches_up_to(u64::MAX)?
+            .expect("a shard has fewer than u64::MAX rows"))
     }
 
     /// Returns the index path for a visit that ends only after `row_limit` matches, or `None` for a scan.
     fn choose_path(&self, row_limit: u64) -> Result<Option<&IndexPath<'a>>> {
-        if let Some(path) = self.index_path.as_ref().filter(|path| row_limit >= path.candidate_count)
+        if let Some(path) = self
+            .index_path
+            .as_ref()
+            .filter(|path| row_limit >= path.candidate_count)
             && let Some(clause) = path.get_streamed_clause()
             && clause.reserve_full_scan()?
                 >= u64::from(self.context.snapshot.get_block_count() * BLOCK_READ_MIN_ROW_COUNT)
@@ -234,12 +328,18 @@ impl<'a> AccessPlan<'a> {
     pub fn count_matches_up_to(&self, row_limit: u64) -> Result<Option<u64>> {
         let path = self.choose_path(row_limit)?;
         let Some(path) = path.filter(|path| path.get_streamed_clause().is_some()) else {
-            return Ok(self.collect_from_path(path, row_limit)?.map(|rows| rows.get_row_count() as u64));
+            return Ok(self
+                .collect_from_path(path, row_limit)?
+                .map(|rows| rows.get_row_count() as u64));
         };
         let mut match_count = 0;
         let flow = path.visit_matches(self.context.budget, &mut |row_ids| {
             match_count += row_ids.len() as u64;
-            if match_count > row_limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            if match_count > row_limit {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
         });
         self.context.budget.check_never_exceeded()?;
         Ok(flow.is_continue().then_some(match_count))
@@ -250,13 +350,23 @@ impl<'a> AccessPlan<'a> {
         self.collect_from_path(self.choose_path(row_limit)?, row_limit)
     }
 
-    fn collect_from_path(&self, path: Option<&IndexPath<'a>>, row_limit: u64) -> Result<Option<RowSet>> {
-        let SearchContext { snapshot, budget, .. } = self.context;
+    fn collect_from_path(
+        &self,
+        path: Option<&IndexPath<'a>>,
+        row_limit: u64,
+    ) -> Result<Option<RowSet>> {
+        let SearchContext {
+            snapshot, budget, ..
+        } = self.context;
         let mut builder = RowSetBuilder::new(snapshot.get_block_count());
         if let Some(path) = path {
             let flow = path.visit_matches(budget, &mut |row_ids| {
                 builder.insert_rows(row_ids.iter().copied());
-                if builder.exceeds_count(row_limit) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                if builder.exceeds_count(row_limit) {
+                    ControlFlow::Break(())
+                } else {
+                    ControlFlow::Continue(())
+                }
             });
             budget.check_never_exceeded()?;
             return Ok(flow.is_continue().then(|| builder.build_set()));
@@ -283,7 +393,9 @@ pub(crate) fn estimate_selectivity(context: SearchContext<'_>, filter: &Filter<'
     /// 2^32 divided by the golden ratio: every prefix of its multiples is evenly spread.
     const FIBONACCI_STEP: u32 = 0x9E37_79B9;
 
-    let SearchContext { snapshot, budget, .. } = context;
+    let SearchContext {
+        snapshot, budget, ..
+    } = context;
     let block_count = snapshot.get_block_count();
     let block_nanos = 4 * BLOCK_NANOS * filter.count_leaves();
     let (mut row_count, mut match_count) = (0, 0);
@@ -292,7 +404,9 @@ pub(crate) fn estimate_selectivity(context: SearchContext<'_>, filter: &Filter<'
             break;
         }
         budget.charge_work(block_nanos)?;
-        let block = ((u64::from(sample_index.wrapping_mul(FIBONACCI_STEP)) * u64::from(block_count)) >> 32) as u32;
+        let block = ((u64::from(sample_index.wrapping_mul(FIBONACCI_STEP))
+            * u64::from(block_count))
+            >> 32) as u32;
         let mut masks = [snapshot.get_existing_rows(block)];
         row_count += masks[0].count_ones();
         filter.filter_span(block, &mut masks);

@@ -6,8 +6,8 @@ use freshdex_core::schema::FieldKind;
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, FieldId, Result, RowId};
 use freshdex_shard::{
-    AttributeColumn, BLOCK_ROW_COUNT, Cell, KeywordDictionary, KeywordId, MISSING_CELL, MULTIPLE_CELL, Snapshot,
-    decode_float, encode_float,
+    AttributeColumn, BLOCK_ROW_COUNT, Cell, KeywordDictionary, KeywordId, MISSING_CELL,
+    MULTIPLE_CELL, Snapshot, decode_float, encode_float,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -36,9 +36,18 @@ impl<'a> Attribute<'a> {
     pub fn open(snapshot: &'a Snapshot, field_id: FieldId) -> Result<Self> {
         let field = super::get_field(snapshot, field_id)?;
         let column = snapshot.get_attribute(field_id).ok_or_else(|| {
-            Error::invalid_request(format!("field [{}] does not support filters, sorts or aggregations", field.name))
+            Error::invalid_request(format!(
+                "field [{}] does not support filters, sorts or aggregations",
+                field.name
+            ))
         })?;
-        Ok(Self { field_id, name: &field.name, kind: field.kind, column, dictionary: column.get_dictionary() })
+        Ok(Self {
+            field_id,
+            name: &field.name,
+            kind: field.kind,
+            column,
+            dictionary: column.get_dictionary(),
+        })
     }
 
     pub fn is_float(&self) -> bool {
@@ -82,14 +91,23 @@ impl<'a> Attribute<'a> {
     pub fn visit_values(&self, row_id: RowId, cell: Cell, mut visit: impl FnMut(i64)) {
         match cell {
             MISSING_CELL => {}
-            MULTIPLE_CELL => self.column.get_values(row_id).iter().copied().for_each(visit),
+            MULTIPLE_CELL => self
+                .column
+                .get_values(row_id)
+                .iter()
+                .copied()
+                .for_each(visit),
             value => visit(value),
         }
     }
 
     /// Removes the rows that fail `predicate(row_id, cell)`. The cache misses overlap, and no branch depends on the result.
     #[inline]
-    pub fn retain_rows(&self, row_ids: &mut Vec<RowId>, mut predicate: impl FnMut(RowId, Cell) -> bool) {
+    pub fn retain_rows(
+        &self,
+        row_ids: &mut Vec<RowId>,
+        mut predicate: impl FnMut(RowId, Cell) -> bool,
+    ) {
         let (mut cells, mut retained_count) = ([0; BATCH_ROW_COUNT], 0);
         let rows = &mut row_ids[..];
         for start in (0..rows.len()).step_by(BATCH_ROW_COUNT) {
@@ -106,19 +124,31 @@ impl<'a> Attribute<'a> {
 
     /// Removes the rows that fail `predicate(row_id, cell)` from the span `masks`, which starts at `first_block`.
     #[inline]
-    pub fn filter_span(&self, first_block: u32, masks: &mut [u64], mut predicate: impl FnMut(RowId, Cell) -> bool) {
+    pub fn filter_span(
+        &self,
+        first_block: u32,
+        masks: &mut [u64],
+        mut predicate: impl FnMut(RowId, Cell) -> bool,
+    ) {
         let mut cells = [0; BLOCK_ROW_COUNT];
         filter_blocks(first_block, masks, |block, mask| {
             if mask.count_ones() < BLOCK_READ_MIN_ROW_COUNT {
-                return filter_mask(block, mask, |row_id| predicate(row_id, self.column.get_cell(row_id)));
+                return filter_mask(block, mask, |row_id| {
+                    predicate(row_id, self.column.get_cell(row_id))
+                });
             }
             self.column.read_block(block, &mut cells);
-            filter_mask(block, mask, |row_id| predicate(row_id, cells[(row_id % BLOCK_SIZE) as usize]))
+            filter_mask(block, mask, |row_id| {
+                predicate(row_id, cells[(row_id % BLOCK_SIZE) as usize])
+            })
         });
     }
 
     fn report_type_mismatch(&self, value: &Scalar) -> Error {
-        Error::invalid_request(format!("value {value:?} does not have the type of field [{}]", self.name))
+        Error::invalid_request(format!(
+            "value {value:?} does not have the type of field [{}]",
+            self.name
+        ))
     }
 }
 
@@ -140,7 +170,11 @@ impl<'a> AttributeFilter<'a> {
         let mut cells = SmallVec::<[Cell; 4]>::new();
         for value in values {
             match attribute.dictionary {
-                Some(dictionary) => cells.extend(dictionary.find_id(attribute.expect_string(value)?).map(Cell::from)),
+                Some(dictionary) => cells.extend(
+                    dictionary
+                        .find_id(attribute.expect_string(value)?)
+                        .map(Cell::from),
+                ),
                 None => cells.push(attribute.encode_number(value)?),
             }
         }
@@ -166,11 +200,16 @@ impl<'a> AttributeFilter<'a> {
         }
         let convert_bound = |bound, inward_step: i64, extreme: i64| match bound {
             Bound::Included(value) => attribute.encode_number(value).map(Some),
-            Bound::Excluded(value) => attribute.encode_number(value).map(|cell| cell.checked_add(inward_step)),
+            Bound::Excluded(value) => attribute
+                .encode_number(value)
+                .map(|cell| cell.checked_add(inward_step)),
             Bound::Unbounded => Ok(Some(extreme)),
         };
         let interval = convert_bound(lower, 1, i64::MIN)?.zip(convert_bound(upper, -1, i64::MAX)?);
-        Ok(Self::from_interval(attribute, interval.filter(|(lower, upper)| lower <= upper)))
+        Ok(Self::from_interval(
+            attribute,
+            interval.filter(|(lower, upper)| lower <= upper),
+        ))
     }
 
     /// Matches the keywords that start with `prefix` and satisfy `predicate`, in one pass over the dictionary.
@@ -180,23 +219,33 @@ impl<'a> AttributeFilter<'a> {
         predicate: impl Fn(&str) -> bool,
         budget: &Budget<'_>,
     ) -> Result<Self> {
-        let dictionary = (attribute.dictionary)
-            .ok_or_else(|| Error::invalid_request(format!("field [{}] is not a keyword field", attribute.name)))?;
+        let dictionary = (attribute.dictionary).ok_or_else(|| {
+            Error::invalid_request(format!("field [{}] is not a keyword field", attribute.name))
+        })?;
         let is_match = |keyword: &str| keyword.starts_with(prefix) && predicate(keyword);
         budget.charge_work(u64::from(dictionary.get_id_bound()) / 4)?;
         let mut cells = Vec::new();
-        for ids in dictionary.list_prefix_candidates(prefix.as_bytes()).chunks(BATCH_ROW_COUNT) {
+        for ids in dictionary
+            .list_prefix_candidates(prefix.as_bytes())
+            .chunks(BATCH_ROW_COUNT)
+        {
             budget.charge_work(20 * ids.len() as u64)?;
             ids.iter().for_each(|&id| dictionary.prefetch_address(id));
             ids.iter().for_each(|&id| dictionary.prefetch_value(id));
-            let matches = ids.iter().filter(|&&id| dictionary.get_value(id).is_some_and(is_match));
+            let matches = ids
+                .iter()
+                .filter(|&&id| dictionary.get_value(id).is_some_and(is_match));
             cells.extend(matches.map(|&id| Cell::from(id)));
         }
         Ok(Self::from_cells(attribute, &cells))
     }
 
     fn from_interval(attribute: Attribute<'a>, interval: Option<Interval>) -> Self {
-        Self { attribute, intervals: interval.into_iter().collect(), keyword_bitmap: Vec::new() }
+        Self {
+            attribute,
+            intervals: interval.into_iter().collect(),
+            keyword_bitmap: Vec::new(),
+        }
     }
 
     fn from_cells(attribute: Attribute<'a>, ascending_cells: &[Cell]) -> Self {
@@ -209,10 +258,19 @@ impl<'a> AttributeFilter<'a> {
         }
         let mut keyword_bitmap = Vec::new();
         if attribute.dictionary.is_some() && intervals.len() > MAX_SIMD_INTERVAL_COUNT {
-            keyword_bitmap.resize(ascending_cells[ascending_cells.len() - 1] as usize / 64 + 1, 0);
-            ascending_cells.iter().for_each(|&cell| keyword_bitmap[cell as usize / 64] |= 1 << (cell % 64));
+            keyword_bitmap.resize(
+                ascending_cells[ascending_cells.len() - 1] as usize / 64 + 1,
+                0,
+            );
+            ascending_cells
+                .iter()
+                .for_each(|&cell| keyword_bitmap[cell as usize / 64] |= 1 << (cell % 64));
         }
-        Self { attribute, intervals, keyword_bitmap }
+        Self {
+            attribute,
+            intervals,
+            keyword_bitmap,
+        }
     }
 
     /// Returns whether a scan has to look up each cell, because there are too many intervals for SIMD comparisons.
@@ -222,23 +280,33 @@ impl<'a> AttributeFilter<'a> {
 
     /// Returns the smallest interval that contains every matching value.
     pub fn get_hull(&self) -> Interval {
-        self.intervals.first().zip(self.intervals.last()).map_or((0, -1), |(first, last)| (first.0, last.1))
+        self.intervals
+            .first()
+            .zip(self.intervals.last())
+            .map_or((0, -1), |(first, last)| (first.0, last.1))
     }
 
     /// Returns whether every row that an index lists under [`Self::list_index_values`] matches. A keyword's key is its hash.
     pub fn has_exact_index_values(&self) -> bool {
-        self.attribute.dictionary.is_none_or(|dictionary| !dictionary.may_have_hash_collision())
+        self.attribute
+            .dictionary
+            .is_none_or(|dictionary| !dictionary.may_have_hash_collision())
     }
 
     /// Returns the matching values as index key components, unless there are more than `value_limit`.
     pub fn list_index_values(&self, value_limit: usize) -> Option<SmallVec<[i64; 2]>> {
-        let cells = self.intervals.iter().flat_map(|&(lower, upper)| lower..=upper);
+        let cells = self
+            .intervals
+            .iter()
+            .flat_map(|&(lower, upper)| lower..=upper);
         let mut values: SmallVec<[i64; 2]> = cells.take(value_limit + 1).collect();
         if values.len() > value_limit {
             return None;
         }
         if let Some(dictionary) = self.attribute.dictionary {
-            values.iter_mut().for_each(|cell| *cell = dictionary.get_hash(*cell as KeywordId));
+            values
+                .iter_mut()
+                .for_each(|cell| *cell = dictionary.get_hash(*cell as KeywordId));
         }
         Some(values)
     }
@@ -253,12 +321,15 @@ impl<'a> AttributeFilter<'a> {
         match self.intervals[..] {
             [(lower, upper)] => {
                 let lower = lower.max(MISSING_CELL + 1);
-                self.attribute.retain_rows(row_ids, |row_id, cell| match cell {
-                    MULTIPLE_CELL => self.matches_cell(row_id, cell),
-                    value => (lower <= value) & (value <= upper),
-                });
+                self.attribute
+                    .retain_rows(row_ids, |row_id, cell| match cell {
+                        MULTIPLE_CELL => self.matches_cell(row_id, cell),
+                        value => (lower <= value) & (value <= upper),
+                    });
             }
-            _ => self.attribute.retain_rows(row_ids, |row_id, cell| self.matches_cell(row_id, cell)),
+            _ => self
+                .attribute
+                .retain_rows(row_ids, |row_id, cell| self.matches_cell(row_id, cell)),
         }
     }
 
@@ -276,14 +347,18 @@ impl<'a> AttributeFilter<'a> {
                 combine_masks(masks, &matches, |union, mask| union | mask);
             }
         } else {
-            self.attribute.filter_span(first_block, masks, |row_id, cell| self.matches_cell(row_id, cell));
+            self.attribute
+                .filter_span(first_block, masks, |row_id, cell| {
+                    self.matches_cell(row_id, cell)
+                });
         }
     }
 
     #[inline]
     fn matches_cell(&self, row_id: RowId, cell: Cell) -> bool {
         let mut is_match = false;
-        self.attribute.visit_values(row_id, cell, |value| is_match |= self.matches_value(value));
+        self.attribute
+            .visit_values(row_id, cell, |value| is_match |= self.matches_value(value));
         is_match
     }
 
@@ -293,9 +368,13 @@ impl<'a> AttributeFilter<'a> {
             (lower <= value) & (value <= upper)
         } else if self.keyword_bitmap.is_empty() {
             let index = self.intervals.partition_point(|&(_, upper)| upper < value);
-            self.intervals.get(index).is_some_and(|&(lower, _)| lower <= value)
+            self.intervals
+                .get(index)
+                .is_some_and(|&(lower, _)| lower <= value)
         } else {
-            self.keyword_bitmap.get(value as usize / 64).is_some_and(|word| word >> (value % 64) & 1 == 1)
+            self.keyword_bitmap
+                .get(value as usize / 64)
+                .is_some_and(|word| word >> (value % 64) & 1 == 1)
         }
     }
 }

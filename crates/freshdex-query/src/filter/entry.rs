@@ -45,7 +45,8 @@ pub(crate) struct CountingFilter<'a> {
 impl freshdex_vector::EntryFilter for CountingFilter<'_> {
     fn accept_candidate(&mut self, entry: EntryId) -> bool {
         let is_accepted = self.filter.accept_entry(entry);
-        self.rejected_count.set(self.rejected_count.get() + u32::from(!is_accepted));
+        self.rejected_count
+            .set(self.rejected_count.get() + u32::from(!is_accepted));
         is_accepted
     }
 
@@ -60,6 +61,7 @@ impl freshdex_vector::EntryFilter for CountingFilter<'_> {
                 filter.retain_matches(row_ids);
             }
         }
-        self.rejected_count.set(self.rejected_count.get() + (row_count - row_ids.len()) as u32);
+        self.rejected_count
+            .set(self.rejected_count.get() + (row_count - row_ids.len()) as u32);
     }
 }

@@ -21,8 +21,9 @@ use crate::span::{SpanMasks, combine_masks, filter_blocks};
 
 /// Returns a field of the snapshot's schema, or an error for an id that another schema resolved.
 pub(crate) fn get_field(snapshot: &Snapshot, field_id: FieldId) -> Result<&Field> {
-    (snapshot.get_schema().fields.get(usize::from(field_id)))
-        .ok_or_else(|| Error::invalid_request(format!("field_id {field_id} is not in the index's mapping")))
+    (snapshot.get_schema().fields.get(usize::from(field_id))).ok_or_else(|| {
+        Error::invalid_request(format!("field_id {field_id} is not in the index's mapping"))
+    })
 }
 
 #[derive(Clone)]
@@ -44,10 +45,17 @@ pub(crate) enum Filter<'a> {
 
 impl<'a> Filter<'a> {
     pub const ALL: Self = Self::And(Vec::new());
-    pub const NONE: Self = Self::AtLeast { match_count: 1, filters: Vec::new() };
+    pub const NONE: Self = Self::AtLeast {
+        match_count: 1,
+        filters: Vec::new(),
+    };
 
     pub fn from_attribute(filter: AttributeFilter<'a>) -> Self {
-        if filter.intervals.is_empty() { Self::NONE } else { Self::Attribute(Rc::new(filter)) }
+        if filter.intervals.is_empty() {
+            Self::NONE
+        } else {
+            Self::Attribute(Rc::new(filter))
+        }
     }
 
     /// Returns the conjunction of `filters`, flattened, with the cheapest ones first.
@@ -61,7 +69,11 @@ impl<'a> Filter<'a> {
             }
         }
         conjuncts.sort_by_key(Self::get_evaluation_rank);
-        if conjuncts.len() == 1 { conjuncts.remove(0) } else { Self::And(conjuncts) }
+        if conjuncts.len() == 1 {
+            conjuncts.remove(0)
+        } else {
+            Self::And(conjuncts)
+        }
     }
 
     pub fn from_minimum_matches(match_count: u32, mut filters: Vec<Self>) -> Self {
@@ -70,12 +82,19 @@ impl<'a> Filter<'a> {
             0 => Self::ALL,
             count if count > filters.len() => Self::NONE,
             count if count == filters.len() => Self::from_conjuncts(filters),
-            _ => Self::AtLeast { match_count, filters },
+            _ => Self::AtLeast {
+                match_count,
+                filters,
+            },
         }
     }
 
     pub fn negate_filter(self) -> Self {
-        if self.is_none() { Self::ALL } else { Self::Not(Box::new(self)) }
+        if self.is_none() {
+            Self::ALL
+        } else {
+            Self::Not(Box::new(self))
+        }
     }
 
     pub fn is_all(&self) -> bool {
@@ -95,21 +114,36 @@ impl<'a> Filter<'a> {
     }
 
     /// Returns the conjuncts that constrain the attribute `field_id`.
-    pub fn list_attribute_conjuncts(&self, field_id: FieldId) -> impl Iterator<Item = &AttributeFilter<'a>> {
-        self.get_conjuncts().iter().filter_map(move |conjunct| match conjunct {
-            Self::Attribute(filter) if filter.attribute.field_id == field_id => Some(&**filter),
-            _ => None,
-        })
+    pub fn list_attribute_conjuncts(
+        &self,
+        field_id: FieldId,
+    ) -> impl Iterator<Item = &AttributeFilter<'a>> {
+        self.get_conjuncts()
+            .iter()
+            .filter_map(move |conjunct| match conjunct {
+                Self::Attribute(filter) if filter.attribute.field_id == field_id => Some(&**filter),
+                _ => None,
+            })
     }
 
     /// Returns this filter without the conjuncts that are `is_removed`.
     pub fn remove_conjuncts(&self, is_removed: impl Fn(&Self) -> bool) -> Self {
-        Self::from_conjuncts(self.get_conjuncts().iter().filter(|conjunct| !is_removed(conjunct)).cloned())
+        Self::from_conjuncts(
+            self.get_conjuncts()
+                .iter()
+                .filter(|conjunct| !is_removed(conjunct))
+                .cloned(),
+        )
     }
 
     /// Like [`Self::remove_conjuncts`], for the conjuncts that constrain one attribute.
-    pub fn remove_attribute_conjuncts(&self, is_removed: impl Fn(&AttributeFilter<'a>) -> bool) -> Self {
-        self.remove_conjuncts(|conjunct| matches!(conjunct, Self::Attribute(filter) if is_removed(filter)))
+    pub fn remove_attribute_conjuncts(
+        &self,
+        is_removed: impl Fn(&AttributeFilter<'a>) -> bool,
+    ) -> Self {
+        self.remove_conjuncts(
+            |conjunct| matches!(conjunct, Self::Attribute(filter) if is_removed(filter)),
+        )
     }
 
     /// Returns the text clauses at all levels.
@@ -127,7 +161,9 @@ impl<'a> Filter<'a> {
     /// Returns the number of leaves, to which the cost of evaluation is proportional.
     pub fn count_leaves(&self) -> u64 {
         match self {
-            Self::And(filters) | Self::AtLeast { filters, .. } => filters.iter().map(Self::count_leaves).sum(),
+            Self::And(filters) | Self::AtLeast { filters, .. } => {
+                filters.iter().map(Self::count_leaves).sum()
+            }
             Self::Not(filter) => filter.count_leaves(),
             _ => 1,
         }
@@ -153,9 +189,14 @@ impl<'a> Filter<'a> {
             Self::HasEntry(liveness) => liveness.get_entry(row_id).is_some(),
             Self::Not(filter) => !filter.matches_row(row_id),
             Self::And(filters) => filters.iter().all(|filter| filter.matches_row(row_id)),
-            Self::AtLeast { match_count, filters } => {
-                filters.iter().filter(|filter| filter.matches_row(row_id)).nth(*match_count as usize - 1).is_some()
-            }
+            Self::AtLeast {
+                match_count,
+                filters,
+            } => filters
+                .iter()
+                .filter(|filter| filter.matches_row(row_id))
+                .nth(*match_count as usize - 1)
+                .is_some(),
         }
     }
 
@@ -176,7 +217,9 @@ impl<'a> Filter<'a> {
                     });
                 }
                 conjunct => {
-                    row_ids.iter().for_each(|&row_id| conjunct.prefetch_row(row_id));
+                    row_ids
+                        .iter()
+                        .for_each(|&row_id| conjunct.prefetch_row(row_id));
                     retain_rows(row_ids, |row_id| conjunct.matches_row(row_id));
                 }
             }
@@ -205,7 +248,9 @@ impl<'a> Filter<'a> {
                     None => filter_mask(block, mask, |row_id| clause.matches_row(row_id)),
                 }
             }),
-            Self::Rows(set) => filter_blocks(first_block, masks, |block, mask| mask & set.rows.get_block_mask(block)),
+            Self::Rows(set) => filter_blocks(first_block, masks, |block, mask| {
+                mask & set.rows.get_block_mask(block)
+            }),
             Self::HasEntry(liveness) => filter_blocks(first_block, masks, |block, mask| {
                 filter_mask(block, mask, |row_id| liveness.get_entry(row_id).is_some())
             }),
@@ -214,19 +259,31 @@ impl<'a> Filter<'a> {
                 filter.filter_span(first_block, &mut excluded_rows);
                 combine_masks(masks, &excluded_rows, |mask, excluded| mask & !excluded);
             }
-            Self::And(filters) => filters.iter().for_each(|filter| filter.filter_span(first_block, masks)),
-            Self::AtLeast { match_count, filters } => {
+            Self::And(filters) => filters
+                .iter()
+                .for_each(|filter| filter.filter_span(first_block, masks)),
+            Self::AtLeast {
+                match_count,
+                filters,
+            } => {
                 // `levels[n]` holds the rows that more than `n` of the filters so far match.
-                let mut levels: SmallVec<[SpanMasks; 1]> = smallvec![smallvec![0; masks.len()]; *match_count as usize];
+                let mut levels: SmallVec<[SpanMasks; 1]> =
+                    smallvec![smallvec![0; masks.len()]; *match_count as usize];
                 let last_level = levels.len() - 1;
                 for filter in filters {
                     let mut matches = SpanMasks::from_slice(masks);
-                    combine_masks(&mut matches, &levels[last_level], |mask, decided| mask & !decided);
+                    combine_masks(&mut matches, &levels[last_level], |mask, decided| {
+                        mask & !decided
+                    });
                     filter.filter_span(first_block, &mut matches);
-                    for (offset, mask) in matches.into_iter().enumerate().filter(|&(_, mask)| mask != 0) {
-                        (1..=last_level)
-                            .rev()
-                            .for_each(|level| levels[level][offset] |= levels[level - 1][offset] & mask);
+                    for (offset, mask) in matches
+                        .into_iter()
+                        .enumerate()
+                        .filter(|&(_, mask)| mask != 0)
+                    {
+                        (1..=last_level).rev().for_each(|level| {
+                            levels[level][offset] |= levels[level - 1][offset] & mask
+                        });
                         levels[0][offset] |= mask;
                     }
                 }
@@ -239,7 +296,11 @@ impl<'a> Filter<'a> {
         match self {
             Self::Rows(_) => 0,
             // Equality is usually more selective than a range.
-            Self::Attribute(filter) if filter.intervals.iter().all(|(lower, upper)| lower == upper) => 1,
+            Self::Attribute(filter)
+                if filter.intervals.iter().all(|(lower, upper)| lower == upper) =>
+            {
+                1
+            }
             Self::Attribute(_) => 2,
             Self::HasEntry(_) => 3,
             Self::Not(filter) => filter.get_evaluation_rank().max(3),

@@ -40,7 +40,12 @@ pub(crate) struct TextClause<'a> {
 }
 
 impl<'a> TextClause<'a> {
-    pub fn new(query: TextQuery<'a>, liveness: Liveness<'a>, needs_scores: bool, context: SearchContext<'a>) -> Self {
+    pub fn new(
+        query: TextQuery<'a>,
+        liveness: Liveness<'a>,
+        needs_scores: bool,
+        context: SearchContext<'a>,
+    ) -> Self {
         Self {
             query,
             liveness,
@@ -77,8 +82,12 @@ impl<'a> TextClause<'a> {
         }
         let match_count = self.query.sample_match_count();
         let streaming_nanos = u64::from(self.context.snapshot.get_row_count()) * STREAMED_ROW_NANOS;
-        let work_nanos = (match_count * SPARSE_MATCH_NANOS).min(match_count * DENSE_MATCH_NANOS + streaming_nanos);
-        self.context.budget.reserve_sampled_work(work_nanos).map(|()| match_count)
+        let work_nanos = (match_count * SPARSE_MATCH_NANOS)
+            .min(match_count * DENSE_MATCH_NANOS + streaming_nanos);
+        self.context
+            .budget
+            .reserve_sampled_work(work_nanos)
+            .map(|()| match_count)
     }
 
     /// Returns the estimated cost of scoring `row_count` given rows.
@@ -108,7 +117,10 @@ impl<'a> TextClause<'a> {
     pub fn get_matches_for_probes(&self, probe_count: u64) -> Option<&ScoredRows> {
         self.matches.get().or_else(|| {
             let probe_nanos = (self.probe_count.get() + probe_count) * PROBE_NANOS;
-            (!self.context.chooses_index(probe_nanos <= self.estimate_cost_nanos())).then(|| self.materialize_matches())
+            (!self
+                .context
+                .chooses_index(probe_nanos <= self.estimate_cost_nanos()))
+            .then(|| self.materialize_matches())
         })
     }
 
@@ -146,8 +158,14 @@ impl<'a> TextClause<'a> {
             row_ids.clear();
             live_scores.clear();
             if needs_scores {
-                entries.iter().for_each(|entry| self.liveness.prefetch_row(entry.row_id));
-                for (entry, &score) in entries.iter().zip(scores).filter(|(entry, _)| self.liveness.is_live(**entry)) {
+                entries
+                    .iter()
+                    .for_each(|entry| self.liveness.prefetch_row(entry.row_id));
+                for (entry, &score) in entries
+                    .iter()
+                    .zip(scores)
+                    .filter(|(entry, _)| self.liveness.is_live(**entry))
+                {
                     row_ids.push(entry.row_id);
                     live_scores.push(score);
                 }
@@ -164,12 +182,17 @@ impl<'a> TextClause<'a> {
         needs_scores: bool,
         visit: impl FnMut(&[EntryId], &[f32]) -> ControlFlow<()>,
     ) -> Result<()> {
-        self.query.for_each_match(needs_scores, &|| self.context.budget.check_deadline().is_err(), visit)
+        self.query.for_each_match(
+            needs_scores,
+            &|| self.context.budget.check_deadline().is_err(),
+            visit,
+        )
     }
 
     fn probe_row(&self, row_id: RowId) -> Option<f32> {
         self.probe_count.set(self.probe_count.get() + 1);
         self.context.budget.charge_work(PROBE_NANOS).ok()?;
-        self.query.score_entry(self.liveness.get_entry(row_id)?.version)
+        self.query
+            .score_entry(self.liveness.get_entry(row_id)?.version)
     }
 }

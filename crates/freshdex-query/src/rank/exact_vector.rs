@@ -15,7 +15,9 @@ pub(crate) fn rank_by_exact_vector(
     filter: &Filter<'_>,
     ranker: &mut Ranker<'_>,
 ) -> Result<bool> {
-    let Some(Scorer::Vector { index, scorer }) = ranker.scorer else { return Ok(false) };
+    let Some(Scorer::Vector { index, scorer }) = ranker.scorer else {
+        return Ok(false);
+    };
     // Only rows with a vector are scored, so that conjunct need not be evaluated.
     let residual = filter.remove_conjuncts(
         |conjunct| matches!(conjunct, Filter::HasEntry(liveness) if liveness.has_same_entries(&index.get_liveness())),

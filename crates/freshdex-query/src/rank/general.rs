@@ -21,15 +21,25 @@ pub(crate) fn rank_matches(
     access_plan: &AccessPlan<'_>,
     ranker: &mut Ranker<'_>,
 ) -> Result<()> {
-    let SearchContext { snapshot, budget, .. } = context;
+    let SearchContext {
+        snapshot, budget, ..
+    } = context;
     let block_nanos = BLOCK_NANOS * (filter.count_leaves() + 1);
-    let filter_span = |first_block, masks: &mut [u64]| filter.scan_span(snapshot, first_block, masks);
+    let filter_span =
+        |first_block, masks: &mut [u64]| filter.scan_span(snapshot, first_block, masks);
     let Some(index_path) = &access_plan.index_path else {
-        return scan_blocks(snapshot.get_block_count(), block_nanos, filter_span, ranker, budget);
+        return scan_blocks(
+            snapshot.get_block_count(),
+            block_nanos,
+            filter_span,
+            ranker,
+            budget,
+        );
     };
     if is_ranked_by_row_id(ranker) {
         // If matches are frequent, the first ones are found long before the index has listed them all.
-        let block_limit = (index_path.cost_nanos / block_nanos).min(snapshot.get_block_count().into()) as u32;
+        let block_limit =
+            (index_path.cost_nanos / block_nanos).min(snapshot.get_block_count().into()) as u32;
         scan_blocks(block_limit, block_nanos, filter_span, ranker, budget)?;
         if ranker.is_full() {
             return Ok(());
@@ -71,24 +81,39 @@ fn rank_text_matches(
         // The rows are a subsequence, and repeated rows have one outcome.
         let mut remaining_entries = entries.iter();
         competitive_entries.clear();
-        competitive_entries
-            .extend(row_ids.drain(..).filter_map(|id| remaining_entries.find(|entry| entry.row_id == id)));
-        clause.liveness.append_live_rows(&competitive_entries, &mut row_ids);
+        competitive_entries.extend(
+            row_ids
+                .drain(..)
+                .filter_map(|id| remaining_entries.find(|entry| entry.row_id == id)),
+        );
+        clause
+            .liveness
+            .append_live_rows(&competitive_entries, &mut row_ids);
         let work_nanos = row_ids.len() as u64 * row_nanos;
         residual.retain_matches(&mut row_ids);
         ranker.offer_rows(&row_ids);
-        budget.charge_work(work_nanos).map_or(ControlFlow::Break(()), ControlFlow::Continue)
+        budget
+            .charge_work(work_nanos)
+            .map_or(ControlFlow::Break(()), ControlFlow::Continue)
     })?;
     budget.check_never_exceeded()
 }
 
 /// Offers the rows of `matches`.
-pub(crate) fn rank_rows(matches: &RowSet, ranker: &mut Ranker<'_>, budget: &Budget<'_>) -> Result<()> {
+pub(crate) fn rank_rows(
+    matches: &RowSet,
+    ranker: &mut Ranker<'_>,
+    budget: &Budget<'_>,
+) -> Result<()> {
     if let RowSet::Dense { masks, row_count } = matches
         && *row_count >= masks.len() * BLOCK_READ_MIN_ROW_COUNT as usize
     {
         let filter_span = |first_block, candidates: &mut [u64]| {
-            combine_masks(candidates, &masks[first_block as usize..], |candidates, mask| candidates & mask);
+            combine_masks(
+                candidates,
+                &masks[first_block as usize..],
+                |candidates, mask| candidates & mask,
+            );
         };
         return scan_blocks(masks.len() as u32, BLOCK_NANOS, filter_span, ranker, budget);
     }
@@ -99,7 +124,11 @@ pub(crate) fn rank_rows(matches: &RowSet, ranker: &mut Ranker<'_>, budget: &Budg
         ranker.retain_competitive_rows(&mut batch);
         ranker.offer_rows(&batch);
         let is_finished = stops_when_full && ranker.is_full();
-        if is_finished || budget.charge_work(row_ids.len() as u64 * row_nanos).is_err() {
+        if is_finished
+            || budget
+                .charge_work(row_ids.len() as u64 * row_nanos)
+                .is_err()
+        {
             return ControlFlow::Break(());
         }
         ControlFlow::Continue(())
@@ -109,7 +138,10 @@ pub(crate) fn rank_rows(matches: &RowSet, ranker: &mut Ranker<'_>, budget: &Budg
 
 /// Returns whether all matches tie, so that the hits are those with the lowest row ids.
 fn is_ranked_by_row_id(ranker: &Ranker<'_>) -> bool {
-    ranker.sort_keys.len() == 1 && ranker.scorer.is_some_and(|scorer| scorer.get_constant().is_some())
+    ranker.sort_keys.len() == 1
+        && ranker
+            .scorer
+            .is_some_and(|scorer| scorer.get_constant().is_some())
 }
 
 /// Offers the matches in the first `block_count` blocks. Under a sort by an attribute, the comparison with the current
@@ -125,12 +157,19 @@ fn scan_blocks(
     let is_reversed = has_descending_ties(ranker.sort_keys);
     let mut batch = Vec::new();
     for span in list_spans(block_count) {
-        let first_block = if is_reversed { block_count - span.end } else { span.start };
+        let first_block = if is_reversed {
+            block_count - span.end
+        } else {
+            span.start
+        };
         budget.charge_work(block_nanos * span.len() as u64)?;
         let mut masks = SpanMasks::from_elem(u64::MAX, span.len());
         ranker.retain_competitive_span(first_block, &mut masks);
         filter_span(first_block, &mut masks);
-        let mut blocks = (first_block..).zip(masks.iter().copied()).filter(|&(_, mask)| mask != 0).peekable();
+        let mut blocks = (first_block..)
+            .zip(masks.iter().copied())
+            .filter(|&(_, mask)| mask != 0)
+            .peekable();
         while let Some((block, mask)) = blocks.next() {
             batch.extend(iterate_mask(block, mask));
             if batch.len() >= BATCH_ROW_COUNT || blocks.peek().is_none() {

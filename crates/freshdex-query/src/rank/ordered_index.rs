@@ -31,13 +31,22 @@ pub(crate) fn rank_by_ordered_index<'a>(
     filter: &'a Filter<'a>,
     ranker: &mut Ranker<'_>,
 ) -> Result<bool> {
-    let Some(sort_attribute) = ranker.get_numeric_sort_attribute().filter(|_| ranker.scorer.is_none()) else {
+    let Some(sort_attribute) = ranker
+        .get_numeric_sort_attribute()
+        .filter(|_| ranker.scorer.is_none())
+    else {
         return Ok(false);
     };
     let find_cursor_values = |index: AttributeIndex<'a>| match *index.get_fields() {
         [first_field, second_field] if second_field == sort_attribute.field_id => {
             let mut conjuncts = filter.list_attribute_conjuncts(first_field);
-            conjuncts.find_map(|conjunct| Some((index, Some(conjunct), conjunct.list_index_values(MAX_CURSOR_COUNT)?)))
+            conjuncts.find_map(|conjunct| {
+                Some((
+                    index,
+                    Some(conjunct),
+                    conjunct.list_index_values(MAX_CURSOR_COUNT)?,
+                ))
+            })
         }
         _ => None,
     };
@@ -46,13 +55,17 @@ pub(crate) fn rank_by_ordered_index<'a>(
     let mut indexes = context.snapshot.list_attribute_indexes();
     let find_sorted_index = || {
         // A row with several values sorts by one that need not be in the scanned range.
-        let mut indexes = context.snapshot.list_attribute_indexes().filter(|_| !has_multiple_cells);
+        let mut indexes = context
+            .snapshot
+            .list_attribute_indexes()
+            .filter(|_| !has_multiple_cells);
         indexes
             .find(|index| index.get_fields() == [sort_attribute.field_id])
             .map(|index| (index, None, SmallVec::new()))
     };
-    let Some((index, first_conjunct, mut first_values)) =
-        indexes.find_map(find_cursor_values).or_else(find_sorted_index)
+    let Some((index, first_conjunct, mut first_values)) = indexes
+        .find_map(find_cursor_values)
+        .or_else(find_sorted_index)
     else {
         return Ok(false);
     };
@@ -73,9 +86,12 @@ pub(crate) fn rank_by_ordered_index<'a>(
 
     // The key ranges decide these conjuncts.
     let residual = filter.remove_attribute_conjuncts(|conjunct| {
-        let is_sort_range = conjunct.attribute.field_id == sort_attribute.field_id && conjunct.intervals.len() == 1;
+        let is_sort_range =
+            conjunct.attribute.field_id == sort_attribute.field_id && conjunct.intervals.len() == 1;
         is_sort_range && !has_multiple_cells
-            || first_conjunct.is_some_and(|first| std::ptr::eq(first, conjunct) && first.has_exact_index_values())
+            || first_conjunct.is_some_and(|first| {
+                std::ptr::eq(first, conjunct) && first.has_exact_index_values()
+            })
     });
     let mut scan = OrderedScan {
         context,
@@ -84,7 +100,8 @@ pub(crate) fn rank_by_ordered_index<'a>(
         index,
         offered_rows: (first_values.len() > 1).then(foldhash::HashSet::default),
         entry_count: 0,
-        entry_limit: UNPLANNED_ENTRY_COUNT + 4 * (ranker.hit_limit * first_values.len().max(1)) as u64,
+        entry_limit: UNPLANNED_ENTRY_COUNT
+            + 4 * (ranker.hit_limit * first_values.len().max(1)) as u64,
         is_limit_final: false,
     };
     if index.get_fields().len() == 1 {
@@ -99,8 +116,12 @@ pub(crate) fn rank_by_ordered_index<'a>(
     }
     for first_value in first_values.into_iter().map(Some) {
         let mut is_complete = scan.offer_range(first_value, (lower, upper), ranker)?
-            && (!has_multiple_cells || scan.offer_range(first_value, (MULTIPLE_CELL, MULTIPLE_CELL), ranker)?);
-        if is_complete && allows_missing && (sort_key.is_missing_first || ranker.get_threshold_number().is_none()) {
+            && (!has_multiple_cells
+                || scan.offer_range(first_value, (MULTIPLE_CELL, MULTIPLE_CELL), ranker)?);
+        if is_complete
+            && allows_missing
+            && (sort_key.is_missing_first || ranker.get_threshold_number().is_none())
+        {
             is_complete = scan.offer_range(first_value, (MISSING_CELL, MISSING_CELL), ranker)?;
         }
         if !is_complete {
@@ -127,7 +148,12 @@ struct OrderedScan<'a> {
 impl OrderedScan<'_> {
     /// Offers the competitive rows with a sort cell in `cells` and, in a composite index, with `first_value`. Returns
     /// false if the scan has become too expensive.
-    fn offer_range(&mut self, first_value: Option<i64>, cells: Interval, ranker: &mut Ranker<'_>) -> Result<bool> {
+    fn offer_range(
+        &mut self,
+        first_value: Option<i64>,
+        cells: Interval,
+        ranker: &mut Ranker<'_>,
+    ) -> Result<bool> {
         if cells.0 > cells.1 {
             return Ok(true);
         }
@@ -135,23 +161,39 @@ impl OrderedScan<'_> {
         // Rows with several values sort by one that the key does not hold, so all of them are offered.
         let yields_final_order = ranker.sort_keys.len() == 1 && cells.0 != MULTIPLE_CELL;
         let has_sort_values = cells.0 != MULTIPLE_CELL && cells.0 != MISSING_CELL;
-        let [lower, upper] = [cells.0, cells.1].map(|cell| first_value.map_or([cell, 0], |value| [value, cell]));
+        let [lower, upper] =
+            [cells.0, cells.1].map(|cell| first_value.map_or([cell, 0], |value| [value, cell]));
         let sort_component = usize::from(first_value.is_some());
         let mut entries = self.index.scan_range(lower, upper, is_descending);
         let mut accepted_count = 0;
         loop {
             for _ in 0..CHARGED_ENTRY_COUNT {
-                let Some(entry) = entries.read_entry(|row_id| self.residual.prefetch_row(row_id)) else {
+                let Some(entry) = entries.read_entry(|row_id| self.residual.prefetch_row(row_id))
+                else {
                     return Ok(true);
                 };
-                let (row_id, number) = (entry.entry.row_id, has_sort_values.then_some(entry.key[sort_component]));
-                let follows_threshold =
-                    |(number, threshold)| if is_descending { number < threshold } else { number > threshold };
-                if number.zip(ranker.get_threshold_number()).is_some_and(follows_threshold) {
+                let (row_id, number) = (
+                    entry.entry.row_id,
+                    has_sort_values.then_some(entry.key[sort_component]),
+                );
+                let follows_threshold = |(number, threshold)| {
+                    if is_descending {
+                        number < threshold
+                    } else {
+                        number > threshold
+                    }
+                };
+                if number
+                    .zip(ranker.get_threshold_number())
+                    .is_some_and(follows_threshold)
+                {
                     return Ok(true);
                 }
                 if self.residual.matches_row(row_id)
-                    && self.offered_rows.as_mut().is_none_or(|rows| rows.insert(row_id))
+                    && self
+                        .offered_rows
+                        .as_mut()
+                        .is_none_or(|rows| rows.insert(row_id))
                 {
                     accepted_count += usize::from(match number {
                         Some(number) => ranker.offer_row_with_number(row_id, number),
@@ -163,7 +205,11 @@ impl OrderedScan<'_> {
                 }
             }
             // The only cursor of a single-field index has to find every hit, so its rate so far predicts its length.
-            let length_factor = if first_value.is_none() { ranker.hit_limit / (accepted_count + 1) } else { 1 };
+            let length_factor = if first_value.is_none() {
+                ranker.hit_limit / (accepted_count + 1)
+            } else {
+                1
+            };
             if !self.charge_entries(CHARGED_ENTRY_COUNT, length_factor.max(1) as u64)? {
                 return Ok(false);
             }
@@ -173,10 +219,13 @@ impl OrderedScan<'_> {
     /// Returns whether the scan may continue after `entry_count` more entries, if it is expected to become
     /// `length_factor` times as long as it is.
     fn charge_entries(&mut self, entry_count: u64, length_factor: u64) -> Result<bool> {
-        self.context.budget.charge_work(entry_count * ORDERED_ENTRY_NANOS * self.filter.count_leaves())?;
+        self.context
+            .budget
+            .charge_work(entry_count * ORDERED_ENTRY_NANOS * self.filter.count_leaves())?;
         self.entry_count += entry_count;
         if self.entry_count > self.entry_limit && !self.is_limit_final {
-            self.entry_limit = AccessPlan::new(self.context, self.filter).estimate_cost_nanos() / ORDERED_ENTRY_NANOS;
+            self.entry_limit = AccessPlan::new(self.context, self.filter).estimate_cost_nanos()
+                / ORDERED_ENTRY_NANOS;
             self.is_limit_final = true;
         }
         Ok(!self.is_limit_final || self.entry_count * length_factor <= self.entry_limit)

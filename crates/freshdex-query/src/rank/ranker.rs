@@ -15,7 +15,9 @@ use super::text_ranking::TextRanking;
 use super::top_buffer::TopBuffer;
 use crate::RankedRow;
 use crate::filter::attribute::Attribute;
-use crate::order::{compare_by_key, get_sort_keys, has_descending_ties, is_sorted_by_score, uses_score};
+use crate::order::{
+    compare_by_key, get_sort_keys, has_descending_ties, is_sorted_by_score, uses_score,
+};
 use crate::scorer::Scorer;
 
 /// A sort value that borrows from the snapshot. A number is a cell, so scores and floats compare as integers.
@@ -74,18 +76,25 @@ impl<'a> Ranker<'a> {
         let open_source = |key: &SortKey| match key.target {
             SortTarget::Score => Ok(SortSource::Score),
             SortTarget::Key => Ok(SortSource::Key),
-            SortTarget::Field(field_id) => Attribute::open(snapshot, field_id).map(SortSource::Attribute),
+            SortTarget::Field(field_id) => {
+                Attribute::open(snapshot, field_id).map(SortSource::Attribute)
+            }
         };
         let sources: SmallVec<_> = sort_keys.iter().map(open_source).collect::<Result<_>>()?;
-        let search_after =
-            request.search_after.as_ref().map(|values| encode_search_after(&sources, values)).transpose()?;
+        let search_after = request
+            .search_after
+            .as_ref()
+            .map(|values| encode_search_after(&sources, values))
+            .transpose()?;
         Ok(Self {
             snapshot,
             request,
             sort_keys,
             sources,
             scorer: uses_score(request).then_some(scorer),
-            text_ranking: is_sorted_by_score(request).then(|| TextRanking::from_scorer(scorer)).flatten(),
+            text_ranking: is_sorted_by_score(request)
+                .then(|| TextRanking::from_scorer(scorer))
+                .flatten(),
             search_after,
             hit_limit,
             match_count: None,
@@ -127,19 +136,22 @@ impl<'a> Ranker<'a> {
 
     /// Returns the score of the last hit so far, if the hits are complete and ordered by score first.
     pub(super) fn find_last_score(&mut self) -> Option<f32> {
-        self.best.tighten_threshold(|left, right| compare_candidates(self.sort_keys, left, right));
+        self.best
+            .tighten_threshold(|left, right| compare_candidates(self.sort_keys, left, right));
         self.best.get_threshold().map(|candidate| candidate.score)
     }
 
     /// Returns up to how many matches the request counts, unless it counts none or its aggregations count them all.
     pub(super) fn get_count_limit(&self) -> Option<u64> {
-        Some(self.request.count_limit).filter(|&limit| limit > 0 && self.request.aggregations.is_empty())
+        Some(self.request.count_limit)
+            .filter(|&limit| limit > 0 && self.request.aggregations.is_empty())
     }
 
     /// Returns the number of matches if a plan has finished, and has counted them or all of them are hits.
     pub fn get_complete_match_count(&self) -> Option<u64> {
         let has_all_matches = !self.is_full() && !self.has_search_after();
-        self.match_count.or(has_all_matches.then(|| self.best.get_item_count() as u64))
+        self.match_count
+            .or(has_all_matches.then(|| self.best.get_item_count() as u64))
     }
 
     /// `excludes_ties` states that a row that ties with the threshold's first sort value follows the threshold.
@@ -147,7 +159,10 @@ impl<'a> Ranker<'a> {
         CompetitiveRange {
             sort_key: self.sort_keys[0],
             first: self.search_after.as_ref().map(|cells| cells[0]),
-            last: self.best.get_threshold().map(|candidate| candidate.cells[0]),
+            last: self
+                .best
+                .get_threshold()
+                .map(|candidate| candidate.cells[0]),
             excludes_last: excludes_ties,
         }
     }
@@ -178,8 +193,14 @@ impl<'a> Ranker<'a> {
     /// Like [`Self::offer_row`]; under a sort by score, one comparison rejects a row below the threshold.
     #[inline]
     pub(super) fn offer_scored_row(&mut self, row_id: RowId, score: f32) {
-        let is_sorted_by_score = matches!(self.sources[0], SortSource::Score) && self.sort_keys[0].is_descending;
-        if !is_sorted_by_score || self.best.get_threshold().is_none_or(|threshold| score >= threshold.score) {
+        let is_sorted_by_score =
+            matches!(self.sources[0], SortSource::Score) && self.sort_keys[0].is_descending;
+        if !is_sorted_by_score
+            || self
+                .best
+                .get_threshold()
+                .is_none_or(|threshold| score >= threshold.score)
+        {
             self.offer_row(row_id, score, None);
         }
     }
@@ -187,12 +208,22 @@ impl<'a> Ranker<'a> {
     /// Offers one matching row, and returns whether it follows `search_after`. `tie_rank` saves a lookup.
     #[inline]
     pub(super) fn offer_row(&mut self, row_id: RowId, score: f32, tie_rank: Option<u64>) -> bool {
-        self.max_score = Some(self.max_score.map_or(score, |max_score| max_score.max(score)));
+        self.max_score = Some(
+            self.max_score
+                .map_or(score, |max_score| max_score.max(score)),
+        );
         let first_cell = self.read_cell(0, row_id, score);
         let is_competitive = |threshold: &Candidate<'_>| {
-            compare_by_key(&self.sort_keys[0], first_cell, threshold.cells[0], |left, right| left.cmp(&right)).is_le()
+            compare_by_key(
+                &self.sort_keys[0],
+                first_cell,
+                threshold.cells[0],
+                |left, right| left.cmp(&right),
+            )
+            .is_le()
         };
-        !self.best.get_threshold().is_none_or(is_competitive) || self.insert_row(row_id, score, tie_rank, first_cell)
+        !self.best.get_threshold().is_none_or(is_competitive)
+            || self.insert_row(row_id, score, tie_rank, first_cell)
     }
 
     /// Like [`Self::offer_row`] without a score, for a row whose first sort value is known to be `number`.
@@ -210,9 +241,14 @@ impl<'a> Ranker<'a> {
     ) -> bool {
         let mut cells = SortCells::new();
         cells.push(first_cell);
-        (1..self.sources.len()).for_each(|key_index| cells.push(self.read_cell(key_index, row_id, score)));
+        (1..self.sources.len())
+            .for_each(|key_index| cells.push(self.read_cell(key_index, row_id, score)));
         let sort_keys = self.sort_keys;
-        if self.search_after.as_ref().is_some_and(|after| compare_cells(sort_keys, &cells, after).is_le()) {
+        if self
+            .search_after
+            .as_ref()
+            .is_some_and(|after| compare_cells(sort_keys, &cells, after).is_le())
+        {
             return false;
         }
         let tie_rank = tie_rank.unwrap_or_else(|| match &self.text_ranking {
@@ -220,8 +256,15 @@ impl<'a> Ranker<'a> {
             None if has_descending_ties(sort_keys) => u64::from(!row_id),
             None => u64::from(row_id),
         });
-        let candidate = Candidate { cells, tie_rank, row_id, score };
-        self.best.offer_item(candidate, |left, right| compare_candidates(sort_keys, left, right));
+        let candidate = Candidate {
+            cells,
+            tie_rank,
+            row_id,
+            score,
+        };
+        self.best.offer_item(candidate, |left, right| {
+            compare_candidates(sort_keys, left, right)
+        });
         true
     }
 
@@ -241,7 +284,11 @@ impl<'a> Ranker<'a> {
             MULTIPLE_CELL => {
                 let values = attribute.column.get_values(row_id);
                 let cells = values.iter().copied().filter_map(convert_value);
-                if self.sort_keys[key_index].is_descending { cells.max() } else { cells.min() }
+                if self.sort_keys[key_index].is_descending {
+                    cells.max()
+                } else {
+                    cells.min()
+                }
             }
             value => convert_value(value),
         }
@@ -249,11 +296,15 @@ impl<'a> Ranker<'a> {
 
     /// Returns the hits in order, and the best score if the first sort key is the descending score.
     pub fn into_hits(self, shard_id: ShardId) -> (Vec<RankedRow>, Option<f32>) {
-        let candidates = self.best.into_sorted_items(|left, right| compare_candidates(self.sort_keys, left, right));
+        let candidates = self
+            .best
+            .into_sorted_items(|left, right| compare_candidates(self.sort_keys, left, right));
         let decode_cell = |(cell, source): (&Option<SortCell<'_>>, &SortSource<'_>)| {
             cell.map(|cell| match (cell, source) {
                 (SortCell::String(string), _) => Scalar::String(string.to_owned()),
-                (SortCell::Number(number), SortSource::Attribute(attribute)) => attribute.decode_cell(number),
+                (SortCell::Number(number), SortSource::Attribute(attribute)) => {
+                    attribute.decode_cell(number)
+                }
                 (SortCell::Number(number), _) => Scalar::Float(decode_float(number)),
             })
         };
@@ -269,29 +320,50 @@ impl<'a> Ranker<'a> {
                 .map(decode_cell)
                 .collect(),
         };
-        let reports_max_score = self.sort_keys[0].target == SortTarget::Score && self.sort_keys[0].is_descending;
-        (candidates.iter().map(convert_candidate).collect(), self.max_score.filter(|_| reports_max_score))
+        let reports_max_score =
+            self.sort_keys[0].target == SortTarget::Score && self.sort_keys[0].is_descending;
+        (
+            candidates.iter().map(convert_candidate).collect(),
+            self.max_score.filter(|_| reports_max_score),
+        )
     }
 }
 
 fn get_first_number(cells: &SortCells<'_>) -> Option<i64> {
-    if let Some(SortCell::Number(number)) = cells[0] { Some(number) } else { None }
+    if let Some(SortCell::Number(number)) = cells[0] {
+        Some(number)
+    } else {
+        None
+    }
 }
 
 #[inline]
-fn compare_cells(sort_keys: &[SortKey], left: &[Option<SortCell<'_>>], right: &[Option<SortCell<'_>>]) -> Ordering {
+fn compare_cells(
+    sort_keys: &[SortKey],
+    left: &[Option<SortCell<'_>>],
+    right: &[Option<SortCell<'_>>],
+) -> Ordering {
     (sort_keys.iter().zip(left).zip(right))
-        .map(|((key, &left), &right)| compare_by_key(key, left, right, |left, right| left.cmp(&right)))
+        .map(|((key, &left), &right)| {
+            compare_by_key(key, left, right, |left, right| left.cmp(&right))
+        })
         .find(|ordering| ordering.is_ne())
         .unwrap_or(Ordering::Equal)
 }
 
 #[inline]
-fn compare_candidates(sort_keys: &[SortKey], left: &Candidate<'_>, right: &Candidate<'_>) -> Ordering {
+fn compare_candidates(
+    sort_keys: &[SortKey],
+    left: &Candidate<'_>,
+    right: &Candidate<'_>,
+) -> Ordering {
     compare_cells(sort_keys, &left.cells, &right.cells).then(left.tie_rank.cmp(&right.tie_rank))
 }
 
-fn encode_search_after<'a>(sources: &[SortSource<'a>], values: &'a [SortValue]) -> Result<SortCells<'a>> {
+fn encode_search_after<'a>(
+    sources: &[SortSource<'a>],
+    values: &'a [SortValue],
+) -> Result<SortCells<'a>> {
     if values.len() != sources.len() {
         let (value_count, key_count) = (values.len(), sources.len());
         return Err(Error::invalid_request(format!(
@@ -302,15 +374,24 @@ fn encode_search_after<'a>(sources: &[SortSource<'a>], values: &'a [SortValue]) 
         (SortSource::Attribute(attribute), _) if attribute.dictionary.is_some() => {
             attribute.expect_string(value).map(SortCell::String)
         }
-        (SortSource::Attribute(attribute), _) => attribute.encode_number(value).map(SortCell::Number),
+        (SortSource::Attribute(attribute), _) => {
+            attribute.encode_number(value).map(SortCell::Number)
+        }
         (SortSource::Key, Scalar::String(key)) => Ok(SortCell::String(key)),
         // A client echoes the shortest decimal form of the `f32` score.
-        (SortSource::Score, Scalar::Float(score)) => Ok(SortCell::Number(encode_float((*score as f32).into()))),
-        _ => {
-            Err(Error::invalid_request(format!("search_after value {value:?} does not have the type of its sort key")))
+        (SortSource::Score, Scalar::Float(score)) => {
+            Ok(SortCell::Number(encode_float((*score as f32).into())))
         }
+        _ => Err(Error::invalid_request(format!(
+            "search_after value {value:?} does not have the type of its sort key"
+        ))),
     };
     (sources.iter().zip(values))
-        .map(|(source, value)| value.as_ref().map(|value| encode_value(source, value)).transpose())
+        .map(|(source, value)| {
+            value
+                .as_ref()
+                .map(|value| encode_value(source, value))
+                .transpose()
+        })
         .collect()
 }

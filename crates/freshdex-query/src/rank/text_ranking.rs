@@ -21,7 +21,9 @@ pub(super) struct TextRanking<'a> {
 
 impl<'a> TextRanking<'a> {
     pub fn from_scorer(scorer: &Scorer<'a>) -> Option<Self> {
-        let mut ranking = Self { clauses: Vec::new() };
+        let mut ranking = Self {
+            clauses: Vec::new(),
+        };
         ranking.add_clauses(scorer, 1.0, true)?;
         (ranking.clauses.len() <= MAX_CLAUSE_COUNT).then_some(ranking)
     }
@@ -33,12 +35,25 @@ impl<'a> TextRanking<'a> {
             Scorer::Boost { factor, scorer } if *factor > 0.0 => {
                 self.add_clauses(scorer, boost * factor, allows_offset)?
             }
-            Scorer::Combination { tie_breaker: 0.0, scorers } => {
-                scorers.iter().try_for_each(|scorer| self.add_clauses(scorer, boost, false))?;
+            Scorer::Combination {
+                tie_breaker: 0.0,
+                scorers,
+            } => {
+                scorers
+                    .iter()
+                    .try_for_each(|scorer| self.add_clauses(scorer, boost, false))?;
             }
-            Scorer::Combination { tie_breaker: 1.0, scorers } if allows_offset => {
-                let mut variable_scorers = scorers.iter().filter(|scorer| scorer.get_constant().is_none());
-                let (only_scorer, None) = (variable_scorers.next()?, variable_scorers.next()) else { return None };
+            Scorer::Combination {
+                tie_breaker: 1.0,
+                scorers,
+            } if allows_offset => {
+                let mut variable_scorers = scorers
+                    .iter()
+                    .filter(|scorer| scorer.get_constant().is_none());
+                let (only_scorer, None) = (variable_scorers.next()?, variable_scorers.next())
+                else {
+                    return None;
+                };
                 self.add_clauses(only_scorer, boost, true)?;
             }
             _ => return None,
@@ -50,7 +65,10 @@ impl<'a> TextRanking<'a> {
     pub fn compute_tie_rank(&self, row_id: RowId) -> u64 {
         let mut best = (0.0, u64::MAX << 32 | u64::from(row_id));
         for (position, (boost, clause)) in (0..).zip(&self.clauses) {
-            if let Some(score) = clause.get_score(row_id).map(|score| score * boost).filter(|&score| score > best.0)
+            if let Some(score) = clause
+                .get_score(row_id)
+                .map(|score| score * boost)
+                .filter(|&score| score > best.0)
                 && let Some(entry) = clause.liveness.get_entry(row_id)
             {
                 best = (score, position << CLAUSE_SHIFT | entry.version);

@@ -42,39 +42,52 @@ impl TextScan<'_, '_> {
     /// Returns false, with `ranker` empty, if the clause has no bounds. If `has_top_search`, the text index's top-k
     /// search can rank the hits; it prunes better, so the scan then lasts only while it has to count anyway.
     pub fn rank_matches(&self, ranker: &mut Ranker<'_>, has_top_search: bool) -> Result<bool> {
-        let Some(pass_count) = self.clause.query.count_candidate_passes() else { return Ok(false) };
+        let Some(pass_count) = self.clause.query.count_candidate_passes() else {
+            return Ok(false);
+        };
         // Several passes can list a match repeatedly.
         let count_limit = ranker.get_count_limit().filter(|_| pass_count <= 1);
         if has_top_search && count_limit.is_none() {
             return Ok(false);
         }
         let needs_count = |match_count: u64| count_limit.is_some_and(|limit| match_count <= limit);
-        let (mut buffers, mut match_count, mut chunk_length) = (Buffers::default(), 0, FIRST_CHUNK_LENGTH);
+        let (mut buffers, mut match_count, mut chunk_length) =
+            (Buffers::default(), 0, FIRST_CHUNK_LENGTH);
         let (mut last_score, mut min_text_score) = (None, 0.0);
         let is_cancelled = || self.context.budget.check_deadline().is_err();
-        self.clause.query.for_each_candidate(&is_cancelled, |candidates| {
-            if needs_count(match_count) {
-                buffers.row_ids.clear();
-                self.clause.liveness.append_live_rows(candidates.entries, &mut buffers.row_ids);
-                self.residual.retain_matches(&mut buffers.row_ids);
-                match_count += buffers.row_ids.len() as u64;
-            }
-            if has_top_search && !needs_count(match_count) {
-                return f32::INFINITY;
-            }
-            let mut start = 0;
-            while start < candidates.entries.len() {
-                let end = candidates.entries.len().min(start + chunk_length);
-                self.select_competitive(candidates, start..end, get_last_score(ranker), &mut buffers);
-                self.offer_selected(candidates, ranker, &mut buffers);
-                (start, chunk_length) = (end, chunk_length.saturating_add(end - start));
-            }
-            if !needs_count(match_count) && last_score != get_last_score(ranker) {
-                last_score = get_last_score(ranker);
-                min_text_score = last_score.map_or(0.0, |score| self.find_min_text_score(score));
-            }
-            min_text_score
-        })?;
+        self.clause
+            .query
+            .for_each_candidate(&is_cancelled, |candidates| {
+                if needs_count(match_count) {
+                    buffers.row_ids.clear();
+                    self.clause
+                        .liveness
+                        .append_live_rows(candidates.entries, &mut buffers.row_ids);
+                    self.residual.retain_matches(&mut buffers.row_ids);
+                    match_count += buffers.row_ids.len() as u64;
+                }
+                if has_top_search && !needs_count(match_count) {
+                    return f32::INFINITY;
+                }
+                let mut start = 0;
+                while start < candidates.entries.len() {
+                    let end = candidates.entries.len().min(start + chunk_length);
+                    self.select_competitive(
+                        candidates,
+                        start..end,
+                        get_last_score(ranker),
+                        &mut buffers,
+                    );
+                    self.offer_selected(candidates, ranker, &mut buffers);
+                    (start, chunk_length) = (end, chunk_length.saturating_add(end - start));
+                }
+                if !needs_count(match_count) && last_score != get_last_score(ranker) {
+                    last_score = get_last_score(ranker);
+                    min_text_score =
+                        last_score.map_or(0.0, |score| self.find_min_text_score(score));
+                }
+                min_text_score
+            })?;
         ranker.match_count = count_limit.map(|limit| match_count.min(limit.saturating_add(1)));
         let is_ranked = !has_top_search || needs_count(match_count);
         if !is_ranked {
@@ -91,24 +104,63 @@ impl TextScan<'_, '_> {
         last_score: Option<f32>,
         buffers: &mut Buffers,
     ) {
-        let Buffers { row_ids, indexes, scores, .. } = buffers;
+        let Buffers {
+            row_ids,
+            indexes,
+            scores,
+            ..
+        } = buffers;
         indexes.clear();
-        let Some(last_score) = last_score else { return indexes.extend(range) };
+        let Some(last_score) = last_score else {
+            return indexes.extend(range);
+        };
         row_ids.clear();
-        row_ids.extend(candidates.entries[range.clone()].iter().map(|entry| entry.row_id));
+        row_ids.extend(
+            candidates.entries[range.clone()]
+                .iter()
+                .map(|entry| entry.row_id),
+        );
         scores.resize(row_ids.len(), 0.0);
-        self.scorer.compute_scores_from_text(row_ids, Some(&candidates.bounds[range.clone()]), scores);
-        indexes.extend(range.zip(&*scores).filter(|(_, bound)| **bound >= last_score).map(|(index, _)| index));
+        self.scorer.compute_scores_from_text(
+            row_ids,
+            Some(&candidates.bounds[range.clone()]),
+            scores,
+        );
+        indexes.extend(
+            range
+                .zip(&*scores)
+                .filter(|(_, bound)| **bound >= last_score)
+                .map(|(index, _)| index),
+        );
     }
 
     /// Offers the matches among the candidates in `buffers.indexes`.
-    fn offer_selected(&self, candidates: &Candidates, ranker: &mut Ranker<'_>, buffers: &mut Buffers) {
-        let Buffers { row_ids, indexes, text_scores, scores } = buffers;
+    fn offer_selected(
+        &self,
+        candidates: &Candidates,
+        ranker: &mut Ranker<'_>,
+        buffers: &mut Buffers,
+    ) {
+        let Buffers {
+            row_ids,
+            indexes,
+            text_scores,
+            scores,
+        } = buffers;
         // The budget retains the error, and the text index polls it.
-        if indexes.is_empty() || self.context.budget.charge_work(indexes.len() as u64 * VERIFICATION_NANOS).is_err() {
+        if indexes.is_empty()
+            || self
+                .context
+                .budget
+                .charge_work(indexes.len() as u64 * VERIFICATION_NANOS)
+                .is_err()
+        {
             return;
         }
-        for row_id in indexes.iter().map(|&index| candidates.entries[index].row_id) {
+        for row_id in indexes
+            .iter()
+            .map(|&index| candidates.entries[index].row_id)
+        {
             self.clause.liveness.prefetch_row(row_id);
             self.residual.prefetch_row(row_id);
         }
@@ -116,16 +168,28 @@ impl TextScan<'_, '_> {
         text_scores.clear();
         indexes.retain(|&index| {
             let entry = candidates.entries[index];
-            let is_match = self.clause.liveness.is_live(entry) && self.residual.matches_row(entry.row_id);
-            let Some(score) = is_match.then(|| candidates.compute_score(index)).flatten() else { return false };
+            let is_match =
+                self.clause.liveness.is_live(entry) && self.residual.matches_row(entry.row_id);
+            let Some(score) = is_match.then(|| candidates.compute_score(index)).flatten() else {
+                return false;
+            };
             row_ids.push(entry.row_id);
             text_scores.push(score);
             true
         });
         scores.resize(row_ids.len(), 0.0);
-        self.scorer.compute_scores_from_text(row_ids, Some(text_scores), scores);
-        for (entry, &score) in indexes.iter().map(|&index| candidates.entries[index]).zip(&*scores) {
-            ranker.offer_row(entry.row_id, score, ranker.text_ranking.is_some().then_some(entry.version));
+        self.scorer
+            .compute_scores_from_text(row_ids, Some(text_scores), scores);
+        for (entry, &score) in indexes
+            .iter()
+            .map(|&index| candidates.entries[index])
+            .zip(&*scores)
+        {
+            ranker.offer_row(
+                entry.row_id,
+                score,
+                ranker.text_ranking.is_some().then_some(entry.version),
+            );
         }
     }
 
@@ -135,7 +199,11 @@ impl TextScan<'_, '_> {
         while low < high {
             let middle = low.midpoint(high);
             let bound = self.scorer.compute_bound(&mut |_| f32::from_bits(middle));
-            if bound.is_some_and(|bound| bound < last_score) { low = middle + 1 } else { high = middle }
+            if bound.is_some_and(|bound| bound < last_score) {
+                low = middle + 1
+            } else {
+                high = middle
+            }
         }
         f32::from_bits(low)
     }
@@ -143,5 +211,7 @@ impl TextScan<'_, '_> {
 
 /// Returns the score that a further hit has to reach.
 fn get_last_score(ranker: &Ranker<'_>) -> Option<f32> {
-    ranker.get_threshold_number().map(|cell| decode_float(cell) as f32)
+    ranker
+        .get_threshold_number()
+        .map(|cell| decode_float(cell) as f32)
 }

@@ -41,7 +41,9 @@ pub(crate) fn rank_by_text_index<'a>(
     ranker: &mut Ranker<'a>,
 ) -> Result<bool> {
     let first_key = ranker.sort_keys[0];
-    let Some(scorer) = ranker.scorer.filter(|_| first_key.target == SortTarget::Score && first_key.is_descending)
+    let Some(scorer) = ranker
+        .scorer
+        .filter(|_| first_key.target == SortTarget::Score && first_key.is_descending)
     else {
         return Ok(false);
     };
@@ -53,19 +55,29 @@ pub(crate) fn rank_by_text_index<'a>(
     if scorer.compute_bound(add_clause).is_none() || bounds.is_empty() {
         return Ok(false);
     }
-    let is_scored = |branch: &Filter<'a>| bounds.iter().any(|(clause, _)| is_clause(branch, clause));
-    let is_text_conjunct = |conjunct: &Filter<'a>| list_alternatives(conjunct).iter().all(is_scored);
+    let is_scored =
+        |branch: &Filter<'a>| bounds.iter().any(|(clause, _)| is_clause(branch, clause));
+    let is_text_conjunct =
+        |conjunct: &Filter<'a>| list_alternatives(conjunct).iter().all(is_scored);
     let requires_text = filter.get_conjuncts().iter().any(is_text_conjunct);
-    let exhaustive_nanos: u64 = bounds.iter().map(|(clause, _)| clause.estimate_cost_nanos()).sum();
+    let exhaustive_nanos: u64 = bounds
+        .iter()
+        .map(|(clause, _)| clause.estimate_cost_nanos())
+        .sum();
     let estimate_scoring_nanos = |bounds: &[ClauseBound<'a>], row_count| {
-        bounds.iter().map(|(clause, _)| clause.estimate_probe_nanos(row_count)).sum::<u64>()
+        bounds
+            .iter()
+            .map(|(clause, _)| clause.estimate_probe_nanos(row_count))
+            .sum::<u64>()
     };
 
     // Under a selective filter the threshold stays low, and the search degrades to checking every text match.
     if exhaustive_nanos >= MIN_PLANNING_NANOS
-        && let Some(path) = IndexPath::plan_cheapest(context.snapshot, &filter.remove_conjuncts(is_text_conjunct))
+        && let Some(path) =
+            IndexPath::plan_cheapest(context.snapshot, &filter.remove_conjuncts(is_text_conjunct))
         && !context.chooses_index(
-            path.cost_nanos + 2 * estimate_scoring_nanos(&bounds, path.candidate_count) > exhaustive_nanos,
+            path.cost_nanos + 2 * estimate_scoring_nanos(&bounds, path.candidate_count)
+                > exhaustive_nanos,
         )
     {
         return Ok(false);
@@ -73,30 +85,56 @@ pub(crate) fn rank_by_text_index<'a>(
 
     let needs_one_round = ranker.text_ranking.is_some() && !ranker.has_search_after();
     if let [(clause, _)] = bounds[..]
-        && filter.get_conjuncts().iter().any(|conjunct| is_clause(conjunct, clause))
+        && filter
+            .get_conjuncts()
+            .iter()
+            .any(|conjunct| is_clause(conjunct, clause))
     {
         let residual = filter.remove_conjuncts(|conjunct| is_clause(conjunct, clause));
-        if (TextScan { context, clause, scorer, residual }).rank_matches(ranker, needs_one_round)? {
+        if (TextScan {
+            context,
+            clause,
+            scorer,
+            residual,
+        })
+        .rank_matches(ranker, needs_one_round)?
+        {
             return Ok(true);
         }
     }
     let has_final_scores = matches!(scorer, Scorer::Text(_));
     let is_cancelled = || context.budget.check_deadline().is_err();
-    let mut depth = if needs_one_round { ranker.hit_limit } else { ranker.hit_limit * DEPTH_FACTOR };
+    let mut depth = if needs_one_round {
+        ranker.hit_limit
+    } else {
+        ranker.hit_limit * DEPTH_FACTOR
+    };
     loop {
         let listed_count = (depth * bounds.len()) as u64;
-        let scoring_nanos = if has_final_scores { 0 } else { estimate_scoring_nanos(&bounds, listed_count) };
+        let scoring_nanos = if has_final_scores {
+            0
+        } else {
+            estimate_scoring_nanos(&bounds, listed_count)
+        };
         let round_nanos = listed_count * LIST_ENTRY_NANOS + scoring_nanos;
         if !context.chooses_index(needs_one_round || 2 * round_nanos < exhaustive_nanos) {
             return Ok(false);
         }
         let mut row_ids = Vec::new();
         for (clause, bound) in &mut bounds {
-            let is_implied =
-                |conjunct: &Filter<'a>| list_alternatives(conjunct).iter().any(|branch| is_clause(branch, clause));
+            let is_implied = |conjunct: &Filter<'a>| {
+                list_alternatives(conjunct)
+                    .iter()
+                    .any(|branch| is_clause(branch, clause))
+            };
             let residual = filter.remove_conjuncts(is_implied);
-            let mut entry_filter = LiveMatchFilter { liveness: clause.liveness, filter: &residual };
-            let top_entries = clause.query.search_top(depth, &mut entry_filter, &is_cancelled)?;
+            let mut entry_filter = LiveMatchFilter {
+                liveness: clause.liveness,
+                filter: &residual,
+            };
+            let top_entries = clause
+                .query
+                .search_top(depth, &mut entry_filter, &is_cancelled)?;
             *bound = top_entries.get(depth - 1).map_or(0.0, |last| last.score);
             for hit in top_entries {
                 if has_final_scores {
@@ -113,7 +151,8 @@ pub(crate) fn rank_by_text_index<'a>(
 
         let has_listed_all = bounds.iter().all(|&(_, bound)| bound == 0.0);
         let mut clause_bounds = bounds.iter().map(|&(_, bound)| bound);
-        let unlisted_bound = scorer.compute_bound(&mut |_| clause_bounds.next().unwrap_or_default());
+        let unlisted_bound =
+            scorer.compute_bound(&mut |_| clause_bounds.next().unwrap_or_default());
         if has_listed_all && requires_text
             || needs_one_round && ranker.is_full()
             || ranker.find_last_score() > unlisted_bound
@@ -132,7 +171,10 @@ pub(crate) fn rank_by_text_index<'a>(
 /// Returns the filters of which `conjunct` is the disjunction.
 fn list_alternatives<'f, 'a>(conjunct: &'f Filter<'a>) -> &'f [Filter<'a>] {
     match conjunct {
-        Filter::AtLeast { match_count: 1, filters } => filters,
+        Filter::AtLeast {
+            match_count: 1,
+            filters,
+        } => filters,
         conjunct => std::slice::from_ref(conjunct),
     }
 }

@@ -13,7 +13,11 @@ pub(crate) struct TopBuffer<T> {
 impl<T> TopBuffer<T> {
     /// `limit` must be positive.
     pub fn new(limit: usize) -> Self {
-        Self { limit, items: Vec::with_capacity(limit.min(64)), has_threshold: false }
+        Self {
+            limit,
+            items: Vec::with_capacity(limit.min(64)),
+            has_threshold: false,
+        }
     }
 
     /// Returns an item that every item of the final selection precedes or equals.
@@ -24,11 +28,20 @@ impl<T> TopBuffer<T> {
 
     #[inline]
     pub fn offer_item(&mut self, item: T, compare: impl Fn(&T, &T) -> Ordering) {
-        if self.get_threshold().is_some_and(|threshold| compare(&item, threshold).is_ge()) {
+        if self
+            .get_threshold()
+            .is_some_and(|threshold| compare(&item, threshold).is_ge())
+        {
             return;
         }
         self.items.push(item);
-        if self.items.len() == if self.has_threshold { 2 * self.limit } else { self.limit } {
+        if self.items.len()
+            == if self.has_threshold {
+                2 * self.limit
+            } else {
+                self.limit
+            }
+        {
             self.tighten_threshold(compare);
         }
     }

@@ -6,8 +6,8 @@ use freshdex_core::query::Query;
 use freshdex_core::search::{SearchRequest, SortKey, SortTarget, SourceFilter};
 use freshdex_core::{EntryId, ShardId};
 use freshdex_query::{
-    Budget, MergedResult, PlanHint, RankedRow, ShardResult, fetch_documents, get_documents, merge_results,
-    search_shard_with_hint,
+    Budget, MergedResult, PlanHint, RankedRow, ShardResult, fetch_documents, get_documents,
+    merge_results, search_shard_with_hint,
 };
 use freshdex_shard::Snapshot;
 use rand::Rng;
@@ -18,8 +18,16 @@ use crate::evaluate::{compare_sort_values, evaluate_aggregation, evaluate_query,
 use crate::generate::{Generator, build_knn, build_request, get_field_id};
 use crate::table::{Row, Table};
 
-const PLAN_HINTS: [PlanHint; 3] = [PlanHint::ScanOnly, PlanHint::PreferIndexes, PlanHint::Cheapest];
-const SCORE_SORT: [SortKey; 1] = [SortKey { target: SortTarget::Score, is_descending: true, is_missing_first: false }];
+const PLAN_HINTS: [PlanHint; 3] = [
+    PlanHint::ScanOnly,
+    PlanHint::PreferIndexes,
+    PlanHint::Cheapest,
+];
+const SCORE_SORT: [SortKey; 1] = [SortKey {
+    target: SortTarget::Score,
+    is_descending: true,
+    is_missing_first: false,
+}];
 
 /// A snapshot and the state that it must show.
 #[derive(Clone)]
@@ -29,13 +37,26 @@ pub struct ShardView {
 }
 
 /// Searches all `shards` and merges their results, which pass through their wire encoding.
-pub fn run_search(shards: &[ShardView], request: &SearchRequest, plan_hint: PlanHint) -> MergedResult {
+pub fn run_search(
+    shards: &[ShardView],
+    request: &SearchRequest,
+    plan_hint: PlanHint,
+) -> MergedResult {
     let search_one = |(shard_id, shard): (usize, &ShardView)| -> ShardResult {
-        let result =
-            search_shard_with_hint(&shard.snapshot, shard_id as ShardId, request, &Budget::unlimited(), plan_hint);
+        let result = search_shard_with_hint(
+            &shard.snapshot,
+            shard_id as ShardId,
+            request,
+            &Budget::unlimited(),
+            plan_hint,
+        );
         postcard::from_bytes(&postcard::to_stdvec(&result.unwrap()).unwrap()).unwrap()
     };
-    merge_results(request, shards.iter().enumerate().rev().map(search_one).collect()).unwrap()
+    merge_results(
+        request,
+        shards.iter().enumerate().rev().map(search_one).collect(),
+    )
+    .unwrap()
 }
 
 /// Checks key lookups, the content of every index, and generated searches of each shape with their next page.
@@ -51,7 +72,10 @@ pub fn check_shards(shards: &[ShardView], generator: &mut Generator) {
     for mut request in generator.generate_requests() {
         let result = check_search(shards, &request);
         if !request.sort.is_empty() && generator.rng.random_bool(0.5) {
-            request.search_after = result.hits.choose(&mut generator.rng).map(|hit| hit.sort_values.clone());
+            request.search_after = result
+                .hits
+                .choose(&mut generator.rng)
+                .map(|hit| hit.sort_values.clone());
             (request.offset, request.aggregations) = (0, Vec::new());
             check_search(shards, &request);
         }
@@ -61,17 +85,36 @@ pub fn check_shards(shards: &[ShardView], generator: &mut Generator) {
 fn check_documents(ShardView { snapshot, table }: &ShardView, key_count: u32) {
     assert_eq!(snapshot.get_row_count() as usize, table.rows.len());
     let keys: Vec<_> = (0..key_count).map(|index| format!("key-{index}")).collect();
-    for (key, document) in keys.iter().zip(get_documents(snapshot, &keys, &SourceFilter::default()).unwrap()) {
+    for (key, document) in keys
+        .iter()
+        .zip(get_documents(snapshot, &keys, &SourceFilter::default()).unwrap())
+    {
         let actual = document.map(|document| {
             let mut source: Value = serde_json::from_slice(&document.source_json).unwrap();
             // A vector's components are stored as `f32`, so `2.0` may come back as `2`.
-            for component in source.get_mut("embedding").and_then(Value::as_array_mut).into_iter().flatten() {
+            for component in source
+                .get_mut("embedding")
+                .and_then(Value::as_array_mut)
+                .into_iter()
+                .flatten()
+            {
                 *component = component.as_f64().into();
             }
-            (document.key, source, document.document_version, document.sequence_number)
+            (
+                document.key,
+                source,
+                document.document_version,
+                document.sequence_number,
+            )
         });
-        let expected =
-            table.rows.get(key).map(|row| (key.clone(), row.source.clone(), row.document_version, row.sequence_number));
+        let expected = table.rows.get(key).map(|row| {
+            (
+                key.clone(),
+                row.source.clone(),
+                row.document_version,
+                row.sequence_number,
+            )
+        });
         assert_eq!(actual, expected);
     }
 }
@@ -80,15 +123,27 @@ fn check_documents(ShardView { snapshot, table }: &ShardView, key_count: u32) {
 fn check_attribute_indexes(ShardView { snapshot, table }: &ShardView) {
     for index in snapshot.list_attribute_indexes() {
         let entries = index.scan_range([i64::MIN; 2], [i64::MAX; 2], false);
-        let mut actual_keys: Vec<_> = entries.map(|entry| snapshot.get_key(entry.entry.row_id).unwrap()).collect();
+        let mut actual_keys: Vec<_> = entries
+            .map(|entry| snapshot.get_key(entry.entry.row_id).unwrap())
+            .collect();
         actual_keys.sort_unstable();
         let count_values = |row: &Row| {
             let values = row.get_values(index.get_fields()[0]);
-            (0..values.len()).filter(|&position| !values[..position].contains(&values[position])).count()
+            (0..values.len())
+                .filter(|&position| !values[..position].contains(&values[position]))
+                .count()
         };
-        let expected_keys: Vec<_> =
-            table.rows.iter().flat_map(|(key, row)| vec![key.as_str(); count_values(row)]).collect();
-        assert_eq!(actual_keys, expected_keys, "index on fields {:?}", index.get_fields());
+        let expected_keys: Vec<_> = table
+            .rows
+            .iter()
+            .flat_map(|(key, row)| vec![key.as_str(); count_values(row)])
+            .collect();
+        assert_eq!(
+            actual_keys,
+            expected_keys,
+            "index on fields {:?}",
+            index.get_fields()
+        );
     }
 }
 
@@ -97,41 +152,93 @@ fn check_text_indexes(ShardView { snapshot, table }: &ShardView) {
     for field_id in ["text", "title"].map(get_field_id) {
         let index = snapshot.get_text_index(field_id).unwrap();
         let entries: Vec<EntryId> = (index.get_sources().iter())
-            .flat_map(|source| (0..source.get_entry_count()).map(|ordinal| source.get_entry(ordinal)))
+            .flat_map(|source| {
+                (0..source.get_entry_count()).map(|ordinal| source.get_entry(ordinal))
+            })
             .collect();
-        let live_entries = entries.into_iter().filter(|&entry| index.get_liveness().is_live(entry));
-        let mut actual_keys: Vec<_> = live_entries.map(|entry| snapshot.get_key(entry.row_id).unwrap()).collect();
+        let live_entries = entries
+            .into_iter()
+            .filter(|&entry| index.get_liveness().is_live(entry));
+        let mut actual_keys: Vec<_> = live_entries
+            .map(|entry| snapshot.get_key(entry.row_id).unwrap())
+            .collect();
         actual_keys.sort_unstable();
-        let expected_rows = table.rows.iter().filter(|(_, row)| !row.get_values(field_id).is_empty());
-        assert_eq!(actual_keys, expected_rows.map(|(key, _)| key).collect::<Vec<_>>(), "text field {field_id}");
+        let expected_rows = table
+            .rows
+            .iter()
+            .filter(|(_, row)| !row.get_values(field_id).is_empty());
+        assert_eq!(
+            actual_keys,
+            expected_rows.map(|(key, _)| key).collect::<Vec<_>>(),
+            "text field {field_id}"
+        );
     }
 }
 
 /// Returns all matches in the expected order, with their keys and rows.
-fn rank_model_rows<'a>(shards: &'a [ShardView], request: &SearchRequest) -> Vec<(RankedRow, &'a str, &'a Row)> {
-    let sort_keys = if request.sort.is_empty() { &SCORE_SORT } else { &request.sort[..] };
-    let uses_score = sort_keys.iter().any(|sort_key| sort_key.target == SortTarget::Score);
+fn rank_model_rows<'a>(
+    shards: &'a [ShardView],
+    request: &SearchRequest,
+) -> Vec<(RankedRow, &'a str, &'a Row)> {
+    let sort_keys = if request.sort.is_empty() {
+        &SCORE_SORT
+    } else {
+        &request.sort[..]
+    };
+    let uses_score = sort_keys
+        .iter()
+        .any(|sort_key| sort_key.target == SortTarget::Score);
     let mut matches = Vec::new();
     for (shard_id, ShardView { snapshot, table }) in (0..).zip(shards) {
         for (key, row) in &table.rows {
-            let Some(score) = evaluate_query(snapshot, &request.query, key, row) else { continue };
-            let sort_values = sort_keys.iter().map(|sort_key| get_sort_value(sort_key, key, row, score)).collect();
+            let Some(score) = evaluate_query(snapshot, &request.query, key, row) else {
+                continue;
+            };
+            let sort_values = sort_keys
+                .iter()
+                .map(|sort_key| get_sort_value(sort_key, key, row, score))
+                .collect();
             let row_id = snapshot.find_row(key).unwrap();
             matches.push((
-                RankedRow { shard_id, row_id, score: uses_score.then_some(score), sort_values },
+                RankedRow {
+                    shard_id,
+                    row_id,
+                    score: uses_score.then_some(score),
+                    sort_values,
+                },
                 key.as_str(),
                 &**row,
             ));
         }
     }
-    let has_descending_ties =
-        matches!(sort_keys, [.., SortKey { target: SortTarget::Field(_), is_descending: true, .. }]);
-    let get_tie_rank = |hit: &RankedRow| (hit.shard_id, if has_descending_ties { !hit.row_id } else { hit.row_id });
+    let has_descending_ties = matches!(
+        sort_keys,
+        [
+            ..,
+            SortKey {
+                target: SortTarget::Field(_),
+                is_descending: true,
+                ..
+            }
+        ]
+    );
+    let get_tie_rank = |hit: &RankedRow| {
+        (
+            hit.shard_id,
+            if has_descending_ties {
+                !hit.row_id
+            } else {
+                hit.row_id
+            },
+        )
+    };
     matches.sort_by(|(left, ..), (right, ..)| {
         compare_sort_values(sort_keys, &left.sort_values, &right.sort_values)
             .then(get_tie_rank(left).cmp(&get_tie_rank(right)))
     });
-    matches.iter_mut().for_each(|(hit, ..)| hit.sort_values.truncate(request.sort.len()));
+    matches
+        .iter_mut()
+        .for_each(|(hit, ..)| hit.sort_values.truncate(request.sort.len()));
     matches
 }
 
@@ -146,17 +253,36 @@ pub fn check_search(shards: &[ShardView], request: &SearchRequest) -> MergedResu
         (request.search_after.as_ref())
             .is_none_or(|after| compare_sort_values(&request.sort, &hit.sort_values, after).is_gt())
     };
-    let all_hits = matches[..match_count].iter().map(|(hit, ..)| hit).filter(|hit| follows_search_after(hit));
-    let expected_hits: Vec<_> = all_hits.skip(request.offset as usize).take(request.limit as usize).cloned().collect();
+    let all_hits = matches[..match_count]
+        .iter()
+        .map(|(hit, ..)| hit)
+        .filter(|hit| follows_search_after(hit));
+    let expected_hits: Vec<_> = all_hits
+        .skip(request.offset as usize)
+        .take(request.limit as usize)
+        .cloned()
+        .collect();
     let rows: Vec<&Row> = matches.iter().map(|&(_, _, row)| row).collect();
-    let all_rows: Vec<&Row> = shards.iter().flat_map(|shard| shard.table.rows.values().map(|row| &**row)).collect();
-    let expected_aggregations: Vec<_> =
-        request.aggregations.iter().map(|aggregation| evaluate_aggregation(aggregation, &rows, &all_rows)).collect();
-    let sort_keys = if request.sort.is_empty() { &SCORE_SORT } else { &request.sort[..] };
-    let reports_max_score = request.limit > 0 && sort_keys[0].target == SortTarget::Score && sort_keys[0].is_descending;
+    let all_rows: Vec<&Row> = shards
+        .iter()
+        .flat_map(|shard| shard.table.rows.values().map(|row| &**row))
+        .collect();
+    let expected_aggregations: Vec<_> = request
+        .aggregations
+        .iter()
+        .map(|aggregation| evaluate_aggregation(aggregation, &rows, &all_rows))
+        .collect();
+    let sort_keys = if request.sort.is_empty() {
+        &SCORE_SORT
+    } else {
+        &request.sort[..]
+    };
+    let reports_max_score =
+        request.limit > 0 && sort_keys[0].target == SortTarget::Score && sort_keys[0].is_descending;
     // Equal BM25 scores are ordered by entry version, which the model does not know; all plans still have to agree.
-    let ties_by_version =
-        reports_max_score && sort_keys.len() == 1 && format!("{:?}", request.query).contains("tokens");
+    let ties_by_version = reports_max_score
+        && sort_keys.len() == 1
+        && format!("{:?}", request.query).contains("tokens");
 
     let results = PLAN_HINTS.map(|plan_hint| run_search(shards, request, plan_hint));
     for (plan_hint, result) in PLAN_HINTS.iter().zip(&results) {
@@ -168,20 +294,40 @@ pub fn check_search(shards: &[ShardView], request: &SearchRequest) -> MergedResu
         };
         if request.count_limit > 0 {
             assert_that(
-                result.match_count == (match_count as u64).min(request.count_limit.saturating_add(1)),
+                result.match_count
+                    == (match_count as u64).min(request.count_limit.saturating_add(1)),
                 "wrong count",
             );
         }
-        assert_that(result.aggregations == expected_aggregations, "wrong aggregations");
-        assert_that(result.hits.len() == expected_hits.len(), "wrong number of hits");
-        let hit_rows: BTreeSet<_> = result.hits.iter().map(|hit| (hit.shard_id, hit.row_id)).collect();
+        assert_that(
+            result.aggregations == expected_aggregations,
+            "wrong aggregations",
+        );
+        assert_that(
+            result.hits.len() == expected_hits.len(),
+            "wrong number of hits",
+        );
+        let hit_rows: BTreeSet<_> = result
+            .hits
+            .iter()
+            .map(|hit| (hit.shard_id, hit.row_id))
+            .collect();
         assert_that(hit_rows.len() == result.hits.len(), "duplicate hit");
         for hit in &result.hits {
-            let key_filter = SourceFilter { is_disabled: true, ..SourceFilter::default() };
-            let documents =
-                fetch_documents(&shards[hit.shard_id as usize].snapshot, &[hit.row_id], &key_filter).unwrap();
+            let key_filter = SourceFilter {
+                is_disabled: true,
+                ..SourceFilter::default()
+            };
+            let documents = fetch_documents(
+                &shards[hit.shard_id as usize].snapshot,
+                &[hit.row_id],
+                &key_filter,
+            )
+            .unwrap();
             assert_that(
-                matches.iter().any(|(expected, key, _)| expected == hit && *key == documents[0].key),
+                matches
+                    .iter()
+                    .any(|(expected, key, _)| expected == hit && *key == documents[0].key),
                 "wrong hit",
             );
         }
@@ -189,14 +335,30 @@ pub fn check_search(shards: &[ShardView], request: &SearchRequest) -> MergedResu
             continue; // An approximate `knn` may return other neighbors.
         }
         assert_that(
-            result.max_score == matches.first().and_then(|(hit, ..)| hit.score).filter(|_| reports_max_score),
+            result.max_score
+                == matches
+                    .first()
+                    .and_then(|(hit, ..)| hit.score)
+                    .filter(|_| reports_max_score),
             "wrong max_score",
         );
         assert_that(
-            result.hits.iter().map(|hit| hit.score).eq(expected_hits.iter().map(|hit| hit.score)),
+            result
+                .hits
+                .iter()
+                .map(|hit| hit.score)
+                .eq(expected_hits.iter().map(|hit| hit.score)),
             "wrong scores",
         );
-        assert_that(result.hits == if ties_by_version { &results[0].hits[..] } else { &expected_hits }, "wrong order");
+        assert_that(
+            result.hits
+                == if ties_by_version {
+                    &results[0].hits[..]
+                } else {
+                    &expected_hits
+                },
+            "wrong order",
+        );
     }
     results[2].clone()
 }

@@ -9,7 +9,8 @@ use freshdex_core::FieldId;
 use freshdex_core::query::Query;
 use freshdex_core::schema::{FieldKind, VectorSpace};
 use freshdex_core::search::{
-    Aggregation, AggregationKind, AggregationResult, Bucket, SortKey, SortTarget, SortValue, Statistics, TermsOrder,
+    Aggregation, AggregationKind, AggregationResult, Bucket, SortKey, SortTarget, SortValue,
+    Statistics, TermsOrder,
 };
 use freshdex_core::value::Scalar;
 use freshdex_shard::Snapshot;
@@ -23,75 +24,139 @@ use crate::table::{Row, convert_to_f64};
 pub fn evaluate_query(snapshot: &Snapshot, query: &Query, key: &str, row: &Row) -> Option<f32> {
     let evaluate_child = |child: &Query| evaluate_query(snapshot, child, key, row);
     let score_vector = |field_id, vector: &[f32]| {
-        row.get_vector(field_id).map(|stored| ExactScorer::new(VectorSpace::L2, vector).compute_score(&stored))
+        row.get_vector(field_id)
+            .map(|stored| ExactScorer::new(VectorSpace::L2, vector).compute_score(&stored))
     };
     match query {
         Query::MatchAll => Some(1.0),
         Query::MatchNone => None,
         Query::Ids(keys) => keys.iter().any(|candidate| candidate == key).then_some(1.0),
-        Query::Terms { field_id, values } => {
-            row.get_values(*field_id).iter().any(|value| values.contains(value)).then_some(1.0)
-        }
-        Query::Range { field_id, lower, upper } => row
+        Query::Terms { field_id, values } => row
+            .get_values(*field_id)
+            .iter()
+            .any(|value| values.contains(value))
+            .then_some(1.0),
+        Query::Range {
+            field_id,
+            lower,
+            upper,
+        } => row
             .get_values(*field_id)
             .iter()
             .any(|value| (lower.as_ref(), upper.as_ref()).contains(value))
             .then_some(1.0),
         Query::Exists { field_id } => (!row.get_values(*field_id).is_empty()).then_some(1.0),
-        Query::Prefix { field_id, prefix } => {
-            row.list_tokens(*field_id).concat().iter().any(|token| token.starts_with(prefix)).then_some(1.0)
-        }
-        Query::Match { field_id, tokens, minimum_match_count } => {
-            let scores: Vec<f32> =
-                tokens.iter().filter_map(|token| score_phrase(snapshot, *field_id, &[token], row)).collect();
+        Query::Prefix { field_id, prefix } => row
+            .list_tokens(*field_id)
+            .concat()
+            .iter()
+            .any(|token| token.starts_with(prefix))
+            .then_some(1.0),
+        Query::Match {
+            field_id,
+            tokens,
+            minimum_match_count,
+        } => {
+            let scores: Vec<f32> = tokens
+                .iter()
+                .filter_map(|token| score_phrase(snapshot, *field_id, &[token], row))
+                .collect();
             (scores.len() >= *minimum_match_count as usize).then(|| sum_scores(scores) as f32)
         }
-        Query::Phrase { field_id, tokens } => {
-            score_phrase(snapshot, *field_id, &tokens.iter().map(|(_, token)| token.as_str()).collect::<Vec<_>>(), row)
-        }
+        Query::Phrase { field_id, tokens } => score_phrase(
+            snapshot,
+            *field_id,
+            &tokens
+                .iter()
+                .map(|(_, token)| token.as_str())
+                .collect::<Vec<_>>(),
+            row,
+        ),
         Query::Bool(query) => {
-            let required_scores: Vec<f32> = query.must.iter().map(evaluate_child).collect::<Option<_>>()?;
-            let optional_scores: Vec<f32> = query.should.iter().filter_map(evaluate_child).collect();
+            let required_scores: Vec<f32> = query
+                .must
+                .iter()
+                .map(evaluate_child)
+                .collect::<Option<_>>()?;
+            let optional_scores: Vec<f32> =
+                query.should.iter().filter_map(evaluate_child).collect();
             let has_required_clause = !query.must.is_empty() || !query.filter.is_empty();
-            let is_match = query.filter.iter().all(|clause| evaluate_child(clause).is_some())
-                && query.must_not.iter().all(|clause| evaluate_child(clause).is_none())
+            let is_match = query
+                .filter
+                .iter()
+                .all(|clause| evaluate_child(clause).is_some())
+                && query
+                    .must_not
+                    .iter()
+                    .all(|clause| evaluate_child(clause).is_none())
                 && optional_scores.len() >= query.minimum_should_match as usize
                 && (has_required_clause || query.should.is_empty() || !optional_scores.is_empty());
-            let is_empty = !has_required_clause && query.should.is_empty() && query.must_not.is_empty();
-            is_match
-                .then(|| if is_empty { 1.0 } else { sum_scores([required_scores, optional_scores].concat()) as f32 })
+            let is_empty =
+                !has_required_clause && query.should.is_empty() && query.must_not.is_empty();
+            is_match.then(|| {
+                if is_empty {
+                    1.0
+                } else {
+                    sum_scores([required_scores, optional_scores].concat()) as f32
+                }
+            })
         }
-        Query::DisjunctionMax { queries, tie_breaker } => {
+        Query::DisjunctionMax {
+            queries,
+            tie_breaker,
+        } => {
             let scores: Vec<f32> = queries.iter().filter_map(evaluate_child).collect();
             let best = f64::from(scores.iter().copied().reduce(f32::max)?);
             Some((best + f64::from(*tie_breaker) * (sum_scores(scores) - best)) as f32)
         }
         Query::ConstantScore { filter, score } => evaluate_child(filter).map(|_| *score),
         Query::Boost { query, factor } => evaluate_child(query).map(|score| score * factor),
-        Query::Knn { field_id, vector, filter, .. } => {
-            evaluate_child(filter.as_deref().unwrap_or(&Query::MatchAll)).and_then(|_| score_vector(*field_id, vector))
-        }
-        Query::ExactVector { field_id, vector, filter, .. } => {
-            evaluate_child(filter).and_then(|_| score_vector(*field_id, vector))
-        }
+        Query::Knn {
+            field_id,
+            vector,
+            filter,
+            ..
+        } => evaluate_child(filter.as_deref().unwrap_or(&Query::MatchAll))
+            .and_then(|_| score_vector(*field_id, vector)),
+        Query::ExactVector {
+            field_id,
+            vector,
+            filter,
+            ..
+        } => evaluate_child(filter).and_then(|_| score_vector(*field_id, vector)),
     }
 }
 
 fn sum_scores(scores: impl IntoIterator<Item = f32>) -> f64 {
-    scores.into_iter().fold(0.0, |sum, score| sum + f64::from(score))
+    scores
+        .into_iter()
+        .fold(0.0, |sum, score| sum + f64::from(score))
 }
 
 /// Returns the BM25 score of consecutive tokens.
 fn score_phrase(snapshot: &Snapshot, field_id: FieldId, phrase: &[&str], row: &Row) -> Option<f32> {
     let values = row.list_tokens(field_id);
-    let frequency =
-        values.iter().flat_map(|tokens| tokens.windows(phrase.len())).filter(|window| *window == phrase).count();
+    let frequency = values
+        .iter()
+        .flat_map(|tokens| tokens.windows(phrase.len()))
+        .filter(|window| *window == phrase)
+        .count();
     (frequency > 0).then(|| {
-        let searcher =
-            TextSearcher::new(snapshot.get_text_index(field_id).unwrap().get_sources(), snapshot.get_version());
+        let searcher = TextSearcher::new(
+            snapshot.get_text_index(field_id).unwrap().get_sources(),
+            snapshot.get_version(),
+        );
         let bm25 = Bm25::new(searcher.get_statistics());
-        let weight = sum_scores(phrase.iter().map(|token| bm25.compute_weight(searcher.get_document_frequency(token))));
-        bm25.compute_score(weight as f32, frequency as u32, values.concat().len() as u32)
+        let weight = sum_scores(
+            phrase
+                .iter()
+                .map(|token| bm25.compute_weight(searcher.get_document_frequency(token))),
+        );
+        bm25.compute_score(
+            weight as f32,
+            frequency as u32,
+            values.concat().len() as u32,
+        )
     })
 }
 
@@ -103,38 +168,78 @@ pub fn get_sort_value(sort_key: &SortKey, key: &str, row: &Row, score: f32) -> S
     match sort_key.target {
         SortTarget::Score => Some(Scalar::Float(score.into())),
         SortTarget::Key => Some(Scalar::String(key.to_owned())),
-        SortTarget::Field(field_id) if sort_key.is_descending => {
-            row.get_values(field_id).iter().cloned().max_by(compare_scalars)
-        }
-        SortTarget::Field(field_id) => row.get_values(field_id).iter().cloned().min_by(compare_scalars),
+        SortTarget::Field(field_id) if sort_key.is_descending => row
+            .get_values(field_id)
+            .iter()
+            .cloned()
+            .max_by(compare_scalars),
+        SortTarget::Field(field_id) => row
+            .get_values(field_id)
+            .iter()
+            .cloned()
+            .min_by(compare_scalars),
     }
 }
 
-pub fn compare_sort_values(sort_keys: &[SortKey], left: &[SortValue], right: &[SortValue]) -> Ordering {
+pub fn compare_sort_values(
+    sort_keys: &[SortKey],
+    left: &[SortValue],
+    right: &[SortValue],
+) -> Ordering {
     let compare_key = |(index, sort_key): (usize, &SortKey)| {
         let (ordering, is_reversed) = match (&left[index], &right[index]) {
             (Some(left), Some(right)) => (compare_scalars(left, right), sort_key.is_descending),
-            (left, right) => (left.is_none().cmp(&right.is_none()), sort_key.is_missing_first),
+            (left, right) => (
+                left.is_none().cmp(&right.is_none()),
+                sort_key.is_missing_first,
+            ),
         };
-        if is_reversed { ordering.reverse() } else { ordering }
+        if is_reversed {
+            ordering.reverse()
+        } else {
+            ordering
+        }
     };
-    sort_keys.iter().enumerate().map(compare_key).fold(Ordering::Equal, Ordering::then)
+    sort_keys
+        .iter()
+        .enumerate()
+        .map(compare_key)
+        .fold(Ordering::Equal, Ordering::then)
 }
 
 /// Aggregates `rows`, the matches among `all_rows`.
-pub fn evaluate_aggregation(aggregation: &Aggregation, rows: &[&Row], all_rows: &[&Row]) -> AggregationResult {
-    let list_values =
-        |rows: &[&Row]| rows.iter().flat_map(|row| row.get_values(aggregation.field_id)).cloned().collect::<Vec<_>>();
-    let convert_to_number = |value: &Scalar| match DEFINITION.schema.get_field(aggregation.field_id).kind {
-        FieldKind::ScaledFloat { scaling_factor } => convert_to_f64(value) / scaling_factor,
-        _ => convert_to_f64(value),
+pub fn evaluate_aggregation(
+    aggregation: &Aggregation,
+    rows: &[&Row],
+    all_rows: &[&Row],
+) -> AggregationResult {
+    let list_values = |rows: &[&Row]| {
+        rows.iter()
+            .flat_map(|row| row.get_values(aggregation.field_id))
+            .cloned()
+            .collect::<Vec<_>>()
     };
+    let convert_to_number =
+        |value: &Scalar| match DEFINITION.schema.get_field(aggregation.field_id).kind {
+            FieldKind::ScaledFloat { scaling_factor } => convert_to_f64(value) / scaling_factor,
+            _ => convert_to_f64(value),
+        };
     let build_bucket = |key: Scalar, is_member: &dyn Fn(&Scalar) -> bool| {
-        let members: Vec<_> =
-            rows.iter().copied().filter(|row| row.get_values(aggregation.field_id).iter().any(is_member)).collect();
-        let children =
-            aggregation.children.iter().map(|child| evaluate_aggregation(child, &members, all_rows)).collect();
-        Bucket { key, row_count: members.len() as u64, children }
+        let members: Vec<_> = rows
+            .iter()
+            .copied()
+            .filter(|row| row.get_values(aggregation.field_id).iter().any(is_member))
+            .collect();
+        let children = aggregation
+            .children
+            .iter()
+            .map(|child| evaluate_aggregation(child, &members, all_rows))
+            .collect();
+        Bucket {
+            key,
+            row_count: members.len() as u64,
+            children,
+        }
     };
     let mut other_row_count = 0;
     let buckets = match aggregation.kind {
@@ -147,14 +252,26 @@ pub fn evaluate_aggregation(aggregation: &Aggregation, rows: &[&Row], all_rows: 
                 sum: numbers.iter().sum(),
             });
         }
-        AggregationKind::Terms { bucket_limit, order, minimum_row_count } => {
-            let mut terms = list_values(if minimum_row_count == 0 { all_rows } else { rows });
+        AggregationKind::Terms {
+            bucket_limit,
+            order,
+            minimum_row_count,
+        } => {
+            let mut terms = list_values(if minimum_row_count == 0 {
+                all_rows
+            } else {
+                rows
+            });
             terms.sort_by(compare_scalars);
             terms.dedup();
-            let mut buckets: Vec<_> =
-                terms.iter().map(|term| build_bucket(term.clone(), &|value| value == term)).collect();
+            let mut buckets: Vec<_> = terms
+                .iter()
+                .map(|term| build_bucket(term.clone(), &|value| value == term))
+                .collect();
             match order {
-                TermsOrder::CountDescending => buckets.sort_by_key(|bucket| u64::MAX - bucket.row_count),
+                TermsOrder::CountDescending => {
+                    buckets.sort_by_key(|bucket| u64::MAX - bucket.row_count)
+                }
                 TermsOrder::KeyAscending => {}
                 TermsOrder::KeyDescending => buckets.reverse(),
             }
@@ -167,15 +284,24 @@ pub fn evaluate_aggregation(aggregation: &Aggregation, rows: &[&Row], all_rows: 
         AggregationKind::Range { ref ranges } => (ranges.iter().zip(0..))
             .map(|(range, position)| {
                 let bounds = range.from.unwrap_or(f64::MIN)..range.to.unwrap_or(f64::MAX);
-                build_bucket(Scalar::Integer(position), &|value| bounds.contains(&convert_to_number(value)))
+                build_bucket(Scalar::Integer(position), &|value| {
+                    bounds.contains(&convert_to_number(value))
+                })
             })
             .collect(),
-        AggregationKind::Histogram { interval, offset, minimum_row_count } => {
-            let compute_index = |value: &Scalar| ((convert_to_number(value) - offset) / interval).floor() as i64;
+        AggregationKind::Histogram {
+            interval,
+            offset,
+            minimum_row_count,
+        } => {
+            let compute_index =
+                |value: &Scalar| ((convert_to_number(value) - offset) / interval).floor() as i64;
             let mut indexes: Vec<i64> = list_values(rows).iter().map(compute_index).collect();
             indexes.sort_unstable();
             indexes.dedup();
-            if let (0, Some(&first), Some(&last)) = (minimum_row_count, indexes.first(), indexes.last()) {
+            if let (0, Some(&first), Some(&last)) =
+                (minimum_row_count, indexes.first(), indexes.last())
+            {
                 indexes = (first..=last).collect();
             }
             (indexes.into_iter())
@@ -188,5 +314,8 @@ pub fn evaluate_aggregation(aggregation: &Aggregation, rows: &[&Row], all_rows: 
                 .collect()
         }
     };
-    AggregationResult::Buckets { buckets, other_row_count }
+    AggregationResult::Buckets {
+        buckets,
+        other_row_count,
+    }
 }

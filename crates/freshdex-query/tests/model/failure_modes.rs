@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 
 use crate::check::{check_search, check_shards, run_search};
 use crate::generate::{
-    build_exact_vector, build_knn, build_match, build_range, build_request, build_sort_key, build_terms,
+    build_exact_vector, build_knn, build_match, build_range, build_request, build_sort_key,
+    build_terms,
 };
 use crate::harness::{Harness, PendingJob, Role};
 use crate::table::Write;
@@ -17,11 +18,19 @@ use crate::table::Write;
 const ROW_COUNT: u32 = 40;
 
 /// Steps that leave the latest write in a memtable, a frozen memtable, a run and the base.
-const TIER_MOVES: [fn(&mut Harness); 4] =
-    [|_| {}, Harness::freeze_memtables, Harness::flush_memtables, Harness::merge_into_base];
+const TIER_MOVES: [fn(&mut Harness); 4] = [
+    |_| {},
+    Harness::freeze_memtables,
+    Harness::flush_memtables,
+    Harness::merge_into_base,
+];
 
 fn build_write(kind: OperationKind, index: u32, document: Value) -> Write {
-    Write { kind, key: format!("key-{index}"), document }
+    Write {
+        kind,
+        key: format!("key-{index}"),
+        document,
+    }
 }
 
 /// Row `index` has rank `index` by price, by BM25 score for `kettle`, and by distance from the origin.
@@ -48,9 +57,15 @@ fn build_relocation(index: u32) -> Write {
 
 /// Returns a filter, a keyword, an exact vector and a `knn` search for the first `limit` listings.
 fn build_ranked_requests(limit: u32) -> [SearchRequest; 4] {
-    let filter = vec![build_terms("category", Scalar::String("c0".into())), build_range("price", 0, 100)];
+    let filter = vec![
+        build_terms("category", Scalar::String("c0".into())),
+        build_range("price", 0, 100),
+    ];
     let mut requests = [
-        Query::Bool(BoolQuery { filter, ..BoolQuery::default() }),
+        Query::Bool(BoolQuery {
+            filter,
+            ..BoolQuery::default()
+        }),
         build_match("kettle"),
         build_exact_vector(vec![0.0; 4], Query::MatchAll),
         build_knn(vec![0.0; 4], limit, None),
@@ -74,7 +89,11 @@ fn create_harness_with_pending_merges() -> Harness {
     harness.flush_memtables();
     harness.apply_writes(&[
         build_delete(10),
-        build_write(OperationKind::Update, 11, json!({"tags": "t3", "title": "wool", "change_note": "x"})),
+        build_write(
+            OperationKind::Update,
+            11,
+            json!({"tags": "t3", "title": "wool", "change_note": "x"}),
+        ),
     ]);
     harness.flush_memtables();
     harness
@@ -85,11 +104,17 @@ fn create_harness_with_pending_merges() -> Harness {
 fn assert_top_rows(harness: &mut Harness, expected_indexes: &[u32]) {
     harness.check_replica(Role::Owner);
     let shards = [harness.get_view(Role::Owner)];
-    let expected_keys: Vec<_> = expected_indexes.iter().map(|index| format!("key-{index}")).collect();
+    let expected_keys: Vec<_> = expected_indexes
+        .iter()
+        .map(|index| format!("key-{index}"))
+        .collect();
     for request in build_ranked_requests(expected_indexes.len() as u32) {
         check_search(&shards, &request);
         let hits = run_search(&shards, &request, PlanHint::PreferIndexes).hits;
-        let keys: Vec<_> = hits.iter().map(|hit| shards[0].snapshot.get_key(hit.row_id).unwrap()).collect();
+        let keys: Vec<_> = hits
+            .iter()
+            .map(|hit| shards[0].snapshot.get_key(hit.row_id).unwrap())
+            .collect();
         assert_eq!(keys, expected_keys, "{request:?}");
     }
 }
@@ -143,9 +168,13 @@ fn restarts_after_full_merge_add_no_rows_entries_or_files() {
         harness.restart_replica(Role::Owner);
         assert_top_rows(&mut harness, &[0, 1, 2]);
         harness.flush_memtables();
-        let total_bytes =
-            |files: &[freshdex_shard::FileReference]| files.iter().map(|file| file.size_bytes).sum::<u64>();
-        assert_eq!(total_bytes(&list_files(&harness)), total_bytes(&expected_files));
+        let total_bytes = |files: &[freshdex_shard::FileReference]| {
+            files.iter().map(|file| file.size_bytes).sum::<u64>()
+        };
+        assert_eq!(
+            total_bytes(&list_files(&harness)),
+            total_bytes(&expected_files)
+        );
     }
 }
 
@@ -182,13 +211,23 @@ fn reused_row_id_shows_no_value_of_deleted_row_after_restart() {
     let mut harness = create_loaded_harness();
     harness.apply_writes(&[build_delete(ROW_COUNT - 1)]);
     harness.merge_into_base();
-    let freed_row_id = harness.get_view(Role::Owner).snapshot.find_row("key-0").unwrap();
+    let freed_row_id = harness
+        .get_view(Role::Owner)
+        .snapshot
+        .find_row("key-0")
+        .unwrap();
     harness.apply_writes(&[build_delete(0)]);
     harness.merge_into_base();
     harness.release_snapshots(Role::Owner, 0);
-    let sparse_rows = [ROW_COUNT - 1, 0].map(|index| build_write(OperationKind::Index, index, json!({"stock": 7})));
+    let sparse_rows = [ROW_COUNT - 1, 0]
+        .map(|index| build_write(OperationKind::Index, index, json!({"stock": 7})));
     harness.apply_writes(&sparse_rows);
-    assert!(harness.get_view(Role::Owner).snapshot.contains_row(freed_row_id));
+    assert!(
+        harness
+            .get_view(Role::Owner)
+            .snapshot
+            .contains_row(freed_row_id)
+    );
     harness.flush_memtables();
     step_through_merges(&mut harness, |harness| {
         assert_top_rows(harness, &[1, 2, 3]);
@@ -199,7 +238,10 @@ fn reused_row_id_shows_no_value_of_deleted_row_after_restart() {
 
 #[test]
 fn filter_ignores_old_price_in_every_pair_of_tiers() {
-    check_every_tier_pair(&[build_relocation(1), build_listing(1), build_relocation(1)], &[0, 2, 3]);
+    check_every_tier_pair(
+        &[build_relocation(1), build_listing(1), build_relocation(1)],
+        &[0, 2, 3],
+    );
 }
 
 #[test]
@@ -209,8 +251,15 @@ fn search_ignores_old_vector_and_text_when_new_ones_are_outside_results() {
 
 #[test]
 fn search_fills_limit_when_best_matches_are_superseded() {
-    let writes: Vec<_> =
-        (0..30).map(|index| if index % 2 == 0 { build_delete(index) } else { build_relocation(index) }).collect();
+    let writes: Vec<_> = (0..30)
+        .map(|index| {
+            if index % 2 == 0 {
+                build_delete(index)
+            } else {
+                build_relocation(index)
+            }
+        })
+        .collect();
     check_every_tier_pair(&writes, &[30, 31, 32]);
 }
 
@@ -228,7 +277,10 @@ fn counts_stay_constant_while_another_thread_rewrites_all_rows() {
             for request in build_ranked_requests(ROW_COUNT) {
                 for plan_hint in [PlanHint::PreferIndexes, PlanHint::ScanOnly] {
                     let result = run_search(&shards, &request, plan_hint);
-                    assert_eq!((result.match_count, result.hits.len()), (ROW_COUNT.into(), ROW_COUNT as usize));
+                    assert_eq!(
+                        (result.match_count, result.hits.len()),
+                        (ROW_COUNT.into(), ROW_COUNT as usize)
+                    );
                 }
             }
         }
@@ -236,9 +288,16 @@ fn counts_stay_constant_while_another_thread_rewrites_all_rows() {
     for round in 1..200 {
         // The reader searches the previous state while this round is applied.
         timestamp_sender.send(harness.get_timestamp()).unwrap();
-        let rewrite_row = |index| Write { key: format!("key-{index}"), ..build_listing((index + round) % ROW_COUNT) };
+        let rewrite_row = |index| Write {
+            key: format!("key-{index}"),
+            ..build_listing((index + round) % ROW_COUNT)
+        };
         harness.apply_writes(&(0..ROW_COUNT).map(rewrite_row).collect::<Vec<_>>());
-        TIER_MOVES[if round % 10 == 0 { round as usize / 10 % 4 } else { 0 }](&mut harness);
+        TIER_MOVES[if round % 10 == 0 {
+            round as usize / 10 % 4
+        } else {
+            0
+        }](&mut harness);
         harness.release_snapshots(Role::Owner, 20);
     }
     drop(timestamp_sender);
@@ -259,14 +318,19 @@ fn counts_and_rows_are_exact_at_each_step_of_merge_handover() {
 fn delete_and_patch_during_paused_merge_survive_handover_and_restart() {
     for completed_step_count in 0..2 {
         let mut harness = create_harness_with_pending_merges();
-        let mut jobs: Vec<PendingJob> = std::iter::from_fn(|| harness.plan_base_merge(Role::Owner)).collect();
+        let mut jobs: Vec<PendingJob> =
+            std::iter::from_fn(|| harness.plan_base_merge(Role::Owner)).collect();
         assert!(!jobs.is_empty());
         for _ in 0..completed_step_count {
-            jobs = jobs.into_iter().map(|job| harness.advance_job(job).unwrap()).collect();
+            jobs = jobs
+                .into_iter()
+                .map(|job| harness.advance_job(job).unwrap())
+                .collect();
         }
         harness.apply_writes(&[build_delete(0), build_relocation(1), build_delete(20)]);
         harness.flush_memtables();
-        jobs.into_iter().for_each(|job| harness.complete_job(job, |_| {}));
+        jobs.into_iter()
+            .for_each(|job| harness.complete_job(job, |_| {}));
         for finish_history in [Harness::freeze_memtables, Harness::merge_into_base] {
             finish_history(&mut harness);
             assert_top_rows(&mut harness, &[2, 3, 4]);
@@ -279,7 +343,8 @@ fn delete_and_patch_during_paused_merge_survive_handover_and_restart() {
 #[test]
 fn manifest_refuses_flush_and_merges_that_another_owner_has_overtaken() {
     let mut harness = create_harness_with_pending_merges();
-    let mut late_jobs: Vec<PendingJob> = std::iter::from_fn(|| harness.plan_base_merge(Role::Owner)).collect();
+    let mut late_jobs: Vec<PendingJob> =
+        std::iter::from_fn(|| harness.plan_base_merge(Role::Owner)).collect();
     harness.apply_writes(&[build_delete(0)]);
     harness.freeze_memtables();
     late_jobs.extend(harness.plan_job(Role::Owner, None));
@@ -287,8 +352,13 @@ fn manifest_refuses_flush_and_merges_that_another_owner_has_overtaken() {
     harness.apply_writes(&[build_delete(1)]);
     harness.merge_into_base();
     let (expected_manifest, late_job_count) = (harness.manifest.clone(), late_jobs.len() as u32);
-    late_jobs.into_iter().for_each(|job| harness.complete_job(job, |_| {}));
-    assert_eq!((harness.refused_job_count, &harness.manifest), (late_job_count, &expected_manifest));
+    late_jobs
+        .into_iter()
+        .for_each(|job| harness.complete_job(job, |_| {}));
+    assert_eq!(
+        (harness.refused_job_count, &harness.manifest),
+        (late_job_count, &expected_manifest)
+    );
     harness.restart_replica(Role::Owner);
     assert_top_rows(&mut harness, &[2, 3, 4]);
 }
@@ -298,12 +368,14 @@ fn every_index_answers_while_each_merge_in_turn_is_stalled() {
     for stalled_index in 0.. {
         let mut harness = create_harness_with_pending_merges();
         harness.install_manifest(Role::Standby);
-        let mut jobs: Vec<PendingJob> = std::iter::from_fn(|| harness.plan_base_merge(Role::Owner)).collect();
+        let mut jobs: Vec<PendingJob> =
+            std::iter::from_fn(|| harness.plan_base_merge(Role::Owner)).collect();
         if stalled_index == jobs.len() {
             return assert!(stalled_index > 1, "families must merge independently");
         }
         let _stalled_job = jobs.remove(stalled_index);
-        jobs.into_iter().for_each(|job| harness.complete_job(job, |_| {}));
+        jobs.into_iter()
+            .for_each(|job| harness.complete_job(job, |_| {}));
         assert!(harness.manifest.get_merged_timestamp() < harness.manifest.get_flushed_timestamp());
         harness.apply_writes(&[build_relocation(0)]);
         assert_top_rows(&mut harness, &[1, 2, 3]);
@@ -324,7 +396,10 @@ fn held_snapshot_answers_after_its_files_are_merged_and_deleted() {
     for _ in 0..3 {
         harness.release_snapshots(Role::Owner, 0);
         harness.merge_into_base();
-        let writes = harness.generator.generate_list(50, 50, crate::generate::Generator::generate_write);
+        let writes =
+            harness
+                .generator
+                .generate_list(50, 50, crate::generate::Generator::generate_write);
         harness.apply_writes(&writes);
     }
     assert!(harness.delete_unreferenced_files() > 0);
@@ -334,11 +409,22 @@ fn held_snapshot_answers_after_its_files_are_merged_and_deleted() {
 #[test]
 fn patches_of_hot_keys_keep_other_fields_through_flush_merge_and_takeover() {
     let mut harness = create_loaded_harness();
-    let background_steps =
-        [&TIER_MOVES[..], &[Harness::swap_roles, |harness| harness.restart_replica(Role::Owner)]].concat();
+    let background_steps = [
+        &TIER_MOVES[..],
+        &[Harness::swap_roles, |harness| {
+            harness.restart_replica(Role::Owner)
+        }],
+    ]
+    .concat();
     for round in 0..36 {
         let mut writes: Vec<_> = (0..3)
-            .map(|index| build_write(OperationKind::Upsert, index, harness.generator.generate_document(0.2)))
+            .map(|index| {
+                build_write(
+                    OperationKind::Upsert,
+                    index,
+                    harness.generator.generate_document(0.2),
+                )
+            })
             .collect();
         if round % 7 == 6 {
             writes.insert(1, build_delete(round % 3));

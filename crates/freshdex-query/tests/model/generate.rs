@@ -9,7 +9,8 @@ use freshdex_core::operation::OperationKind;
 use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::schema::{FieldKind, VectorSpace};
 use freshdex_core::search::{
-    Aggregation, AggregationKind, AggregationRange, Metric, SearchRequest, SortKey, SortTarget, TermsOrder,
+    Aggregation, AggregationKind, AggregationRange, Metric, SearchRequest, SortKey, SortTarget,
+    TermsOrder,
 };
 use freshdex_core::value::Scalar;
 use freshdex_core::{FieldId, IndexDefinition};
@@ -42,7 +43,9 @@ pub static DEFINITION: LazyLock<Arc<IndexDefinition>> = LazyLock::new(|| {
 
 pub const DIMENSION: usize = 4;
 const AGGREGATION_DEPTH: u32 = 2;
-const WORDS: [&str; 10] = ["red", "rust", "running", "shoe", "shirt", "blue", "wool", "kettle", "lamp", "desk"];
+const WORDS: [&str; 10] = [
+    "red", "rust", "running", "shoe", "shirt", "blue", "wool", "kettle", "lamp", "desk",
+];
 const MEMBERS: [&str; 11] = [
     "category",
     "tags",
@@ -65,28 +68,53 @@ pub fn get_field_id(name: &str) -> FieldId {
 }
 
 pub fn build_terms(field_name: &str, value: Scalar) -> Query {
-    Query::Terms { field_id: get_field_id(field_name), values: vec![value] }
+    Query::Terms {
+        field_id: get_field_id(field_name),
+        values: vec![value],
+    }
 }
 
 pub fn build_range(field_name: &str, lower: i64, upper: i64) -> Query {
     let [lower, upper] = [lower, upper].map(|bound| Bound::Included(Scalar::Integer(bound)));
-    Query::Range { field_id: get_field_id(field_name), lower, upper }
+    Query::Range {
+        field_id: get_field_id(field_name),
+        lower,
+        upper,
+    }
 }
 
 pub fn build_match(word: &str) -> Query {
-    Query::Match { field_id: get_field_id("text"), tokens: vec![word.to_owned()], minimum_match_count: 1 }
+    Query::Match {
+        field_id: get_field_id("text"),
+        tokens: vec![word.to_owned()],
+        minimum_match_count: 1,
+    }
 }
 
 pub fn build_exact_vector(vector: Vec<f32>, filter: Query) -> Query {
-    Query::ExactVector { field_id: get_field_id("embedding"), vector, space: VectorSpace::L2, filter: filter.into() }
+    Query::ExactVector {
+        field_id: get_field_id("embedding"),
+        vector,
+        space: VectorSpace::L2,
+        filter: filter.into(),
+    }
 }
 
 pub fn build_knn(vector: Vec<f32>, neighbor_count: u32, filter: Option<Query>) -> Query {
-    Query::Knn { field_id: get_field_id("embedding"), vector, neighbor_count, filter: filter.map(Box::new) }
+    Query::Knn {
+        field_id: get_field_id("embedding"),
+        vector,
+        neighbor_count,
+        filter: filter.map(Box::new),
+    }
 }
 
 pub fn build_sort_key(field_name: &str, is_descending: bool) -> SortKey {
-    SortKey { target: SortTarget::Field(get_field_id(field_name)), is_descending, is_missing_first: false }
+    SortKey {
+        target: SortTarget::Field(get_field_id(field_name)),
+        is_descending,
+        is_missing_first: false,
+    }
 }
 
 pub fn build_request(query: Query, limit: u32) -> SearchRequest {
@@ -109,7 +137,10 @@ pub struct Generator {
 
 impl Generator {
     pub fn new(seed: u64, key_count: u32) -> Self {
-        Self { rng: StdRng::seed_from_u64(seed), key_count }
+        Self {
+            rng: StdRng::seed_from_u64(seed),
+            key_count,
+        }
     }
 
     pub fn choose_item<T: Copy>(&mut self, items: &[T]) -> T {
@@ -123,7 +154,9 @@ impl Generator {
         maximum_count: usize,
         mut generate_item: impl FnMut(&mut Self) -> T,
     ) -> Vec<T> {
-        (0..self.rng.random_range(minimum_count..=maximum_count)).map(|_| generate_item(self)).collect()
+        (0..self.rng.random_range(minimum_count..=maximum_count))
+            .map(|_| generate_item(self))
+            .collect()
     }
 
     /// Returns an integer below `bound`; low ones are more frequent.
@@ -140,7 +173,9 @@ impl Generator {
     }
 
     pub fn generate_vector(&mut self) -> Vec<f32> {
-        (0..DIMENSION).map(|_| self.rng.random_range(-8..=8) as f32 / 2.0).collect()
+        (0..DIMENSION)
+            .map(|_| self.rng.random_range(-8..=8) as f32 / 2.0)
+            .collect()
     }
 
     /// Returns an indexed value of an attribute, now and then one that equals a sentinel of its column.
@@ -149,7 +184,9 @@ impl Generator {
         match field_name {
             "category" => Scalar::String(format!("c{}", self.generate_skewed(4))),
             "tags" | "size.unit" => Scalar::String(format!("t{}", self.generate_skewed(40))),
-            "price" if is_extreme => Scalar::Integer(self.choose_item(&[i32::MIN, i32::MAX]).into()),
+            "price" if is_extreme => {
+                Scalar::Integer(self.choose_item(&[i32::MIN, i32::MAX]).into())
+            }
             "stock" if is_extreme => Scalar::Integer(self.choose_item(&[i64::MIN, i64::MAX])),
             "rating" => Scalar::Float(f64::from(self.rng.random_range(-8..20)) / 4.0),
             _ => Scalar::Integer(self.rng.random_range(-2..30)),
@@ -158,7 +195,10 @@ impl Generator {
 
     fn generate_leaf(&mut self, name: &str) -> Value {
         match name {
-            "title" | "description" => self.generate_list(0, 5, Self::generate_word).join(" ").into(),
+            "title" | "description" => self
+                .generate_list(0, 5, Self::generate_word)
+                .join(" ")
+                .into(),
             "change_note" | "unmapped" => self.generate_word().into(),
             _ => match self.generate_scalar(name) {
                 Scalar::Integer(quarters) if name == "size.width" => (quarters as f64 / 4.0).into(),
@@ -175,8 +215,12 @@ impl Generator {
             ("embedding", _) => self.generate_vector().into(),
             ("size", 1..6) => json!({"unit": self.generate_member("size.unit")}),
             ("size", 6..12) => json!({"width": self.generate_member("size.width")}),
-            ("size", _) => json!({"unit": self.generate_leaf("size.unit"), "width": self.generate_leaf("size.width")}),
-            ("tags", 1..12) | (_, 1..3) => self.generate_list(0, 3, |this| this.generate_leaf(name)).into(),
+            ("size", _) => {
+                json!({"unit": self.generate_leaf("size.unit"), "width": self.generate_leaf("size.width")})
+            }
+            ("tags", 1..12) | (_, 1..3) => self
+                .generate_list(0, 3, |this| this.generate_leaf(name))
+                .into(),
             _ => self.generate_leaf(name),
         }
     }
@@ -200,17 +244,28 @@ impl Generator {
             15..17 => (OperationKind::Upsert, 0.3),
             _ => (OperationKind::Delete, 0.0),
         };
-        Write { kind, key: self.generate_key(), document: self.generate_document(member_probability) }
+        Write {
+            kind,
+            key: self.generate_key(),
+            document: self.generate_document(member_probability),
+        }
     }
 
     fn choose_attribute(&mut self) -> &'static str {
-        if self.rng.random_bool(0.5) { self.choose_item(&NUMERIC_FIELDS) } else { self.choose_item(&KEYWORD_FIELDS) }
+        if self.rng.random_bool(0.5) {
+            self.choose_item(&NUMERIC_FIELDS)
+        } else {
+            self.choose_item(&KEYWORD_FIELDS)
+        }
     }
 
     fn generate_terms(&mut self, field_name: &str) -> Query {
         let maximum_count = self.choose_item(&[1, 1, 3, 30]);
         let values = self.generate_list(1, maximum_count, |this| this.generate_scalar(field_name));
-        Query::Terms { field_id: get_field_id(field_name), values }
+        Query::Terms {
+            field_id: get_field_id(field_name),
+            values,
+        }
     }
 
     fn generate_range(&mut self, field_name: &str) -> Query {
@@ -223,20 +278,34 @@ impl Generator {
             1 => Bound::Excluded(value),
             _ => Bound::Included(value),
         });
-        Query::Range { field_id: get_field_id(field_name), lower, upper }
+        Query::Range {
+            field_id: get_field_id(field_name),
+            lower,
+            upper,
+        }
     }
 
     fn generate_text_query(&mut self) -> Query {
         let field_id = get_field_id(self.choose_item(&TEXT_FIELDS));
         let tokens = self.generate_list(1, 3, Self::generate_word);
         if self.rng.random_bool(0.2) {
-            return Query::Phrase { field_id, tokens: (0..).zip(tokens).collect() };
+            return Query::Phrase {
+                field_id,
+                tokens: (0..).zip(tokens).collect(),
+            };
         }
-        Query::Match { field_id, minimum_match_count: self.rng.random_range(1..=tokens.len() as u32), tokens }
+        Query::Match {
+            field_id,
+            minimum_match_count: self.rng.random_range(1..=tokens.len() as u32),
+            tokens,
+        }
     }
 
     fn apply_random_boost(&mut self, query: Query) -> Query {
-        Query::Boost { query: query.into(), factor: self.choose_item(&[0.0, 0.5, 1.0, 2.0, 4.0]) }
+        Query::Boost {
+            query: query.into(),
+            factor: self.choose_item(&[0.0, 0.5, 1.0, 2.0, 4.0]),
+        }
     }
 
     /// Returns a query tree of at most `depth` levels above its leaves. A `knn` clause in it is exact, because its
@@ -256,31 +325,56 @@ impl Generator {
             2..5 => self.generate_terms(attribute),
             5..8 => self.generate_range(attribute),
             8 => Query::Exists {
-                field_id: get_field_id(self.choose_item(&[attribute, attribute, "title", "embedding"])),
+                field_id: get_field_id(self.choose_item(&[
+                    attribute,
+                    attribute,
+                    "title",
+                    "embedding",
+                ])),
             },
             9 => {
-                let (field_name, prefix) =
-                    self.choose_item(&[("tags", "t1"), ("category", ""), ("text", "ru"), ("title", "sh")]);
-                Query::Prefix { field_id: get_field_id(field_name), prefix: prefix.to_owned() }
+                let (field_name, prefix) = self.choose_item(&[
+                    ("tags", "t1"),
+                    ("category", ""),
+                    ("text", "ru"),
+                    ("title", "sh"),
+                ]);
+                Query::Prefix {
+                    field_id: get_field_id(field_name),
+                    prefix: prefix.to_owned(),
+                }
             }
             10..15 => self.generate_text_query(),
             15..26 => {
                 let [must, filter, should, must_not] =
                     [1, 1, 3, 1].map(|count| self.generate_list(0, count, generate_child));
                 let minimum_should_match = self.rng.random_range(0..=should.len() as u32);
-                Query::Bool(BoolQuery { must, filter, should, must_not, minimum_should_match })
+                Query::Bool(BoolQuery {
+                    must,
+                    filter,
+                    should,
+                    must_not,
+                    minimum_should_match,
+                })
             }
             26..28 => Query::DisjunctionMax {
                 queries: self.generate_list(1, 3, generate_child),
                 tie_breaker: self.choose_item(&[0.0, 0.25, 1.0]),
             },
-            28 => Query::ConstantScore { filter: generate_child(self).into(), score: 1.5 },
+            28 => Query::ConstantScore {
+                filter: generate_child(self).into(),
+                score: 1.5,
+            },
             29 => {
                 let query = generate_child(self);
                 self.apply_random_boost(query)
             }
             30 => build_exact_vector(self.generate_vector(), generate_child(self)),
-            _ => build_knn(self.generate_vector(), self.key_count + 100, Some(generate_child(self))),
+            _ => build_knn(
+                self.generate_vector(),
+                self.key_count + 100,
+                Some(generate_child(self)),
+            ),
         }
     }
 
@@ -290,17 +384,28 @@ impl Generator {
             1 => SortTarget::Key,
             _ => SortTarget::Field(get_field_id(self.choose_attribute())),
         };
-        SortKey { target, is_descending: self.rng.random_bool(0.5), is_missing_first: self.rng.random_bool(0.2) }
+        SortKey {
+            target,
+            is_descending: self.rng.random_bool(0.5),
+            is_missing_first: self.rng.random_bool(0.2),
+        }
     }
 
     fn generate_aggregation(&mut self, depth: u32) -> Aggregation {
         let field_name = self.choose_attribute();
         let field_id = get_field_id(field_name);
-        let is_keyword = matches!(DEFINITION.schema.get_field(field_id).kind, FieldKind::Keyword { .. });
+        let is_keyword = matches!(
+            DEFINITION.schema.get_field(field_id).kind,
+            FieldKind::Keyword { .. }
+        );
         // The extreme values of `price` and `stock` would need too many empty buckets and make sums inexact.
         let has_extremes = ["price", "stock"].contains(&field_name);
         let minimum_row_count = self.rng.random_range(0..3_u64);
-        let kind = match if is_keyword { 0 } else { self.rng.random_range(0..4) } {
+        let kind = match if is_keyword {
+            0
+        } else {
+            self.rng.random_range(0..4)
+        } {
             0 => AggregationKind::Terms {
                 bucket_limit: self.rng.random_range(1..8),
                 order: self.choose_item(&[
@@ -317,7 +422,12 @@ impl Generator {
             },
             2 if field_name != "stock" => {
                 let kind = AggregationKind::Metric(Metric::Stats);
-                return Aggregation { name: field_name.to_owned(), field_id, kind, children: Vec::new() };
+                return Aggregation {
+                    name: field_name.to_owned(),
+                    field_id,
+                    kind,
+                    children: Vec::new(),
+                };
             }
             _ => AggregationKind::Range {
                 ranges: self.generate_list(1, 3, |this| AggregationRange {
@@ -327,8 +437,15 @@ impl Generator {
                 }),
             },
         };
-        let children = self.generate_list(0, depth.min(1) as usize, |this| this.generate_aggregation(depth - 1));
-        Aggregation { name: field_name.to_owned(), field_id, kind, children }
+        let children = self.generate_list(0, depth.min(1) as usize, |this| {
+            this.generate_aggregation(depth - 1)
+        });
+        Aggregation {
+            name: field_name.to_owned(),
+            field_id,
+            kind,
+            children,
+        }
     }
 
     fn generate_page(&mut self, query: Query) -> SearchRequest {
@@ -343,7 +460,10 @@ impl Generator {
         let mut conjuncts = vec![self.generate_terms("category")];
         conjuncts.extend(self.generate_list(0, 1, |this| this.generate_range("price")));
         conjuncts.extend(self.generate_list(0, 1, |this| this.generate_query(0)));
-        let mut filter_request = self.generate_page(Query::Bool(BoolQuery { filter: conjuncts, ..Default::default() }));
+        let mut filter_request = self.generate_page(Query::Bool(BoolQuery {
+            filter: conjuncts,
+            ..Default::default()
+        }));
         filter_request.sort = self.generate_list(1, 2, Self::generate_sort_key);
         filter_request.sort[0].target = SortTarget::Field(get_field_id("price"));
 
@@ -356,20 +476,36 @@ impl Generator {
             };
         }
         let mut keyword_query = BoolQuery::default();
-        if self.rng.random_bool(0.8) { &mut keyword_query.must } else { &mut keyword_query.should }.push(text_query);
+        if self.rng.random_bool(0.8) {
+            &mut keyword_query.must
+        } else {
+            &mut keyword_query.should
+        }
+        .push(text_query);
         let filters = self.generate_list(0, 1, |this| this.generate_query(0));
-        if self.rng.random_bool(0.8) { &mut keyword_query.filter } else { &mut keyword_query.must }.extend(filters);
+        if self.rng.random_bool(0.8) {
+            &mut keyword_query.filter
+        } else {
+            &mut keyword_query.must
+        }
+        .extend(filters);
 
         let exact_query = build_exact_vector(self.generate_vector(), self.generate_query(0));
         let knn_filter = self.rng.random_bool(0.7).then(|| self.generate_query(0));
-        let knn_query = build_knn(self.generate_vector(), self.rng.random_range(1..8), knn_filter);
+        let knn_query = build_knn(
+            self.generate_vector(),
+            self.rng.random_range(1..8),
+            knn_filter,
+        );
 
         let [tree, sorted_tree] = [2, 2].map(|depth| self.generate_query(depth));
         let mut general_request = self.generate_page(sorted_tree);
         general_request.sort = self.generate_list(1, 3, Self::generate_sort_key);
-        general_request.aggregations = self.generate_list(0, 2, |this| this.generate_aggregation(AGGREGATION_DEPTH));
+        general_request.aggregations =
+            self.generate_list(0, 2, |this| this.generate_aggregation(AGGREGATION_DEPTH));
         let [keyword, exact, knn, tree] =
-            [Query::Bool(keyword_query), exact_query, knn_query, tree].map(|query| self.generate_page(query));
+            [Query::Bool(keyword_query), exact_query, knn_query, tree]
+                .map(|query| self.generate_page(query));
         [filter_request, keyword, exact, knn, tree, general_request]
     }
 }

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::{IndexDefinition, Timestamp};
 use freshdex_shard::{
-    FileStore, Job, MemoryFileStore, MergeGoal, Shard, ShardOptions, ShardWriter, TableEdit, TableManifest,
+    FileStore, Job, MemoryFileStore, MergeGoal, Shard, ShardOptions, ShardWriter, TableEdit,
+    TableManifest,
 };
 use rand::Rng;
 
@@ -29,8 +30,11 @@ struct FaultyStore {
 
 impl FileStore for FaultyStore {
     fn create_file(&self, name: &str) -> io::Result<Box<dyn io::Write + Send>> {
-        match self.calls_until_failure.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| count.checked_sub(1))
-        {
+        match self
+            .calls_until_failure
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |count| {
+                count.checked_sub(1)
+            }) {
             Ok(1) => Err(io::Error::other("injected write failure")),
             _ => self.files.create_file(name),
         }
@@ -100,7 +104,11 @@ impl Harness {
             definition,
             store: Arc::default(),
             manifest: TableManifest::default(),
-            log: vec![LogRecord { timestamp: Timestamp::ZERO, batch: None, table: Table::default() }],
+            log: vec![LogRecord {
+                timestamp: Timestamp::ZERO,
+                batch: None,
+                table: Table::default(),
+            }],
             replicas: Vec::new(),
             generator: Generator::new(seed, key_count),
             tick: Duration::from_secs(1),
@@ -122,7 +130,10 @@ impl Harness {
     }
 
     fn get_next_timestamp(&self) -> Timestamp {
-        Timestamp::new(self.get_timestamp().to_micros() + self.tick.as_micros() as u64, 0)
+        Timestamp::new(
+            self.get_timestamp().to_micros() + self.tick.as_micros() as u64,
+            0,
+        )
     }
 
     fn get_flushed_position(&self) -> usize {
@@ -134,10 +145,20 @@ impl Harness {
 
     fn open_replica(&self) -> Replica {
         let manifest = postcard::from_bytes(&postcard::to_stdvec(&self.manifest).unwrap()).unwrap();
-        let (shard, writer) =
-            Shard::open(self.definition.clone(), ShardOptions::for_tests(), self.store.clone(), &manifest).unwrap();
+        let (shard, writer) = Shard::open(
+            self.definition.clone(),
+            ShardOptions::for_tests(),
+            self.store.clone(),
+            &manifest,
+        )
+        .unwrap();
         let position = self.get_flushed_position();
-        Replica { shard, writer, applied_position: position, oldest_position: position }
+        Replica {
+            shard,
+            writer,
+            applied_position: position,
+            oldest_position: position,
+        }
     }
 
     /// Applies one batch with a generated write for each key.
@@ -146,36 +167,60 @@ impl Harness {
         key_indexes: impl Iterator<Item = u32>,
         generate_write: fn(&mut Generator, u32) -> Write,
     ) {
-        let writes: Vec<_> = key_indexes.map(|key_index| generate_write(&mut self.generator, key_index)).collect();
+        let writes: Vec<_> = key_indexes
+            .map(|key_index| generate_write(&mut self.generator, key_index))
+            .collect();
         self.apply_writes(&writes);
     }
 
     pub fn apply_writes(&mut self, writes: &[Write]) {
         let timestamp = self.get_next_timestamp();
         let mut operations = Vec::new();
-        writes.iter().for_each(|write| write.append_encoding(&mut operations));
+        writes
+            .iter()
+            .for_each(|write| write.append_encoding(&mut operations));
         let owner = &mut self.replicas[Role::Owner as usize];
         let results = owner.writer.apply_batch(timestamp, &operations).unwrap();
         assert_eq!(results.len(), writes.len());
         let mut table = self.log[owner.applied_position].table.clone();
-        writes.iter().zip(&results).for_each(|(write, result)| table.apply_write(write, result));
+        writes
+            .iter()
+            .zip(&results)
+            .for_each(|(write, result)| table.apply_write(write, result));
         owner.applied_position += 1;
-        self.log.push(LogRecord { timestamp, batch: Some((operations, results)), table });
+        self.log.push(LogRecord {
+            timestamp,
+            batch: Some((operations, results)),
+            table,
+        });
     }
 
     pub fn freeze_memtables(&mut self) {
         let table = self.log[self.log.len() - 1].table.clone();
-        self.log.push(LogRecord { timestamp: self.get_next_timestamp(), batch: None, table });
+        self.log.push(LogRecord {
+            timestamp: self.get_next_timestamp(),
+            batch: None,
+            table,
+        });
         self.replay_log(Role::Owner, usize::MAX);
     }
 
     /// Applies up to `record_limit` further log records, which must give the results that the owner got.
     pub fn replay_log(&mut self, role: Role, record_limit: usize) {
         let replica = &mut self.replicas[role as usize];
-        for record in self.log[replica.applied_position + 1..].iter().take(record_limit) {
+        for record in self.log[replica.applied_position + 1..]
+            .iter()
+            .take(record_limit)
+        {
             match &record.batch {
                 Some((operations, results)) => {
-                    assert_eq!(&replica.writer.apply_batch(record.timestamp, operations).unwrap(), results)
+                    assert_eq!(
+                        &replica
+                            .writer
+                            .apply_batch(record.timestamp, operations)
+                            .unwrap(),
+                        results
+                    )
                 }
                 None => replica.writer.freeze_memtables(record.timestamp),
             }
@@ -185,8 +230,15 @@ impl Harness {
 
     /// Installs the current manifest, after replaying the log up to its flushed timestamp.
     pub fn install_manifest(&mut self, role: Role) {
-        self.replay_log(role, self.get_flushed_position().saturating_sub(self.get_replica(role).applied_position));
-        self.get_replica(role).shard.install_manifest(&self.manifest).unwrap();
+        self.replay_log(
+            role,
+            self.get_flushed_position()
+                .saturating_sub(self.get_replica(role).applied_position),
+        );
+        self.get_replica(role)
+            .shard
+            .install_manifest(&self.manifest)
+            .unwrap();
     }
 
     /// Replaces a replica with one that is opened from the manifest and replays the log.
@@ -205,21 +257,37 @@ impl Harness {
     /// Releases the snapshots before the last `retained_count + 1` records.
     pub fn release_snapshots(&mut self, role: Role, retained_count: usize) {
         let replica = &mut self.replicas[role as usize];
-        replica.oldest_position = replica.oldest_position.max(replica.applied_position.saturating_sub(retained_count));
-        replica.shard.release_snapshots_before(self.log[replica.oldest_position].timestamp);
+        replica.oldest_position = replica
+            .oldest_position
+            .max(replica.applied_position.saturating_sub(retained_count));
+        replica
+            .shard
+            .release_snapshots_before(self.log[replica.oldest_position].timestamp);
     }
 
     /// Plans a merge toward `goal`, or a flush if that is `None`.
     pub fn plan_job(&mut self, role: Role, goal: Option<MergeGoal>) -> Option<PendingJob> {
         self.job_count += 1;
-        let (shard, name_prefix) = (&self.get_replica(role).shard, format!("job{}-", self.job_count));
-        goal.map_or_else(|| shard.plan_flush(&name_prefix), |goal| shard.plan_merge(&name_prefix, goal))
-            .map(PendingJob::Planned)
+        let (shard, name_prefix) = (
+            &self.get_replica(role).shard,
+            format!("job{}-", self.job_count),
+        );
+        goal.map_or_else(
+            || shard.plan_flush(&name_prefix),
+            |goal| shard.plan_merge(&name_prefix, goal),
+        )
+        .map(PendingJob::Planned)
     }
 
     /// Runs `job` with its file number `failing_call` (from 1) failing. Returns it if it writes fewer files.
-    pub fn advance_job_with_failure(&mut self, job: PendingJob, failing_call: usize) -> Option<PendingJob> {
-        self.store.calls_until_failure.store(failing_call, Ordering::Relaxed);
+    pub fn advance_job_with_failure(
+        &mut self,
+        job: PendingJob,
+        failing_call: usize,
+    ) -> Option<PendingJob> {
+        self.store
+            .calls_until_failure
+            .store(failing_call, Ordering::Relaxed);
         let job = self.advance_job(job);
         self.store.calls_until_failure.store(0, Ordering::Relaxed);
         job
@@ -232,19 +300,23 @@ impl Harness {
             PendingJob::Planned(job) => {
                 let calls_until_failure = self.store.calls_until_failure.load(Ordering::Relaxed);
                 let result = job.run();
-                let has_failed = calls_until_failure > 0 && self.store.calls_until_failure.load(Ordering::Relaxed) == 0;
+                let has_failed = calls_until_failure > 0
+                    && self.store.calls_until_failure.load(Ordering::Relaxed) == 0;
                 assert_eq!(result.is_err(), has_failed, "{:?}", result.as_ref().err());
                 let edit = result.ok()?;
-                self.uncommitted_files.extend(edit.list_new_files().iter().map(|file| file.name.clone()));
+                self.uncommitted_files
+                    .extend(edit.list_new_files().iter().map(|file| file.name.clone()));
                 Some(PendingJob::Finished(edit))
             }
             PendingJob::Finished(edit)
-                if edit.get_required_flushed_timestamp() > self.manifest.get_flushed_timestamp() =>
+                if edit.get_required_flushed_timestamp()
+                    > self.manifest.get_flushed_timestamp() =>
             {
                 Some(PendingJob::Finished(edit))
             }
             PendingJob::Finished(edit) => {
-                self.uncommitted_files.retain(|name| edit.list_new_files().iter().all(|file| file.name != *name));
+                self.uncommitted_files
+                    .retain(|name| edit.list_new_files().iter().all(|file| file.name != *name));
                 let Ok(manifest) = self.manifest.apply_edit(&edit) else {
                     self.refused_job_count += 1;
                     return None;
@@ -275,13 +347,20 @@ impl Harness {
 
     pub fn flush_memtables(&mut self) {
         self.freeze_memtables();
-        let job = self.plan_job(Role::Owner, None).expect("a memtable is frozen and no flush is pending");
+        let job = self
+            .plan_job(Role::Owner, None)
+            .expect("a memtable is frozen and no flush is pending");
         self.complete_job(job, |_| {});
     }
 
     /// Plans the next merge that moves flushed writes into the base.
     pub fn plan_base_merge(&mut self, role: Role) -> Option<PendingJob> {
-        self.plan_job(role, Some(MergeGoal::Base { through: self.manifest.get_flushed_timestamp() }))
+        self.plan_job(
+            role,
+            Some(MergeGoal::Base {
+                through: self.manifest.get_flushed_timestamp(),
+            }),
+        )
     }
 
     /// Moves all writes into the base.
@@ -298,7 +377,8 @@ impl Harness {
     pub fn delete_unreferenced_files(&mut self) -> usize {
         let mut names = self.store.files.list_files();
         names.retain(|name| {
-            !self.uncommitted_files.contains(name) && self.manifest.list_files().all(|file| file.name != *name)
+            !self.uncommitted_files.contains(name)
+                && self.manifest.list_files().all(|file| file.name != *name)
         });
         for name in &names {
             self.store.files.remove_file(name);
@@ -307,8 +387,17 @@ impl Harness {
     }
 
     fn get_view_at(&self, role: Role, position: usize) -> ShardView {
-        let LogRecord { timestamp, table, .. } = &self.log[position];
-        ShardView { snapshot: self.get_replica(role).shard.get_snapshot(*timestamp).unwrap(), table: table.clone() }
+        let LogRecord {
+            timestamp, table, ..
+        } = &self.log[position];
+        ShardView {
+            snapshot: self
+                .get_replica(role)
+                .shard
+                .get_snapshot(*timestamp)
+                .unwrap(),
+            table: table.clone(),
+        }
     }
 
     pub fn get_view(&self, role: Role) -> ShardView {
@@ -317,8 +406,15 @@ impl Harness {
 
     /// Checks a replica at its newest timestamp and at a random older one.
     pub fn check_replica(&mut self, role: Role) {
-        let Replica { oldest_position, applied_position, .. } = *self.get_replica(role);
-        let older_position = self.generator.rng.random_range(oldest_position..=applied_position);
+        let Replica {
+            oldest_position,
+            applied_position,
+            ..
+        } = *self.get_replica(role);
+        let older_position = self
+            .generator
+            .rng
+            .random_range(oldest_position..=applied_position);
         for position in BTreeSet::from([older_position, applied_position]) {
             let view = self.get_view_at(role, position);
             self.check_row_ids(&view, position);
@@ -328,16 +424,16 @@ impl Harness {
 
     /// Checks that every replica that serves `position` has the row ids of `view`, which hits refer to.
     fn check_row_ids(&self, view: &ShardView, position: usize) {
-        for replica in self
-            .replicas
-            .iter()
-            .filter(|replica| (replica.oldest_position..=replica.applied_position).contains(&position))
-        {
-            let snapshot = replica.shard.get_snapshot(self.log[position].timestamp).unwrap();
-            view.table
-                .rows
-                .keys()
-                .for_each(|key| assert_eq!(snapshot.find_row(key), view.snapshot.find_row(key), "{key}"));
+        for replica in self.replicas.iter().filter(|replica| {
+            (replica.oldest_position..=replica.applied_position).contains(&position)
+        }) {
+            let snapshot = replica
+                .shard
+                .get_snapshot(self.log[position].timestamp)
+                .unwrap();
+            view.table.rows.keys().for_each(|key| {
+                assert_eq!(snapshot.find_row(key), view.snapshot.find_row(key), "{key}")
+            });
         }
     }
 }

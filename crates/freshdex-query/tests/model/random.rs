@@ -16,11 +16,15 @@ const STEP_COUNT: usize = 150;
 
 /// Runs `run_history` for each configured seed, and names the seed if it panics.
 fn run_seeds(run_history: fn(u64)) {
-    let read_variable = |name, default| std::env::var(name).map_or(default, |value| value.parse().expect(name));
+    let read_variable =
+        |name, default| std::env::var(name).map_or(default, |value| value.parse().expect(name));
     let first_seed = read_variable("FRESHDEX_MODEL_FIRST_SEED", 0);
     for seed in first_seed..first_seed + read_variable("FRESHDEX_MODEL_SEEDS", DEFAULT_SEED_COUNT) {
         let result = std::panic::catch_unwind(|| run_history(seed));
-        assert!(result.is_ok(), "reproduce with FRESHDEX_MODEL_FIRST_SEED={seed} FRESHDEX_MODEL_SEEDS=1");
+        assert!(
+            result.is_ok(),
+            "reproduce with FRESHDEX_MODEL_FIRST_SEED={seed} FRESHDEX_MODEL_SEEDS=1"
+        );
     }
 }
 
@@ -33,15 +37,27 @@ struct History {
 
 impl History {
     fn new(harness: Harness) -> Self {
-        Self { harness, jobs: Vec::new(), held_views: Vec::new() }
+        Self {
+            harness,
+            jobs: Vec::new(),
+            held_views: Vec::new(),
+        }
     }
 
     /// Takes one random step, and returns the replica that it has affected. Writes go to keys that `owns_key`.
     fn take_step(&mut self, owns_key: impl Fn(&str) -> bool) -> Role {
-        let Self { harness, jobs, held_views } = self;
+        let Self {
+            harness,
+            jobs,
+            held_views,
+        } = self;
         let rng = &mut harness.generator.rng;
         let (step, small_count) = (rng.random_range(0..100), rng.random_range(0..8));
-        let any_role = if rng.random_bool(0.5) { Role::Owner } else { Role::Standby };
+        let any_role = if rng.random_bool(0.5) {
+            Role::Owner
+        } else {
+            Role::Standby
+        };
         let job_index = (!jobs.is_empty()).then(|| rng.random_range(0..jobs.len()));
         match (step, job_index) {
             (0..35, Some(index)) => {
@@ -53,8 +69,14 @@ impl History {
                 }
             }
             (0..10 | 35..53, _) => {
-                let maximum_count = harness.generator.choose_item(&[1, 10, harness.generator.key_count as usize]);
-                let mut writes = harness.generator.generate_list(1, maximum_count, Generator::generate_write);
+                let maximum_count =
+                    harness
+                        .generator
+                        .choose_item(&[1, 10, harness.generator.key_count as usize]);
+                let mut writes =
+                    harness
+                        .generator
+                        .generate_list(1, maximum_count, Generator::generate_write);
                 writes.retain(|write| owns_key(&write.key));
                 harness.apply_writes(&writes);
             }
@@ -67,8 +89,12 @@ impl History {
             }
             (20..35 | 65..77, _) => {
                 let goal = match small_count {
-                    0..4 => MergeGoal::Background { now: harness.get_timestamp() },
-                    4..6 => MergeGoal::Base { through: harness.manifest.get_flushed_timestamp() },
+                    0..4 => MergeGoal::Background {
+                        now: harness.get_timestamp(),
+                    },
+                    4..6 => MergeGoal::Base {
+                        through: harness.manifest.get_flushed_timestamp(),
+                    },
                     _ => MergeGoal::RunsOnly,
                 };
                 jobs.extend(harness.plan_job(Role::Owner, Some(goal)));
@@ -111,15 +137,23 @@ fn queries_equal_model_after_every_step_of_random_history() {
             let role = history.take_step(|_| true);
             history.harness.check_replica(role);
         }
-        let History { mut harness, jobs, held_views } = history;
+        let History {
+            mut harness,
+            jobs,
+            held_views,
+        } = history;
         drop(jobs);
         harness.install_manifest(Role::Owner);
         harness.merge_into_base();
         harness.release_snapshots(Role::Owner, 0);
         harness.delete_unreferenced_files();
         harness.restart_replica(Role::Standby);
-        [Role::Owner, Role::Standby].into_iter().for_each(|role| harness.check_replica(role));
-        held_views.into_iter().for_each(|view| check_shards(&[view], &mut harness.generator));
+        [Role::Owner, Role::Standby]
+            .into_iter()
+            .for_each(|role| harness.check_replica(role));
+        held_views
+            .into_iter()
+            .for_each(|view| check_shards(&[view], &mut harness.generator));
     });
 }
 
@@ -127,15 +161,30 @@ fn queries_equal_model_after_every_step_of_random_history() {
 fn merged_results_of_three_shards_equal_model() {
     run_seeds(|seed| {
         const KEY_COUNT: u32 = 90;
-        let definition = Arc::new(IndexDefinition { shard_count: Some(3), ..IndexDefinition::clone(&DEFINITION) });
+        let definition = Arc::new(IndexDefinition {
+            shard_count: Some(3),
+            ..IndexDefinition::clone(&DEFINITION)
+        });
         let mut generator = Generator::new(seed, KEY_COUNT);
-        let mut histories = [(); 3]
-            .map(|()| History::new(Harness::with_definition(definition.clone(), generator.rng.random(), KEY_COUNT)));
+        let mut histories = [(); 3].map(|()| {
+            History::new(Harness::with_definition(
+                definition.clone(),
+                generator.rng.random(),
+                KEY_COUNT,
+            ))
+        });
         for _ in 0..STEP_COUNT / 5 {
             for (shard_id, history) in (0..).zip(&mut histories) {
-                (0..5).for_each(|_| _ = history.take_step(|key| definition.route_key(key) == shard_id));
+                (0..5).for_each(|_| {
+                    _ = history.take_step(|key| definition.route_key(key) == shard_id)
+                });
             }
-            check_shards(&histories.each_ref().map(|history| history.harness.get_view(Role::Owner)), &mut generator);
+            check_shards(
+                &histories
+                    .each_ref()
+                    .map(|history| history.harness.get_view(Role::Owner)),
+                &mut generator,
+            );
         }
     });
 }

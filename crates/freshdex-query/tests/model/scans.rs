@@ -6,7 +6,8 @@ use std::time::Duration;
 use freshdex_core::operation::OperationKind;
 use freshdex_core::query::Query;
 use freshdex_core::search::{
-    Aggregation, AggregationKind, AggregationRange, Metric, SearchRequest, SortKey, SortTarget, TermsOrder,
+    Aggregation, AggregationKind, AggregationRange, Metric, SearchRequest, SortKey, SortTarget,
+    TermsOrder,
 };
 use freshdex_core::value::Scalar;
 use freshdex_core::{ErrorKind, IndexDefinition};
@@ -17,7 +18,8 @@ use serde_json::json;
 
 use crate::check::{ShardView, check_search};
 use crate::generate::{
-    DEFINITION, Generator, build_exact_vector, build_range, build_request, build_sort_key, build_terms, get_field_id,
+    DEFINITION, Generator, build_exact_vector, build_range, build_request, build_sort_key,
+    build_terms, get_field_id,
 };
 use crate::harness::{Harness, Role};
 use crate::table::Write;
@@ -36,8 +38,16 @@ fn generate_write(generator: &mut Generator, key_index: u32) -> Write {
     if generator.rng.random_bool(0.9) {
         document["category"] = format!("c{}", generator.rng.random_range(0..300)).into();
     }
-    let kind = if generator.rng.random_bool(0.05) { OperationKind::Delete } else { OperationKind::Index };
-    Write { kind, key: format!("key-{key_index}"), document }
+    let kind = if generator.rng.random_bool(0.05) {
+        OperationKind::Delete
+    } else {
+        OperationKind::Index
+    };
+    Write {
+        kind,
+        key: format!("key-{key_index}"),
+        document,
+    }
 }
 
 /// Returns the view of a table without `index.sort.field`, in which every 29th row changed after the snapshot.
@@ -59,11 +69,28 @@ fn sorted_pages_equal_model_for_every_kind_of_sort_key() {
     let views = [view];
     let fields = ["price", "stock", "category"].map(|name| SortTarget::Field(get_field_id(name)));
     for target in fields.into_iter().chain([SortTarget::Key]) {
-        for (is_descending, is_missing_first) in [(false, false), (true, false), (false, true), (true, true)] {
-            for query in [Query::MatchAll, build_range("price", 500, 1200), build_range("price", 7, 9)] {
-                let sort = vec![SortKey { target, is_descending, is_missing_first }];
-                let mut request = SearchRequest { sort, count_limit: 0, ..build_request(query, 20) };
-                request.search_after = check_search(&views, &request).hits.last().map(|hit| hit.sort_values.clone());
+        for (is_descending, is_missing_first) in
+            [(false, false), (true, false), (false, true), (true, true)]
+        {
+            for query in [
+                Query::MatchAll,
+                build_range("price", 500, 1200),
+                build_range("price", 7, 9),
+            ] {
+                let sort = vec![SortKey {
+                    target,
+                    is_descending,
+                    is_missing_first,
+                }];
+                let mut request = SearchRequest {
+                    sort,
+                    count_limit: 0,
+                    ..build_request(query, 20)
+                };
+                request.search_after = check_search(&views, &request)
+                    .hits
+                    .last()
+                    .map(|hit| hit.sort_values.clone());
                 check_search(&views, &request);
             }
         }
@@ -73,12 +100,18 @@ fn sorted_pages_equal_model_for_every_kind_of_sort_key() {
 #[test]
 fn exact_vector_search_equals_model_and_fails_at_once_if_time_slice_is_far_too_short() {
     let (mut harness, view) = create_view();
-    let requests = [build_range("price", 7, 9), build_range("stock", 1, 3)]
-        .map(|filter| build_request(build_exact_vector(harness.generator.generate_vector(), filter), 10));
+    let requests = [build_range("price", 7, 9), build_range("stock", 1, 3)].map(|filter| {
+        build_request(
+            build_exact_vector(harness.generator.generate_vector(), filter),
+            10,
+        )
+    });
     let error_kinds = requests.each_ref().map(|request| {
         check_search(std::slice::from_ref(&view), request);
         let budget = Budget::unlimited().with_time_slice(Duration::from_micros(10));
-        search_shard(&view.snapshot, 0, request, &budget).err().map(|error| error.kind)
+        search_shard(&view.snapshot, 0, request, &budget)
+            .err()
+            .map(|error| error.kind)
     });
     assert_eq!(error_kinds, [None, Some(ErrorKind::DeadlineExceeded)]);
 }
@@ -87,8 +120,9 @@ fn exact_vector_search_equals_model_and_fails_at_once_if_time_slice_is_far_too_s
 fn sorts_equal_model_when_newer_and_older_snapshots_alternate_on_the_block_bounds() {
     // With `index.sort.field`, no index serves these sorts.
     let mut harness = Harness::new(5, ROW_COUNT);
-    let writes: Vec<_> =
-        (0..ROW_COUNT - 200).map(|key_index| generate_write(&mut harness.generator, key_index)).collect();
+    let writes: Vec<_> = (0..ROW_COUNT - 200)
+        .map(|key_index| generate_write(&mut harness.generator, key_index))
+        .collect();
     harness.apply_writes(&writes);
     // Deletes expire between the rounds, so that their row ids get other keys.
     harness.tick = Duration::from_secs(3600);
@@ -101,11 +135,19 @@ fn sorts_equal_model_when_newer_and_older_snapshots_alternate_on_the_block_bound
             match write_index {
                 // The highest key, whose successor is in the same block and does not change when the delete expires.
                 0 if round % 2 == 1 => {
-                    (write.kind, write.key) = (OperationKind::Delete, format!("key-{}", 999 - round / 2))
+                    (write.kind, write.key) =
+                        (OperationKind::Delete, format!("key-{}", 999 - round / 2))
                 }
                 0..8 => write.kind = OperationKind::Delete,
-                8..12 => write.key = format!("{}{round}-{write_index}", ["a", "z"][write_index as usize % 2]),
-                12..16 => write.document["price"] = json!((2000 + round) * (write_index % 2 * 2 - 1)),
+                8..12 => {
+                    write.key = format!(
+                        "{}{round}-{write_index}",
+                        ["a", "z"][write_index as usize % 2]
+                    )
+                }
+                12..16 => {
+                    write.document["price"] = json!((2000 + round) * (write_index % 2 * 2 - 1))
+                }
                 16 => write.document["price"] = json!([-3000 - round, 3000 + round]),
                 _ => {}
             }
@@ -118,9 +160,20 @@ fn sorts_equal_model_when_newer_and_older_snapshots_alternate_on_the_block_bound
         for views in [views.len() - 1, older_index].map(|index| &views[index..=index]) {
             for target in [SortTarget::Field(get_field_id("price")), SortTarget::Key] {
                 for is_descending in [false, true] {
-                    let sort = vec![SortKey { target, is_descending, is_missing_first: false }];
-                    let mut request = SearchRequest { sort, count_limit: 0, ..build_request(Query::MatchAll, 20) };
-                    request.search_after = check_search(views, &request).hits.last().map(|hit| hit.sort_values.clone());
+                    let sort = vec![SortKey {
+                        target,
+                        is_descending,
+                        is_missing_first: false,
+                    }];
+                    let mut request = SearchRequest {
+                        sort,
+                        count_limit: 0,
+                        ..build_request(Query::MatchAll, 20)
+                    };
+                    request.search_after = check_search(views, &request)
+                        .hits
+                        .last()
+                        .map(|hit| hit.sort_values.clone());
                     check_search(views, &request);
                 }
             }
@@ -138,21 +191,48 @@ fn aggregations_equal_model_for_sparse_and_dense_matches() {
         kind,
         children: Vec::new(),
     };
-    let ranges = vec![AggregationRange { key: None, from: Some(1.0), to: Some(700.0) }];
+    let ranges = vec![AggregationRange {
+        key: None,
+        from: Some(1.0),
+        to: Some(700.0),
+    }];
     let numeric_kinds = [
         AggregationKind::Metric(Metric::Stats),
         AggregationKind::Range { ranges },
-        AggregationKind::Histogram { interval: 3.0, offset: 1.0, minimum_row_count: 1 },
+        AggregationKind::Histogram {
+            interval: 3.0,
+            offset: 1.0,
+            minimum_row_count: 1,
+        },
     ];
-    let terms = AggregationKind::Terms { bucket_limit: 10, order: TermsOrder::CountDescending, minimum_row_count: 1 };
+    let terms = AggregationKind::Terms {
+        bucket_limit: 10,
+        order: TermsOrder::CountDescending,
+        minimum_row_count: 1,
+    };
     let mut aggregations = vec![build_aggregation("category", terms)];
     for name in ["price", "stock"] {
-        aggregations.extend(numeric_kinds.clone().map(|kind| build_aggregation(name, kind)));
+        aggregations.extend(
+            numeric_kinds
+                .clone()
+                .map(|kind| build_aggregation(name, kind)),
+        );
     }
-    let prefixes = ["", "c1", "c29", "c299", "c2990"]
-        .map(|prefix| Query::Prefix { field_id: get_field_id("category"), prefix: prefix.to_owned() });
-    for query in prefixes.into_iter().chain([0, 40, 200, 2000].map(|upper| build_range("price", 0, upper))) {
-        check_search(&views, &SearchRequest { aggregations: aggregations.clone(), ..build_request(query, 10) });
+    let prefixes = ["", "c1", "c29", "c299", "c2990"].map(|prefix| Query::Prefix {
+        field_id: get_field_id("category"),
+        prefix: prefix.to_owned(),
+    });
+    for query in prefixes
+        .into_iter()
+        .chain([0, 40, 200, 2000].map(|upper| build_range("price", 0, upper)))
+    {
+        check_search(
+            &views,
+            &SearchRequest {
+                aggregations: aggregations.clone(),
+                ..build_request(query, 10)
+            },
+        );
     }
 }
 
@@ -164,19 +244,33 @@ fn term_query_excludes_other_keyword_with_the_same_hash() {
     let mut views = Vec::new();
     for (key_index, keyword) in KEYWORDS.into_iter().enumerate() {
         let document = json!({"category": keyword, "tags": keyword, "price": 1});
-        harness.apply_writes(&[Write { kind: OperationKind::Index, key: format!("key-{key_index}"), document }]);
+        harness.apply_writes(&[Write {
+            kind: OperationKind::Index,
+            key: format!("key-{key_index}"),
+            document,
+        }]);
         views.push(harness.get_view(Role::Owner));
     }
     harness.flush_memtables();
     harness.restart_replica(Role::Owner);
     views.push(harness.get_view(Role::Owner));
     for view in views.chunks(1) {
-        for (field_name, keyword) in
-            ["category", "tags"].into_iter().flat_map(|name| KEYWORDS.map(|keyword| (name, keyword)))
+        for (field_name, keyword) in ["category", "tags"]
+            .into_iter()
+            .flat_map(|name| KEYWORDS.map(|keyword| (name, keyword)))
         {
-            let request = build_request(build_terms(field_name, Scalar::String(keyword.to_owned())), 10);
+            let request = build_request(
+                build_terms(field_name, Scalar::String(keyword.to_owned())),
+                10,
+            );
             check_search(view, &request);
-            check_search(view, &SearchRequest { sort: vec![build_sort_key("price", false)], ..request });
+            check_search(
+                view,
+                &SearchRequest {
+                    sort: vec![build_sort_key("price", false)],
+                    ..request
+                },
+            );
         }
     }
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use freshdex_core::document::encode_document;
-use freshdex_core::operation::{Condition, OperationKind, OperationResult, OperationStatus, encode_operation};
+use freshdex_core::operation::{
+    Condition, OperationKind, OperationResult, OperationStatus, encode_operation,
+};
 use freshdex_core::schema::FieldKind;
 use freshdex_core::value::Scalar;
 use freshdex_core::{FieldId, Version};
@@ -21,10 +23,20 @@ pub struct Write {
 
 impl Write {
     pub fn append_encoding(&self, output: &mut Vec<u8>) {
-        encode_operation(output, self.kind, Condition::None, &self.key, |encoder| match self.kind {
-            OperationKind::Delete => Ok(()),
-            _ => encode_document(&DEFINITION.schema, self.document.to_string().as_bytes(), encoder),
-        })
+        encode_operation(
+            output,
+            self.kind,
+            Condition::None,
+            &self.key,
+            |encoder| match self.kind {
+                OperationKind::Delete => Ok(()),
+                _ => encode_document(
+                    &DEFINITION.schema,
+                    self.document.to_string().as_bytes(),
+                    encoder,
+                ),
+            },
+        )
         .unwrap();
     }
 }
@@ -41,21 +53,38 @@ pub struct Row {
 impl Row {
     fn new(source: Value, result: &OperationResult) -> Self {
         let extract_field = |field: &freshdex_core::schema::Field| {
-            let paths = if field.name == "text" { vec!["description", "title"] } else { vec![field.name.as_str()] };
-            let members = paths.into_iter().map(|path| path.split('.').fold(&source, |value, key| &value[key]));
-            let leaves = members.flat_map(|value| value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice));
+            let paths = if field.name == "text" {
+                vec!["description", "title"]
+            } else {
+                vec![field.name.as_str()]
+            };
+            let members = paths
+                .into_iter()
+                .map(|path| path.split('.').fold(&source, |value, key| &value[key]));
+            let leaves = members.flat_map(|value| {
+                value
+                    .as_array()
+                    .map_or(std::slice::from_ref(value), Vec::as_slice)
+            });
             let convert_leaf = |leaf: &Value| match field.kind {
                 FieldKind::Integer | FieldKind::Long => leaf.as_i64().map(Scalar::Integer),
-                FieldKind::ScaledFloat { scaling_factor } => {
-                    leaf.as_f64().map(|float| Scalar::Integer((float * scaling_factor).round() as i64))
-                }
+                FieldKind::ScaledFloat { scaling_factor } => leaf
+                    .as_f64()
+                    .map(|float| Scalar::Integer((float * scaling_factor).round() as i64)),
                 FieldKind::Double | FieldKind::Vector { .. } => leaf.as_f64().map(Scalar::Float),
-                _ => leaf.as_str().map(|string| Scalar::String(string.to_owned())),
+                _ => leaf
+                    .as_str()
+                    .map(|string| Scalar::String(string.to_owned())),
             };
             leaves.filter_map(convert_leaf).collect()
         };
         let values = DEFINITION.schema.fields.iter().map(extract_field).collect();
-        Self { source, document_version: result.document_version, sequence_number: result.sequence_number, values }
+        Self {
+            source,
+            document_version: result.document_version,
+            sequence_number: result.sequence_number,
+            values,
+        }
     }
 
     pub fn get_values(&self, field_id: FieldId) -> &[Scalar] {
@@ -73,8 +102,12 @@ impl Row {
 
     /// Returns the little-endian components of a vector field.
     pub fn get_vector(&self, field_id: FieldId) -> Option<Vec<u8>> {
-        let components = self.get_values(field_id).iter().map(|component| convert_to_f64(component) as f32);
-        Some(components.flat_map(f32::to_le_bytes).collect::<Vec<_>>()).filter(|bytes| !bytes.is_empty())
+        let components = self
+            .get_values(field_id)
+            .iter()
+            .map(|component| convert_to_f64(component) as f32);
+        Some(components.flat_map(f32::to_le_bytes).collect::<Vec<_>>())
+            .filter(|bytes| !bytes.is_empty())
     }
 }
 
@@ -101,23 +134,41 @@ impl Table {
             (Delete, Some(_)) => (OperationStatus::Deleted, None),
             (Update, None) => (OperationStatus::DocumentMissing, None),
             (Create, Some(_)) => (OperationStatus::VersionConflict, None),
-            (Index | Create | Upsert, None) => (OperationStatus::Created, Some(write.document.clone())),
+            (Index | Create | Upsert, None) => {
+                (OperationStatus::Created, Some(write.document.clone()))
+            }
             (Index, Some(_)) => (OperationStatus::Updated, Some(write.document.clone())),
-            (Update | Upsert, Some(row)) => (OperationStatus::Updated, Some(merge_patch(&row.source, &write.document))),
+            (Update | Upsert, Some(row)) => (
+                OperationStatus::Updated,
+                Some(merge_patch(&row.source, &write.document)),
+            ),
         };
         assert_eq!(result.status, expected_status, "{write:?}");
-        if let (Some(row), OperationStatus::Updated | OperationStatus::Deleted) = (existing, expected_status) {
-            assert_eq!(result.document_version, row.document_version + 1, "{write:?}");
+        if let (Some(row), OperationStatus::Updated | OperationStatus::Deleted) =
+            (existing, expected_status)
+        {
+            assert_eq!(
+                result.document_version,
+                row.document_version + 1,
+                "{write:?}"
+            );
             assert!(result.sequence_number > row.sequence_number, "{write:?}");
             self.rows.remove(&write.key);
         }
-        self.rows.extend(source.map(|source| (write.key.clone(), Rc::new(Row::new(source, result)))));
+        self.rows
+            .extend(source.map(|source| (write.key.clone(), Rc::new(Row::new(source, result)))));
     }
 }
 
 fn merge_patch(existing: &Value, patch: &Value) -> Value {
-    let (Some(members), Some(patch_members)) = (existing.as_object(), patch.as_object()) else { return patch.clone() };
+    let (Some(members), Some(patch_members)) = (existing.as_object(), patch.as_object()) else {
+        return patch.clone();
+    };
     let mut merged = members.clone();
-    merged.extend(patch_members.iter().map(|(name, value)| (name.clone(), merge_patch(&existing[name], value))));
+    merged.extend(
+        patch_members
+            .iter()
+            .map(|(name, value)| (name.clone(), merge_patch(&existing[name], value))),
+    );
     merged.into()
 }

@@ -12,7 +12,9 @@ use rand::Rng;
 use serde_json::{Value, json};
 
 use crate::check::{ShardView, check_search, run_search};
-use crate::generate::{Generator, build_range, build_request, build_sort_key, build_terms, get_field_id};
+use crate::generate::{
+    Generator, build_range, build_request, build_sort_key, build_terms, get_field_id,
+};
 use crate::harness::{Harness, Role};
 use crate::table::Write;
 
@@ -20,11 +22,22 @@ const ROW_COUNT: u32 = 4000;
 const WORDS: [&str; 8] = ["red", "red", "red", "shoe", "shoe", "wool", "lamp", "desk"];
 
 fn generate_write(generator: &mut Generator, key_index: u32) -> Write {
-    let title = generator.generate_list(1, 9, |generator| generator.choose_item(&WORDS)).join(" ");
+    let title = generator
+        .generate_list(1, 9, |generator| generator.choose_item(&WORDS))
+        .join(" ");
     let [price, stock, category] = [500, 4, 40].map(|bound| generator.rng.random_range(0..bound));
-    let document = json!({"title": title, "price": price, "stock": stock, "category": format!("c{category}")});
-    let kind = if generator.rng.random_bool(0.1) { OperationKind::Delete } else { OperationKind::Index };
-    Write { kind, key: format!("key-{key_index}"), document }
+    let document =
+        json!({"title": title, "price": price, "stock": stock, "category": format!("c{category}")});
+    let kind = if generator.rng.random_bool(0.1) {
+        OperationKind::Delete
+    } else {
+        OperationKind::Index
+    };
+    Write {
+        kind,
+        key: format!("key-{key_index}"),
+        document,
+    }
 }
 
 /// Returns a view with a base, a run and a memtable, in which every 13th row changed after the snapshot.
@@ -44,31 +57,57 @@ fn create_view() -> (Harness, ShardView) {
 
 fn build_title_match(words: &[&str], minimum_match_count: u32) -> Query {
     let tokens = words.iter().map(|&word| word.into()).collect();
-    Query::Match { field_id: get_field_id("title"), tokens, minimum_match_count }
+    Query::Match {
+        field_id: get_field_id("title"),
+        tokens,
+        minimum_match_count,
+    }
 }
 
 #[test]
 fn ranking_and_counting_of_many_text_matches_equal_model() {
     let (mut harness, view) = create_view();
     let generator = &mut harness.generator;
-    let by_score = SortKey { target: SortTarget::Score, is_descending: true, is_missing_first: false };
-    let sorts = [vec![], vec![by_score, build_sort_key("price", true)], vec![build_sort_key("price", false)]];
+    let by_score = SortKey {
+        target: SortTarget::Score,
+        is_descending: true,
+        is_missing_first: false,
+    };
+    let sorts = [
+        vec![],
+        vec![by_score, build_sort_key("price", true)],
+        vec![build_sort_key("price", false)],
+    ];
     let text_queries = [
         build_title_match(&["red"], 1),
         build_title_match(&["red", "shoe"], 2),
         build_title_match(&["lamp", "shoe", "red"], 1),
         build_title_match(&["lamp", "shoe", "red"], 2),
-        Query::Phrase { field_id: get_field_id("title"), tokens: vec![(0, "shoe".into()), (1, "red".into())] },
+        Query::Phrase {
+            field_id: get_field_id("title"),
+            tokens: vec![(0, "shoe".into()), (1, "red".into())],
+        },
     ];
-    for (text_query, sort) in text_queries.iter().flat_map(|query| sorts.iter().map(move |sort| (query, sort))) {
+    for (text_query, sort) in text_queries
+        .iter()
+        .flat_map(|query| sorts.iter().map(move |sort| (query, sort)))
+    {
         for should_count in 0..3 {
             let should = generator.generate_list(should_count, should_count, |generator| {
                 let category = Scalar::String(format!("c{}", generator.rng.random_range(0..40)));
                 let filter = Box::new(build_terms("category", category));
-                Query::ConstantScore { filter, score: generator.choose_item(&[0.01, 0.1, 1.0]) }
+                Query::ConstantScore {
+                    filter,
+                    score: generator.choose_item(&[0.01, 0.1, 1.0]),
+                }
             });
             let filter = generator.generate_list(0, 1, |_| build_range("stock", 1, 3));
-            let query = Query::Bool(BoolQuery { must: vec![text_query.clone()], filter, should, ..Default::default() });
+            let query = Query::Bool(BoolQuery {
+                must: vec![text_query.clone()],
+                filter,
+                should,
+                ..Default::default()
+            });
             let mut request = SearchRequest {
                 sort: sort.clone(),
                 count_limit: generator.choose_item(&[0, 20, 1500, u64::MAX]),
@@ -88,39 +127,70 @@ fn count_of_dense_matches_equals_model_and_fails_at_once_only_if_they_exceed_the
     const LARGE_ROW_COUNT: u32 = 70_000;
     let mut harness = Harness::new(7, LARGE_ROW_COUNT);
     let create_write = |index: u32| {
-        let document =
-            json!({"title": if index.is_multiple_of(2) { "red shoe" } else { "red lamp" }, "stock": index % 5});
-        Write { kind: OperationKind::Index, key: format!("key-{index}"), document }
+        let document = json!({"title": if index.is_multiple_of(2) { "red shoe" } else { "red lamp" }, "stock": index % 5});
+        Write {
+            kind: OperationKind::Index,
+            key: format!("key-{index}"),
+            document,
+        }
     };
     harness.apply_writes(&(0..LARGE_ROW_COUNT).map(create_write).collect::<Vec<_>>());
     let has_no_lamp = |write: &Write| !write.document.to_string().contains("lamp");
     let write_rows = |harness: &mut Harness, step| {
         let generate = |key_index| generate_write(&mut harness.generator, key_index);
-        let writes: Vec<_> = (0..LARGE_ROW_COUNT).step_by(step).map(generate).filter(has_no_lamp).collect();
+        let writes: Vec<_> = (0..LARGE_ROW_COUNT)
+            .step_by(step)
+            .map(generate)
+            .filter(has_no_lamp)
+            .collect();
         harness.apply_writes(&writes);
     };
     write_rows(&mut harness, 101);
     let view = harness.get_view(Role::Owner);
     write_rows(&mut harness, 89);
-    let (must, filter) = (vec![build_title_match(&["red", "shoe"], 2)], vec![build_range("stock", 1, 3)]);
-    let query = Query::Bool(BoolQuery { must, filter, ..Default::default() });
+    let (must, filter) = (
+        vec![build_title_match(&["red", "shoe"], 2)],
+        vec![build_range("stock", 1, 3)],
+    );
+    let query = Query::Bool(BoolQuery {
+        must,
+        filter,
+        ..Default::default()
+    });
     let is_match = |source: &Value| {
         let title = source["title"].as_str().unwrap();
-        title.contains("red") && title.contains("shoe") && (1..=3).contains(&source["stock"].as_i64().unwrap())
+        title.contains("red")
+            && title.contains("shoe")
+            && (1..=3).contains(&source["stock"].as_i64().unwrap())
     };
     assert_eq!(
-        run_search(std::slice::from_ref(&view), &build_request(query, 0), PlanHint::Cheapest).match_count,
-        view.table.rows.values().filter(|row| is_match(&row.source)).count() as u64
+        run_search(
+            std::slice::from_ref(&view),
+            &build_request(query, 0),
+            PlanHint::Cheapest
+        )
+        .match_count,
+        view.table
+            .rows
+            .values()
+            .filter(|row| is_match(&row.source))
+            .count() as u64
     );
 
     let snapshot = view.snapshot;
     let count_matches = |words: [&str; 2], count_limit| {
-        let request = SearchRequest { count_limit, ..build_request(build_title_match(&words, 2), 0) };
+        let request = SearchRequest {
+            count_limit,
+            ..build_request(build_title_match(&words, 2), 0)
+        };
         let budget = Budget::unlimited().with_time_slice(Duration::from_micros(500));
         let result = search_shard(&snapshot, 0, &request, &budget).map_err(|error| error.kind)?;
         Ok(merge_results(&request, vec![result]).unwrap().match_count)
     };
-    assert_eq!(count_matches(["red", "shoe"], u64::MAX), Err(ErrorKind::DeadlineExceeded));
+    assert_eq!(
+        count_matches(["red", "shoe"], u64::MAX),
+        Err(ErrorKind::DeadlineExceeded)
+    );
     assert_eq!(count_matches(["red", "shoe"], 100), Ok(101));
     assert_eq!(count_matches(["lamp", "shoe"], u64::MAX), Ok(0));
 }

@@ -19,7 +19,9 @@ use bytes::Bytes;
 use clap::Parser;
 use freshdex_core::{IndexDefinition, Result, Timestamp};
 use freshdex_runtime::get_thread_cpu_time;
-use freshdex_shard::{FileStore, Job, MergeGoal, Shard, ShardOpener, ShardOptions, ShardWriter, TableManifest};
+use freshdex_shard::{
+    FileStore, Job, MergeGoal, Shard, ShardOpener, ShardOptions, ShardWriter, TableManifest,
+};
 use itertools::Itertools;
 use workload::{Mix, Workload, create_definition};
 
@@ -81,15 +83,24 @@ impl Args {
     fn create_options(&self) -> ShardOptions {
         let mut options = ShardOptions::default();
         let (index, stored) = (&mut options.index_limits, &mut options.stored_limits);
-        index.max_file_bytes = self.index_file_mib.map_or(index.max_file_bytes, |mib| mib << 20) / self.scale_down;
+        index.max_file_bytes = self
+            .index_file_mib
+            .map_or(index.max_file_bytes, |mib| mib << 20)
+            / self.scale_down;
         stored.max_base_file_count = self.stored_base_files.unwrap_or(stored.max_base_file_count);
         stored.max_file_bytes /= self.scale_down;
         index.max_run_count = self.index_runs.unwrap_or(index.max_run_count);
         index.max_base_file_count = self.index_base_files.unwrap_or(index.max_base_file_count);
-        stored.max_dead_fraction = self.stored_dead_fraction.unwrap_or(stored.max_dead_fraction);
+        stored.max_dead_fraction = self
+            .stored_dead_fraction
+            .unwrap_or(stored.max_dead_fraction);
         index.max_dead_fraction = self.index_dead_fraction.unwrap_or(index.max_dead_fraction);
-        options.max_dead_text_fraction = self.text_dead_fraction.unwrap_or(options.max_dead_text_fraction);
-        options.max_dead_vector_fraction = self.vector_dead_fraction.unwrap_or(options.max_dead_vector_fraction);
+        options.max_dead_text_fraction = self
+            .text_dead_fraction
+            .unwrap_or(options.max_dead_text_fraction);
+        options.max_dead_vector_fraction = self
+            .vector_dead_fraction
+            .unwrap_or(options.max_dead_vector_fraction);
         if self.skip_training {
             options.min_training_row_count = u64::MAX;
         }
@@ -107,18 +118,29 @@ impl FileStore for MappedFileStore {
     fn open_file(&self, name: &str) -> io::Result<Bytes> {
         let file = File::open(self.0.path().join(name))?;
         // SAFETY: nothing modifies a complete file in this private directory.
-        Ok(Bytes::from_owner(unsafe { memmap2::MmapOptions::new().populate().map(&file)? }))
+        Ok(Bytes::from_owner(unsafe {
+            memmap2::MmapOptions::new().populate().map(&file)?
+        }))
     }
 }
 
 fn read_anonymous_bytes() -> u64 {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap_or_default();
-    line.trim_end_matches("kB").trim().parse::<u64>().unwrap_or(0) << 10
+    let line = status
+        .lines()
+        .find_map(|line| line.strip_prefix("RssAnon:"))
+        .unwrap_or_default();
+    line.trim_end_matches("kB")
+        .trim()
+        .parse::<u64>()
+        .unwrap_or(0)
+        << 10
 }
 
 fn get_family_name(file_name: &str) -> &str {
-    file_name.split_once('.').map_or(file_name, |(_, family)| family)
+    file_name
+        .split_once('.')
+        .map_or(file_name, |(_, family)| family)
 }
 
 #[derive(Default)]
@@ -141,29 +163,48 @@ struct Totals {
 impl Totals {
     fn record_phase(&mut self, name: &str, start: Duration) {
         let elapsed = get_thread_cpu_time() - start;
-        self.phases.entry(name.to_owned()).or_default().push(elapsed);
+        self.phases
+            .entry(name.to_owned())
+            .or_default()
+            .push(elapsed);
     }
 
     fn print_report(&self, title: &str, row_count: u64) {
         let get_micros = |time: Duration| time.as_secs_f64() * 1e6 / self.write_count as f64;
-        println!("{title}: {} writes of {} encoded bytes", self.write_count, self.ingested_bytes / self.write_count);
+        println!(
+            "{title}: {} writes of {} encoded bytes",
+            self.write_count,
+            self.ingested_bytes / self.write_count
+        );
         for (name, times) in &self.phases {
             let times = times.iter().copied().sorted().collect_vec();
-            let [median, tail, longest] = [500, 999, 1000].map(|rank| times[(times.len() - 1) * rank / 1000]);
+            let [median, tail, longest] =
+                [500, 999, 1000].map(|rank| times[(times.len() - 1) * rank / 1000]);
             let micros = get_micros(times.iter().sum());
             println!(
                 "  {name:<32}{micros:>7.3} us/write  per call: p50 {median:.1?}, p99.9 {tail:.1?}, max {longest:.1?}"
             );
         }
-        println!("  {:<32}{:>7.3} us/write", "total", get_micros(self.phases.values().flatten().sum()));
+        println!(
+            "  {:<32}{:>7.3} us/write",
+            "total",
+            get_micros(self.phases.values().flatten().sum())
+        );
         let get_ratio = |bytes: u64| bytes as f64 / self.ingested_bytes as f64;
-        let families = self.written_bytes.iter().map(|(family, &bytes)| format!("{family} {:.2}", get_ratio(bytes)));
-        println!("  bytes written per byte ingested: {}", families.collect::<Vec<_>>().join(", "));
+        let families = self
+            .written_bytes
+            .iter()
+            .map(|(family, &bytes)| format!("{family} {:.2}", get_ratio(bytes)));
+        println!(
+            "  bytes written per byte ingested: {}",
+            families.collect::<Vec<_>>().join(", ")
+        );
         let job_bytes: u64 = self.written_bytes.values().sum();
         println!(
             "  jobs write {} B/write, in their busiest 30 s {:.1} times the mean; largest output {} B/row",
             job_bytes / self.write_count,
-            (self.interval_bytes.values().max().unwrap_or(&0) * self.interval_bytes.len() as u64) as f64
+            (self.interval_bytes.values().max().unwrap_or(&0) * self.interval_bytes.len() as u64)
+                as f64
                 / job_bytes as f64,
             self.largest_output_bytes / row_count,
         );
@@ -171,9 +212,22 @@ impl Totals {
         println!(
             "  write amplification {:.2} with the WAL; sources mean {:.1}, max {}; files mean {:.0}, max {} B/row; lag max {:.0} s; heap {} B/row",
             1.0 + get_ratio(self.written_bytes.values().sum()),
-            self.samples.iter().map(|sample| f64::from(sample.0)).sum::<f64>() / sample_count,
-            self.samples.iter().map(|sample| sample.0).max().unwrap_or(0),
-            self.samples.iter().map(|sample| sample.1 as f64).sum::<f64>() / sample_count / row_count as f64,
+            self.samples
+                .iter()
+                .map(|sample| f64::from(sample.0))
+                .sum::<f64>()
+                / sample_count,
+            self.samples
+                .iter()
+                .map(|sample| sample.0)
+                .max()
+                .unwrap_or(0),
+            self.samples
+                .iter()
+                .map(|sample| sample.1 as f64)
+                .sum::<f64>()
+                / sample_count
+                / row_count as f64,
             self.max_file_bytes / row_count,
             self.max_lag_seconds,
             read_anonymous_bytes() / row_count,
@@ -198,7 +252,11 @@ impl Driver {
         Timestamp::new(self.batch_count * self.batch_interval_micros, 0)
     }
 
-    fn run_writes(&mut self, write_count: u64, mut encode_write: impl FnMut(&mut Vec<u8>, u64)) -> Result<()> {
+    fn run_writes(
+        &mut self,
+        write_count: u64,
+        mut encode_write: impl FnMut(&mut Vec<u8>, u64),
+    ) -> Result<()> {
         let mut encoded = Vec::new();
         for first_write in (0..write_count).step_by(BATCH_WRITE_COUNT as usize) {
             encoded.clear();
@@ -210,7 +268,10 @@ impl Driver {
             self.totals.record_phase("apply", start);
             self.totals.write_count += results.len() as u64;
             self.totals.ingested_bytes += encoded.len() as u64;
-            if self.batch_count.is_multiple_of(100_000_u64.div_ceil(self.batch_interval_micros)) {
+            if self
+                .batch_count
+                .is_multiple_of(100_000_u64.div_ceil(self.batch_interval_micros))
+            {
                 self.run_maintenance()?;
             }
         }
@@ -219,12 +280,21 @@ impl Driver {
 
     fn run_maintenance(&mut self) -> Result<()> {
         let (now, start) = (self.get_timestamp(), get_thread_cpu_time());
-        self.shard.release_snapshots_before(now.saturating_sub(SNAPSHOT_RETENTION));
+        self.shard
+            .release_snapshots_before(now.saturating_sub(SNAPSHOT_RETENTION));
         self.totals.record_phase("release and unmap", start);
         let statistics = self.shard.get_statistics(now);
-        self.totals.samples.push((statistics.source_count, statistics.tiers.run_bytes + statistics.tiers.base_bytes));
-        self.totals.max_lag_seconds = self.totals.max_lag_seconds.max(statistics.tiers.merge_lag_seconds);
-        let is_old = statistics.active_memtable_since.is_some_and(|since| now.duration_since(since) >= FREEZE_INTERVAL);
+        self.totals.samples.push((
+            statistics.source_count,
+            statistics.tiers.run_bytes + statistics.tiers.base_bytes,
+        ));
+        self.totals.max_lag_seconds = self
+            .totals
+            .max_lag_seconds
+            .max(statistics.tiers.merge_lag_seconds);
+        let is_old = statistics
+            .active_memtable_since
+            .is_some_and(|since| now.duration_since(since) >= FREEZE_INTERVAL);
         if is_old || statistics.active_memtable_bytes >= self.freeze_bytes {
             let start = get_thread_cpu_time();
             self.writer.freeze_memtables(now);
@@ -234,26 +304,52 @@ impl Driver {
             self.job_count += 1;
             let (prefix, start) = (self.job_count.to_string(), get_thread_cpu_time());
             let flush = self.shard.plan_flush(&prefix).map(|job| (job, true));
-            let job = flush.or_else(|| Some((self.shard.plan_merge(&prefix, MergeGoal::Background { now })?, false)));
+            let job = flush.or_else(|| {
+                Some((
+                    self.shard
+                        .plan_merge(&prefix, MergeGoal::Background { now })?,
+                    false,
+                ))
+            });
             self.totals.record_phase("plan", start);
-            let Some((job, is_flush)) = job else { return Ok(()) };
+            let Some((job, is_flush)) = job else {
+                return Ok(());
+            };
             self.run_job(job, is_flush)?;
         }
     }
 
     fn print_file_sizes(&self, row_count: u64) {
-        let files = self.manifest.list_files().map(|file| (get_family_name(&file.name), file.size_bytes));
-        let sizes = files.into_grouping_map().sum().into_iter().sorted().collect_vec();
-        let families = sizes.iter().map(|(family, bytes)| format!("{family} {}", bytes / row_count)).join(", ");
-        println!("  files, B/row: {} ({families})", sizes.iter().map(|size| size.1).sum::<u64>() / row_count);
+        let files = self
+            .manifest
+            .list_files()
+            .map(|file| (get_family_name(&file.name), file.size_bytes));
+        let sizes = files
+            .into_grouping_map()
+            .sum()
+            .into_iter()
+            .sorted()
+            .collect_vec();
+        let families = sizes
+            .iter()
+            .map(|(family, bytes)| format!("{family} {}", bytes / row_count))
+            .join(", ");
+        println!(
+            "  files, B/row: {} ({families})",
+            sizes.iter().map(|size| size.1).sum::<u64>() / row_count
+        );
     }
 
     /// Flushes all writes and moves them into the base, as `_forcemerge` does.
     fn force_merge(&mut self) -> Result<()> {
         self.batch_count += 1;
         self.writer.freeze_memtables(self.get_timestamp());
-        let goal = MergeGoal::Base { through: Timestamp::MAX };
-        self.shard.plan_flush("forced").map_or(Ok(()), |job| self.run_job(job, true))?;
+        let goal = MergeGoal::Base {
+            through: Timestamp::MAX,
+        };
+        self.shard
+            .plan_flush("forced")
+            .map_or(Ok(()), |job| self.run_job(job, true))?;
         while let Some(job) = self.shard.plan_merge(&self.job_count.to_string(), goal) {
             self.job_count += 1;
             self.run_job(job, false)?;
@@ -264,21 +360,45 @@ impl Driver {
     fn run_job(&mut self, job: Job, is_flush: bool) -> Result<()> {
         let start = get_thread_cpu_time();
         let edit = job.run()?;
-        let family = edit.list_new_files().first().map_or("", |file| get_family_name(&file.name));
-        self.totals.record_phase(&if is_flush { "flush".to_owned() } else { format!("merge {family}") }, start);
+        let family = edit
+            .list_new_files()
+            .first()
+            .map_or("", |file| get_family_name(&file.name));
+        self.totals.record_phase(
+            &if is_flush {
+                "flush".to_owned()
+            } else {
+                format!("merge {family}")
+            },
+            start,
+        );
         for file in edit.list_new_files() {
-            *self.totals.written_bytes.entry(get_family_name(&file.name).to_owned()).or_default() += file.size_bytes;
+            *self
+                .totals
+                .written_bytes
+                .entry(get_family_name(&file.name).to_owned())
+                .or_default() += file.size_bytes;
             let interval = self.batch_count * self.batch_interval_micros / 30_000_000;
             *self.totals.interval_bytes.entry(interval).or_default() += file.size_bytes;
-            self.totals.largest_output_bytes = self.totals.largest_output_bytes.max(file.size_bytes);
+            self.totals.largest_output_bytes =
+                self.totals.largest_output_bytes.max(file.size_bytes);
         }
-        let file_bytes = self.manifest.list_files().chain(edit.list_new_files()).map(|file| file.size_bytes).sum();
+        let file_bytes = self
+            .manifest
+            .list_files()
+            .chain(edit.list_new_files())
+            .map(|file| file.size_bytes)
+            .sum();
         self.totals.max_file_bytes = self.totals.max_file_bytes.max(file_bytes);
         let start = get_thread_cpu_time();
         let manifest = self.manifest.apply_edit(&edit)?;
         self.shard.install_manifest(&manifest)?;
         let kept_names: Vec<_> = manifest.list_files().map(|file| &file.name).collect();
-        for file in self.manifest.list_files().filter(|file| !kept_names.contains(&&file.name)) {
+        for file in self
+            .manifest
+            .list_files()
+            .filter(|file| !kept_names.contains(&&file.name))
+        {
             fs::remove_file(self.store.0.path().join(&file.name)).expect("the file exists");
         }
         self.manifest = manifest;
@@ -289,12 +409,22 @@ impl Driver {
 
 fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     let args = Args::parse();
-    let (row_count, write_rate) = (args.rows / args.scale_down, args.write_rate / args.scale_down);
+    let (row_count, write_rate) = (
+        args.rows / args.scale_down,
+        args.write_rate / args.scale_down,
+    );
     let definition = create_definition(&args.sort_fields);
     let mut workload = Workload::new(definition.clone(), row_count, args.seed);
     let (definition, manifest) = (Arc::new(definition), TableManifest::default());
-    let store = Arc::new(MappedFileStore(tempfile::tempdir_in(&args.parent_directory)?));
-    let (shard, writer) = Shard::open(definition.clone(), args.create_options(), store.clone(), &manifest)?;
+    let store = Arc::new(MappedFileStore(tempfile::tempdir_in(
+        &args.parent_directory,
+    )?));
+    let (shard, writer) = Shard::open(
+        definition.clone(),
+        args.create_options(),
+        store.clone(),
+        &manifest,
+    )?;
     let mut driver = Driver {
         store,
         shard,
@@ -306,19 +436,26 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
         job_count: 0,
         totals: Totals::default(),
     };
-    driver.run_writes(row_count, |output, key| workload.encode_full_row(output, key))?;
+    driver.run_writes(row_count, |output, key| {
+        workload.encode_full_row(output, key)
+    })?;
     driver.force_merge()?;
     std::mem::take(&mut driver.totals).print_report("load", row_count);
     driver.print_file_sizes(row_count);
     let mut encode_write = |output: &mut Vec<u8>, _| workload.encode_next_write(output, args.mix);
     driver.run_writes(args.seconds * write_rate, &mut encode_write)?;
-    driver.totals = Totals { max_file_bytes: driver.totals.max_file_bytes, ..Totals::default() };
+    driver.totals = Totals {
+        max_file_bytes: driver.totals.max_file_bytes,
+        ..Totals::default()
+    };
     driver.run_writes(args.seconds * write_rate, &mut encode_write)?;
     driver.totals.print_report("steady state", row_count);
     driver.print_file_sizes(row_count);
 
     println!("reads, 50 ms behind the writer:");
-    let read_timestamp = driver.get_timestamp().saturating_sub(Duration::from_millis(50));
+    let read_timestamp = driver
+        .get_timestamp()
+        .saturating_sub(Duration::from_millis(50));
     reads::measure_read("get_snapshot", &[read_timestamp; 10_000], |&timestamp| {
         usize::from(driver.shard.get_snapshot(timestamp).is_ok())
     });
@@ -336,7 +473,9 @@ fn measure_open(
     let start = Instant::now();
     let opener = ShardOpener::new(definition, args.create_options(), store, manifest)?;
     let serial_time = start.elapsed();
-    std::thread::scope(|scope| (0..args.open_threads).for_each(|_| drop(scope.spawn(|| opener.load_rows()))));
+    std::thread::scope(|scope| {
+        (0..args.open_threads).for_each(|_| drop(scope.spawn(|| opener.load_rows())))
+    });
     let _replica = opener.finish_open()?;
     let (file_count, elapsed) = (manifest.list_files().count(), start.elapsed());
     println!(

@@ -3,7 +3,9 @@
 use clap::ValueEnum;
 use freshdex_core::IndexDefinition;
 use freshdex_core::mapping::parse_index_definition;
-use freshdex_core::operation::{Condition, MemberName, MembersEncoder, OperationKind, SourceValue, encode_operation};
+use freshdex_core::operation::{
+    Condition, MemberName, MembersEncoder, OperationKind, SourceValue, encode_operation,
+};
 use rand::prelude::*;
 use rand_distr::{StandardNormal, Zipf};
 use serde_json::json;
@@ -42,8 +44,13 @@ pub fn create_definition(sort_fields: &[String]) -> IndexDefinition {
 
 /// Spells a rank as the load generator does: the 10,000 commonest words have two syllables, the others three.
 fn spell_word(rank: usize) -> String {
-    let digits = [rank % 100, rank / 100 % 100, rank / 10_000].into_iter().take(if rank < 10_000 { 2 } else { 3 });
-    digits.flat_map(|digit| [b"bcdfghjklmnpqrstvwxz"[digit / 5], b"aeiou"[digit % 5]]).map(char::from).collect()
+    let digits = [rank % 100, rank / 100 % 100, rank / 10_000]
+        .into_iter()
+        .take(if rank < 10_000 { 2 } else { 3 });
+    digits
+        .flat_map(|digit| [b"bcdfghjklmnpqrstvwxz"[digit / 5], b"aeiou"[digit % 5]])
+        .map(char::from)
+        .collect()
 }
 
 pub struct Workload {
@@ -64,7 +71,8 @@ pub struct Workload {
 impl Workload {
     pub fn new(definition: IndexDefinition, row_count: u64, seed: u64) -> Self {
         let mut random = SmallRng::seed_from_u64(seed);
-        let create_zipf = |count: f64, exponent| Zipf::new(count, exponent).expect("the count is positive");
+        let create_zipf =
+            |count: f64, exponent| Zipf::new(count, exponent).expect("the count is positive");
         let word_ranks = create_zipf(VOCABULARY_SIZE as f64, 1.0);
         Self {
             definition,
@@ -72,9 +80,15 @@ impl Workload {
             key_ranks: create_zipf(row_count as f64, 0.99),
             category_ranks: create_zipf(CATEGORY_COUNT as f64, 1.0),
             words: (0..VOCABULARY_SIZE).map(spell_word).collect(),
-            word_pool: (0..4 * POOL_SIZE).map(|_| word_ranks.sample(&mut random) as u32 - 1).collect(),
-            note_pool: (0..POOL_SIZE).map(|_| random.random_range('0'..='z')).collect(),
-            component_pool: (0..POOL_SIZE).map(|_| random.sample(StandardNormal)).collect(),
+            word_pool: (0..4 * POOL_SIZE)
+                .map(|_| word_ranks.sample(&mut random) as u32 - 1)
+                .collect(),
+            note_pool: (0..POOL_SIZE)
+                .map(|_| random.random_range('0'..='z'))
+                .collect(),
+            component_pool: (0..POOL_SIZE)
+                .map(|_| random.sample(StandardNormal))
+                .collect(),
             deleted_keys: Vec::new(),
             clock_millis: 1_800_000_000_000,
             random,
@@ -83,18 +97,26 @@ impl Workload {
 
     pub fn choose_key(&mut self) -> u64 {
         match self.random.random() {
-            true => (self.key_ranks.sample(&mut self.random) as u64).wrapping_mul(2_654_435_761) % self.row_count,
+            true => {
+                (self.key_ranks.sample(&mut self.random) as u64).wrapping_mul(2_654_435_761)
+                    % self.row_count
+            }
             false => self.random.random_range(0..self.row_count),
         }
     }
 
     /// Returns the category of a key, which never changes.
     pub fn get_category(&self, key: u64) -> usize {
-        self.category_ranks.sample(&mut SmallRng::seed_from_u64(key)) as usize
+        self.category_ranks
+            .sample(&mut SmallRng::seed_from_u64(key)) as usize
     }
 
     fn push_member(&self, members: &mut MembersEncoder<'_>, name: &str, value: SourceValue<'_>) {
-        let member_id = self.definition.schema.find_member(name).expect("the member is mapped");
+        let member_id = self
+            .definition
+            .schema
+            .find_member(name)
+            .expect("the member is mapped");
         members.push_member(MemberName::Mapped(member_id), value);
     }
 
@@ -108,33 +130,61 @@ impl Workload {
         let (topic, mut text) = (self.get_category(key), String::with_capacity(512));
         for _ in 0..self.random.random_range(word_counts) {
             let rank = self.word_pool[self.random.random_range(0..self.word_pool.len())] as usize;
-            let word = if self.random.random() { rank } else { (topic * 7919 + rank % 1000 * 199) % VOCABULARY_SIZE };
+            let word = if self.random.random() {
+                rank
+            } else {
+                (topic * 7919 + rank % 1000 * 199) % VOCABULARY_SIZE
+            };
             text.extend([&self.words[word], " "]);
         }
         self.push_member(members, name, SourceValue::String(text.trim_end()));
     }
 
     fn push_offer(&mut self, members: &mut MembersEncoder<'_>) {
-        let (price, stock) = (self.random.random_range(100..100_000), self.random.random_range(0..50));
+        let (price, stock) = (
+            self.random.random_range(100..100_000),
+            self.random.random_range(0..50),
+        );
         self.push_member(members, "price", SourceValue::Integer(price));
         self.push_member(members, "stock", SourceValue::Integer(stock));
     }
 
     fn push_note(&mut self, members: &mut MembersEncoder<'_>, note_bytes: usize) {
         let offset = self.random.random_range(0..POOL_SIZE - note_bytes);
-        self.push_member(members, "change_note", SourceValue::String(&self.note_pool[offset..][..note_bytes]));
+        self.push_member(
+            members,
+            "change_note",
+            SourceValue::String(&self.note_pool[offset..][..note_bytes]),
+        );
     }
 
     fn push_remaining_members(&mut self, members: &mut MembersEncoder<'_>, key: u64) {
         let category = self.get_category(key);
-        self.push_member(members, "category", SourceValue::String(&format!("category-{category}")));
-        self.push_member(members, "brand", SourceValue::String(&format!("brand-{}", key * 31 % 20_011)));
-        self.push_member(members, "seller_id", SourceValue::String(&format!("seller-{}", key * 17 % 200_003)));
+        self.push_member(
+            members,
+            "category",
+            SourceValue::String(&format!("category-{category}")),
+        );
+        self.push_member(
+            members,
+            "brand",
+            SourceValue::String(&format!("brand-{}", key * 31 % 20_011)),
+        );
+        self.push_member(
+            members,
+            "seller_id",
+            SourceValue::String(&format!("seller-{}", key * 17 % 200_003)),
+        );
         self.push_text(members, "title", key, 5..12);
         let noise = &self.component_pool[self.random.random_range(0..POOL_SIZE - DIMENSION)..];
-        let vector: [f32; DIMENSION] =
-            std::array::from_fn(|index| self.component_pool[category * DIMENSION + index] + noise[index]);
-        self.push_member(members, "embedding", SourceValue::Vector(bytemuck::cast_slice(&vector)));
+        let vector: [f32; DIMENSION] = std::array::from_fn(|index| {
+            self.component_pool[category * DIMENSION + index] + noise[index]
+        });
+        self.push_member(
+            members,
+            "embedding",
+            SourceValue::Vector(bytemuck::cast_slice(&vector)),
+        );
     }
 
     fn encode_write(
@@ -146,24 +196,41 @@ impl Workload {
         has_description: bool,
     ) {
         self.clock_millis += 1;
-        let Ok(()) = encode_operation(output, kind, Condition::None, &format!("listing-{key}"), |members| {
-            if kind != OperationKind::Delete {
-                self.push_member(members, "updated_at", SourceValue::Integer(self.clock_millis));
-            }
-            if has_offer {
-                self.push_offer(members);
-            }
-            if has_description {
-                self.push_text(members, "description", key, 20..51);
-            }
-            if kind != OperationKind::Delete {
-                self.push_note(members, if has_description { SHORT_NOTE_BYTES } else { LONG_NOTE_BYTES });
-            }
-            if kind == OperationKind::Index {
-                self.push_remaining_members(members, key);
-            }
-            Ok::<(), std::convert::Infallible>(())
-        });
+        let Ok(()) = encode_operation(
+            output,
+            kind,
+            Condition::None,
+            &format!("listing-{key}"),
+            |members| {
+                if kind != OperationKind::Delete {
+                    self.push_member(
+                        members,
+                        "updated_at",
+                        SourceValue::Integer(self.clock_millis),
+                    );
+                }
+                if has_offer {
+                    self.push_offer(members);
+                }
+                if has_description {
+                    self.push_text(members, "description", key, 20..51);
+                }
+                if kind != OperationKind::Delete {
+                    self.push_note(
+                        members,
+                        if has_description {
+                            SHORT_NOTE_BYTES
+                        } else {
+                            LONG_NOTE_BYTES
+                        },
+                    );
+                }
+                if kind == OperationKind::Index {
+                    self.push_remaining_members(members, key);
+                }
+                Ok::<(), std::convert::Infallible>(())
+            },
+        );
     }
 
     pub fn encode_full_row(&mut self, output: &mut Vec<u8>, key: u64) {
@@ -176,7 +243,9 @@ impl Workload {
             (Mix::Price, _) | (Mix::Reference, 0..70) => {
                 self.encode_write(output, OperationKind::Update, key, true, false)
             }
-            (Mix::Description, _) | (_, 70..92) => self.encode_write(output, OperationKind::Update, key, false, true),
+            (Mix::Description, _) | (_, 70..92) => {
+                self.encode_write(output, OperationKind::Update, key, false, true)
+            }
             (_, 92..97) => {
                 let key = self.deleted_keys.pop().unwrap_or(key);
                 self.encode_full_row(output, key);

@@ -7,8 +7,8 @@ use freshdex_core::RowId;
 use super::column::Column;
 use super::kernels::select_bits;
 use super::{
-    BLOCK_ROW_COUNT, Cell, DirectoryView, KeywordDictionary, MISSING_CELL, MULTIPLE_CELL, SPAN_BLOCK_COUNT, get_block,
-    list_candidate_blocks,
+    BLOCK_ROW_COUNT, Cell, DirectoryView, KeywordDictionary, MISSING_CELL, MULTIPLE_CELL,
+    SPAN_BLOCK_COUNT, get_block, list_candidate_blocks,
 };
 use crate::layout::{AttributeId, ColumnId};
 use crate::memory::{ThinBytes, list_bits};
@@ -45,28 +45,46 @@ impl<'a> AttributeColumn<'a> {
     /// Returns the row's only value, [`MISSING_CELL`] or [`MULTIPLE_CELL`].
     #[inline]
     pub fn get_cell(&self, row_id: RowId) -> Cell {
-        self.column.decode_cell(self.view.read_bits(self.cell_column, row_id))
+        self.column
+            .decode_cell(self.view.read_bits(self.cell_column, row_id))
     }
 
     /// Sets each of `cells` to [`Self::get_cell`] of the same element of `row_ids`. The cache misses overlap.
     pub fn read_cells(&self, row_ids: &[RowId], cells: &mut [Cell]) {
         let cells = &mut cells[..row_ids.len()];
-        self.column.load_rows(row_ids.iter().copied(), bytemuck::cast_slice_mut(cells));
+        self.column
+            .load_rows(row_ids.iter().copied(), bytemuck::cast_slice_mut(cells));
         self.column.decode_cells(cells);
-        self.view.visit_rows_in_changed_blocks(row_ids, |index| cells[index] = self.get_cell(row_ids[index]));
+        self.view.visit_rows_in_changed_blocks(row_ids, |index| {
+            cells[index] = self.get_cell(row_ids[index])
+        });
     }
 
     /// Like [`Self::read_cells`], where `row_ids` are the rows of the span `masks` in ascending order. It reads every
     /// block, which is cheaper from about two rows per block on.
-    pub fn read_span_cells(&self, first_block: u32, masks: &[u64], row_ids: &[RowId], cells: &mut [Cell]) {
+    pub fn read_span_cells(
+        &self,
+        first_block: u32,
+        masks: &[u64],
+        row_ids: &[RowId],
+        cells: &mut [Cell],
+    ) {
         let cells = &mut cells[..row_ids.len()];
-        let changed_blocks = self.view.read_span(first_block, list_candidate_blocks(masks), || {
-            select_bits(self.column, first_block, masks, bytemuck::cast_slice_mut(cells));
-        });
+        let changed_blocks = self
+            .view
+            .read_span(first_block, list_candidate_blocks(masks), || {
+                select_bits(
+                    self.column,
+                    first_block,
+                    masks,
+                    bytemuck::cast_slice_mut(cells),
+                );
+            });
         self.column.decode_cells(cells);
         for block in list_bits(changed_blocks).map(|offset| first_block + offset) {
             for offset in list_bits(self.view.find_changed_rows(block)) {
-                if let Ok(index) = row_ids.binary_search(&(block * BLOCK_ROW_COUNT as u32 + offset)) {
+                if let Ok(index) = row_ids.binary_search(&(block * BLOCK_ROW_COUNT as u32 + offset))
+                {
                     cells[index] = self.get_cell(row_ids[index]);
                 }
             }
@@ -76,7 +94,10 @@ impl<'a> AttributeColumn<'a> {
     #[inline]
     pub fn prefetch_cell(&self, row_id: RowId) {
         self.column.prefetch_bits(row_id);
-        self.view.directory.block_changes.prefetch_word(get_block(row_id));
+        self.view
+            .directory
+            .block_changes
+            .prefetch_word(get_block(row_id));
     }
 
     #[inline]
@@ -87,7 +108,9 @@ impl<'a> AttributeColumn<'a> {
                 let list_column = self.view.get_layout().attributes[self.attribute_id].list_column;
                 let address = self.view.read_bits(list_column, row_id);
                 // SAFETY: this cell is always written together with a list, and only a later batch can retire it.
-                CellValues::List(bytemuck::cast_slice(unsafe { ThinBytes::read_bytes(address) }))
+                CellValues::List(bytemuck::cast_slice(unsafe {
+                    ThinBytes::read_bytes(address)
+                }))
             }
             value => CellValues::Single([value]),
         }
@@ -95,7 +118,9 @@ impl<'a> AttributeColumn<'a> {
 
     /// Returns false only if no row has [`MULTIPLE_CELL`].
     pub fn may_have_multiple_cells(&self) -> bool {
-        !self.view.directory.columns[self.view.get_layout().attributes[self.attribute_id].list_column].is_unused()
+        !self.view.directory.columns
+            [self.view.get_layout().attributes[self.attribute_id].list_column]
+            .is_unused()
     }
 
     /// Reads the cells of all rows of a block.
@@ -113,10 +138,16 @@ impl<'a> AttributeColumn<'a> {
     pub fn match_block(&self, block: u32, lower: i64, upper: i64) -> u64 {
         let result = self.column.match_block(block, lower, upper);
         let undecided_rows = result.multiple | self.view.find_changed_rows(block);
-        let is_match = |row_id| self.get_values(row_id).iter().any(|value| (lower..=upper).contains(value));
+        let is_match = |row_id| {
+            self.get_values(row_id)
+                .iter()
+                .any(|value| (lower..=upper).contains(value))
+        };
         list_bits(undecided_rows)
             .filter(|offset| is_match(block * BLOCK_ROW_COUNT as u32 + offset))
-            .fold(result.in_range & !undecided_rows, |mask, offset| mask | 1 << offset)
+            .fold(result.in_range & !undecided_rows, |mask, offset| {
+                mask | 1 << offset
+            })
     }
 
     /// Removes the rows without a value in `lower..=upper` from the span `masks`, which starts at `first_block`.
@@ -127,15 +158,19 @@ impl<'a> AttributeColumn<'a> {
         }
         let (mut matches, mut undecided_blocks) = ([0; SPAN_BLOCK_COUNT], 0);
         let changed_blocks = self.view.read_span(first_block, blocks, || {
-            self.column.match_blocks(first_block, blocks, lower, upper, |offset, result| {
-                matches[offset as usize] = result.in_range;
-                undecided_blocks |= u64::from(result.multiple != 0) << offset;
-            });
+            self.column
+                .match_blocks(first_block, blocks, lower, upper, |offset, result| {
+                    matches[offset as usize] = result.in_range;
+                    undecided_blocks |= u64::from(result.multiple != 0) << offset;
+                });
         });
         for offset in list_bits(undecided_blocks | changed_blocks) {
             matches[offset as usize] = self.match_block(first_block + offset, lower, upper);
         }
-        masks.iter_mut().zip(matches).for_each(|(mask, rows)| *mask &= rows);
+        masks
+            .iter_mut()
+            .zip(matches)
+            .for_each(|(mask, rows)| *mask &= rows);
     }
 
     /// Returns `None` unless the attribute is a keyword.

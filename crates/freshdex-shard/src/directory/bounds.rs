@@ -12,8 +12,8 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 
 use super::{
-    AttributeColumn, BLOCK_ROW_COUNT, DirectoryView, KeyRange, MISSING_CELL, MULTIPLE_CELL, SPAN_BLOCK_COUNT,
-    collect_bits,
+    AttributeColumn, BLOCK_ROW_COUNT, DirectoryView, KeyRange, MISSING_CELL, MULTIPLE_CELL,
+    SPAN_BLOCK_COUNT, collect_bits,
 };
 use crate::layout::KEY_COLUMN;
 use crate::memory::list_bits;
@@ -39,8 +39,14 @@ pub struct BlockBounds {
 impl BlockBounds {
     fn get_span(&self, span_index: u32) -> &Mutex<SpanBounds> {
         let segment = (span_index + 1).ilog2();
-        let create_span = |_| Mutex::new(SpanBounds { version: None, blocks: [EMPTY_BOUNDS; SPAN_BLOCK_COUNT] });
-        let spans = self.segments[segment as usize].get_or_init(|| (0..1 << segment).map(create_span).collect());
+        let create_span = |_| {
+            Mutex::new(SpanBounds {
+                version: None,
+                blocks: [EMPTY_BOUNDS; SPAN_BLOCK_COUNT],
+            })
+        };
+        let spans = self.segments[segment as usize]
+            .get_or_init(|| (0..1 << segment).map(create_span).collect());
         &spans[(span_index + 1 - (1 << segment)) as usize]
     }
 
@@ -58,30 +64,46 @@ impl BlockBounds {
     ) {
         const SPAN_LENGTH: u32 = SPAN_BLOCK_COUNT as u32;
         while !masks.is_empty() {
-            let (first_block, start) = (block - block % SPAN_LENGTH, (block % SPAN_LENGTH) as usize);
-            let (span_masks, remainder) = masks.split_at_mut(masks.len().min(SPAN_BLOCK_COUNT - start));
+            let (first_block, start) =
+                (block - block % SPAN_LENGTH, (block % SPAN_LENGTH) as usize);
+            let (span_masks, remainder) =
+                masks.split_at_mut(masks.len().min(SPAN_BLOCK_COUNT - start));
             (block, masks) = (first_block + SPAN_LENGTH, remainder);
             // The holder may have a lower priority, so this reader scans the span instead of waiting.
-            let Some(mut span) = self.get_span(first_block / SPAN_LENGTH).try_lock() else { continue };
-            let find_changed_blocks = |version| view.directory.find_changed_blocks(first_block, u64::MAX, version);
+            let Some(mut span) = self.get_span(first_block / SPAN_LENGTH).try_lock() else {
+                continue;
+            };
+            let find_changed_blocks = |version| {
+                view.directory
+                    .find_changed_blocks(first_block, u64::MAX, version)
+            };
             let mut valid_blocks = u64::MAX;
             match span.version {
-                Some(version) if version > view.version => valid_blocks = !find_changed_blocks(view.version),
+                Some(version) if version > view.version => {
+                    valid_blocks = !find_changed_blocks(view.version)
+                }
                 Some(version) if version == view.version => {}
                 version => {
                     for offset in list_bits(version.map_or(u64::MAX, find_changed_blocks)) {
                         let bounds = &mut span.blocks[offset as usize];
-                        *bounds = summarize_block(first_block + offset, version.map(|version| (version, *bounds)));
+                        *bounds = summarize_block(
+                            first_block + offset,
+                            version.map(|version| (version, *bounds)),
+                        );
                     }
                     span.version = Some(view.version);
                 }
             }
             let valid_blocks = valid_blocks >> start;
-            let kept_blocks = select_blocks(&span.blocks[start..][..span_masks.len()], valid_blocks) | !valid_blocks;
+            let kept_blocks =
+                select_blocks(&span.blocks[start..][..span_masks.len()], valid_blocks)
+                    | !valid_blocks;
             if kept_blocks & u64::MAX >> (SPAN_BLOCK_COUNT - span_masks.len()) == 0 {
                 span_masks.fill(0);
             } else {
-                (0..).zip(span_masks).for_each(|(offset, mask)| *mask &= (kept_blocks >> offset & 1).wrapping_neg());
+                (0..)
+                    .zip(span_masks)
+                    .for_each(|(offset, mask)| *mask &= (kept_blocks >> offset & 1).wrapping_neg());
             }
         }
     }
@@ -90,42 +112,76 @@ impl BlockBounds {
 impl AttributeColumn<'_> {
     /// Clears the masks of blocks whose values all lie below `lower` or all above `upper`, in the span `masks`, which
     /// starts at `first_block`. The first call for a block, and the first after it has changed, reads its cells.
-    pub fn skip_blocks_outside_range(&self, first_block: u32, masks: &mut [u64], lower: i64, upper: i64) {
+    pub fn skip_blocks_outside_range(
+        &self,
+        first_block: u32,
+        masks: &mut [u64],
+        lower: i64,
+        upper: i64,
+    ) {
         let summarize_block = |block: u32, _| {
             let mut cells = [MISSING_CELL; BLOCK_ROW_COUNT];
             self.read_block(block, &mut cells);
             // Subtracting one wraps `MISSING_CELL` around, to above every value.
-            let [lowest, highest] = cells
-                .iter()
-                .fold(EMPTY_BOUNDS, |[lowest, highest], &cell| [lowest.min(cell.wrapping_sub(1)), highest.max(cell)]);
-            if highest == MULTIPLE_CELL { [i64::MIN, i64::MAX] } else { [lowest.saturating_add(1), highest] }
+            let [lowest, highest] = cells.iter().fold(EMPTY_BOUNDS, |[lowest, highest], &cell| {
+                [lowest.min(cell.wrapping_sub(1)), highest.max(cell)]
+            });
+            if highest == MULTIPLE_CELL {
+                [i64::MIN, i64::MAX]
+            } else {
+                [lowest.saturating_add(1), highest]
+            }
         };
-        let select_blocks =
-            |bounds: &[Bounds], _| collect_bits(bounds, |&[lowest, highest]| (lowest <= upper) & (highest >= lower));
+        let select_blocks = |bounds: &[Bounds], _| {
+            collect_bits(bounds, |&[lowest, highest]| {
+                (lowest <= upper) & (highest >= lower)
+            })
+        };
         let bounds = &self.view.directory.attribute_bounds[self.attribute_id];
-        bounds.retain_blocks(self.view, (first_block, masks), summarize_block, select_blocks);
+        bounds.retain_blocks(
+            self.view,
+            (first_block, masks),
+            summarize_block,
+            select_blocks,
+        );
     }
 }
 
 impl DirectoryView<'_> {
     /// Like [`AttributeColumn::skip_blocks_outside_range`], for keys.
-    pub(super) fn skip_blocks_outside_key_range(&self, first_block: u32, masks: &mut [u64], range: &KeyRange) {
+    pub(super) fn skip_blocks_outside_key_range(
+        &self,
+        first_block: u32,
+        masks: &mut [u64],
+        range: &KeyRange,
+    ) {
         let select_blocks = |bounds: &[Bounds], valid_blocks: u64| {
             let mut blocks = valid_blocks & collect_bits(bounds, |&bounds| bounds != EMPTY_BOUNDS);
-            for is_upper in [true, false].into_iter().filter(|&is_upper| range.has_bound(is_upper)) {
+            for is_upper in [true, false]
+                .into_iter()
+                .filter(|&is_upper| range.has_bound(is_upper))
+            {
                 // The lowest key is compared with the upper bound, and the highest with the lower one.
-                let get_row = |offset: u32| bounds[offset as usize][usize::from(!is_upper)] as RowId;
-                list_bits(blocks).for_each(|offset| self.prefetch_cell(KEY_COLUMN, get_row(offset)));
+                let get_row =
+                    |offset: u32| bounds[offset as usize][usize::from(!is_upper)] as RowId;
+                list_bits(blocks)
+                    .for_each(|offset| self.prefetch_cell(KEY_COLUMN, get_row(offset)));
                 list_bits(blocks).for_each(|offset| self.prefetch_key(get_row(offset)));
                 for offset in list_bits(blocks) {
-                    let is_excluded = range.is_beyond_bound(is_upper, self.get_key_words(get_row(offset)));
+                    let is_excluded =
+                        range.is_beyond_bound(is_upper, self.get_key_words(get_row(offset)));
                     blocks ^= u64::from(is_excluded) << offset;
                 }
             }
             blocks
         };
         let summarize_block = |block, previous| self.find_extreme_keys(block, previous);
-        self.directory.key_bounds.retain_blocks(*self, (first_block, masks), summarize_block, select_blocks);
+        self.directory.key_bounds.retain_blocks(
+            *self,
+            (first_block, masks),
+            summarize_block,
+            select_blocks,
+        );
     }
 
     /// Returns the rows of `block` with the lowest and the highest key, remembered deletes included.
@@ -134,14 +190,19 @@ impl DirectoryView<'_> {
         if let Some((version, bounds)) = previous.filter(|&(_, bounds)| bounds != EMPTY_BOUNDS) {
             // Most writes leave both extremes alone, and then only the changed rows can replace them.
             let changed_rows = self.directory.find_changed_rows(block, version);
-            let extreme_rows = bounds.iter().fold(0, |rows, row_id| rows | 1 << (row_id % BLOCK_ROW_COUNT as i64));
+            let extreme_rows = bounds.iter().fold(0, |rows, row_id| {
+                rows | 1 << (row_id % BLOCK_ROW_COUNT as i64)
+            });
             if changed_rows & extreme_rows == 0 {
                 rows = changed_rows | extreme_rows;
             }
         }
         let list_rows = || list_bits(rows).map(|offset| block * BLOCK_ROW_COUNT as u32 + offset);
         list_rows().for_each(|row_id| self.prefetch_key(row_id));
-        let keys = list_rows().filter_map(|row_id| Some((self.get_key(row_id)?, i64::from(row_id))));
-        keys.minmax().into_option().map_or(EMPTY_BOUNDS, |(lowest, highest)| [lowest.1, highest.1])
+        let keys =
+            list_rows().filter_map(|row_id| Some((self.get_key(row_id)?, i64::from(row_id))));
+        keys.minmax()
+            .into_option()
+            .map_or(EMPTY_BOUNDS, |(lowest, highest)| [lowest.1, highest.1])
     }
 }

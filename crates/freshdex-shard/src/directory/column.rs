@@ -73,7 +73,10 @@ pub struct Column {
 
 impl Column {
     pub fn new(kind: ColumnKind) -> Self {
-        Self { kind, words: AtomicArray::default() }
+        Self {
+            kind,
+            words: AtomicArray::default(),
+        }
     }
 
     #[inline(always)]
@@ -89,7 +92,11 @@ impl Column {
     #[inline(always)]
     pub fn load_bits(&self, row_id: RowId) -> u64 {
         let word = self.words.load_word(self.get_word_index(row_id));
-        if self.is_narrow() { get_half(word, row_id) } else { word }
+        if self.is_narrow() {
+            get_half(word, row_id)
+        } else {
+            word
+        }
     }
 
     /// Called only by the writer.
@@ -117,20 +124,30 @@ impl Column {
     /// Returns the bits of [`MULTIPLE_CELL`], the highest of the column.
     #[inline(always)]
     pub fn get_multiple_bits(&self) -> u64 {
-        if self.is_narrow() { u64::from(u32::MAX) } else { u64::MAX }
+        if self.is_narrow() {
+            u64::from(u32::MAX)
+        } else {
+            u64::MAX
+        }
     }
 
     /// Returns the value that zero bits would encode if they did not mean [`MISSING_CELL`].
     #[inline(always)]
     fn get_bias(&self) -> i64 {
-        if self.is_narrow() { i64::from(i32::MIN) } else { i64::MIN }
+        if self.is_narrow() {
+            i64::from(i32::MIN)
+        } else {
+            i64::MIN
+        }
     }
 
     /// Returns the bits of a single value, or `None` if it does not fit between the two markers.
     #[inline]
     pub fn encode_value(&self, value: i64) -> Option<u64> {
         let bits = value.wrapping_sub(self.get_bias()) as u64;
-        (1..self.get_multiple_bits()).contains(&bits).then_some(bits)
+        (1..self.get_multiple_bits())
+            .contains(&bits)
+            .then_some(bits)
     }
 
     #[inline(always)]
@@ -144,27 +161,38 @@ impl Column {
 
     #[inline(always)]
     pub(super) fn get_block_words(&self, block: u32) -> &[AtomicU64] {
-        static ZERO_WORDS: [AtomicU64; BLOCK_ROW_COUNT] = [const { AtomicU64::new(0) }; BLOCK_ROW_COUNT];
+        static ZERO_WORDS: [AtomicU64; BLOCK_ROW_COUNT] =
+            [const { AtomicU64::new(0) }; BLOCK_ROW_COUNT];
         let first_index = self.get_word_index(block * BLOCK_ROW_COUNT as u32);
-        &self.words.get_words(first_index).unwrap_or(&ZERO_WORDS)[..BLOCK_ROW_COUNT >> u32::from(self.is_narrow())]
+        &self.words.get_words(first_index).unwrap_or(&ZERO_WORDS)
+            [..BLOCK_ROW_COUNT >> u32::from(self.is_narrow())]
     }
 
     /// Prefetches the newest cells of a block.
     #[inline]
     pub fn prefetch_block(&self, block: u32) {
-        self.get_block_words(block).iter().step_by(8).for_each(|word| prefetch_line(word));
+        self.get_block_words(block)
+            .iter()
+            .step_by(8)
+            .for_each(|word| prefetch_line(word));
     }
 
     /// Loads the newest cells of a block.
     #[inline]
     pub fn load_block(&self, block: u32, cells: &mut [Cell; BLOCK_ROW_COUNT]) {
-        let words = self.get_block_words(block).iter().map(|word| word.load(Ordering::Relaxed));
+        let words = self
+            .get_block_words(block)
+            .iter()
+            .map(|word| word.load(Ordering::Relaxed));
         if self.is_narrow() {
             for (pair, word) in cells.as_chunks_mut().0.iter_mut().zip(words) {
                 *pair = [0, 1].map(|row_id| get_half(word, row_id) as i64);
             }
         } else {
-            cells.iter_mut().zip(words).for_each(|(cell, word)| *cell = word as i64);
+            cells
+                .iter_mut()
+                .zip(words)
+                .for_each(|(cell, word)| *cell = word as i64);
         }
         self.decode_cells(cells);
         fence(Ordering::Acquire);
@@ -185,10 +213,16 @@ impl Column {
                 prefetch_line(*word);
                 row_count += 1;
             }
-            window.iter_mut().zip(&words[..row_count]).for_each(|(bits, word)| *bits = word.load(Ordering::Acquire));
+            window
+                .iter_mut()
+                .zip(&words[..row_count])
+                .for_each(|(bits, word)| *bits = word.load(Ordering::Acquire));
         }
         if self.is_narrow() {
-            output.iter_mut().zip(row_ids).for_each(|(bits, row_id)| *bits = get_half(*bits, row_id));
+            output
+                .iter_mut()
+                .zip(row_ids)
+                .for_each(|(bits, row_id)| *bits = get_half(*bits, row_id));
         }
     }
 
@@ -197,11 +231,19 @@ impl Column {
     pub fn decode_cells(&self, cells: &mut [Cell]) {
         // The check vectorizes, and most batches hold no marker.
         let is_marker = |bits: Cell| (bits as u32).wrapping_add(1) < 2;
-        if self.is_narrow() && cells.iter().fold(false, |has_marker, &bits| has_marker | is_marker(bits)) {
-            cells.iter_mut().for_each(|cell| *cell = self.decode_cell(*cell as u64));
+        if self.is_narrow()
+            && cells
+                .iter()
+                .fold(false, |has_marker, &bits| has_marker | is_marker(bits))
+        {
+            cells
+                .iter_mut()
+                .for_each(|cell| *cell = self.decode_cell(*cell as u64));
         } else {
             let bias = self.get_bias();
-            cells.iter_mut().for_each(|cell| *cell = cell.wrapping_add(bias));
+            cells
+                .iter_mut()
+                .for_each(|cell| *cell = cell.wrapping_add(bias));
         }
     }
 
@@ -209,7 +251,9 @@ impl Column {
     #[inline]
     pub fn match_block(&self, block: u32, lower: i64, upper: i64) -> BlockMatch {
         let mut result = BlockMatch::default();
-        self.match_blocks(block, 1, lower, upper, |_, block_match| result = block_match);
+        self.match_blocks(block, 1, lower, upper, |_, block_match| {
+            result = block_match
+        });
         result
     }
 
@@ -246,22 +290,40 @@ mod tests {
 
     #[test]
     fn float_encoding_preserves_order_and_value() {
-        let values = [f64::MIN, -1.5, -f64::MIN_POSITIVE, 0.0, 1e-300, 2.0, f64::MAX];
-        assert!(values.map(encode_float).is_sorted_by(|left, right| left < right));
+        let values = [
+            f64::MIN,
+            -1.5,
+            -f64::MIN_POSITIVE,
+            0.0,
+            1e-300,
+            2.0,
+            f64::MAX,
+        ];
+        assert!(
+            values
+                .map(encode_float)
+                .is_sorted_by(|left, right| left < right)
+        );
         assert_eq!(values.map(encode_float).map(decode_float), values);
         assert_eq!(encode_float(-0.0), encode_float(0.0));
     }
 
     #[test]
     fn select_bits_returns_the_cells_of_the_masked_rows_in_order() {
-        let mut masks: Vec<_> = (0..64).map(|count| u64::MAX.unbounded_shr(count + 1).rotate_left(count * 7)).collect();
+        let mut masks: Vec<_> = (0..64)
+            .map(|count| u64::MAX.unbounded_shr(count + 1).rotate_left(count * 7))
+            .collect();
         masks[1] = u64::MAX;
         let spans = [&masks[..], &masks[..3], &[u64::MAX; 64], &[]];
         for (kind, masks) in iproduct!([ColumnKind::Narrow, ColumnKind::Wide], spans) {
             let column = Column::new(kind);
-            let get_bits = |row_id: RowId| u64::from(row_id).wrapping_mul(u64::MAX / 977) & column.get_multiple_bits();
+            let get_bits = |row_id: RowId| {
+                u64::from(row_id).wrapping_mul(u64::MAX / 977) & column.get_multiple_bits()
+            };
             (0..70 * 64).for_each(|row_id| column.store_bits(row_id, get_bits(row_id)));
-            let row_ids = (5..).zip(masks).flat_map(|(block, &mask)| list_bits(mask).map(move |row| block * 64 + row));
+            let row_ids = (5..)
+                .zip(masks)
+                .flat_map(|(block, &mask)| list_bits(mask).map(move |row| block * 64 + row));
             let expected: Vec<_> = row_ids.map(get_bits).collect();
             kernels::test_each_kernel(|kernel| {
                 let mut actual = vec![0; expected.len()];
@@ -274,22 +336,31 @@ mod tests {
     #[test]
     fn match_block_equals_comparison_of_each_value_at_all_boundaries() {
         let edges = [i64::MIN, i32::MIN.into(), 0, i32::MAX.into(), i64::MAX];
-        let values: Vec<_> = iproduct!(edges, -1..=1).map(|(edge, delta)| edge.saturating_add(delta)).collect();
+        let values: Vec<_> = iproduct!(edges, -1..=1)
+            .map(|(edge, delta)| edge.saturating_add(delta))
+            .collect();
         for kind in [ColumnKind::Narrow, ColumnKind::Wide] {
             let column = Column::new(kind);
             for (index, &value) in values.iter().enumerate() {
-                let bits = column.encode_value(value).unwrap_or(column.get_multiple_bits());
+                let bits = column
+                    .encode_value(value)
+                    .unwrap_or(column.get_multiple_bits());
                 column.store_bits(64 + index as u32 * 3, bits);
             }
             for (&lower, &upper) in iproduct!(&values, &values) {
                 let mut expected = BlockMatch::default();
                 for (index, value) in values.iter().enumerate() {
                     let is_inline = column.encode_value(*value).is_some();
-                    expected.in_range |= u64::from(is_inline && (lower..=upper).contains(value)) << (index * 3);
+                    expected.in_range |=
+                        u64::from(is_inline && (lower..=upper).contains(value)) << (index * 3);
                     expected.multiple |= u64::from(!is_inline) << (index * 3);
                 }
                 kernels::test_each_kernel(|kernel| {
-                    assert_eq!(column.match_block(1, lower, upper), expected, "{kernel:?} {kind:?} {lower}..={upper}");
+                    assert_eq!(
+                        column.match_block(1, lower, upper),
+                        expected,
+                        "{kernel:?} {kind:?} {lower}..={upper}"
+                    );
                 });
             }
         }

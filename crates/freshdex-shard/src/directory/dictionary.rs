@@ -23,7 +23,11 @@ pub fn hash_keyword(value: &str) -> i64 {
 /// Packs the low four bits of each of the first 15 bytes, the first byte highest, with `padding` after the last. The
 /// keywords with one prefix thus have the signatures of one interval, which a column scan finds.
 fn compute_signature(bytes: &[u8], padding: u8) -> Cell {
-    let digits = bytes.iter().copied().chain(std::iter::repeat(padding)).take(15);
+    let digits = bytes
+        .iter()
+        .copied()
+        .chain(std::iter::repeat(padding))
+        .take(15);
     digits.fold(0, |signature, byte| signature << 4 | Cell::from(byte & 15))
 }
 
@@ -43,7 +47,14 @@ pub struct Dictionary {
 impl Default for Dictionary {
     fn default() -> Self {
         let (ids, values, hashes, id_bound, has_hash_collision) = Default::default();
-        Self { ids, values, hashes, signatures: Column::new(ColumnKind::Wide), id_bound, has_hash_collision }
+        Self {
+            ids,
+            values,
+            hashes,
+            signatures: Column::new(ColumnKind::Wide),
+            id_bound,
+            has_hash_collision,
+        }
     }
 }
 
@@ -64,7 +75,10 @@ pub struct KeywordDictionary<'a>(pub(super) &'a Dictionary);
 impl<'a> KeywordDictionary<'a> {
     #[inline]
     pub fn find_id(&self, value: &str) -> Option<KeywordId> {
-        self.0.ids.find_candidates(hash_keyword(value) as u64).find(|&id| self.get_value(id) == Some(value))
+        self.0
+            .ids
+            .find_candidates(hash_keyword(value) as u64)
+            .find(|&id| self.get_value(id) == Some(value))
     }
 
     /// Returns `None` for an unused id.
@@ -91,10 +105,21 @@ impl<'a> KeywordDictionary<'a> {
     pub fn list_prefix_candidates(&self, prefix: &[u8]) -> Vec<KeywordId> {
         let [lower, upper] = [0, u8::MAX].map(|padding| compute_signature(prefix, padding));
         let mut ids = Vec::new();
-        for first_block in (0..self.get_id_bound().div_ceil(BLOCK_ROW_COUNT as u32)).step_by(SPAN_BLOCK_COUNT) {
-            self.0.signatures.match_blocks(first_block, u64::MAX, lower, upper, |offset, result| {
-                ids.extend(list_bits(result.in_range).map(|bit| (first_block + offset) * BLOCK_ROW_COUNT as u32 + bit));
-            });
+        for first_block in
+            (0..self.get_id_bound().div_ceil(BLOCK_ROW_COUNT as u32)).step_by(SPAN_BLOCK_COUNT)
+        {
+            self.0.signatures.match_blocks(
+                first_block,
+                u64::MAX,
+                lower,
+                upper,
+                |offset, result| {
+                    ids.extend(
+                        list_bits(result.in_range)
+                            .map(|bit| (first_block + offset) * BLOCK_ROW_COUNT as u32 + bit),
+                    );
+                },
+            );
         }
         ids
     }
@@ -140,7 +165,11 @@ impl KeywordReferences {
     ///
     /// # Safety
     /// The caller is the only writer of `dictionary`, and keeps the returned table until all current readers are gone.
-    pub unsafe fn acquire_keyword(&mut self, dictionary: &Dictionary, value: &str) -> (KeywordId, Option<HashTable>) {
+    pub unsafe fn acquire_keyword(
+        &mut self,
+        dictionary: &Dictionary,
+        value: &str,
+    ) -> (KeywordId, Option<HashTable>) {
         if let Some(id) = KeywordDictionary(dictionary).find_id(value) {
             self.add_reference(id);
             return (id, None);
@@ -151,13 +180,23 @@ impl KeywordReferences {
         });
         self.counts[id as usize] = 1;
         let hash = hash_keyword(value) as u64;
-        if dictionary.ids.find_candidates(hash).any(|other_id| dictionary.hashes.load_word(other_id) == hash) {
+        if dictionary
+            .ids
+            .find_candidates(hash)
+            .any(|other_id| dictionary.hashes.load_word(other_id) == hash)
+        {
             dictionary.has_hash_collision.store(true, Ordering::Release);
         }
         dictionary.hashes.store_word(id, hash);
-        let signature = dictionary.signatures.encode_value(compute_signature(value.as_bytes(), 0));
-        dictionary.signatures.store_bits(id, signature.expect("a signature has 60 bits"));
-        dictionary.values.store_word(id, ThinBytes::allocate_bytes(value.as_bytes()));
+        let signature = dictionary
+            .signatures
+            .encode_value(compute_signature(value.as_bytes(), 0));
+        dictionary
+            .signatures
+            .store_bits(id, signature.expect("a signature has 60 bits"));
+        dictionary
+            .values
+            .store_word(id, ThinBytes::allocate_bytes(value.as_bytes()));
         // SAFETY: guaranteed by the caller.
         (id, unsafe { dictionary.ids.insert_id(hash, id) })
     }
@@ -172,11 +211,17 @@ impl KeywordReferences {
     ///
     /// # Safety
     /// As for [`Self::acquire_keyword`], for the returned value.
-    pub unsafe fn release_keyword(&mut self, dictionary: &Dictionary, id: KeywordId) -> Option<ThinBytes> {
+    pub unsafe fn release_keyword(
+        &mut self,
+        dictionary: &Dictionary,
+        id: KeywordId,
+    ) -> Option<ThinBytes> {
         self.counts[id as usize] -= 1;
         (self.counts[id as usize] == 0).then(|| {
             let address = dictionary.values.load_word(id);
-            dictionary.ids.remove_id(dictionary.hashes.load_word(id), id);
+            dictionary
+                .ids
+                .remove_id(dictionary.hashes.load_word(id), id);
             dictionary.values.store_word(id, 0);
             // SAFETY: the dictionary no longer owns the value, and the caller keeps it for current readers.
             unsafe { ThinBytes::from_address(address) }

@@ -37,7 +37,10 @@ pub fn test_each_kernel(mut test: impl FnMut(Kernel)) {
 #[cfg(target_arch = "x86_64")]
 #[inline]
 fn detect_kernel() -> Kernel {
-    let kernel = match (is_x86_feature_detected!("avx512f"), is_x86_feature_detected!("avx2")) {
+    let kernel = match (
+        is_x86_feature_detected!("avx512f"),
+        is_x86_feature_detected!("avx2"),
+    ) {
         (true, true) => Kernel::Avx512,
         (false, true) => Kernel::Avx2,
         (_, false) => Kernel::Portable,
@@ -57,9 +60,23 @@ pub fn match_blocks(
     mut visit: impl FnMut(u32, BlockMatch),
 ) {
     let ((lower, upper), row_mask) = range.map_or(((0, 0), 0), |range| (range, u64::MAX));
-    let mut visit =
-        |offset, result: BlockMatch| visit(offset, BlockMatch { in_range: result.in_range & row_mask, ..result });
-    let (scan, width) = (Scan { column, first_block, blocks }, upper - lower);
+    let mut visit = |offset, result: BlockMatch| {
+        visit(
+            offset,
+            BlockMatch {
+                in_range: result.in_range & row_mask,
+                ..result
+            },
+        )
+    };
+    let (scan, width) = (
+        Scan {
+            column,
+            first_block,
+            blocks,
+        },
+        upper - lower,
+    );
     #[cfg(target_arch = "x86_64")]
     match detect_kernel() {
         // SAFETY: the CPU supports AVX-512F.
@@ -70,7 +87,9 @@ pub fn match_blocks(
     }
     scan.visit_blocks(|offset, words| {
         let mut result = BlockMatch::default();
-        for (row, bits) in (0..BLOCK_ROW_COUNT as u32).map(|row| (row, load_bits(column, words, row))) {
+        for (row, bits) in
+            (0..BLOCK_ROW_COUNT as u32).map(|row| (row, load_bits(column, words, row)))
+        {
             result.in_range |= u64::from(bits.wrapping_sub(lower) <= width) << row;
             result.multiple |= u64::from(bits == column.get_multiple_bits()) << row;
         }
@@ -80,7 +99,11 @@ pub fn match_blocks(
 
 /// Writes the newest bits of the rows in the span `masks` to the start of `output`, in ascending row order.
 pub fn select_bits(column: &Column, first_block: u32, masks: &[u64], output: &mut [u64]) {
-    let scan = Scan { column, first_block, blocks: u64::MAX.unbounded_shr((SPAN_BLOCK_COUNT - masks.len()) as u32) };
+    let scan = Scan {
+        column,
+        first_block,
+        blocks: u64::MAX.unbounded_shr((SPAN_BLOCK_COUNT - masks.len()) as u32),
+    };
     #[cfg(target_arch = "x86_64")]
     if detect_kernel() == Kernel::Avx512 && is_x86_feature_detected!("popcnt") {
         // SAFETY: the CPU supports both features.
@@ -97,7 +120,8 @@ pub fn select_bits(column: &Column, first_block: u32, masks: &[u64], output: &mu
 #[inline(always)]
 fn load_bits(column: &Column, block_words: &[AtomicU64], row: u32) -> u64 {
     let position = row << if column.is_narrow() { 5 } else { 6 };
-    block_words[position as usize / 64].load(Ordering::Acquire) >> (position % 64) & column.get_multiple_bits()
+    block_words[position as usize / 64].load(Ordering::Acquire) >> (position % 64)
+        & column.get_multiple_bits()
 }
 
 #[derive(Clone, Copy)]
@@ -110,7 +134,11 @@ struct Scan<'a> {
 impl Scan<'_> {
     #[inline(always)]
     fn visit_blocks(self, mut visit: impl FnMut(u32, &[AtomicU64])) {
-        let Self { column, first_block, blocks } = self;
+        let Self {
+            column,
+            first_block,
+            blocks,
+        } = self;
         if blocks == u64::MAX {
             // The next span probably follows, so the prefetches continue into it.
             for offset in 0..u64::BITS {
@@ -149,7 +177,10 @@ mod x86 {
         match_vector: impl Fn(&[AtomicU64; WORD_COUNT]) -> (u64, u64),
     ) -> BlockMatch {
         let mut result = BlockMatch::default();
-        for (index, vector) in words.as_chunks().0[..BLOCK_ROW_COUNT / LANE_COUNT].iter().enumerate() {
+        for (index, vector) in words.as_chunks().0[..BLOCK_ROW_COUNT / LANE_COUNT]
+            .iter()
+            .enumerate()
+        {
             let (in_range, multiple) = match_vector(vector);
             result.in_range |= in_range << (index * LANE_COUNT);
             result.multiple |= multiple << (index * LANE_COUNT);
@@ -162,7 +193,9 @@ mod x86 {
     fn load_512_bits(words: &[AtomicU64; 8]) -> __m512i {
         let vector;
         // SAFETY: the 64 bytes are readable, and the module header covers concurrent stores.
-        unsafe { asm!("vmovdqu64 {}, [{}]", out(zmm_reg) vector, in(reg) words, options(nostack, preserves_flags)) };
+        unsafe {
+            asm!("vmovdqu64 {}, [{}]", out(zmm_reg) vector, in(reg) words, options(nostack, preserves_flags))
+        };
         vector
     }
 
@@ -178,21 +211,37 @@ mod x86 {
                     let lanes = (mask >> (16 * index)) as u16;
                     let selected = _mm512_maskz_compress_epi32(lanes, load_512_bits(vector));
                     // SAFETY: the slice has the vector's 64 bytes.
-                    unsafe { _mm512_storeu_si512(halves[count..count + 16].as_mut_ptr().cast(), selected) };
+                    unsafe {
+                        _mm512_storeu_si512(halves[count..count + 16].as_mut_ptr().cast(), selected)
+                    };
                     count += lanes.count_ones() as usize;
                 }
             });
             // SAFETY: each store has initialized at least the elements by which `count` then grew.
             let halves = unsafe { halves[..count].assume_init_ref() };
-            output.iter_mut().zip(halves).for_each(|(bits, &half)| *bits = half.into());
+            output
+                .iter_mut()
+                .zip(halves)
+                .for_each(|(bits, &half)| *bits = half.into());
         } else {
             scan.visit_blocks(|offset, words| {
-                for (vector, lanes) in words.as_chunks().0.iter().zip(masks[offset as usize].to_le_bytes()) {
+                for (vector, lanes) in words
+                    .as_chunks()
+                    .0
+                    .iter()
+                    .zip(masks[offset as usize].to_le_bytes())
+                {
                     let selected = _mm512_maskz_compress_epi64(lanes, load_512_bits(vector));
                     let destination = &mut output[count..count + lanes.count_ones() as usize];
                     let destination_lanes = ((1_u32 << destination.len()) - 1) as u8;
                     // SAFETY: the mask selects as many lanes as `destination` has elements.
-                    unsafe { _mm512_mask_storeu_epi64(destination.as_mut_ptr().cast(), destination_lanes, selected) };
+                    unsafe {
+                        _mm512_mask_storeu_epi64(
+                            destination.as_mut_ptr().cast(),
+                            destination_lanes,
+                            selected,
+                        )
+                    };
                     count += destination.len();
                 }
             });
@@ -200,57 +249,101 @@ mod x86 {
     }
 
     #[target_feature(enable = "avx512f")]
-    pub fn match_with_avx512(scan: Scan<'_>, lower: u64, width: u64, mut visit: impl FnMut(u32, BlockMatch)) {
+    pub fn match_with_avx512(
+        scan: Scan<'_>,
+        lower: u64,
+        width: u64,
+        mut visit: impl FnMut(u32, BlockMatch),
+    ) {
         let all_ones = _mm512_set1_epi32(-1);
         if scan.column.is_narrow() {
-            let (lower, width) = (_mm512_set1_epi32(lower as i32), _mm512_set1_epi32(width as i32));
+            let (lower, width) = (
+                _mm512_set1_epi32(lower as i32),
+                _mm512_set1_epi32(width as i32),
+            );
             let match_vector = |words: &_| {
                 let bits = load_512_bits(words);
                 let in_range = _mm512_cmple_epu32_mask(_mm512_sub_epi32(bits, lower), width);
-                (in_range.into(), _mm512_cmpeq_epi32_mask(bits, all_ones).into())
+                (
+                    in_range.into(),
+                    _mm512_cmpeq_epi32_mask(bits, all_ones).into(),
+                )
             };
-            scan.visit_blocks(|offset, words| visit(offset, match_vectors::<8, 16>(words, match_vector)));
+            scan.visit_blocks(|offset, words| {
+                visit(offset, match_vectors::<8, 16>(words, match_vector))
+            });
         } else {
-            let (lower, width) = (_mm512_set1_epi64(lower as i64), _mm512_set1_epi64(width as i64));
+            let (lower, width) = (
+                _mm512_set1_epi64(lower as i64),
+                _mm512_set1_epi64(width as i64),
+            );
             let match_vector = |words: &_| {
                 let bits = load_512_bits(words);
                 let in_range = _mm512_cmple_epu64_mask(_mm512_sub_epi64(bits, lower), width);
-                (in_range.into(), _mm512_cmpeq_epi64_mask(bits, all_ones).into())
+                (
+                    in_range.into(),
+                    _mm512_cmpeq_epi64_mask(bits, all_ones).into(),
+                )
             };
-            scan.visit_blocks(|offset, words| visit(offset, match_vectors::<8, 8>(words, match_vector)));
+            scan.visit_blocks(|offset, words| {
+                visit(offset, match_vectors::<8, 8>(words, match_vector))
+            });
         }
     }
 
     /// AVX2 compares signed, so both sides of the comparison are biased.
     #[target_feature(enable = "avx2")]
-    pub fn match_with_avx2(scan: Scan<'_>, lower: u64, width: u64, mut visit: impl FnMut(u32, BlockMatch)) {
+    pub fn match_with_avx2(
+        scan: Scan<'_>,
+        lower: u64,
+        width: u64,
+        mut visit: impl FnMut(u32, BlockMatch),
+    ) {
         let load_vector = |words: &[AtomicU64; 4]| {
             let vector: __m256i;
             // SAFETY: the 32 bytes are readable, and the module header covers concurrent stores.
-            unsafe { asm!("vmovdqu {}, [{}]", out(ymm_reg) vector, in(reg) words, options(nostack, preserves_flags)) };
+            unsafe {
+                asm!("vmovdqu {}, [{}]", out(ymm_reg) vector, in(reg) words, options(nostack, preserves_flags))
+            };
             vector
         };
         let all_ones = _mm256_set1_epi32(-1);
         if scan.column.is_narrow() {
-            let (lower, width) =
-                (_mm256_set1_epi32(lower as i32 ^ i32::MIN), _mm256_set1_epi32(width as i32 ^ i32::MIN));
+            let (lower, width) = (
+                _mm256_set1_epi32(lower as i32 ^ i32::MIN),
+                _mm256_set1_epi32(width as i32 ^ i32::MIN),
+            );
             let extract_mask = |lanes| _mm256_movemask_ps(_mm256_castsi256_ps(lanes)) as u64;
             let match_vector = |words: &_| {
                 let bits = load_vector(words);
-                let out_of_range = extract_mask(_mm256_cmpgt_epi32(_mm256_sub_epi32(bits, lower), width));
-                (out_of_range ^ 0xff, extract_mask(_mm256_cmpeq_epi32(bits, all_ones)))
+                let out_of_range =
+                    extract_mask(_mm256_cmpgt_epi32(_mm256_sub_epi32(bits, lower), width));
+                (
+                    out_of_range ^ 0xff,
+                    extract_mask(_mm256_cmpeq_epi32(bits, all_ones)),
+                )
             };
-            scan.visit_blocks(|offset, words| visit(offset, match_vectors::<4, 8>(words, match_vector)));
+            scan.visit_blocks(|offset, words| {
+                visit(offset, match_vectors::<4, 8>(words, match_vector))
+            });
         } else {
-            let (lower, width) =
-                (_mm256_set1_epi64x(lower as i64 ^ i64::MIN), _mm256_set1_epi64x(width as i64 ^ i64::MIN));
+            let (lower, width) = (
+                _mm256_set1_epi64x(lower as i64 ^ i64::MIN),
+                _mm256_set1_epi64x(width as i64 ^ i64::MIN),
+            );
             let extract_mask = |lanes| _mm256_movemask_pd(_mm256_castsi256_pd(lanes)) as u64;
             let match_vector = |words: &_| {
                 let bits = load_vector(words);
-                let out_of_range = extract_mask(_mm256_cmpgt_epi64(_mm256_sub_epi64(bits, lower), width));
-                (out_of_range ^ 0xf, extract_mask(_mm256_cmpeq_epi64(bits, all_ones)))
+                let out_of_range =
+                    extract_mask(_mm256_cmpgt_epi64(_mm256_sub_epi64(bits, lower), width));
+                (
+                    out_of_range ^ 0xf,
+                    extract_mask(_mm256_cmpeq_epi64(bits, all_ones)),
+                )
             };
-            scan.visit_blocks(|offset, words| visit(offset, match_vectors::<4, 4>(words, match_vector)));
+            scan.visit_blocks(|offset, words| {
+                visit(offset, match_vectors::<4, 4>(words, match_vector))
+            });
         }
     }
 }

@@ -26,9 +26,17 @@ impl KeyRange {
             bytes[..chunk.len()].copy_from_slice(chunk);
             u64::from_ne_bytes(bytes)
         };
-        let convert_bound =
-            |bound: Option<&str>| bound.unwrap_or("").as_bytes().chunks(WORD_BYTES).map(convert_chunk).collect();
-        Self { bounds: [lower, upper].map(convert_bound) }
+        let convert_bound = |bound: Option<&str>| {
+            bound
+                .unwrap_or("")
+                .as_bytes()
+                .chunks(WORD_BYTES)
+                .map(convert_chunk)
+                .collect()
+        };
+        Self {
+            bounds: [lower, upper].map(convert_bound),
+        }
     }
 
     /// Returns whether the upper or the lower bound can exclude a key.
@@ -82,10 +90,12 @@ impl<'a> DirectoryView<'a> {
             get_addresses(block + 1)
                 .iter()
                 .for_each(|address| ThinBytes::prefetch_bytes(address.load(Ordering::Relaxed)));
-            let candidates = collect_bits(get_addresses(block), |address| match address.load(Ordering::Acquire) {
-                0 => false,
-                // SAFETY: the key was current after the commit point was created, so only a later batch can retire it.
-                address => range.may_contain_key(unsafe { ThinBytes::read_words(address) }),
+            let candidates = collect_bits(get_addresses(block), |address| {
+                match address.load(Ordering::Acquire) {
+                    0 => false,
+                    // SAFETY: the key was current after the commit point was created, so only a later batch can retire it.
+                    address => range.may_contain_key(unsafe { ThinBytes::read_words(address) }),
+                }
             });
             // These were the newest keys, so they do not decide the rows that have changed since.
             *mask &= candidates | self.find_changed_rows(block);
@@ -117,11 +127,20 @@ mod tests {
         for (key, bound, is_upper) in iproduct!(keys, keys, [false, true]) {
             let address = ThinBytes::allocate_bytes(key.as_bytes());
             // SAFETY: the address is fresh, and its only owner is dropped after the last read.
-            let (words, _owner) = unsafe { (ThinBytes::read_words(address), ThinBytes::from_address(address)) };
+            let (words, _owner) = unsafe {
+                (
+                    ThinBytes::read_words(address),
+                    ThinBytes::from_address(address),
+                )
+            };
             let is_outside = if is_upper { key > bound } else { key < bound };
-            let is_excluded = KeyRange::new(Some(bound), Some(bound)).is_beyond_bound(is_upper, words);
+            let is_excluded =
+                KeyRange::new(Some(bound), Some(bound)).is_beyond_bound(is_upper, words);
             let is_prefix = key.starts_with(bound) || bound.starts_with(key);
-            assert!(is_excluded == is_outside || is_outside && is_prefix, "{key:?} {bound:?} {is_upper}");
+            assert!(
+                is_excluded == is_outside || is_outside && is_prefix,
+                "{key:?} {bound:?} {is_upper}"
+            );
             assert!(!KeyRange::new(None, None).is_beyond_bound(is_upper, words));
         }
     }

@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use super::record::{RecordPart, RowKind, decode_record, write_row_record};
 use super::writer::encode_inline_cell;
 use super::{
-    BLOCK_ROW_COUNT, Directory, DirectoryView, DirectoryWriter, KeywordDictionary, KeywordId, Stamp, get_block,
-    hash_key, hash_keyword,
+    BLOCK_ROW_COUNT, Directory, DirectoryView, DirectoryWriter, KeywordDictionary, KeywordId,
+    Stamp, get_block, hash_key, hash_keyword,
 };
 use crate::layout::{AttributeId, KEY_COLUMN, Layout, STATE_COLUMN};
 use crate::memory::{ThinBytes, prefetch_bytes};
@@ -30,7 +30,11 @@ pub trait RowRecords {
     fn get_row_id_bound(&self) -> RowId;
 
     /// Returns the last change and the record of each row of `row_ids`, in order.
-    fn read_records<'a>(&'a self, row_ids: Range<RowId>, arena: &'a Bump) -> Vec<(EntryId, &'a [u8])>;
+    fn read_records<'a>(
+        &'a self,
+        row_ids: Range<RowId>,
+        arena: &'a Bump,
+    ) -> Vec<(EntryId, &'a [u8])>;
 }
 
 /// The newest records in the files of the rows family.
@@ -45,12 +49,20 @@ impl StoredRecords {
     pub fn locate_newest_records(segments: Vec<Arc<StoredSegment>>) -> Result<Self> {
         const NO_RECORD: (u32, u32) = (u32::MAX, 0);
         // Row ids are dense, and each has a record.
-        let record_count: usize = segments.iter().map(|segment| segment.get_entry_count() as usize).sum();
-        let row_id_bound =
-            segments.iter().flat_map(|segment| segment.list_row_ids()).max().map_or(0, |id| id as usize + 1);
+        let record_count: usize = segments
+            .iter()
+            .map(|segment| segment.get_entry_count() as usize)
+            .sum();
+        let row_id_bound = segments
+            .iter()
+            .flat_map(|segment| segment.list_row_ids())
+            .max()
+            .map_or(0, |id| id as usize + 1);
         if row_id_bound > record_count {
             let row_id = row_id_bound - 1;
-            return Err(Error::internal(format!("row id {row_id} exceeds the row record count {record_count}")));
+            return Err(Error::internal(format!(
+                "row id {row_id} exceeds the row record count {record_count}"
+            )));
         }
         let mut locations = vec![NO_RECORD; row_id_bound];
         for (segment_index, segment) in (0..).zip(&segments) {
@@ -59,8 +71,13 @@ impl StoredRecords {
             }
         }
         match locations.iter().position(|&location| location == NO_RECORD) {
-            Some(row_id) => Err(Error::internal(format!("row id {row_id} has no row record"))),
-            None => Ok(Self { segments, locations }),
+            Some(row_id) => Err(Error::internal(format!(
+                "row id {row_id} has no row record"
+            ))),
+            None => Ok(Self {
+                segments,
+                locations,
+            }),
         }
     }
 }
@@ -70,10 +87,17 @@ impl RowRecords for StoredRecords {
         self.locations.len() as RowId
     }
 
-    fn read_records<'a>(&'a self, row_ids: Range<RowId>, arena: &'a Bump) -> Vec<(EntryId, &'a [u8])> {
+    fn read_records<'a>(
+        &'a self,
+        row_ids: Range<RowId>,
+        arena: &'a Bump,
+    ) -> Vec<(EntryId, &'a [u8])> {
         let locations = self.locations[row_ids.start as usize..row_ids.end as usize].iter();
-        let locations = locations.map(|&(index, ordinal)| (&*self.segments[index as usize], ordinal));
-        locations.clone().for_each(|(segment, ordinal)| segment.prefetch_entry(ordinal));
+        let locations =
+            locations.map(|&(index, ordinal)| (&*self.segments[index as usize], ordinal));
+        locations
+            .clone()
+            .for_each(|(segment, ordinal)| segment.prefetch_entry(ordinal));
         let read_record = |(segment, ordinal): (&'a StoredSegment, u32)| {
             let payload = segment.get_payload(ordinal);
             prefetch_bytes(payload);
@@ -93,11 +117,18 @@ impl RowRecords for (DirectoryView<'_>, RowId) {
         self.1
     }
 
-    fn read_records<'a>(&'a self, row_ids: Range<RowId>, arena: &'a Bump) -> Vec<(EntryId, &'a [u8])> {
+    fn read_records<'a>(
+        &'a self,
+        row_ids: Range<RowId>,
+        arena: &'a Bump,
+    ) -> Vec<(EntryId, &'a [u8])> {
         let (view, mut record) = (self.0, Vec::new());
         view.prefetch_rows(row_ids.clone());
         let encode_row = |row_id| {
-            let entry = EntryId { row_id, version: view.read_stamp(STATE_COLUMN, row_id).get_version() };
+            let entry = EntryId {
+                row_id,
+                version: view.read_stamp(STATE_COLUMN, row_id).get_version(),
+            };
             record.clear();
             write_row_record(view, row_id, &mut record);
             (entry, &*arena.alloc_slice_copy(&record))
@@ -141,8 +172,17 @@ impl<R: RowRecords> DirectoryLoader<R> {
     pub fn new(layout: Arc<Layout>, records: R) -> Self {
         let writer = DirectoryWriter::new(layout, records.get_row_id_bound());
         let directory = writer.get_directory().clone();
-        let shared = Mutex::new(SharedState { writer, remembered_deletes: Vec::new(), error: None });
-        Self { records, directory, next_range_index: AtomicUsize::new(0), shared }
+        let shared = Mutex::new(SharedState {
+            writer,
+            remembered_deletes: Vec::new(),
+            error: None,
+        });
+        Self {
+            records,
+            directory,
+            next_range_index: AtomicUsize::new(0),
+            shared,
+        }
     }
 
     /// Returns the number of threads that [`Self::load_ranges`] can keep busy.
@@ -168,7 +208,11 @@ impl<R: RowRecords> DirectoryLoader<R> {
     /// Loads the remaining ranges. Returns the directory's writer and the remembered deletes.
     pub fn finish_load(self) -> Result<(DirectoryWriter, Vec<EntryId>)> {
         self.load_ranges();
-        let SharedState { mut writer, remembered_deletes, error } = self.shared.into_inner();
+        let SharedState {
+            mut writer,
+            remembered_deletes,
+            error,
+        } = self.shared.into_inner();
         // SAFETY: `self` was not shared, so no lookup is running, and no commit point exists yet.
         while unsafe { writer.reclaim_garbage(0) } > 0 {}
         error.map_or(Ok((writer, remembered_deletes)), Err)
@@ -178,13 +222,27 @@ impl<R: RowRecords> DirectoryLoader<R> {
         let mut summary = RangeSummary::default();
         for start in row_ids.clone().step_by(BLOCK_ROW_COUNT) {
             arena.reset();
-            let block_row_ids = start..row_ids.end.min(start.saturating_add(BLOCK_ROW_COUNT as RowId));
-            self.load_block(&self.records.read_records(block_row_ids, arena), &mut summary)?;
+            let block_row_ids = start
+                ..row_ids
+                    .end
+                    .min(start.saturating_add(BLOCK_ROW_COUNT as RowId));
+            self.load_block(
+                &self.records.read_records(block_row_ids, arena),
+                &mut summary,
+            )?;
         }
-        let SharedState { writer, remembered_deletes, .. } = &mut *self.shared.lock();
+        let SharedState {
+            writer,
+            remembered_deletes,
+            ..
+        } = &mut *self.shared.lock();
         for key_hashes in summary.key_hashes.chunks(BLOCK_ROW_COUNT) {
-            key_hashes.iter().for_each(|&(hash, _)| self.directory.keys.prefetch_slot(hash));
-            key_hashes.iter().for_each(|&(hash, row_id)| writer.index_key(row_id, hash));
+            key_hashes
+                .iter()
+                .for_each(|&(hash, _)| self.directory.keys.prefetch_slot(hash));
+            key_hashes
+                .iter()
+                .for_each(|&(hash, row_id)| writer.index_key(row_id, hash));
         }
         for &(attribute_id, id) in &summary.keyword_references {
             writer.keyword_references[attribute_id as AttributeId].add_reference(id);
@@ -210,26 +268,41 @@ impl<R: RowRecords> DirectoryLoader<R> {
             let kind = decode_record(layout, version, record, |part| match part {
                 RecordPart::Key(key) => {
                     summary.key_hashes.push((hash_key(key), row_id));
-                    directory.columns[KEY_COLUMN].store_bits(row_id, ThinBytes::allocate_bytes(key.as_bytes()));
+                    directory.columns[KEY_COLUMN]
+                        .store_bits(row_id, ThinBytes::allocate_bytes(key.as_bytes()));
                 }
-                RecordPart::Cell(column_id, bits) => directory.columns[column_id].store_bits(row_id, bits),
-                RecordPart::ValueCount(attribute_id, value_count) => cells.push((attribute_id, row_id, value_count)),
+                RecordPart::Cell(column_id, bits) => {
+                    directory.columns[column_id].store_bits(row_id, bits)
+                }
+                RecordPart::ValueCount(attribute_id, value_count) => {
+                    cells.push((attribute_id, row_id, value_count))
+                }
                 RecordPart::Number(value) => values.push(value),
                 RecordPart::Keyword(attribute_id, keyword) => {
                     let (value_index, hash) = (values.len(), hash_keyword(keyword));
                     self.get_dictionary(attribute_id).prefetch_slot(hash);
-                    lookups.push(KeywordLookup { attribute_id, value_index, keyword, hash, predicted_id: None });
+                    lookups.push(KeywordLookup {
+                        attribute_id,
+                        value_index,
+                        keyword,
+                        hash,
+                        predicted_id: None,
+                    });
                     values.push(0);
                 }
             });
-            let kind = kind.ok_or_else(|| Error::internal(format!("row record of {entry:?} is malformed")))?;
-            directory.columns[STATE_COLUMN].store_bits(row_id, Stamp::new(version, kind == RowKind::Existing).0);
+            let kind = kind
+                .ok_or_else(|| Error::internal(format!("row record of {entry:?} is malformed")))?;
+            directory.columns[STATE_COLUMN]
+                .store_bits(row_id, Stamp::new(version, kind == RowKind::Existing).0);
             match kind {
                 RowKind::Existing => existing_rows |= 1 << offset,
                 _ => summary.absent_rows.push((entry, kind)),
             }
         }
-        directory.existing_rows.store_word(get_block(records[0].0.row_id), existing_rows);
+        directory
+            .existing_rows
+            .store_word(get_block(records[0].0.row_id), existing_rows);
         self.resolve_keywords(lookups, &mut values, summary);
 
         let mut remaining_values = &mut values[..];
@@ -254,27 +327,41 @@ impl<R: RowRecords> DirectoryLoader<R> {
     }
 
     /// Stores the id of each keyword in `values`. The three dependent cache misses of a lookup overlap in stages.
-    fn resolve_keywords(&self, mut lookups: Vec<KeywordLookup<'_>>, values: &mut [i64], summary: &mut RangeSummary) {
+    fn resolve_keywords(
+        &self,
+        mut lookups: Vec<KeywordLookup<'_>>,
+        values: &mut [i64],
+        summary: &mut RangeSummary,
+    ) {
         for lookup in &mut lookups {
             let dictionary = self.get_dictionary(lookup.attribute_id);
-            lookup.predicted_id = dictionary.predict_id(lookup.hash).inspect(|&id| dictionary.prefetch_address(id));
+            lookup.predicted_id = dictionary
+                .predict_id(lookup.hash)
+                .inspect(|&id| dictionary.prefetch_address(id));
         }
         for lookup in &lookups {
-            lookup.predicted_id.inspect(|&id| self.get_dictionary(lookup.attribute_id).prefetch_value(id));
+            lookup
+                .predicted_id
+                .inspect(|&id| self.get_dictionary(lookup.attribute_id).prefetch_value(id));
         }
         lookups.retain(|lookup| {
             let dictionary = self.get_dictionary(lookup.attribute_id);
-            let id = lookup.predicted_id.filter(|&id| dictionary.get_value(id) == Some(lookup.keyword));
+            let id = lookup
+                .predicted_id
+                .filter(|&id| dictionary.get_value(id) == Some(lookup.keyword));
             id.inspect(|&id| {
                 values[lookup.value_index] = id.into();
-                summary.keyword_references.push((lookup.attribute_id as u32, id));
+                summary
+                    .keyword_references
+                    .push((lookup.attribute_id as u32, id));
             })
             .is_none()
         });
         if !lookups.is_empty() {
             let writer = &mut self.shared.lock().writer;
             for lookup in lookups {
-                values[lookup.value_index] = writer.acquire_keyword(lookup.attribute_id, lookup.keyword);
+                values[lookup.value_index] =
+                    writer.acquire_keyword(lookup.attribute_id, lookup.keyword);
             }
         }
     }

@@ -27,7 +27,8 @@ use parking_lot::Mutex;
 
 pub use attribute::{AttributeColumn, CellValues};
 pub use column::{
-    BLOCK_ROW_COUNT, Cell, MISSING_CELL, MULTIPLE_CELL, SPAN_BLOCK_COUNT, Stamp, decode_float, encode_float,
+    BLOCK_ROW_COUNT, Cell, MISSING_CELL, MULTIPLE_CELL, SPAN_BLOCK_COUNT, Stamp, decode_float,
+    encode_float,
 };
 pub use dictionary::{KeywordDictionary, KeywordId, hash_keyword};
 pub use key_range::KeyRange;
@@ -88,7 +89,9 @@ fn get_block(row_id: RowId) -> u32 {
 /// Returns the lowest word of [`Directory::block_changes`] that stands for a change after `version`.
 #[inline]
 fn get_first_change_after(version: Version) -> u64 {
-    version.saturating_add(1).saturating_mul(BLOCK_ROW_COUNT as u64)
+    version
+        .saturating_add(1)
+        .saturating_mul(BLOCK_ROW_COUNT as u64)
 }
 
 /// Returns the bitmap of the offsets at which the span `masks` has rows.
@@ -100,19 +103,34 @@ fn list_candidate_blocks(masks: &[u64]) -> u64 {
 /// Returns the bitmap of those of at most 64 `items` that satisfy `predicate`.
 #[inline(always)]
 fn collect_bits<T>(items: &[T], predicate: impl Fn(&T) -> bool) -> u64 {
-    items.iter().rev().fold(0, |bits, item| bits * 2 + u64::from(predicate(item)))
+    items
+        .iter()
+        .rev()
+        .fold(0, |bits, item| bits * 2 + u64::from(predicate(item)))
 }
 
 impl Directory {
     fn new(layout: Arc<Layout>, key_count: usize) -> Self {
         Self {
-            columns: layout.columns.iter().map(|&kind| Column::new(kind)).collect(),
+            columns: layout
+                .columns
+                .iter()
+                .map(|&kind| Column::new(kind))
+                .collect(),
             undo_heads: AtomicArray::default(),
             block_changes: AtomicArray::default(),
             existing_rows: AtomicArray::default(),
             keys: HashIndex::with_capacity(key_count),
-            dictionaries: layout.attributes.iter().map(|_| Dictionary::default()).collect(),
-            attribute_bounds: layout.attributes.iter().map(|_| BlockBounds::default()).collect(),
+            dictionaries: layout
+                .attributes
+                .iter()
+                .map(|_| Dictionary::default())
+                .collect(),
+            attribute_bounds: layout
+                .attributes
+                .iter()
+                .map(|_| BlockBounds::default())
+                .collect(),
             key_bounds: BlockBounds::default(),
             remains: Mutex::default(),
             layout,
@@ -129,7 +147,13 @@ impl Directory {
     #[inline]
     fn find_changed_rows(&self, block: u32, version: Version) -> u64 {
         let states = &self.columns[STATE_COLUMN];
-        states.match_block(block, states.decode_cell(Stamp::new(version + 1, false).0), i64::MAX).in_range
+        states
+            .match_block(
+                block,
+                states.decode_cell(Stamp::new(version + 1, false).0),
+                i64::MAX,
+            )
+            .in_range
     }
 
     /// Returns those of `blocks`, a bitmap of offsets from `first_block`, that have changed after `version`.
@@ -150,8 +174,15 @@ impl Directory {
 impl Drop for Directory {
     fn drop(&mut self) {
         let row_id_bound = self.remains.get_mut().1;
-        for column in self.columns.iter().filter(|column| column.kind == ColumnKind::Address) {
-            for address in (0..row_id_bound).map(|row_id| column.load_bits(row_id)).filter(|&address| address != 0) {
+        for column in self
+            .columns
+            .iter()
+            .filter(|column| column.kind == ColumnKind::Address)
+        {
+            for address in (0..row_id_bound)
+                .map(|row_id| column.load_bits(row_id))
+                .filter(|&address| address != 0)
+            {
                 // SAFETY: an address column owns its current values, and no reader is left.
                 drop(unsafe { ThinBytes::from_address(address) });
             }

@@ -7,7 +7,9 @@
 use freshdex_core::{RowId, Version};
 
 use super::{DirectoryView, KeywordId, Stamp};
-use crate::layout::{AttributeId, ColumnId, DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, STATE_COLUMN};
+use crate::layout::{
+    AttributeId, ColumnId, DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, STATE_COLUMN,
+};
 
 // These four functions use postcard's encodings. Its own are not inlined, and a record has about 25 values.
 #[inline(always)]
@@ -47,7 +49,9 @@ fn read_string<'a>(input: &mut &'a [u8]) -> Option<&'a str> {
 /// Appends the record of a row's last change in `view`.
 pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec<u8>) {
     let (layout, state) = (view.get_layout(), view.read_stamp(STATE_COLUMN, row_id));
-    let Some(key) = view.get_key(row_id) else { return };
+    let Some(key) = view.get_key(row_id) else {
+        return;
+    };
     write_string(output, key);
     write_varint(output, view.read_bits(DOCUMENT_VERSION_COLUMN, row_id));
     if !state.is_present() {
@@ -56,14 +60,25 @@ pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec
     write_varint(output, 0);
     for &column_id in &layout.stamp_columns {
         let stamp = view.read_stamp(column_id, row_id);
-        write_varint(output, if stamp.is_present() { state.get_version() - stamp.get_version() + 1 } else { 0 });
+        write_varint(
+            output,
+            if stamp.is_present() {
+                state.get_version() - stamp.get_version() + 1
+            } else {
+                0
+            },
+        );
     }
-    for column in (0..layout.attributes.len()).map(|attribute_id| view.get_attribute(attribute_id)) {
+    for column in (0..layout.attributes.len()).map(|attribute_id| view.get_attribute(attribute_id))
+    {
         let values = column.get_values(row_id);
         write_varint(output, values.len() as u64);
         for &value in values.iter() {
             match column.get_dictionary() {
-                Some(dictionary) => write_string(output, dictionary.get_value(value as KeywordId).unwrap_or_default()),
+                Some(dictionary) => write_string(
+                    output,
+                    dictionary.get_value(value as KeywordId).unwrap_or_default(),
+                ),
                 None => write_varint(output, ((value << 1) ^ (value >> 63)) as u64),
             }
         }
@@ -99,7 +114,10 @@ pub(super) fn decode_record<'a>(
         return Some(RowKind::Free);
     }
     visit(RecordPart::Key(read_string(&mut record)?));
-    visit(RecordPart::Cell(DOCUMENT_VERSION_COLUMN, read_varint(&mut record)?));
+    visit(RecordPart::Cell(
+        DOCUMENT_VERSION_COLUMN,
+        read_varint(&mut record)?,
+    ));
     let delete_expiry = read_varint(&mut record)?;
     if delete_expiry != 0 {
         visit(RecordPart::Cell(DELETE_EXPIRY_COLUMN, delete_expiry));
@@ -107,7 +125,10 @@ pub(super) fn decode_record<'a>(
     }
     for &column_id in &layout.stamp_columns {
         if let Some(distance) = read_varint(&mut record)?.checked_sub(1) {
-            visit(RecordPart::Cell(column_id, Stamp::new(version.checked_sub(distance)?, true).0));
+            visit(RecordPart::Cell(
+                column_id,
+                Stamp::new(version.checked_sub(distance)?, true).0,
+            ));
         }
     }
     for (attribute_id, attribute) in layout.attributes.iter().enumerate() {
@@ -118,9 +139,9 @@ pub(super) fn decode_record<'a>(
         for _ in 0..value_count {
             visit(match attribute.is_keyword {
                 true => RecordPart::Keyword(attribute_id, read_string(&mut record)?),
-                false => {
-                    RecordPart::Number(read_varint(&mut record).map(|bits| (bits >> 1) as i64 ^ -(bits as i64 & 1))?)
-                }
+                false => RecordPart::Number(
+                    read_varint(&mut record).map(|bits| (bits >> 1) as i64 ^ -(bits as i64 & 1))?,
+                ),
             });
         }
     }

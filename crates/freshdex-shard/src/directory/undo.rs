@@ -33,15 +33,20 @@ impl UndoLog {
     ) -> (u64, Option<UndoChunk>) {
         let word_count = HEADER_WORD_COUNT + 2 * old_cells.len();
         let full_chunk = (self.used_word_count + word_count > self.chunk.len()).then(|| {
-            let length = (self.chunk.len() * 2).clamp(MIN_CHUNK_WORD_COUNT, MAX_CHUNK_WORD_COUNT).max(word_count);
+            let length = (self.chunk.len() * 2)
+                .clamp(MIN_CHUNK_WORD_COUNT, MAX_CHUNK_WORD_COUNT)
+                .max(word_count);
             self.replace_chunk((0..length).map(|_| AtomicU64::new(0)).collect())
         });
         let record = &self.chunk[self.used_word_count..][..word_count];
         self.used_word_count += word_count;
         record[0].store(previous_record, Ordering::Relaxed);
         record[1].store(old_cells.len() as u64, Ordering::Relaxed);
-        for ([column_word, bits_word], (column_id, bits)) in
-            record[HEADER_WORD_COUNT..].as_chunks().0.iter().zip(old_cells)
+        for ([column_word, bits_word], (column_id, bits)) in record[HEADER_WORD_COUNT..]
+            .as_chunks()
+            .0
+            .iter()
+            .zip(old_cells)
         {
             column_word.store(column_id as u64, Ordering::Relaxed);
             bits_word.store(bits, Ordering::Relaxed);
@@ -64,7 +69,9 @@ impl UndoRecord<'_> {
     /// Prefetches a record of typical size. `address` need not be valid.
     #[inline]
     pub fn prefetch_record(address: u64) {
-        (0..3).for_each(|line| prefetch_line(ptr::without_provenance::<[u8; 64]>(address as usize).wrapping_add(line)));
+        (0..3).for_each(|line| {
+            prefetch_line(ptr::without_provenance::<[u8; 64]>(address as usize).wrapping_add(line))
+        });
     }
 
     /// # Safety
@@ -74,8 +81,14 @@ impl UndoRecord<'_> {
         let words = ptr::with_exposed_provenance::<u64>(address as usize);
         // SAFETY: the record is alive, has the layout above, and is never written after its publication.
         unsafe {
-            let cells = std::slice::from_raw_parts(words.add(HEADER_WORD_COUNT).cast(), *words.add(1) as usize);
-            Self { previous_record: *words, cells }
+            let cells = std::slice::from_raw_parts(
+                words.add(HEADER_WORD_COUNT).cast(),
+                *words.add(1) as usize,
+            );
+            Self {
+                previous_record: *words,
+                cells,
+            }
         }
     }
 
@@ -85,6 +98,9 @@ impl UndoRecord<'_> {
     }
 
     pub fn find_old_bits(&self, column_id: ColumnId) -> Option<u64> {
-        self.cells.iter().find(|cell| cell[0] == column_id as u64).map(|cell| cell[1])
+        self.cells
+            .iter()
+            .find(|cell| cell[0] == column_id as u64)
+            .map(|cell| cell[1])
     }
 }

@@ -4,8 +4,8 @@ use freshdex_core::{EntryId, RowId, Version};
 
 use super::undo::UndoRecord;
 use super::{
-    AttributeColumn, BLOCK_ROW_COUNT, CommitPoint, Directory, KeywordDictionary, KeywordId, SPAN_BLOCK_COUNT, Stamp,
-    get_block, get_first_change_after, hash_key, list_candidate_blocks,
+    AttributeColumn, BLOCK_ROW_COUNT, CommitPoint, Directory, KeywordDictionary, KeywordId,
+    SPAN_BLOCK_COUNT, Stamp, get_block, get_first_change_after, hash_key, list_candidate_blocks,
 };
 use crate::layout::{AttributeId, ColumnId, FamilyId, KEY_COLUMN, Layout, STATE_COLUMN};
 use crate::memory::{ThinBytes, list_bits};
@@ -31,12 +31,20 @@ impl<'a> DirectoryView<'a> {
     /// `point` is a commit point of `directory`.
     #[inline]
     pub fn new(directory: &'a Directory, point: &'a CommitPoint) -> Self {
-        Self { directory, point: Some(point), version: point.version }
+        Self {
+            directory,
+            point: Some(point),
+            version: point.version,
+        }
     }
 
     #[inline]
     pub(super) fn for_writer(directory: &'a Directory) -> Self {
-        Self { directory, point: None, version: Version::MAX }
+        Self {
+            directory,
+            point: None,
+            version: Version::MAX,
+        }
     }
 
     pub fn get_layout(&self) -> &'a Layout {
@@ -51,15 +59,26 @@ impl<'a> DirectoryView<'a> {
     /// Returns the row of `block` that changed last, if that was after the commit point.
     #[inline]
     fn find_last_change(&self, block: u32) -> Option<RowId> {
-        let (word, row_count) = (self.directory.block_changes.load_word(block), BLOCK_ROW_COUNT as u64);
-        (word / row_count > self.version).then(|| block * BLOCK_ROW_COUNT as u32 + (word % row_count) as u32)
+        let (word, row_count) = (
+            self.directory.block_changes.load_word(block),
+            BLOCK_ROW_COUNT as u64,
+        );
+        (word / row_count > self.version)
+            .then(|| block * BLOCK_ROW_COUNT as u32 + (word % row_count) as u32)
     }
 
     /// Visits the index of each of `row_ids` whose block changed after the commit point, up to at least the caller's
     /// last load.
     #[inline]
-    pub(super) fn visit_rows_in_changed_blocks(&self, row_ids: &[RowId], mut visit: impl FnMut(usize)) {
-        let (changes, first_later_word) = (&self.directory.block_changes, get_first_change_after(self.version));
+    pub(super) fn visit_rows_in_changed_blocks(
+        &self,
+        row_ids: &[RowId],
+        mut visit: impl FnMut(usize),
+    ) {
+        let (changes, first_later_word) = (
+            &self.directory.block_changes,
+            get_first_change_after(self.version),
+        );
         for (index, &row_id) in row_ids.iter().enumerate() {
             if changes.load_word(get_block(row_id)) >= first_later_word {
                 std::hint::cold_path();
@@ -93,8 +112,19 @@ impl<'a> DirectoryView<'a> {
 
     /// Undoes the changes after `point` in `bits`, which the caller has just loaded from the column.
     #[inline(never)]
-    fn restore_bits(&self, point: &CommitPoint, column_id: ColumnId, row_id: RowId, mut bits: u64) -> u64 {
-        if self.directory.load_stamp(STATE_COLUMN, row_id).get_version() <= self.version {
+    fn restore_bits(
+        &self,
+        point: &CommitPoint,
+        column_id: ColumnId,
+        row_id: RowId,
+        mut bits: u64,
+    ) -> u64 {
+        if self
+            .directory
+            .load_stamp(STATE_COLUMN, row_id)
+            .get_version()
+            <= self.version
+        {
             return bits;
         }
         let mut address = self.directory.undo_heads.load_word(row_id);
@@ -115,7 +145,10 @@ impl<'a> DirectoryView<'a> {
             }
         }
         if record_count >= UNCACHED_UNDO_RECORD_COUNT {
-            point.restored_cells.lock().insert((column_id, row_id), bits);
+            point
+                .restored_cells
+                .lock()
+                .insert((column_id, row_id), bits);
         }
         bits
     }
@@ -123,7 +156,11 @@ impl<'a> DirectoryView<'a> {
     /// A stamp shows by itself whether it is too new, so this needs no block version.
     #[inline]
     pub fn read_stamp(&self, column_id: ColumnId, row_id: RowId) -> Stamp {
-        self.restore_stamp(column_id, row_id, self.directory.load_stamp(column_id, row_id))
+        self.restore_stamp(
+            column_id,
+            row_id,
+            self.directory.load_stamp(column_id, row_id),
+        )
     }
 
     #[inline(always)]
@@ -149,7 +186,8 @@ impl<'a> DirectoryView<'a> {
     /// least the caller's last load.
     #[inline]
     fn find_changed_blocks(&self, first_block: u32, blocks: u64) -> u64 {
-        self.directory.find_changed_blocks(first_block, blocks, self.version)
+        self.directory
+            .find_changed_blocks(first_block, blocks, self.version)
     }
 
     /// Calls `load_span`, which loads the newest cells of a span, and returns [`Self::find_changed_blocks`]. The cache
@@ -157,13 +195,17 @@ impl<'a> DirectoryView<'a> {
     #[inline]
     pub(super) fn read_span(&self, first_block: u32, blocks: u64, load_span: impl FnOnce()) -> u64 {
         let early_blocks = self.find_changed_blocks(first_block, blocks);
-        let list_changes = || list_bits(early_blocks).filter_map(|offset| self.find_last_change(first_block + offset));
+        let list_changes = || {
+            list_bits(early_blocks).filter_map(|offset| self.find_last_change(first_block + offset))
+        };
         for row_id in list_changes() {
             self.directory.undo_heads.prefetch_word(row_id);
             self.directory.columns[STATE_COLUMN].prefetch_block(get_block(row_id));
         }
         load_span();
-        list_changes().for_each(|row_id| UndoRecord::prefetch_record(self.directory.undo_heads.load_word(row_id)));
+        list_changes().for_each(|row_id| {
+            UndoRecord::prefetch_record(self.directory.undo_heads.load_word(row_id))
+        });
         self.find_changed_blocks(first_block, blocks)
     }
 
@@ -175,12 +217,17 @@ impl<'a> DirectoryView<'a> {
         }
         let mut existing_rows = [0; SPAN_BLOCK_COUNT];
         let changed_blocks = self.read_span(first_block, blocks, || {
-            self.directory.existing_rows.load_words(first_block, &mut existing_rows[..masks.len()]);
+            self.directory
+                .existing_rows
+                .load_words(first_block, &mut existing_rows[..masks.len()]);
         });
         for offset in list_bits(changed_blocks) {
             existing_rows[offset as usize] = self.get_existing_rows(first_block + offset);
         }
-        masks.iter_mut().zip(existing_rows).for_each(|(mask, rows)| *mask &= rows);
+        masks
+            .iter_mut()
+            .zip(existing_rows)
+            .for_each(|(mask, rows)| *mask &= rows);
     }
 
     #[inline]
@@ -193,7 +240,9 @@ impl<'a> DirectoryView<'a> {
         let changed_rows = self.find_changed_rows(block);
         list_bits(changed_rows)
             .filter(|offset| self.contains_row(block * BLOCK_ROW_COUNT as u32 + offset))
-            .fold(existing_rows & !changed_rows, |mask, offset| mask | 1 << offset)
+            .fold(existing_rows & !changed_rows, |mask, offset| {
+                mask | 1 << offset
+            })
     }
 
     /// Returns the key of an existing row or of a remembered delete.
@@ -211,7 +260,10 @@ impl<'a> DirectoryView<'a> {
 
     #[inline]
     pub fn find_hashed_key(&self, key: &str, hash: u64) -> Option<RowId> {
-        self.directory.keys.find_candidates(hash).find(|&row_id| self.get_key(row_id) == Some(key))
+        self.directory
+            .keys
+            .find_candidates(hash)
+            .find(|&row_id| self.get_key(row_id) == Some(key))
     }
 
     #[inline]
@@ -232,8 +284,13 @@ impl<'a> DirectoryView<'a> {
 
     /// Prefetches all cells of a row.
     pub fn prefetch_row(&self, row_id: RowId) {
-        self.directory.block_changes.prefetch_word(get_block(row_id));
-        self.directory.columns.iter().for_each(|column| column.prefetch_bits(row_id));
+        self.directory
+            .block_changes
+            .prefetch_word(get_block(row_id));
+        self.directory
+            .columns
+            .iter()
+            .for_each(|column| column.prefetch_bits(row_id));
     }
 
     /// Prefetches the characters of a row's key. The row's cell of [`KEY_COLUMN`] should be cached.
@@ -246,11 +303,20 @@ impl<'a> DirectoryView<'a> {
     pub fn prefetch_rows(&self, row_ids: impl Iterator<Item = RowId> + Clone) {
         row_ids.clone().for_each(|row_id| self.prefetch_row(row_id));
         let visit_keywords = |visit: fn(&KeywordDictionary<'a>, KeywordId)| {
-            for attribute in (0..self.get_layout().attributes.len()).map(|id| self.get_attribute(id)) {
-                let Some(dictionary) = attribute.get_dictionary() else { continue };
-                let cells =
-                    row_ids.clone().map(|row_id| attribute.column.decode_cell(attribute.column.load_bits(row_id)));
-                cells.filter_map(|cell| KeywordId::try_from(cell).ok()).for_each(|id| visit(&dictionary, id));
+            for attribute in
+                (0..self.get_layout().attributes.len()).map(|id| self.get_attribute(id))
+            {
+                let Some(dictionary) = attribute.get_dictionary() else {
+                    continue;
+                };
+                let cells = row_ids.clone().map(|row_id| {
+                    attribute
+                        .column
+                        .decode_cell(attribute.column.load_bits(row_id))
+                });
+                cells
+                    .filter_map(|cell| KeywordId::try_from(cell).ok())
+                    .for_each(|id| visit(&dictionary, id));
             }
         };
         row_ids.clone().for_each(|row_id| self.prefetch_key(row_id));
@@ -271,7 +337,10 @@ impl<'a> DirectoryView<'a> {
 
     #[inline]
     pub fn get_liveness(&self, family_id: FamilyId) -> Liveness<'a> {
-        Liveness { view: *self, stamp_column: self.get_layout().families[family_id].stamp_column }
+        Liveness {
+            view: *self,
+            stamp_column: self.get_layout().families[family_id].stamp_column,
+        }
     }
 }
 
@@ -287,7 +356,11 @@ impl Liveness<'_> {
     #[inline]
     pub fn is_live(&self, entry: EntryId) -> bool {
         entry.version <= self.view.version
-            && self.view.read_stamp(self.stamp_column, entry.row_id).get_version() == entry.version
+            && self
+                .view
+                .read_stamp(self.stamp_column, entry.row_id)
+                .get_version()
+                == entry.version
     }
 
     /// Appends the row of each live one of `entries` to `row_ids`. The cache misses overlap.
@@ -300,7 +373,9 @@ impl Liveness<'_> {
             row_ids.resize(start + window.len(), 0);
             let (output, mut live_count) = (&mut row_ids[start..], 0);
             for (entry, &bits) in window.iter().zip(&stamps) {
-                let stamp = self.view.restore_stamp(self.stamp_column, entry.row_id, Stamp(bits));
+                let stamp = self
+                    .view
+                    .restore_stamp(self.stamp_column, entry.row_id, Stamp(bits));
                 output[live_count] = entry.row_id;
                 live_count += usize::from(stamp.get_version() == entry.version);
             }
@@ -323,6 +398,9 @@ impl Liveness<'_> {
     #[inline]
     pub fn get_entry(&self, row_id: RowId) -> Option<EntryId> {
         let stamp = self.view.read_stamp(self.stamp_column, row_id);
-        stamp.is_present().then(|| EntryId { row_id, version: stamp.get_version() })
+        stamp.is_present().then(|| EntryId {
+            row_id,
+            version: stamp.get_version(),
+        })
     }
 }

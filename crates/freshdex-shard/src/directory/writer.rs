@@ -13,7 +13,8 @@ use super::column::Column;
 use super::dictionary::KeywordReferences;
 use super::undo::{UndoChunk, UndoLog};
 use super::{
-    BLOCK_ROW_COUNT, CellValues, CommitPoint, Directory, DirectoryView, KeywordId, Stamp, get_block, hash_key,
+    BLOCK_ROW_COUNT, CellValues, CommitPoint, Directory, DirectoryView, KeywordId, Stamp,
+    get_block, hash_key,
 };
 use crate::layout::{AttributeId, ColumnId, ColumnKind, KEY_COLUMN, Layout, STATE_COLUMN};
 use crate::memory::{HashTable, ThinBytes};
@@ -49,7 +50,11 @@ impl DirectoryWriter {
     /// Creates a directory whose rows below `row_id_bound` the caller loads.
     pub(super) fn new(layout: Arc<Layout>, row_id_bound: RowId) -> Self {
         Self {
-            keyword_references: layout.attributes.iter().map(|_| KeywordReferences::default()).collect(),
+            keyword_references: layout
+                .attributes
+                .iter()
+                .map(|_| KeywordReferences::default())
+                .collect(),
             directory: Arc::new(Directory::new(layout, row_id_bound as usize)),
             batch_number: 0,
             row_count: 0,
@@ -75,7 +80,9 @@ impl DirectoryWriter {
     #[inline]
     pub fn prefetch_bookkeeping(&self, row_id: RowId) {
         self.directory.undo_heads.prefetch_word(row_id);
-        self.directory.block_changes.prefetch_word(get_block(row_id));
+        self.directory
+            .block_changes
+            .prefetch_word(get_block(row_id));
     }
 
     fn retire_garbage(&mut self, garbage: Garbage) {
@@ -108,9 +115,12 @@ impl DirectoryWriter {
         let old_address = self.directory.columns[column_id].load_bits(row_id);
         if old_address != 0 {
             // SAFETY: the commit of this change unlinks the value, and garbage outlives all readers that can see it.
-            self.retire_garbage(Garbage::Bytes(unsafe { ThinBytes::from_address(old_address) }));
+            self.retire_garbage(Garbage::Bytes(unsafe {
+                ThinBytes::from_address(old_address)
+            }));
         }
-        self.staged_cells.push((column_id, content.map_or(0, ThinBytes::allocate_bytes)));
+        self.staged_cells
+            .push((column_id, content.map_or(0, ThinBytes::allocate_bytes)));
     }
 
     /// Stages the key of a newly allocated row.
@@ -140,7 +150,8 @@ impl DirectoryWriter {
     pub fn acquire_keyword(&mut self, attribute_id: AttributeId, value: &str) -> i64 {
         let dictionary = &self.directory.dictionaries[attribute_id];
         // SAFETY: `self` is the only writer, and garbage outlives all current readers.
-        let (id, table) = unsafe { self.keyword_references[attribute_id].acquire_keyword(dictionary, value) };
+        let (id, table) =
+            unsafe { self.keyword_references[attribute_id].acquire_keyword(dictionary, value) };
         if let Some(table) = table {
             self.retire_garbage(Garbage::HashTable(table));
         }
@@ -150,7 +161,9 @@ impl DirectoryWriter {
     fn release_keyword(&mut self, attribute_id: AttributeId, id: KeywordId) {
         let dictionary = &self.directory.dictionaries[attribute_id];
         // SAFETY: `self` is the only writer, and garbage outlives all current readers.
-        if let Some(value) = unsafe { self.keyword_references[attribute_id].release_keyword(dictionary, id) } {
+        if let Some(value) =
+            unsafe { self.keyword_references[attribute_id].release_keyword(dictionary, id) }
+        {
             self.retire_garbage(Garbage::Bytes(value));
             self.retire_garbage(Garbage::KeywordId(attribute_id, id));
         }
@@ -158,35 +171,59 @@ impl DirectoryWriter {
 
     /// Stages the values of an attribute, given in any order. Returns whether they differ from the current ones.
     #[inline]
-    pub fn stage_attribute(&mut self, attribute_id: AttributeId, row_id: RowId, values: &mut Vec<i64>) -> bool {
+    pub fn stage_attribute(
+        &mut self,
+        attribute_id: AttributeId,
+        row_id: RowId,
+        values: &mut Vec<i64>,
+    ) -> bool {
         let attribute = &self.directory.layout.attributes[attribute_id];
-        let (is_keyword, cell_column, list_column) =
-            (attribute.is_keyword, attribute.cell_column, attribute.list_column);
+        let (is_keyword, cell_column, list_column) = (
+            attribute.is_keyword,
+            attribute.cell_column,
+            attribute.list_column,
+        );
         if values.len() > 1 {
             values.sort_unstable();
             if is_keyword {
                 values.dedup_by(|duplicate, value| {
-                    (duplicate == value).then(|| self.release_keyword(attribute_id, *duplicate as KeywordId)).is_some()
+                    (duplicate == value)
+                        .then(|| self.release_keyword(attribute_id, *duplicate as KeywordId))
+                        .is_some()
                 });
             }
         }
-        let old_values = DirectoryView::for_writer(&self.directory).get_attribute(attribute_id).get_values(row_id);
+        let old_values = DirectoryView::for_writer(&self.directory)
+            .get_attribute(attribute_id)
+            .get_values(row_id);
         if old_values.iter().eq(values.iter()) {
             if is_keyword {
-                values.iter().for_each(|&id| self.release_keyword(attribute_id, id as KeywordId));
+                values
+                    .iter()
+                    .for_each(|&id| self.release_keyword(attribute_id, id as KeywordId));
             }
             return false;
         }
         if is_keyword {
-            let references = old_values.iter().map(|&id| Garbage::KeywordReference(attribute_id, id as KeywordId));
-            self.garbage.extend(references.map(|garbage| (self.batch_number, garbage)));
+            let references = old_values
+                .iter()
+                .map(|&id| Garbage::KeywordReference(attribute_id, id as KeywordId));
+            self.garbage
+                .extend(references.map(|garbage| (self.batch_number, garbage)));
         }
         let had_list = matches!(old_values, CellValues::List([_, ..]));
         let column = &self.directory.columns[cell_column];
         let inline_bits = encode_inline_cell(column, values);
-        self.staged_cells.push((cell_column, inline_bits.unwrap_or(column.get_multiple_bits())));
+        self.staged_cells.push((
+            cell_column,
+            inline_bits.unwrap_or(column.get_multiple_bits()),
+        ));
         if had_list || inline_bits.is_none() {
-            self.stage_bytes(list_column, row_id, inline_bits.is_none().then(|| bytemuck::cast_slice(values)));
+            self.stage_bytes(
+                list_column,
+                row_id,
+                inline_bits.is_none().then(|| bytemuck::cast_slice(values)),
+            );
         }
         true
     }
@@ -194,14 +231,20 @@ impl DirectoryWriter {
     /// Like [`Self::stage_attribute`] for one number. Stages nothing and returns `None` if the old or the new cell
     /// needs a list.
     #[inline]
-    pub fn stage_inline_number(&mut self, attribute_id: AttributeId, row_id: RowId, value: i64) -> Option<bool> {
+    pub fn stage_inline_number(
+        &mut self,
+        attribute_id: AttributeId,
+        row_id: RowId,
+        value: i64,
+    ) -> Option<bool> {
         let column_id = self.directory.layout.attributes[attribute_id].cell_column;
         let column = &self.directory.columns[column_id];
         let (old_bits, bits) = (column.load_bits(row_id), column.encode_value(value)?);
         if old_bits == column.get_multiple_bits() {
             return None;
         }
-        self.staged_cells.extend((bits != old_bits).then_some((column_id, bits)));
+        self.staged_cells
+            .extend((bits != old_bits).then_some((column_id, bits)));
         Some(bits != old_bits)
     }
 
@@ -209,8 +252,13 @@ impl DirectoryWriter {
     #[inline]
     pub fn commit_row(&mut self, row_id: RowId, state: Stamp) {
         let directory = &*self.directory;
-        let old_cells = self.staged_cells.iter().map(|&(id, _)| (id, directory.columns[id].load_bits(row_id)));
-        let (record, full_chunk) = self.undo_log.append_record(directory.undo_heads.load_word(row_id), old_cells);
+        let old_cells = self
+            .staged_cells
+            .iter()
+            .map(|&(id, _)| (id, directory.columns[id].load_bits(row_id)));
+        let (record, full_chunk) = self
+            .undo_log
+            .append_record(directory.undo_heads.load_word(row_id), old_cells);
         directory.undo_heads.store_word(row_id, record);
         if let Some(chunk) = full_chunk {
             self.retire_garbage(Garbage::UndoChunk(chunk));
@@ -220,14 +268,22 @@ impl DirectoryWriter {
         let was_present = directory.load_stamp(STATE_COLUMN, row_id).is_present();
         directory.columns[STATE_COLUMN].store_bits(row_id, state.0);
         let offset = u64::from(row_id) % BLOCK_ROW_COUNT as u64;
-        directory.block_changes.store_word(block, state.get_version() * BLOCK_ROW_COUNT as u64 + offset);
+        directory
+            .block_changes
+            .store_word(block, state.get_version() * BLOCK_ROW_COUNT as u64 + offset);
         for (column_id, bits) in self.staged_cells.drain(1..) {
             directory.columns[column_id].store_bits(row_id, bits);
         }
         if was_present != state.is_present() {
             let row_bit = 1 << offset;
-            directory.existing_rows.store_word(block, directory.existing_rows.load_word(block) ^ row_bit);
-            self.row_count = if was_present { self.row_count - 1 } else { self.row_count + 1 };
+            directory
+                .existing_rows
+                .store_word(block, directory.existing_rows.load_word(block) ^ row_bit);
+            self.row_count = if was_present {
+                self.row_count - 1
+            } else {
+                self.row_count + 1
+            };
         }
     }
 
@@ -238,13 +294,21 @@ impl DirectoryWriter {
     pub unsafe fn reclaim_garbage(&mut self, oldest_batch_number: u64) -> usize {
         // A flush releases seconds of garbage at once. Spreading that over batches avoids a stall.
         const MIN_RECLAIMED_COUNT: usize = 256;
-        let due_count = self.garbage.partition_point(|(batch_number, _)| *batch_number <= oldest_batch_number);
+        let due_count = self
+            .garbage
+            .partition_point(|(batch_number, _)| *batch_number <= oldest_batch_number);
         let reclaimed_count = due_count.min(MIN_RECLAIMED_COUNT + due_count / 16);
         for _ in 0..reclaimed_count {
             match self.garbage.pop_front().map(|(_, garbage)| garbage) {
-                Some(Garbage::KeySlot { hash, row_id }) => self.directory.keys.remove_id(hash, row_id),
-                Some(Garbage::KeywordReference(attribute_id, id)) => self.release_keyword(attribute_id, id),
-                Some(Garbage::KeywordId(attribute_id, id)) => self.keyword_references[attribute_id].free_ids.push(id),
+                Some(Garbage::KeySlot { hash, row_id }) => {
+                    self.directory.keys.remove_id(hash, row_id)
+                }
+                Some(Garbage::KeywordReference(attribute_id, id)) => {
+                    self.release_keyword(attribute_id, id)
+                }
+                Some(Garbage::KeywordId(attribute_id, id)) => {
+                    self.keyword_references[attribute_id].free_ids.push(id)
+                }
                 _ => {}
             }
         }
@@ -280,11 +344,15 @@ impl Drop for DirectoryWriter {
     fn drop(&mut self) {
         if self.staged_cells.len() > 1 {
             // A failed change has retired addresses that its row still holds. Leaking them avoids a double free.
-            let is_uncommitted = |(batch_number, _): &mut (u64, Garbage)| *batch_number == self.batch_number;
-            std::iter::from_fn(|| self.garbage.pop_back_if(is_uncommitted)).for_each(std::mem::forget);
+            let is_uncommitted =
+                |(batch_number, _): &mut (u64, Garbage)| *batch_number == self.batch_number;
+            std::iter::from_fn(|| self.garbage.pop_back_if(is_uncommitted))
+                .for_each(std::mem::forget);
         }
         let mut garbage: Vec<_> = self.garbage.drain(..).map(|(_, garbage)| garbage).collect();
-        garbage.push(Garbage::UndoChunk(self.undo_log.replace_chunk(UndoChunk::new())));
+        garbage.push(Garbage::UndoChunk(
+            self.undo_log.replace_chunk(UndoChunk::new()),
+        ));
         *self.directory.remains.lock() = (garbage, self.row_id_bound);
     }
 }

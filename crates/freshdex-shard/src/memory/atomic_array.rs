@@ -15,7 +15,10 @@ const FIRST_SEGMENT_BITS: u32 = 6;
 const SEGMENT_COUNT: usize = 33;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-#[expect(dead_code, reason = "the fields own the memory that `AtomicArray::segments` points to")]
+#[expect(
+    dead_code,
+    reason = "the fields own the memory that `AtomicArray::segments` points to"
+)]
 enum Allocation {
     Heap(Vec<AtomicU64>),
     Mapped(MmapMut),
@@ -29,7 +32,10 @@ pub struct AtomicArray {
 
 impl Default for AtomicArray {
     fn default() -> Self {
-        Self { segments: std::array::from_fn(|_| AtomicPtr::default()), allocations: Mutex::default() }
+        Self {
+            segments: std::array::from_fn(|_| AtomicPtr::default()),
+            allocations: Mutex::default(),
+        }
     }
 }
 
@@ -53,8 +59,9 @@ impl AtomicArray {
         let start = self.segments[segment].load(Ordering::Acquire);
         // SAFETY: a published segment has `get_segment_length` initialized words, more than `offset`, and lives as
         // long as `self`.
-        (!start.is_null())
-            .then(|| unsafe { std::slice::from_raw_parts(start.add(offset), get_segment_length(segment) - offset) })
+        (!start.is_null()).then(|| unsafe {
+            std::slice::from_raw_parts(start.add(offset), get_segment_length(segment) - offset)
+        })
     }
 
     /// Returns a word to load from. Without a segment that is a constant zero, which later stores do not change.
@@ -83,14 +90,19 @@ impl AtomicArray {
             let words = self.get_words(index).unwrap_or_default();
             let (values, remainder) = output.split_at_mut(words.len().clamp(1, output.len()));
             values[0] = 0;
-            values.iter_mut().zip(words).for_each(|(value, word)| *value = word.load(Ordering::Acquire));
+            values
+                .iter_mut()
+                .zip(words)
+                .for_each(|(value, word)| *value = word.load(Ordering::Acquire));
             (index, output) = (index + values.len() as u32, remainder);
         }
     }
 
     #[inline(always)]
     pub fn store_word(&self, index: u32, value: u64) {
-        let words = self.get_words(index).unwrap_or_else(|| self.allocate_segment(index));
+        let words = self
+            .get_words(index)
+            .unwrap_or_else(|| self.allocate_segment(index));
         words[0].store(value, Ordering::Release);
     }
 
@@ -101,7 +113,9 @@ impl AtomicArray {
 
     /// Returns whether no word was ever stored.
     pub fn is_unused(&self) -> bool {
-        self.segments.iter().all(|segment| segment.load(Ordering::Acquire).is_null())
+        self.segments
+            .iter()
+            .all(|segment| segment.load(Ordering::Acquire).is_null())
     }
 
     #[cold]
@@ -113,7 +127,8 @@ impl AtomicArray {
             allocations.push(allocation);
             self.segments[segment].store(start, Ordering::Release);
         }
-        self.get_words(index).expect("the segment was published under the lock")
+        self.get_words(index)
+            .expect("the segment was published under the lock")
     }
 }
 
@@ -134,10 +149,21 @@ fn allocate_words(word_count: usize) -> (*mut AtomicU64, Allocation) {
         offset = line_count % MAX_OFFSET_LINE_COUNT * LINE_WORD_COUNT;
     }
     if let Some(mut mapping) = map_huge_pages(word_count * size_of::<u64>()) {
-        return (mapping.as_mut_ptr().cast::<AtomicU64>().wrapping_add(offset), Allocation::Mapped(mapping));
+        return (
+            mapping
+                .as_mut_ptr()
+                .cast::<AtomicU64>()
+                .wrapping_add(offset),
+            Allocation::Mapped(mapping),
+        );
     }
-    let mut words: Vec<_> = (0..offset + word_count).map(|_| AtomicU64::new(0)).collect();
-    (words.as_mut_ptr().wrapping_add(offset), Allocation::Heap(words))
+    let mut words: Vec<_> = (0..offset + word_count)
+        .map(|_| AtomicU64::new(0))
+        .collect();
+    (
+        words.as_mut_ptr().wrapping_add(offset),
+        Allocation::Heap(words),
+    )
 }
 
 /// Maps `size_bytes` in huge pages and one more huge page's worth in small ones. Each becomes resident when it is
@@ -161,14 +187,23 @@ mod tests {
     fn load_returns_stored_word_or_zero_in_heap_and_mapped_segments() {
         let array = AtomicArray::default();
         let indexes = [0, 63, 64, 191, 192, 1 << 20];
-        indexes.iter().for_each(|&index| array.store_word(index, u64::from(index) + 1));
+        indexes
+            .iter()
+            .for_each(|&index| array.store_word(index, u64::from(index) + 1));
         for index in indexes {
             assert_eq!(array.load_word(index), u64::from(index) + 1);
         }
-        assert_eq!([1, 5000, (1 << 20) + 1, u32::MAX].map(|index| array.load_word(index)), [0; 4]);
+        assert_eq!(
+            [1, 5000, (1 << 20) + 1, u32::MAX].map(|index| array.load_word(index)),
+            [0; 4]
+        );
         let mut words = [1; 500];
         array.load_words(60, &mut words);
-        assert!((60..).zip(words).all(|(index, word)| word == array.load_word(index)));
+        assert!(
+            (60..)
+                .zip(words)
+                .all(|(index, word)| word == array.load_word(index))
+        );
         assert_eq!(array.get_words(128).unwrap().len(), 64);
     }
 }

@@ -65,7 +65,8 @@ impl HashIndex {
     pub fn with_capacity(id_count: usize) -> Self {
         let (index, partition_id_count) = (Self::default(), id_count / PARTITION_COUNT as usize);
         if partition_id_count >= MIN_SLOT_COUNT {
-            (0..PARTITION_COUNT).for_each(|partition| drop(index.rebuild_table(partition, partition_id_count)));
+            (0..PARTITION_COUNT)
+                .for_each(|partition| drop(index.rebuild_table(partition, partition_id_count)));
         }
         index
     }
@@ -104,11 +105,17 @@ impl HashIndex {
     #[must_use]
     pub unsafe fn insert_id(&self, hash: u64, id: u32) -> Option<HashTable> {
         let partition = get_partition(hash);
-        let is_full = self.used_slot_counts.load_word(partition) as usize * 4 >= self.get_slots(partition).len() * 3;
-        let replaced_table = if is_full { self.rebuild_table(partition, 0) } else { None };
+        let is_full = self.used_slot_counts.load_word(partition) as usize * 4
+            >= self.get_slots(partition).len() * 3;
+        let replaced_table = if is_full {
+            self.rebuild_table(partition, 0)
+        } else {
+            None
+        };
         let slot = find_free_slot(self.get_slots(partition), hash);
         if slot.load(Ordering::Relaxed) == EMPTY_SLOT {
-            self.used_slot_counts.store_word(partition, self.used_slot_counts.load_word(partition) + 1);
+            self.used_slot_counts
+                .store_word(partition, self.used_slot_counts.load_word(partition) + 1);
         }
         slot.store(encode_slot(hash, id), Ordering::Release);
         replaced_table
@@ -118,7 +125,8 @@ impl HashIndex {
     pub fn remove_id(&self, hash: u64, id: u32) {
         let slot = probe_slots(self.get_slots(get_partition(hash)), hash)
             .find(|slot| slot.load(Ordering::Relaxed) == encode_slot(hash, id));
-        slot.expect("every removed id was inserted").store(REMOVED_SLOT, Ordering::Release);
+        slot.expect("every removed id was inserted")
+            .store(REMOVED_SLOT, Ordering::Release);
     }
 
     #[cold]
@@ -127,13 +135,22 @@ impl HashIndex {
             .map(|slot| slot.load(Ordering::Relaxed))
             .filter(|slot| !matches!(*slot, EMPTY_SLOT | REMOVED_SLOT));
         let occupied_count = occupied_slots.clone().count();
-        let slot_count = (occupied_count.max(min_id_count) * 3 / 2).next_power_of_two().max(MIN_SLOT_COUNT);
-        let slots: Box<[_]> = (0..slot_count).map(|_| AtomicU64::new(EMPTY_SLOT)).collect();
-        occupied_slots.for_each(|slot| find_free_slot(&slots, slot >> 32).store(slot, Ordering::Relaxed));
+        let slot_count = (occupied_count.max(min_id_count) * 3 / 2)
+            .next_power_of_two()
+            .max(MIN_SLOT_COUNT);
+        let slots: Box<[_]> = (0..slot_count)
+            .map(|_| AtomicU64::new(EMPTY_SLOT))
+            .collect();
+        occupied_slots
+            .for_each(|slot| find_free_slot(&slots, slot >> 32).store(slot, Ordering::Relaxed));
         let replaced_word = self.tables.load_word(partition);
         let address = Box::into_raw(slots).expose_provenance() as u64;
-        self.tables.store_word(partition, address << ADDRESS_SHIFT | u64::from(slot_count.ilog2()));
-        self.used_slot_counts.store_word(partition, occupied_count as u64);
+        self.tables.store_word(
+            partition,
+            address << ADDRESS_SHIFT | u64::from(slot_count.ilog2()),
+        );
+        self.used_slot_counts
+            .store_word(partition, occupied_count as u64);
         (replaced_word != 0).then(|| HashTable(replaced_word))
     }
 }
@@ -141,7 +158,9 @@ impl HashIndex {
 impl Drop for HashIndex {
     fn drop(&mut self) {
         let words = (0..PARTITION_COUNT).map(|partition| self.tables.load_word(partition));
-        words.filter(|&word| word != 0).for_each(|word| drop(HashTable(word)));
+        words
+            .filter(|&word| word != 0)
+            .for_each(|word| drop(HashTable(word)));
     }
 }
 
@@ -163,10 +182,17 @@ mod tests {
             }
         }
         for id in 0..100_000 {
-            let is_found = index.find_candidates(hash_id(id)).any(|candidate| candidate == id);
+            let is_found = index
+                .find_candidates(hash_id(id))
+                .any(|candidate| candidate == id);
             assert_eq!(is_found, id >= 100_000 - LIVE_ID_COUNT, "id {id}");
         }
-        let slot_count: usize = (0..PARTITION_COUNT).map(|partition| index.get_slots(partition).len()).sum();
-        assert!(slot_count < 4 * LIVE_ID_COUNT as usize, "slot_count {slot_count}");
+        let slot_count: usize = (0..PARTITION_COUNT)
+            .map(|partition| index.get_slots(partition).len())
+            .sum();
+        assert!(
+            slot_count < 4 * LIVE_ID_COUNT as usize,
+            "slot_count {slot_count}"
+        );
     }
 }

@@ -15,7 +15,11 @@ pub use thin_bytes::ThinBytes;
 pub fn prefetch_bytes(bytes: &[u8]) {
     const MAX_PREFETCH_BYTES: usize = 512;
     let bytes = &bytes[..bytes.len().min(MAX_PREFETCH_BYTES)];
-    bytes.iter().step_by(CACHE_LINE_BYTES).chain(bytes.last()).for_each(|byte| prefetch_line(byte));
+    bytes
+        .iter()
+        .step_by(CACHE_LINE_BYTES)
+        .chain(bytes.last())
+        .for_each(|byte| prefetch_line(byte));
 }
 
 /// Iterates over the positions of the set bits of `mask`.

@@ -17,13 +17,19 @@ pub struct ThinBytes(u64);
 /// Returns the number of words before content of `length_bytes`, and the number with the content.
 fn count_words(length_bytes: usize) -> (usize, usize) {
     let header_word_count = usize::from(length_bytes >= LONG_LENGTH_BYTES);
-    (header_word_count, header_word_count + length_bytes.div_ceil(size_of::<u64>()))
+    (
+        header_word_count,
+        header_word_count + length_bytes.div_ceil(size_of::<u64>()),
+    )
 }
 
 /// Returns the start of the content, and its length up to [`LONG_LENGTH_BYTES`].
 #[inline]
 fn split_address(address: u64) -> (*mut u64, usize) {
-    (ptr::with_exposed_provenance_mut((address % (1 << LENGTH_SHIFT)) as usize), (address >> LENGTH_SHIFT) as usize)
+    (
+        ptr::with_exposed_provenance_mut((address % (1 << LENGTH_SHIFT)) as usize),
+        (address >> LENGTH_SHIFT) as usize,
+    )
 }
 
 impl ThinBytes {
@@ -32,10 +38,17 @@ impl ThinBytes {
         let (header_word_count, word_count) = count_words(content.len());
         let mut words = vec![0u64; word_count].into_boxed_slice();
         words[..header_word_count].fill(content.len() as u64);
-        bytemuck::cast_slice_mut(&mut words[header_word_count..])[..content.len()].copy_from_slice(content);
-        let start = Box::into_raw(words).cast::<u64>().wrapping_add(header_word_count).expose_provenance() as u64;
+        bytemuck::cast_slice_mut(&mut words[header_word_count..])[..content.len()]
+            .copy_from_slice(content);
+        let start = Box::into_raw(words)
+            .cast::<u64>()
+            .wrapping_add(header_word_count)
+            .expose_provenance() as u64;
         // Linux maps nothing above 48 bits unless a process asks for such an address.
-        assert!(start >> LENGTH_SHIFT == 0, "heap address {start:#x} exceeds {LENGTH_SHIFT} bits");
+        assert!(
+            start >> LENGTH_SHIFT == 0,
+            "heap address {start:#x} exceeds {LENGTH_SHIFT} bits"
+        );
         (content.len().min(LONG_LENGTH_BYTES) as u64) << LENGTH_SHIFT | start
     }
 
@@ -62,7 +75,11 @@ impl ThinBytes {
         let (start, length_bytes) = split_address(address);
         // SAFETY: the allocation is alive, and has a length word before its content if the address says so.
         unsafe {
-            let length_bytes = if length_bytes == LONG_LENGTH_BYTES { *start.sub(1) as usize } else { length_bytes };
+            let length_bytes = if length_bytes == LONG_LENGTH_BYTES {
+                *start.sub(1) as usize
+            } else {
+                length_bytes
+            };
             std::slice::from_raw_parts(start.cast(), length_bytes)
         }
     }
@@ -95,7 +112,9 @@ impl Drop for ThinBytes {
         unsafe {
             let (header_word_count, word_count) = count_words(Self::read_bytes(self.0).len());
             let words = split_address(self.0).0.sub(header_word_count);
-            drop(Box::from_raw(ptr::slice_from_raw_parts_mut(words, word_count)));
+            drop(Box::from_raw(ptr::slice_from_raw_parts_mut(
+                words, word_count,
+            )));
         }
     }
 }

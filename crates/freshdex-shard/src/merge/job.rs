@@ -28,11 +28,22 @@ const RECORD_WINDOW_ROW_COUNT: usize = 32;
 
 pub(super) enum JobKind {
     /// `point` is the directory at `end`.
-    Flush { generations: Vec<Generation>, point: Arc<CommitPoint>, end: FlushPoint },
+    Flush {
+        generations: Vec<Generation>,
+        point: Arc<CommitPoint>,
+        end: FlushPoint,
+    },
     /// If `enters_base` is false, the output stays in the tier of the inputs.
-    Merge { family_id: FamilyId, inputs: Range<usize>, enters_base: bool },
+    Merge {
+        family_id: FamilyId,
+        inputs: Range<usize>,
+        enters_base: bool,
+    },
     /// Moves the first runs into the base without rewriting them.
-    Promotion { family_id: FamilyId, inputs: Range<usize> },
+    Promotion {
+        family_id: FamilyId,
+        inputs: Range<usize>,
+    },
     /// `row_count` is the estimate that called for training, so that the same estimate does not call for it again.
     Training { family_id: FamilyId, row_count: u64 },
 }
@@ -54,29 +65,53 @@ pub struct Job {
 
 impl Job {
     pub(super) fn new(context: JobContext, kind: JobKind, reservation: Reservation) -> Self {
-        Self { context, kind, reservation }
+        Self {
+            context,
+            kind,
+            reservation,
+        }
     }
 
     /// Writes the job's files to the file store. After an error, files with the job's name prefix may remain.
     pub fn run(self) -> Result<TableEdit> {
         let context = &self.context;
         let change = match self.kind {
-            JobKind::Flush { generations, point, end } => context.flush_memtables(&generations, &point, end)?,
-            JobKind::Merge { family_id, inputs, enters_base } => context.merge_files(family_id, inputs, enters_base)?,
+            JobKind::Flush {
+                generations,
+                point,
+                end,
+            } => context.flush_memtables(&generations, &point, end)?,
+            JobKind::Merge {
+                family_id,
+                inputs,
+                enters_base,
+            } => context.merge_files(family_id, inputs, enters_base)?,
             JobKind::Promotion { family_id, inputs } => TableChange::Promotion {
                 family: context.get_family_name(family_id),
                 inputs: context.list_file_names(family_id, inputs),
             },
-            JobKind::Training { family_id, row_count } => context.train_quantizer(family_id, row_count)?,
+            JobKind::Training {
+                family_id,
+                row_count,
+            } => context.train_quantizer(family_id, row_count)?,
         };
         let new_files = match &change {
-            TableChange::Flush { runs, .. } => runs.iter().map(|(_, run)| run.file.clone()).collect(),
-            TableChange::Merge { output, .. } => output.iter().map(|output| output.file.clone()).collect(),
+            TableChange::Flush { runs, .. } => {
+                runs.iter().map(|(_, run)| run.file.clone()).collect()
+            }
+            TableChange::Merge { output, .. } => {
+                output.iter().map(|output| output.file.clone()).collect()
+            }
             TableChange::Promotion { .. } => Vec::new(),
             TableChange::Training { quantizer, .. } => vec![quantizer.clone()],
         };
         let required_flushed_timestamp = context.table.manifest.flushed.timestamp;
-        Ok(TableEdit { change, new_files, required_flushed_timestamp, _reservation: self.reservation })
+        Ok(TableEdit {
+            change,
+            new_files,
+            required_flushed_timestamp,
+            _reservation: self.reservation,
+        })
     }
 }
 
@@ -85,42 +120,88 @@ impl JobContext {
         self.directory.layout.families[family_id].name.clone()
     }
 
-    fn flush_memtables(&self, generations: &[Generation], point: &CommitPoint, end: FlushPoint) -> Result<TableChange> {
+    fn flush_memtables(
+        &self,
+        generations: &[Generation],
+        point: &CommitPoint,
+        end: FlushPoint,
+    ) -> Result<TableChange> {
         let view = DirectoryView::new(&self.directory, point);
-        let oldest_write = generations.iter().find_map(|generation| generation.oldest_write);
-        let tier = Tier::Run { oldest_write: oldest_write.unwrap_or(Timestamp::ZERO) };
-        let list_memtables = |family_id: FamilyId| generations.iter().map(move |item| &item.memtables[family_id]);
+        let oldest_write = generations
+            .iter()
+            .find_map(|generation| generation.oldest_write);
+        let tier = Tier::Run {
+            oldest_write: oldest_write.unwrap_or(Timestamp::ZERO),
+        };
+        let list_memtables = |family_id: FamilyId| {
+            generations
+                .iter()
+                .map(move |item| &item.memtables[family_id])
+        };
         let mut runs = Vec::new();
         for family_id in 0..self.table.families.len() {
-            let selections = select_live_entries(list_memtables(family_id), view.get_liveness(family_id));
-            let run = self.write_source_file(family_id, tier, &selections, |output| match family_id {
-                ROWS_FAMILY => write_row_records(view, &selections, output),
-                _ => self.copy_entries(family_id, &selections, |id| list_memtables(id).cloned().collect(), output),
-            })?;
+            let selections =
+                select_live_entries(list_memtables(family_id), view.get_liveness(family_id));
+            let run =
+                self.write_source_file(family_id, tier, &selections, |output| match family_id {
+                    ROWS_FAMILY => write_row_records(view, &selections, output),
+                    _ => self.copy_entries(
+                        family_id,
+                        &selections,
+                        |id| list_memtables(id).cloned().collect(),
+                        output,
+                    ),
+                })?;
             runs.extend(run.map(|run| (self.get_family_name(family_id), run)));
         }
-        Ok(TableChange::Flush { start: self.table.manifest.flushed, end, runs })
+        Ok(TableChange::Flush {
+            start: self.table.manifest.flushed,
+            end,
+            runs,
+        })
     }
 
     fn select_entries(&self, family_id: FamilyId, inputs: Range<usize>) -> Vec<Selection> {
-        let sources = self.table.families[family_id].files[inputs].iter().map(|file| match family_id {
-            ROWS_FAMILY => Source::Stored(StoredSource::Segment(file.open_row_records(&*self.store))),
-            _ => file.source.clone(),
-        });
-        select_flushed_entries(sources, &self.directory, family_id, self.table.manifest.flushed.version)
+        let sources =
+            self.table.families[family_id].files[inputs]
+                .iter()
+                .map(|file| match family_id {
+                    ROWS_FAMILY => {
+                        Source::Stored(StoredSource::Segment(file.open_row_records(&*self.store)))
+                    }
+                    _ => file.source.clone(),
+                });
+        select_flushed_entries(
+            sources,
+            &self.directory,
+            family_id,
+            self.table.manifest.flushed.version,
+        )
     }
 
     fn list_file_names(&self, family_id: FamilyId, inputs: Range<usize>) -> Vec<String> {
-        self.table.families[family_id].files[inputs].iter().map(|file| file.description.file.name.clone()).collect()
+        self.table.families[family_id].files[inputs]
+            .iter()
+            .map(|file| file.description.file.name.clone())
+            .collect()
     }
 
     fn list_files(&self, family_id: FamilyId) -> FamilySources {
         self.table.families[family_id].list_sources().collect()
     }
 
-    fn merge_files(&self, family_id: FamilyId, inputs: Range<usize>, enters_base: bool) -> Result<TableChange> {
+    fn merge_files(
+        &self,
+        family_id: FamilyId,
+        inputs: Range<usize>,
+        enters_base: bool,
+    ) -> Result<TableChange> {
         let files = &self.table.families[family_id].files[inputs.clone()];
-        let tier = if enters_base { Tier::Base } else { files[0].description.tier };
+        let tier = if enters_base {
+            Tier::Base
+        } else {
+            files[0].description.tier
+        };
         let selections = self.select_entries(family_id, inputs.clone());
         Ok(TableChange::Merge {
             family: self.get_family_name(family_id),
@@ -134,7 +215,11 @@ impl JobContext {
 
     /// Writes only the quantizer. Once it is installed, the merge policy re-encodes the files one by one.
     fn train_quantizer(&self, family_id: FamilyId, row_count: u64) -> Result<TableChange> {
-        let FamilyKind::VectorIndex { dimension, space, vectors } = self.directory.layout.families[family_id].kind
+        let FamilyKind::VectorIndex {
+            dimension,
+            space,
+            vectors,
+        } = self.directory.layout.families[family_id].kind
         else {
             unreachable!("only a vector index needs training");
         };
@@ -142,15 +227,30 @@ impl JobContext {
         let selections = self.select_entries(vectors, 0..self.table.families[vectors].files.len());
         let entry_count: usize = selections.iter().map(Selection::count_entries).sum();
         let sample_size = Quantizer::get_sample_size(dimension, entry_count as u64);
-        let entries =
-            selections.iter().flat_map(|item| item.list_ordinals().map(|ordinal| item.source.get_entry(ordinal)));
+        let entries = selections.iter().flat_map(|item| {
+            item.list_ordinals()
+                .map(|ordinal| item.source.get_entry(ordinal))
+        });
         let is_sampled = |index: usize| index * sample_size % entry_count < sample_size;
-        let sample = entries.enumerate().filter(|(index, _)| is_sampled(*index)).map(|(_, entry)| entry).collect_vec();
+        let sample = entries
+            .enumerate()
+            .filter(|(index, _)| is_sampled(*index))
+            .map(|(_, entry)| entry)
+            .collect_vec();
         let seed = self.table.manifest.flushed.version;
-        let quantizer = Quantizer::train(space, dimension, &sample, &self.list_files(vectors).stored, row_count, seed);
+        let quantizer = Quantizer::train(
+            space,
+            dimension,
+            &sample,
+            &self.list_files(vectors).stored,
+            row_count,
+            seed,
+        );
         let family = self.get_family_name(family_id);
         let name = format!("{}.{family}-quantizer", self.name_prefix);
-        let quantizer = write_file(&*self.store, name, |output| io::Write::write_all(output, &quantizer.to_bytes()))?;
+        let quantizer = write_file(&*self.store, name, |output| {
+            io::Write::write_all(output, &quantizer.to_bytes())
+        })?;
         Ok(TableChange::Training { family, quantizer })
     }
 
@@ -162,12 +262,19 @@ impl JobContext {
         selections: &[Selection],
         write_content: impl FnOnce(&mut FileWriter) -> io::Result<()>,
     ) -> Result<Option<SourceFile>> {
-        if selections.iter().all(|selection| selection.count_entries() == 0) {
+        if selections
+            .iter()
+            .all(|selection| selection.count_entries() == 0)
+        {
             return Ok(None);
         }
         let name = format!("{}.{}", self.name_prefix, self.get_family_name(family_id));
         let quantizer = self.table.families[family_id].quantizer_file.clone();
-        Ok(Some(SourceFile { file: write_file(&*self.store, name, write_content)?, tier, quantizer }))
+        Ok(Some(SourceFile {
+            file: write_file(&*self.store, name, write_content)?,
+            tier,
+            quantizer,
+        }))
     }
 
     /// Writes the selected entries as one segment. `list_sources` supplies the full vectors for re-encoding.
@@ -178,27 +285,42 @@ impl JobContext {
         list_sources: impl FnOnce(FamilyId) -> FamilySources,
         output: &mut FileWriter,
     ) -> io::Result<()> {
-        let inputs: FamilySources = selections.iter().map(|selection| selection.source.clone()).collect();
+        let inputs: FamilySources = selections
+            .iter()
+            .map(|selection| selection.source.clone())
+            .collect();
         let bitmaps = selections.iter().map(|selection| &selection.bitmap[..]);
         match self.directory.layout.families[family_id].kind {
             FamilyKind::Vectors => copy_payloads(selections, None, output),
-            FamilyKind::Rows | FamilyKind::Members { .. } => {
-                copy_payloads(selections, choose_encoder(selections, &self.table.families[family_id]), output)
-            }
+            FamilyKind::Rows | FamilyKind::Members { .. } => copy_payloads(
+                selections,
+                choose_encoder(selections, &self.table.families[family_id]),
+                output,
+            ),
             FamilyKind::AttributeIndex { .. } => {
-                let arrays = selections.iter().filter_map(|selection| match &selection.source {
-                    Source::Ordered(OrderedSource::Segment(segment)) => Some((selection, segment)),
-                    _ => None,
+                let arrays = selections
+                    .iter()
+                    .filter_map(|selection| match &selection.source {
+                        Source::Ordered(OrderedSource::Segment(segment)) => {
+                            Some((selection, segment))
+                        }
+                        _ => None,
+                    });
+                let kept_entries = arrays.map(|(item, segment)| {
+                    item.list_ordinals()
+                        .map(|ordinal| segment.get_entry(ordinal as usize))
                 });
-                let kept_entries = arrays
-                    .map(|(item, segment)| item.list_ordinals().map(|ordinal| segment.get_entry(ordinal as usize)));
                 write_ordered_segment(kept_entries, output)
             }
-            FamilyKind::TextIndex { .. } => {
-                freshdex_text::write_segment(&inputs.text.into_iter().zip(bitmaps).collect_vec(), output)
-            }
+            FamilyKind::TextIndex { .. } => freshdex_text::write_segment(
+                &inputs.text.into_iter().zip(bitmaps).collect_vec(),
+                output,
+            ),
             FamilyKind::VectorIndex { vectors, .. } => {
-                let (inputs, vectors) = (inputs.vector.into_iter().zip(bitmaps).collect_vec(), list_sources(vectors));
+                let (inputs, vectors) = (
+                    inputs.vector.into_iter().zip(bitmaps).collect_vec(),
+                    list_sources(vectors),
+                );
                 let quantizer = self.table.families[family_id].get_quantizer();
                 freshdex_vector::write_segment(&inputs, quantizer, &vectors.stored, output)
             }
@@ -207,12 +329,21 @@ impl JobContext {
 }
 
 /// Writes the record of each selected row from the directory. The first merge compresses those that are still live.
-fn write_row_records(view: DirectoryView<'_>, selections: &[Selection], output: &mut FileWriter) -> io::Result<()> {
-    let entries = selections.iter().flat_map(|item| item.list_ordinals().map(|ordinal| item.source.get_entry(ordinal)));
+fn write_row_records(
+    view: DirectoryView<'_>,
+    selections: &[Selection],
+    output: &mut FileWriter,
+) -> io::Result<()> {
+    let entries = selections.iter().flat_map(|item| {
+        item.list_ordinals()
+            .map(|ordinal| item.source.get_entry(ordinal))
+    });
     let entries = entries.collect_vec();
     // In row order, neighbors share cache lines and pages of the columns. The file needs version order.
-    let mut row_order =
-        (0u32..).zip(&entries).map(|(index, entry)| u64::from(entry.row_id) << 32 | u64::from(index)).collect_vec();
+    let mut row_order = (0u32..)
+        .zip(&entries)
+        .map(|(index, entry)| u64::from(entry.row_id) << 32 | u64::from(index))
+        .collect_vec();
     row_order.sort_unstable();
     let (mut records, mut ranges) = (Vec::new(), vec![0..0; entries.len()]);
     for window in row_order.chunks(RECORD_WINDOW_ROW_COUNT) {
@@ -224,8 +355,13 @@ fn write_row_records(view: DirectoryView<'_>, selections: &[Selection], output: 
         }
     }
     let mut writer = StoredSegmentWriter::new(output, entries.len());
-    for (entries, ranges) in entries.chunks(RECORD_WINDOW_ROW_COUNT).zip(ranges.chunks(RECORD_WINDOW_ROW_COUNT)) {
-        ranges.iter().for_each(|range| prefetch_bytes(&records[range.clone()]));
+    for (entries, ranges) in entries
+        .chunks(RECORD_WINDOW_ROW_COUNT)
+        .zip(ranges.chunks(RECORD_WINDOW_ROW_COUNT))
+    {
+        ranges
+            .iter()
+            .for_each(|range| prefetch_bytes(&records[range.clone()]));
         entries
             .iter()
             .zip(ranges)

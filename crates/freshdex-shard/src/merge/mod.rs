@@ -45,78 +45,163 @@ pub(crate) struct JobPlanner {
 }
 
 impl JobPlanner {
-    pub fn new(options: ShardOptions, directory: Arc<Directory>, store: Arc<dyn FileStore>) -> Self {
-        Self { options, directory, store, reservations: Reservations::default() }
+    pub fn new(
+        options: ShardOptions,
+        directory: Arc<Directory>,
+        store: Arc<dyn FileStore>,
+    ) -> Self {
+        Self {
+            options,
+            directory,
+            store,
+            reservations: Reservations::default(),
+        }
     }
 
-    fn create_job(&self, name_prefix: &str, table: Arc<Table>, kind: JobKind, resources: Vec<String>) -> Option<Job> {
+    fn create_job(
+        &self,
+        name_prefix: &str,
+        table: Arc<Table>,
+        kind: JobKind,
+        resources: Vec<String>,
+    ) -> Option<Job> {
         let reservation = self.reservations.reserve_resources(resources)?;
         let (directory, store) = (self.directory.clone(), self.store.clone());
         let table = match kind {
             JobKind::Flush { .. } => table,
             JobKind::Merge { family_id, .. }
             | JobKind::Promotion { family_id, .. }
-            | JobKind::Training { family_id, .. } => Arc::new(table.select_family(&directory.layout, family_id)),
+            | JobKind::Training { family_id, .. } => {
+                Arc::new(table.select_family(&directory.layout, family_id))
+            }
         };
-        Some(Job::new(JobContext { name_prefix: name_prefix.to_owned(), directory, store, table }, kind, reservation))
+        Some(Job::new(
+            JobContext {
+                name_prefix: name_prefix.to_owned(),
+                directory,
+                store,
+                table,
+            },
+            kind,
+            reservation,
+        ))
     }
 
     pub fn plan_flush(&self, name_prefix: &str, tiers: Tiers) -> Option<Job> {
         let (point, end) = (tiers.frozen_point?, tiers.frozen.back()?.1);
-        let generations = tiers.frozen.into_iter().map(|(generation, _)| generation).collect();
-        let kind = JobKind::Flush { generations, point, end };
-        self.create_job(name_prefix, tiers.table, kind, vec![FLUSH_RESOURCE.to_owned()])
+        let generations = tiers
+            .frozen
+            .into_iter()
+            .map(|(generation, _)| generation)
+            .collect();
+        let kind = JobKind::Flush {
+            generations,
+            point,
+            end,
+        };
+        self.create_job(
+            name_prefix,
+            tiers.table,
+            kind,
+            vec![FLUSH_RESOURCE.to_owned()],
+        )
     }
 
     pub fn plan_merge(&self, name_prefix: &str, table: Arc<Table>, goal: MergeGoal) -> Option<Job> {
         let families = &self.directory.layout.families;
         if matches!(goal, MergeGoal::Background { .. }) {
-            for family_id in (0..families.len()).filter(|&family_id| self.needs_training(&table, family_id)) {
+            for family_id in
+                (0..families.len()).filter(|&family_id| self.needs_training(&table, family_id))
+            {
                 let resources = vec![families[family_id].name.clone()];
-                let kind = JobKind::Training { family_id, row_count: self.estimate_row_count(&table, family_id) };
+                let kind = JobKind::Training {
+                    family_id,
+                    row_count: self.estimate_row_count(&table, family_id),
+                };
                 if let Some(job) = self.create_job(name_prefix, table.clone(), kind, resources) {
                     return Some(job);
                 }
             }
         }
-        let summaries: Vec<_> = (0..families.len()).map(|family_id| self.summarize_files(&table, family_id)).collect();
-        let candidates = summaries.iter().enumerate().filter_map(|(family_id, files)| {
-            Some((family_id, choose_merge(files, &self.get_limits(family_id), self.options.base_merge_delay, goal)?))
-        });
+        let summaries: Vec<_> = (0..families.len())
+            .map(|family_id| self.summarize_files(&table, family_id))
+            .collect();
+        let candidates = summaries
+            .iter()
+            .enumerate()
+            .filter_map(|(family_id, files)| {
+                Some((
+                    family_id,
+                    choose_merge(
+                        files,
+                        &self.get_limits(family_id),
+                        self.options.base_merge_delay,
+                        goal,
+                    )?,
+                ))
+            });
         let (family_id, (urgency, inputs)) = candidates.min_by_key(|(_, (urgency, _))| *urgency)?;
         let input_summaries = &summaries[family_id][inputs.clone()];
         if self.exceeds_rewrite_limit(&summaries, input_summaries) {
             return None;
         }
         let files = &table.families[family_id].files[inputs.clone()];
-        let resources = files.iter().map(|file| file.description.file.name.clone()).collect();
+        let resources = files
+            .iter()
+            .map(|file| file.description.file.name.clone())
+            .collect();
         let enters_base = matches!(urgency, Urgency::BaseMerge { .. });
         // A merge bounds the file count of an index, and compresses row records.
         let is_promotion = enters_base
             && matches!(goal, MergeGoal::Background { .. })
-            && matches!(families[family_id].kind, FamilyKind::Members { .. } | FamilyKind::Vectors)
+            && matches!(
+                families[family_id].kind,
+                FamilyKind::Members { .. } | FamilyKind::Vectors
+            )
             && can_promote_runs(input_summaries, &self.get_limits(family_id));
         let kind = match is_promotion {
             true => JobKind::Promotion { family_id, inputs },
-            false => JobKind::Merge { family_id, inputs, enters_base },
+            false => JobKind::Merge {
+                family_id,
+                inputs,
+                enters_base,
+            },
         };
         self.create_job(name_prefix, table, kind, resources)
     }
 
     /// An output coexists with its inputs on the disk and in memory, and delays other transfers. Merges of runs are
     /// exempt, because they bound the source count and the merge lag.
-    fn exceeds_rewrite_limit(&self, summaries: &[Vec<FileSummary>], inputs: &[FileSummary]) -> bool {
-        let count_base_bytes = |file: &FileSummary| if file.oldest_write.is_none() { file.live_bytes } else { 0 };
-        let running_bytes: u64 = summaries.iter().flatten().filter(|file| file.is_reserved).map(count_base_bytes).sum();
+    fn exceeds_rewrite_limit(
+        &self,
+        summaries: &[Vec<FileSummary>],
+        inputs: &[FileSummary],
+    ) -> bool {
+        let count_base_bytes = |file: &FileSummary| {
+            if file.oldest_write.is_none() {
+                file.live_bytes
+            } else {
+                0
+            }
+        };
+        let running_bytes: u64 = summaries
+            .iter()
+            .flatten()
+            .filter(|file| file.is_reserved)
+            .map(count_base_bytes)
+            .sum();
         let new_bytes: u64 = inputs.iter().map(count_base_bytes).sum();
-        running_bytes > 0 && new_bytes > 0 && running_bytes + new_bytes > self.options.max_concurrent_rewrite_bytes
+        running_bytes > 0
+            && new_bytes > 0
+            && running_bytes + new_bytes > self.options.max_concurrent_rewrite_bytes
     }
 
     fn summarize_files(&self, table: &Table, family_id: FamilyId) -> Vec<FileSummary> {
         let family = &table.families[family_id];
         let summarize_file = |file: &TableFile| {
             let size_bytes = file.description.file.size_bytes;
-            let live_bytes = (size_bytes as f64 * self.estimate_live_fraction(table, family_id, file)) as u64;
+            let live_bytes =
+                (size_bytes as f64 * self.estimate_live_fraction(table, family_id, file)) as u64;
             FileSummary {
                 oldest_write: file.description.tier.get_oldest_write(),
                 live_bytes,
@@ -136,26 +221,43 @@ impl JobPlanner {
             _ if family_id == TEXT_FAMILY => options.max_dead_text_fraction,
             _ => options.stored_limits.max_dead_fraction,
         };
-        FileLimits { max_dead_fraction, ..options.stored_limits }
+        FileLimits {
+            max_dead_fraction,
+            ..options.stored_limits
+        }
     }
 
     fn estimate_live_fraction(&self, table: &Table, family_id: FamilyId, file: &TableFile) -> f64 {
         let flushed_version = table.manifest.flushed.version;
         *(file.live_fraction).get_or_init(|| {
-            selection::estimate_live_fraction(&self.directory, family_id, flushed_version, &file.source)
+            selection::estimate_live_fraction(
+                &self.directory,
+                family_id,
+                flushed_version,
+                &file.source,
+            )
         })
     }
 
     fn estimate_row_count(&self, table: &Table, family_id: FamilyId) -> u64 {
         let estimate_live_entries = |file: &TableFile| {
-            f64::from(file.source.get_entry_count()) * self.estimate_live_fraction(table, family_id, file)
+            f64::from(file.source.get_entry_count())
+                * self.estimate_live_fraction(table, family_id, file)
         };
-        table.families[family_id].files.iter().map(estimate_live_entries).sum::<f64>().round() as u64
+        table.families[family_id]
+            .files
+            .iter()
+            .map(estimate_live_entries)
+            .sum::<f64>()
+            .round() as u64
     }
 
     fn needs_training(&self, table: &Table, family_id: FamilyId) -> bool {
         let family = &table.families[family_id];
-        let is_vector_index = matches!(self.directory.layout.families[family_id].kind, FamilyKind::VectorIndex { .. });
+        let is_vector_index = matches!(
+            self.directory.layout.families[family_id].kind,
+            FamilyKind::VectorIndex { .. }
+        );
         is_vector_index
             && *family.needs_training.get_or_init(|| {
                 let row_count = self.estimate_row_count(table, family_id);
@@ -163,7 +265,9 @@ impl JobPlanner {
                     None => row_count >= self.options.min_training_row_count,
                     Some(_) => {
                         let sources: FamilySources = family.list_sources().collect();
-                        family.get_quantizer().needs_retraining(&sources.vector, row_count)
+                        family
+                            .get_quantizer()
+                            .needs_retraining(&sources.vector, row_count)
                     }
                 }
             })

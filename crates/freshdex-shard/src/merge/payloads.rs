@@ -16,29 +16,40 @@ const SAMPLE_BYTES: usize = 128 << 10;
 const SAMPLE_PIECE_BYTES: usize = 1 << 10;
 
 fn list_inputs(selections: &[Selection]) -> impl Iterator<Item = (&StoredSource, &Selection)> {
-    selections.iter().filter_map(|selection| match &selection.source {
-        Source::Stored(source) => Some((source, selection)),
-        _ => None,
-    })
+    selections
+        .iter()
+        .filter_map(|selection| match &selection.source {
+            Source::Stored(source) => Some((source, selection)),
+            _ => None,
+        })
 }
 
 /// Prefers the symbol table of the largest compressed input, or else that of the family's newest compressed file.
 pub fn choose_encoder(selections: &[Selection], family: &TableFamily) -> Option<PayloadEncoder> {
     let sources = || list_inputs(selections).map(|(source, _)| source);
-    let input_table =
-        (sources().sorted_by_key(|source| source.get_size_bytes()).rev()).find_map(StoredSource::get_symbol_table);
-    let family_table = family.files.iter().rev().find_map(|file| match &file.source {
-        Source::Stored(source) => source.get_symbol_table(),
-        _ => None,
-    });
+    let input_table = (sources()
+        .sorted_by_key(|source| source.get_size_bytes())
+        .rev())
+    .find_map(StoredSource::get_symbol_table);
+    let family_table = family
+        .files
+        .iter()
+        .rev()
+        .find_map(|file| match &file.source {
+            Source::Stored(source) => source.get_symbol_table(),
+            _ => None,
+        });
     let step = sources().map(StoredSource::get_size_bytes).sum::<u64>() as usize / SAMPLE_BYTES + 1;
     let arena = Bump::new();
     let payloads = sources().flat_map(|source| {
         let ordinals = (0..source.get_entry_count()).step_by(step);
         ordinals.map(|ordinal| source.decode_payload(source.get_payload(ordinal), &arena))
     });
-    let sample =
-        payloads.flat_map(|payload| payload.chunks(SAMPLE_PIECE_BYTES).take(SAMPLE_BYTES / SAMPLE_PIECE_BYTES));
+    let sample = payloads.flat_map(|payload| {
+        payload
+            .chunks(SAMPLE_PIECE_BYTES)
+            .take(SAMPLE_BYTES / SAMPLE_PIECE_BYTES)
+    });
     PayloadEncoder::choose_encoder(&sample.collect_vec(), input_table.or(family_table))
 }
 
@@ -48,8 +59,14 @@ pub fn copy_payloads(
     mut encoder: Option<PayloadEncoder>,
     output: impl Write,
 ) -> io::Result<()> {
-    let mut writer = StoredSegmentWriter::new(output, selections.iter().map(Selection::count_entries).sum());
-    let (table, mut arena) = (encoder.as_ref().map(|encoder| encoder.get_table().clone()), Bump::new());
+    let mut writer = StoredSegmentWriter::new(
+        output,
+        selections.iter().map(Selection::count_entries).sum(),
+    );
+    let (table, mut arena) = (
+        encoder.as_ref().map(|encoder| encoder.get_table().clone()),
+        Bump::new(),
+    );
     for (source, selection) in list_inputs(selections) {
         let needs_transcoding = source.get_symbol_table() != table.as_ref();
         selection.list_ordinals().try_for_each(|ordinal| {
@@ -57,7 +74,9 @@ pub fn copy_payloads(
             if needs_transcoding {
                 arena.reset();
                 payload = source.decode_payload(payload, &arena);
-                payload = encoder.as_mut().map_or(payload, |encoder| encoder.encode_payload(payload));
+                payload = encoder
+                    .as_mut()
+                    .map_or(payload, |encoder| encoder.encode_payload(payload));
             }
             writer.append_entry(source.get_entry(ordinal), payload)
         })?;

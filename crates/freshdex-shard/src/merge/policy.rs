@@ -26,7 +26,8 @@ pub struct FileSummary {
 /// Returns the fraction of the bytes of `files` that is dead.
 fn compute_dead_fraction(files: &[FileSummary]) -> f64 {
     let dead_bytes: u64 = files.iter().map(|file| file.dead_bytes).sum();
-    dead_bytes as f64 / (dead_bytes + files.iter().map(|file| file.live_bytes).sum::<u64>()).max(1) as f64
+    dead_bytes as f64
+        / (dead_bytes + files.iter().map(|file| file.live_bytes).sum::<u64>()).max(1) as f64
 }
 
 /// Returns whether `runs` of a stored group have too few dead bytes to repay a rewrite.
@@ -56,7 +57,12 @@ pub fn choose_merge(
     let policy = Policy { files, limits };
     let base_file_count = files.partition_point(|file| file.oldest_write.is_none());
     let (base, runs) = (0..base_file_count, base_file_count..files.len());
-    let compact_runs = || Some((Urgency::TooManyRuns, policy.reduce_file_count(runs.clone(), limits.max_run_count)?));
+    let compact_runs = || {
+        Some((
+            Urgency::TooManyRuns,
+            policy.reduce_file_count(runs.clone(), limits.max_run_count)?,
+        ))
+    };
     match goal {
         MergeGoal::RunsOnly => compact_runs(),
         MergeGoal::Base { through } => policy.merge_runs_into_base(runs, through),
@@ -64,11 +70,16 @@ pub fn choose_merge(
             .merge_runs_into_base(runs.clone(), now.saturating_sub(base_merge_delay)))
         .or_else(compact_runs)
         .or_else(|| {
-            let index = files.iter().position(|file| file.has_old_quantizer && !file.is_reserved)?;
+            let index = files
+                .iter()
+                .position(|file| file.has_old_quantizer && !file.is_reserved)?;
             Some((Urgency::OldQuantizer, index..index + 1))
         })
         .or_else(|| {
-            Some((Urgency::TooManyBaseFiles, policy.reduce_file_count(base.clone(), limits.max_base_file_count)?))
+            Some((
+                Urgency::TooManyBaseFiles,
+                policy.reduce_file_count(base.clone(), limits.max_base_file_count)?,
+            ))
         })
         .or_else(|| Some((Urgency::DeadEntries, policy.reclaim_dead_entries(base)?))),
     }
@@ -85,17 +96,29 @@ impl Policy<'_> {
     }
 
     fn is_mergeable(&self, inputs: Range<usize>) -> bool {
-        self.files[inputs.clone()].iter().all(|file| !file.is_reserved)
+        self.files[inputs.clone()]
+            .iter()
+            .all(|file| !file.is_reserved)
             && (inputs.len() == 1 || self.sum_live_bytes(inputs) <= self.limits.max_file_bytes)
     }
 
     /// Takes as many runs as possible if the first one has a write up to `through`.
-    fn merge_runs_into_base(&self, runs: Range<usize>, through: Timestamp) -> Option<(Urgency, Range<usize>)> {
-        let oldest_write = self.files.get(runs.start)?.oldest_write.filter(|&timestamp| timestamp <= through)?;
+    fn merge_runs_into_base(
+        &self,
+        runs: Range<usize>,
+        through: Timestamp,
+    ) -> Option<(Urgency, Range<usize>)> {
+        let oldest_write = self
+            .files
+            .get(runs.start)?
+            .oldest_write
+            .filter(|&timestamp| timestamp <= through)?;
         let prefixes = runs.clone().map(|last| runs.start..last + 1);
         Some((
             Urgency::BaseMerge { oldest_write },
-            prefixes.take_while(|inputs| self.is_mergeable(inputs.clone())).last()?,
+            prefixes
+                .take_while(|inputs| self.is_mergeable(inputs.clone()))
+                .last()?,
         ))
     }
 
@@ -104,17 +127,21 @@ impl Policy<'_> {
         const MAX_INPUT_COUNT: usize = 32;
         /// Among equally balanced merges, this prefers the smaller one.
         const SIZE_EXPONENT: f64 = 0.1;
-        let is_counted = |file: &&FileSummary| !file.is_reserved && file.live_bytes <= self.limits.max_file_bytes / 2;
+        let is_counted = |file: &&FileSummary| {
+            !file.is_reserved && file.live_bytes <= self.limits.max_file_bytes / 2
+        };
         let files = &self.files[tier.clone()];
         // Reserved files count as the one file that they are about to become.
-        let file_count =
-            files.iter().filter(is_counted).count() + usize::from(files.iter().any(|file| file.is_reserved));
+        let file_count = files.iter().filter(is_counted).count()
+            + usize::from(files.iter().any(|file| file.is_reserved));
         if file_count <= max_file_count {
             return None;
         }
         let compute_cost = |inputs: &Range<usize>| {
             let total_bytes = self.sum_live_bytes(inputs.clone()).max(1) as f64;
-            let largest_bytes = self.files[inputs.clone()].iter().fold(0, |bytes, file| file.live_bytes.max(bytes));
+            let largest_bytes = self.files[inputs.clone()]
+                .iter()
+                .fold(0, |bytes, file| file.live_bytes.max(bytes));
             largest_bytes as f64 / total_bytes * total_bytes.powf(SIZE_EXPONENT)
         };
         (tier.tuple_combinations())
@@ -127,10 +154,16 @@ impl Policy<'_> {
     fn reclaim_dead_entries(&self, base: Range<usize>) -> Option<Range<usize>> {
         const NEIGHBOR_THRESHOLD_FACTOR: f64 = 0.7;
         // A running merge is about to reclaim the dead bytes of the reserved files.
-        let dead_bytes: u64 =
-            self.files[base.clone()].iter().filter(|file| !file.is_reserved).map(|file| file.dead_bytes).sum();
+        let dead_bytes: u64 = self.files[base.clone()]
+            .iter()
+            .filter(|file| !file.is_reserved)
+            .map(|file| file.dead_bytes)
+            .sum();
         // While the runs are far larger than the base, a rewrite of the base would free little of the family's bytes.
-        let run_bytes: u64 = self.files[base.end..].iter().map(|file| file.live_bytes + file.dead_bytes).sum();
+        let run_bytes: u64 = self.files[base.end..]
+            .iter()
+            .map(|file| file.live_bytes + file.dead_bytes)
+            .sum();
         let total_bytes = dead_bytes + self.sum_live_bytes(base.clone()) + run_bytes;
         if dead_bytes as f64 <= total_bytes as f64 * self.limits.max_dead_fraction {
             return None;
@@ -140,9 +173,13 @@ impl Policy<'_> {
             .filter(|&index| !self.files[index].is_reserved)
             .max_by(|&left, &right| get_dead_fraction(left).total_cmp(&get_dead_fraction(right)))?;
         let threshold = get_dead_fraction(index) * NEIGHBOR_THRESHOLD_FACTOR;
-        let is_nearly_due = |index: usize| base.contains(&index) && get_dead_fraction(index) > threshold;
+        let is_nearly_due =
+            |index: usize| base.contains(&index) && get_dead_fraction(index) > threshold;
         let mut inputs = index..index + 1;
-        while inputs.start > 0 && is_nearly_due(inputs.start - 1) && self.is_mergeable(inputs.start - 1..inputs.end) {
+        while inputs.start > 0
+            && is_nearly_due(inputs.start - 1)
+            && self.is_mergeable(inputs.start - 1..inputs.end)
+        {
             inputs.start -= 1;
         }
         while is_nearly_due(inputs.end) && self.is_mergeable(inputs.start..inputs.end + 1) {
@@ -156,26 +193,46 @@ impl Policy<'_> {
 mod tests {
     use super::*;
 
-    const LIMITS: FileLimits =
-        FileLimits { max_run_count: 3, max_base_file_count: 2, max_file_bytes: 1000, max_dead_fraction: 0.5 };
+    const LIMITS: FileLimits = FileLimits {
+        max_run_count: 3,
+        max_base_file_count: 2,
+        max_file_bytes: 1000,
+        max_dead_fraction: 0.5,
+    };
 
     fn create_base_file(live_bytes: u64, dead_fraction: f64) -> FileSummary {
         let dead_bytes = (live_bytes as f64 * dead_fraction / (1.0 - dead_fraction)) as u64;
-        FileSummary { oldest_write: None, live_bytes, dead_bytes, has_old_quantizer: false, is_reserved: false }
+        FileSummary {
+            oldest_write: None,
+            live_bytes,
+            dead_bytes,
+            has_old_quantizer: false,
+            is_reserved: false,
+        }
     }
 
     fn create_run(live_bytes: u64, oldest_write: u64) -> FileSummary {
-        FileSummary { oldest_write: Some(Timestamp(oldest_write)), ..create_base_file(live_bytes, 0.0) }
+        FileSummary {
+            oldest_write: Some(Timestamp(oldest_write)),
+            ..create_base_file(live_bytes, 0.0)
+        }
     }
 
     fn choose_inputs(files: &[FileSummary], now: u64) -> Option<Range<usize>> {
-        let goal = MergeGoal::Background { now: Timestamp(now) };
+        let goal = MergeGoal::Background {
+            now: Timestamp(now),
+        };
         choose_merge(files, &LIMITS, Duration::ZERO, goal).map(|(_, inputs)| inputs)
     }
 
     #[test]
     fn base_merge_takes_runs_up_to_size_limit_and_no_base_file() {
-        let mut files = [create_base_file(10, 0.0), create_run(600, 5), create_run(300, 6), create_run(300, 7)];
+        let mut files = [
+            create_base_file(10, 0.0),
+            create_run(600, 5),
+            create_run(300, 6),
+            create_run(300, 7),
+        ];
         assert_eq!(choose_inputs(&files, 4), None);
         assert_eq!(choose_inputs(&files, 5), Some(1..3));
         files[1].is_reserved = true;
@@ -184,23 +241,37 @@ mod tests {
 
     #[test]
     fn run_compaction_spares_large_run() {
-        assert_eq!(choose_inputs(&[400, 10, 10, 10].map(|bytes| create_run(bytes, 5)), 0), Some(1..4));
+        assert_eq!(
+            choose_inputs(&[400, 10, 10, 10].map(|bytes| create_run(bytes, 5)), 0),
+            Some(1..4)
+        );
     }
 
     #[test]
     fn full_base_files_do_not_count_toward_file_limit() {
-        assert_eq!(choose_inputs(&[900, 600, 600, 10, 10].map(|bytes| create_base_file(bytes, 0.0)), 0), None);
+        assert_eq!(
+            choose_inputs(
+                &[900, 600, 600, 10, 10].map(|bytes| create_base_file(bytes, 0.0)),
+                0
+            ),
+            None
+        );
     }
 
     #[test]
     fn rewrite_of_dead_file_includes_neighbor_that_is_nearly_due() {
-        let files = [create_base_file(600, 0.4), create_base_file(200, 0.7), create_base_file(200, 0.6)];
+        let files = [
+            create_base_file(600, 0.4),
+            create_base_file(200, 0.7),
+            create_base_file(200, 0.6),
+        ];
         assert_eq!(choose_inputs(&files, 0), Some(1..3));
     }
 
     #[test]
     fn rewrite_of_one_file_defers_the_others_while_the_family_is_within_its_limit() {
-        let mut files = [0.52, 0.55, 0.52].map(|dead_fraction| create_base_file(600, dead_fraction));
+        let mut files =
+            [0.52, 0.55, 0.52].map(|dead_fraction| create_base_file(600, dead_fraction));
         assert_eq!(choose_inputs(&files, 0), Some(1..2));
         files[1].is_reserved = true;
         assert_eq!(choose_inputs(&files, 0), None);

@@ -21,7 +21,10 @@ impl Reservations {
             return None;
         }
         reserved.extend(resources.iter().cloned());
-        Some(Reservation { reserved: self.0.clone(), resources })
+        Some(Reservation {
+            reserved: self.0.clone(),
+            resources,
+        })
     }
 }
 
@@ -33,6 +36,8 @@ pub struct Reservation {
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.reserved.lock().retain(|resource| !self.resources.contains(resource));
+        self.reserved
+            .lock()
+            .retain(|resource| !self.resources.contains(resource));
     }
 }

@@ -22,34 +22,56 @@ pub struct Selection {
 }
 
 impl Selection {
-    fn new(source: Source, prefetch_row: impl Fn(RowId), mut is_kept: impl FnMut(u32, EntryId) -> bool) -> Self {
+    fn new(
+        source: Source,
+        prefetch_row: impl Fn(RowId),
+        mut is_kept: impl FnMut(u32, EntryId) -> bool,
+    ) -> Self {
         let entry_count = source.get_entry_count();
         let mut entries = Vec::with_capacity(64);
         let words = (0..entry_count).step_by(64).map(|start| {
             entries.clear();
-            entries.extend((start..entry_count.min(start + 64)).map(|ordinal| source.get_entry(ordinal)));
+            entries.extend(
+                (start..entry_count.min(start + 64)).map(|ordinal| source.get_entry(ordinal)),
+            );
             entries.iter().for_each(|entry| prefetch_row(entry.row_id));
-            (0..).zip(&entries).fold(0, |word, (bit, &entry)| word | u64::from(is_kept(start + bit, entry)) << bit)
+            (0..).zip(&entries).fold(0, |word, (bit, &entry)| {
+                word | u64::from(is_kept(start + bit, entry)) << bit
+            })
         });
-        Self { bitmap: words.collect(), source }
+        Self {
+            bitmap: words.collect(),
+            source,
+        }
     }
 
     pub fn count_entries(&self) -> usize {
-        self.bitmap.iter().map(|word| word.count_ones() as usize).sum()
+        self.bitmap
+            .iter()
+            .map(|word| word.count_ones() as usize)
+            .sum()
     }
 
     /// Iterates over the kept ordinals in ascending order.
     pub fn list_ordinals(&self) -> impl Iterator<Item = u32> {
-        (0..)
-            .zip(&self.bitmap)
-            .flat_map(|(index, &word)| crate::memory::list_bits(word).map(move |bit| index * 64 + bit))
+        (0..).zip(&self.bitmap).flat_map(|(index, &word)| {
+            crate::memory::list_bits(word).map(move |bit| index * 64 + bit)
+        })
     }
 }
 
 /// Selects the entries of frozen memtables that `liveness` accepts.
-pub fn select_live_entries<'a>(memtables: impl Iterator<Item = &'a Source>, liveness: Liveness<'_>) -> Vec<Selection> {
-    let select =
-        |part| Selection::new(part, |row_id| liveness.prefetch_row(row_id), |_, entry| liveness.is_live(entry));
+pub fn select_live_entries<'a>(
+    memtables: impl Iterator<Item = &'a Source>,
+    liveness: Liveness<'_>,
+) -> Vec<Selection> {
+    let select = |part| {
+        Selection::new(
+            part,
+            |row_id| liveness.prefetch_row(row_id),
+            |_, entry| liveness.is_live(entry),
+        )
+    };
     memtables.flat_map(Source::list_parts).map(select).collect()
 }
 
@@ -81,7 +103,8 @@ pub fn select_flushed_entries(
     }
     for (file_index, ordinal, entry) in undecided_entries {
         let is_newest = newest_versions[&entry.row_id] == entry.version;
-        selections[file_index].bitmap[ordinal as usize / 64] |= u64::from(is_newest) << (ordinal % 64);
+        selections[file_index].bitmap[ordinal as usize / 64] |=
+            u64::from(is_newest) << (ordinal % 64);
     }
     selections
 }
@@ -96,9 +119,13 @@ pub fn estimate_live_fraction(
     let column_id = directory.layout.families[family_id].stamp_column;
     let entry_count = file.get_entry_count();
     let step = entry_count.div_ceil(SAMPLE_ENTRY_COUNT).max(1);
-    let sample: Vec<_> =
-        (step / 2..entry_count).step_by(step as usize).map(|ordinal| file.get_entry(ordinal)).collect();
-    sample.iter().for_each(|entry| directory.prefetch_cell(column_id, entry.row_id));
+    let sample: Vec<_> = (step / 2..entry_count)
+        .step_by(step as usize)
+        .map(|ordinal| file.get_entry(ordinal))
+        .collect();
+    sample
+        .iter()
+        .for_each(|entry| directory.prefetch_cell(column_id, entry.row_id));
     let is_kept = |entry: &&EntryId| {
         let newest_version = directory.load_stamp(column_id, entry.row_id).get_version();
         newest_version == entry.version || newest_version > flushed_version

@@ -35,11 +35,19 @@ impl Arrays {
         let keys = widen_key(lower)..=widen_key(upper);
         let first_keys = self.tail_keys[..self.tail_length.load(Ordering::Acquire) as usize].iter();
         let mut entries = Vec::new();
-        for (first, words) in first_keys.map(|word| word.load(Ordering::Relaxed)).zip(&self.tail) {
+        for (first, words) in first_keys
+            .map(|word| word.load(Ordering::Relaxed))
+            .zip(&self.tail)
+        {
             // One unsigned comparison, whose branch is predictable.
             if first.wrapping_sub(lower[0]) as u64 <= upper[0].wrapping_sub(lower[0]) as u64 {
-                let [second, row_id, version] = words.each_ref().map(|word| word.load(Ordering::Relaxed));
-                let entry = PackedEntry { key: [first, second], row_id: row_id as RowId, version: version as Version };
+                let [second, row_id, version] =
+                    words.each_ref().map(|word| word.load(Ordering::Relaxed));
+                let entry = PackedEntry {
+                    key: [first, second],
+                    row_id: row_id as RowId,
+                    version: version as Version,
+                };
                 entries.extend(keys.contains(&entry.get_wide_key()).then_some(entry));
             }
         }
@@ -59,7 +67,12 @@ impl OrderedMemtable {
         self.entry_count.load(Ordering::Relaxed)
     }
 
-    pub fn visit_segments(&self, lower: IndexKey, upper: IndexKey, mut visit: impl FnMut(&Arc<OrderedSegment>)) {
+    pub fn visit_segments(
+        &self,
+        lower: IndexKey,
+        upper: IndexKey,
+        mut visit: impl FnMut(&Arc<OrderedSegment>),
+    ) {
         let arrays = self.arrays.load();
         arrays.segments.iter().for_each(&mut visit);
         let tail = arrays.read_tail(lower, upper);
@@ -93,7 +106,9 @@ impl OrderedMemtableWriter {
             word.store(value, Ordering::Relaxed);
         }
         self.arrays.tail_length.store(length + 1, Ordering::Release);
-        self.memtable.entry_count.store(self.memtable.get_entry_count() + 1, Ordering::Relaxed);
+        self.memtable
+            .entry_count
+            .store(self.memtable.get_entry_count() + 1, Ordering::Relaxed);
     }
 
     #[inline(never)]
@@ -104,7 +119,9 @@ impl OrderedMemtableWriter {
             let length = segment.get_entry_count();
             length <= entries.len() * SIZE_RATIO && length + entries.len() <= MAX_MERGED_ENTRY_COUNT
         }) {
-            let OrderedSegment::Memory(older_entries) = &*segment else { unreachable!("a memtable has no file") };
+            let OrderedSegment::Memory(older_entries) = &*segment else {
+                unreachable!("a memtable has no file")
+            };
             entries = merge_entries(older_entries, &entries);
         }
         if !entries.is_empty() {
@@ -112,7 +129,12 @@ impl OrderedMemtableWriter {
         }
         let tail = (0..TAIL_ENTRY_COUNT).map(|_| Default::default()).collect();
         let tail_keys = (0..TAIL_ENTRY_COUNT).map(|_| AtomicI64::new(0)).collect();
-        self.arrays = Arc::new(Arrays { segments, tail_keys, tail, tail_length: AtomicU32::new(0) });
+        self.arrays = Arc::new(Arrays {
+            segments,
+            tail_keys,
+            tail,
+            tail_length: AtomicU32::new(0),
+        });
         self.memtable.arrays.store(self.arrays.clone());
     }
 }
@@ -122,8 +144,15 @@ fn merge_entries(mut left: &[PackedEntry], mut right: &[PackedEntry]) -> Vec<Pac
     let mut merged = Vec::with_capacity(left.len() + right.len());
     while let ([left_entry, ..], [right_entry, ..]) = (left, right) {
         let is_left_first = left_entry < right_entry;
-        merged.push(*std::hint::select_unpredictable(is_left_first, left_entry, right_entry));
-        (left, right) = (&left[usize::from(is_left_first)..], &right[usize::from(!is_left_first)..]);
+        merged.push(*std::hint::select_unpredictable(
+            is_left_first,
+            left_entry,
+            right_entry,
+        ));
+        (left, right) = (
+            &left[usize::from(is_left_first)..],
+            &right[usize::from(!is_left_first)..],
+        );
     }
     merged.extend_from_slice(left);
     merged.extend_from_slice(right);

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 pub use memtable::{OrderedMemtable, OrderedMemtableWriter};
 pub use segment::{
-    IndexEntry, IndexKey, OrderedSegment, PackedEntry, RangeSearch, find_range_side, find_ranges, write_ordered_segment,
+    IndexEntry, IndexKey, OrderedSegment, PackedEntry, RangeSearch, find_range_side, find_ranges,
+    write_ordered_segment,
 };
 
 #[derive(Clone)]
@@ -27,7 +28,12 @@ impl OrderedSource {
     }
 
     /// Visits sorted arrays that together hold all of this source's entries with keys in `lower..=upper`.
-    pub fn visit_segments(&self, lower: IndexKey, upper: IndexKey, mut visit: impl FnMut(&Arc<OrderedSegment>)) {
+    pub fn visit_segments(
+        &self,
+        lower: IndexKey,
+        upper: IndexKey,
+        mut visit: impl FnMut(&Arc<OrderedSegment>),
+    ) {
         match self {
             Self::Memtable(memtable) => memtable.visit_segments(lower, upper, visit),
             Self::Segment(segment) => visit(segment),

@@ -13,7 +13,10 @@ use crate::file_store::FileTrailer;
 use crate::memory::prefetch_line;
 use crate::packed_table::{PackedTable, write_packed_table};
 
-const TRAILER: FileTrailer = FileTrailer { format_version: 1, magic: *b"FDXO" };
+const TRAILER: FileTrailer = FileTrailer {
+    format_version: 1,
+    magic: *b"FDXO",
+};
 
 /// A value of the index's first field, and the cell of its second field or 0. A keyword is its
 /// [`crate::hash_keyword`], so it supports equality only, and after a hash collision a match must be confirmed on the column.
@@ -38,7 +41,10 @@ pub struct PackedEntry {
 impl PackedEntry {
     #[inline]
     pub fn get_id(&self) -> EntryId {
-        EntryId { row_id: self.row_id, version: self.version }
+        EntryId {
+            row_id: self.row_id,
+            version: self.version,
+        }
     }
 
     /// Returns the key as one integer, which compares without a branch.
@@ -78,9 +84,9 @@ impl OrderedSegment {
     pub fn open(content: Bytes) -> Result<Self> {
         let mut content = TRAILER.strip_trailer(content)?;
         let table = PackedTable::split_from(&mut content).filter(|_| content.is_empty());
-        table
-            .map(Self::File)
-            .ok_or_else(|| Error::internal("the footer of the ordered segment does not match its size"))
+        table.map(Self::File).ok_or_else(|| {
+            Error::internal("the footer of the ordered segment does not match its size")
+        })
     }
 
     #[inline]
@@ -128,13 +134,20 @@ impl OrderedSegment {
     #[inline(always)]
     pub fn get_entry(&self, ordinal: usize) -> PackedEntry {
         let EntryId { row_id, version } = self.get_id(ordinal);
-        PackedEntry { key: self.get_key(ordinal), row_id, version }
+        PackedEntry {
+            key: self.get_key(ordinal),
+            row_id,
+            version,
+        }
     }
 }
 
 #[inline(always)]
 fn read_id(table: &PackedTable<4>, ordinal: usize) -> EntryId {
-    EntryId { row_id: table.get_value(ordinal, 2) as RowId, version: table.get_value(ordinal, 3) as Version }
+    EntryId {
+        row_id: table.get_value(ordinal, 2) as RowId,
+        version: table.get_value(ordinal, 3) as Version,
+    }
 }
 
 /// A search for the entries of `segment` with keys between two inclusive bounds.
@@ -149,7 +162,12 @@ pub struct RangeSearch<'a> {
 
 impl<'a> RangeSearch<'a> {
     pub fn new(segment: &'a OrderedSegment, lower: IndexKey, upper: IndexKey) -> Self {
-        Self { segment, bounds: [lower, upper].map(widen_key), ordinals: [0; 2], choice_count: 0 }
+        Self {
+            segment,
+            bounds: [lower, upper].map(widen_key),
+            ordinals: [0; 2],
+            choice_count: 0,
+        }
     }
 
     /// Returns the result of [`find_ranges`] or [`find_range_side`].
@@ -167,7 +185,8 @@ pub fn find_ranges(searches: &mut [RangeSearch<'_>]) {
         let Range { start, end } = search.get_ordinals();
         let probe = start + SHORT_RANGE_ENTRY_COUNT - 1;
         let is_short = probe < end && widen_key(search.segment.get_key(probe)) > search.bounds[1];
-        (search.ordinals[1], search.choice_count) = (start, if is_short { probe } else { end } - start + 1);
+        (search.ordinals[1], search.choice_count) =
+            (start, if is_short { probe } else { end } - start + 1);
     }
     advance_searches::<1>(searches);
 }
@@ -176,9 +195,14 @@ pub fn find_ranges(searches: &mut [RangeSearch<'_>]) {
 pub fn find_range_side(searches: &mut [RangeSearch<'_>], is_end: bool) {
     for search in &mut *searches {
         let entry_count = search.segment.get_entry_count();
-        (search.ordinals, search.choice_count) = ([0, if is_end { 0 } else { entry_count }], entry_count + 1);
+        (search.ordinals, search.choice_count) =
+            ([0, if is_end { 0 } else { entry_count }], entry_count + 1);
     }
-    if is_end { advance_searches::<1>(searches) } else { advance_searches::<0>(searches) }
+    if is_end {
+        advance_searches::<1>(searches)
+    } else {
+        advance_searches::<0>(searches)
+    }
 }
 
 /// Runs the binary searches for `ordinals[SIDE]` in lockstep, so that their cache misses overlap.
@@ -188,13 +212,19 @@ fn advance_searches<const SIDE: usize>(searches: &mut [RangeSearch<'_>]) {
         for search in searches.iter_mut().filter(|search| search.choice_count > 1) {
             let half = search.choice_count / 2;
             let key = widen_key(search.segment.get_key(search.ordinals[SIDE] + half - 1));
-            let is_before = if SIDE == 0 { key < search.bounds[0] } else { key <= search.bounds[1] };
+            let is_before = if SIDE == 0 {
+                key < search.bounds[0]
+            } else {
+                key <= search.bounds[1]
+            };
             search.ordinals[SIDE] += select_unpredictable(is_before, half, 0);
             search.choice_count -= half;
             is_searching = true;
             // Unlike the next round's load, a prefetch does not hold up the other searches.
             if let OrderedSegment::File(table) = search.segment {
-                table.prefetch_row((search.ordinals[SIDE] + search.choice_count / 2).saturating_sub(1));
+                table.prefetch_row(
+                    (search.ordinals[SIDE] + search.choice_count / 2).saturating_sub(1),
+                );
             }
         }
     }
@@ -205,8 +235,16 @@ pub fn write_ordered_segment(
     arrays: impl Iterator<Item = impl Iterator<Item = PackedEntry>> + Clone,
     output: &mut impl Write,
 ) -> io::Result<()> {
-    let to_row = |PackedEntry { key, row_id, version }| [key[0], key[1], i64::from(row_id), version as i64];
-    write_packed_table(arrays.clone().flatten().map(to_row), arrays.kmerge().map(to_row), output)?;
+    let to_row = |PackedEntry {
+                      key,
+                      row_id,
+                      version,
+                  }| [key[0], key[1], i64::from(row_id), version as i64];
+    write_packed_table(
+        arrays.clone().flatten().map(to_row),
+        arrays.kmerge().map(to_row),
+        output,
+    )?;
     TRAILER.write_trailer(output)
 }
 
@@ -219,16 +257,24 @@ mod tests {
     #[test]
     fn searches_equal_partition_points_in_files_and_in_memory() {
         for (entry_count, repeat_count) in iproduct!([0, 1, 31, 32, 33, 1000], [1, 31, 32, 200]) {
-            let create_entry =
-                |row_id: RowId| PackedEntry { key: [2 * i64::from(row_id / repeat_count), 0], row_id, version: 1 };
+            let create_entry = |row_id: RowId| PackedEntry {
+                key: [2 * i64::from(row_id / repeat_count), 0],
+                row_id,
+                version: 1,
+            };
             let entries: Vec<_> = (0..entry_count).map(create_entry).collect();
             let mut content = Vec::new();
             write_ordered_segment(std::iter::once(entries.iter().copied()), &mut content).unwrap();
-            let segments = [OrderedSegment::open(content.into()).unwrap(), OrderedSegment::Memory(entries.clone())];
+            let segments = [
+                OrderedSegment::open(content.into()).unwrap(),
+                OrderedSegment::Memory(entries.clone()),
+            ];
             let lowers = -1..=2 * i64::from(entry_count / repeat_count) + 1;
             for (segment, lower, width) in iproduct!(&segments, lowers, [0, 1, 70, 900]) {
-                let start = entries.partition_point(|entry| entry.get_wide_key() < widen_key([lower, 0]));
-                let end = entries.partition_point(|entry| entry.get_wide_key() <= widen_key([lower + width, 0]));
+                let start =
+                    entries.partition_point(|entry| entry.get_wide_key() < widen_key([lower, 0]));
+                let end = entries
+                    .partition_point(|entry| entry.get_wide_key() <= widen_key([lower + width, 0]));
                 let searches = &mut [RangeSearch::new(segment, [lower, 0], [lower + width, 0])];
                 find_ranges(searches);
                 assert_eq!(searches[0].get_ordinals(), start..end);

@@ -7,7 +7,9 @@ use freshdex_core::{EntryId, FieldId, RowId, Version};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
-use crate::ordered::{OrderedSegment, OrderedSource, PackedEntry, RangeSearch, find_range_side, find_ranges};
+use crate::ordered::{
+    OrderedSegment, OrderedSource, PackedEntry, RangeSearch, find_range_side, find_ranges,
+};
 use crate::{IndexEntry, IndexKey, Liveness};
 
 /// The liveness checks of a scan whose cache misses overlap: at first enough for a page of hits, then few, because the
@@ -48,8 +50,13 @@ impl<'a> AttributeIndex<'a> {
 
     /// Finds the entries of all `ranges`, each a lower and an upper key. The cache misses of the searches overlap.
     pub fn find_ranges(&self, ranges: &[(IndexKey, IndexKey)]) -> IndexRanges<'a> {
-        let hull = ranges.iter().copied().reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)));
-        let segments = hull.map(|(lower, upper)| self.list_segments(lower, upper)).unwrap_or_default();
+        let hull = ranges
+            .iter()
+            .copied()
+            .reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)));
+        let segments = hull
+            .map(|(lower, upper)| self.list_segments(lower, upper))
+            .unwrap_or_default();
         let mut parts = Vec::new();
         let mut pairs = (0..segments.len()).cartesian_product(ranges).peekable();
         while pairs.peek().is_some() {
@@ -57,34 +64,72 @@ impl<'a> AttributeIndex<'a> {
                 SmallVec<[_; SEARCH_WINDOW_COUNT]>,
                 SmallVec<[_; SEARCH_WINDOW_COUNT]>,
             ) = (pairs.by_ref().take(SEARCH_WINDOW_COUNT))
-                .map(|(index, &(lower, upper))| (index, RangeSearch::new(&segments[index], lower, upper)))
+                .map(|(index, &(lower, upper))| {
+                    (index, RangeSearch::new(&segments[index], lower, upper))
+                })
                 .unzip();
             find_ranges(&mut searches);
-            let results = segment_indexes.into_iter().zip(searches.iter().map(RangeSearch::get_ordinals));
+            let results = segment_indexes
+                .into_iter()
+                .zip(searches.iter().map(RangeSearch::get_ordinals));
             parts.extend(results.filter(|(_, ordinals)| !ordinals.is_empty()));
         }
-        IndexRanges { liveness: self.liveness, segments, parts }
+        IndexRanges {
+            liveness: self.liveness,
+            segments,
+            parts,
+        }
     }
 
     /// Iterates over the live entries in the range, by key and row id or in the exact reverse order.
-    pub fn scan_range(&self, lower: IndexKey, upper: IndexKey, is_descending: bool) -> IndexScan<'a> {
+    pub fn scan_range(
+        &self,
+        lower: IndexKey,
+        upper: IndexKey,
+        is_descending: bool,
+    ) -> IndexScan<'a> {
         let segments = self.list_segments(lower, upper);
-        let mut searches: SmallVec<[_; 16]> =
-            segments.iter().map(|segment| RangeSearch::new(segment, lower, upper)).collect();
+        let mut searches: SmallVec<[_; 16]> = segments
+            .iter()
+            .map(|segment| RangeSearch::new(segment, lower, upper))
+            .collect();
         find_range_side(&mut searches, is_descending);
-        let ranges: SmallVec<[_; 16]> = searches.into_iter().map(|search| search.get_ordinals()).collect();
+        let ranges: SmallVec<[_; 16]> = searches
+            .into_iter()
+            .map(|search| search.get_ordinals())
+            .collect();
         // Each segment is expected to supply its share of the first entries.
-        let total_entry_count: usize = segments.iter().map(|segment| segment.get_entry_count()).sum();
+        let total_entry_count: usize = segments
+            .iter()
+            .map(|segment| segment.get_entry_count())
+            .sum();
         for (segment, Range { start, end }) in segments.iter().zip(ranges.iter().cloned()) {
-            let count =
-                (2 + MAX_WINDOW_ENTRY_COUNT * segment.get_entry_count() / total_entry_count.max(1)).min(end - start);
-            segment.prefetch_entries(if is_descending { end - count..end } else { start..start + count });
+            let count = (2 + MAX_WINDOW_ENTRY_COUNT * segment.get_entry_count()
+                / total_entry_count.max(1))
+            .min(end - start);
+            segment.prefetch_entries(if is_descending {
+                end - count..end
+            } else {
+                start..start + count
+            });
         }
         let mut cursors = Vec::with_capacity(segments.len());
-        for (segment, ordinals) in segments.into_iter().zip(ranges).filter(|(_, ordinals)| !ordinals.is_empty()) {
-            let head = segment.get_entry(if is_descending { ordinals.end - 1 } else { ordinals.start });
+        for (segment, ordinals) in segments
+            .into_iter()
+            .zip(ranges)
+            .filter(|(_, ordinals)| !ordinals.is_empty())
+        {
+            let head = segment.get_entry(if is_descending {
+                ordinals.end - 1
+            } else {
+                ordinals.start
+            });
             if (lower..=upper).contains(&{ head.key }) {
-                cursors.push(Cursor { segment, ordinals, head });
+                cursors.push(Cursor {
+                    segment,
+                    ordinals,
+                    head,
+                });
             }
         }
         let (keys, candidates) = (lower..=upper, Vec::with_capacity(MAX_WINDOW_ENTRY_COUNT));
@@ -111,11 +156,17 @@ pub struct IndexRanges<'a> {
 impl IndexRanges<'_> {
     /// Returns the number of entries, dead ones included.
     pub fn count_entries(&self) -> u64 {
-        self.parts.iter().map(|(_, ordinals)| ordinals.len() as u64).sum()
+        self.parts
+            .iter()
+            .map(|(_, ordinals)| ordinals.len() as u64)
+            .sum()
     }
 
     /// Visits the row of each live entry, in batches and in no particular order. Faster than an [`IndexScan`].
-    pub fn visit_rows(&self, mut visit: impl FnMut(&mut Vec<RowId>) -> ControlFlow<()>) -> ControlFlow<()> {
+    pub fn visit_rows(
+        &self,
+        mut visit: impl FnMut(&mut Vec<RowId>) -> ControlFlow<()>,
+    ) -> ControlFlow<()> {
         let (mut entries, mut row_ids) = (Vec::with_capacity(BATCH_ENTRY_COUNT), Vec::new());
         let mut visit_entries = |entries: &mut Vec<EntryId>| {
             row_ids.clear();
@@ -162,19 +213,32 @@ pub struct IndexScan<'a> {
 impl IndexScan<'_> {
     fn pop_entry(&mut self) -> Option<PackedEntry> {
         let heads = self.cursors.iter().map(|cursor| &cursor.head).enumerate();
-        let (index, &entry) =
-            if self.is_descending { heads.max_by_key(|head| head.1) } else { heads.min_by_key(|head| head.1) }?;
-        let Cursor { segment, ordinals, head } = &mut self.cursors[index];
+        let (index, &entry) = if self.is_descending {
+            heads.max_by_key(|head| head.1)
+        } else {
+            heads.min_by_key(|head| head.1)
+        }?;
+        let Cursor {
+            segment,
+            ordinals,
+            head,
+        } = &mut self.cursors[index];
         let may_be_live = |entry: EntryId| {
-            self.last_dead_row.is_none_or(|(row_id, version)| entry.row_id != row_id || version == Some(entry.version))
+            self.last_dead_row.is_none_or(|(row_id, version)| {
+                entry.row_id != row_id || version == Some(entry.version)
+            })
         };
         let next_ordinal = match self.is_descending {
-            true => (ordinals.start..ordinals.end - 1).rfind(|&ordinal| may_be_live(segment.get_id(ordinal))),
-            false => (ordinals.start + 1..ordinals.end).find(|&ordinal| may_be_live(segment.get_id(ordinal))),
+            true => (ordinals.start..ordinals.end - 1)
+                .rfind(|&ordinal| may_be_live(segment.get_id(ordinal))),
+            false => (ordinals.start + 1..ordinals.end)
+                .find(|&ordinal| may_be_live(segment.get_id(ordinal))),
         };
         let next_entry = next_ordinal.map(|ordinal| (ordinal, segment.get_entry(ordinal)));
         match next_entry.filter(|(_, entry)| self.keys.contains(&{ entry.key })) {
-            Some((ordinal, entry)) if self.is_descending => (ordinals.end, *head) = (ordinal + 1, entry),
+            Some((ordinal, entry)) if self.is_descending => {
+                (ordinals.end, *head) = (ordinal + 1, entry)
+            }
             Some((ordinal, entry)) => (ordinals.start, *head) = (ordinal, entry),
             None => drop(self.cursors.swap_remove(index)),
         }
@@ -202,9 +266,15 @@ impl IndexScan<'_> {
             }
             let candidate = self.candidates.pop()?;
             if self.liveness.is_live(candidate.get_id()) {
-                return Some(IndexEntry { key: candidate.key, entry: candidate.get_id() });
+                return Some(IndexEntry {
+                    key: candidate.key,
+                    entry: candidate.get_id(),
+                });
             }
-            let live_version = self.liveness.get_entry(candidate.row_id).map(|entry| entry.version);
+            let live_version = self
+                .liveness
+                .get_entry(candidate.row_id)
+                .map(|entry| entry.version);
             self.last_dead_row = Some((candidate.row_id, live_version));
         }
     }

@@ -33,8 +33,16 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    pub(crate) fn new(context: Arc<ShardContext>, point: Arc<CommitPoint>, sources: Arc<SourceLists>) -> Self {
-        Self { context, point, sources }
+    pub(crate) fn new(
+        context: Arc<ShardContext>,
+        point: Arc<CommitPoint>,
+        sources: Arc<SourceLists>,
+    ) -> Self {
+        Self {
+            context,
+            point,
+            sources,
+        }
     }
 
     #[inline]
@@ -47,7 +55,10 @@ impl Snapshot {
     }
 
     fn get_target(&self, field_id: FieldId) -> FieldTarget {
-        self.get_layout().fields.get(usize::from(field_id)).map_or(FieldTarget::None, |field| field.target)
+        self.get_layout()
+            .fields
+            .get(usize::from(field_id))
+            .map_or(FieldTarget::None, |field| field.target)
     }
 
     pub fn get_definition(&self) -> &IndexDefinition {
@@ -78,7 +89,9 @@ impl Snapshot {
     }
 
     pub fn find_row(&self, key: &str) -> Option<RowId> {
-        self.get_view().find_key(key).filter(|&row_id| self.contains_row(row_id))
+        self.get_view()
+            .find_key(key)
+            .filter(|&row_id| self.contains_row(row_id))
     }
 
     #[inline]
@@ -105,39 +118,61 @@ impl Snapshot {
     /// Like [`Self::retain_in_key_range`], for the span `masks`. After the first call, it skips most blocks whose keys all
     /// lie on one side of `range`.
     pub fn retain_span_in_key_range(&self, first_block: u32, masks: &mut [u64], range: &KeyRange) {
-        self.get_view().retain_span_in_key_range(first_block, masks, range);
+        self.get_view()
+            .retain_span_in_key_range(first_block, masks, range);
     }
 
     /// Returns `None` if the row does not exist.
     pub fn get_key(&self, row_id: RowId) -> Option<&str> {
-        self.get_view().get_key(row_id).filter(|_| self.contains_row(row_id))
+        self.get_view()
+            .get_key(row_id)
+            .filter(|_| self.contains_row(row_id))
     }
 
     /// Returns `None` unless the field is an attribute.
     pub fn get_attribute(&self, field_id: FieldId) -> Option<AttributeColumn<'_>> {
-        let FieldTarget::Attribute(attribute_id) = self.get_target(field_id) else { return None };
+        let FieldTarget::Attribute(attribute_id) = self.get_target(field_id) else {
+            return None;
+        };
         Some(self.get_view().get_attribute(attribute_id))
     }
 
     /// Iterates over the ordered indexes: one on the first two fields of `index.sort.field`, and one on each other
     /// indexed keyword. Without `index.sort.field`, each indexed number and date has one too, up to 32 in all.
     pub fn list_attribute_indexes(&self) -> impl Iterator<Item = AttributeIndex<'_>> {
-        self.get_layout().families.iter().enumerate().filter_map(|(family_id, family)| {
-            let FamilyKind::AttributeIndex { fields, .. } = &family.kind else { return None };
-            let sources = &self.sources.get_family(family_id).ordered;
-            Some(AttributeIndex { fields, sources, liveness: self.get_liveness(family_id) })
-        })
+        self.get_layout()
+            .families
+            .iter()
+            .enumerate()
+            .filter_map(|(family_id, family)| {
+                let FamilyKind::AttributeIndex { fields, .. } = &family.kind else {
+                    return None;
+                };
+                let sources = &self.sources.get_family(family_id).ordered;
+                Some(AttributeIndex {
+                    fields,
+                    sources,
+                    liveness: self.get_liveness(family_id),
+                })
+            })
     }
 
     /// Returns `None` unless the field is an indexed text field.
     pub fn get_text_index(&self, field_id: FieldId) -> Option<TextIndex<'_>> {
-        let FieldTarget::Text { index } = self.get_target(field_id) else { return None };
-        Some(TextIndex { sources: &self.sources.get_family(index).text, liveness: self.get_liveness(index) })
+        let FieldTarget::Text { index } = self.get_target(field_id) else {
+            return None;
+        };
+        Some(TextIndex {
+            sources: &self.sources.get_family(index).text,
+            liveness: self.get_liveness(index),
+        })
     }
 
     /// Returns `None` unless the field is a vector field.
     pub fn get_vector_index(&self, field_id: FieldId) -> Option<VectorIndex<'_>> {
-        let FieldTarget::Vector { vectors, index } = self.get_target(field_id) else { return None };
+        let FieldTarget::Vector { vectors, index } = self.get_target(field_id) else {
+            return None;
+        };
         Some(VectorIndex {
             sources: &self.sources.get_family(index).vector,
             vectors: &self.sources.get_family(vectors).stored,
@@ -195,10 +230,21 @@ impl<'a> VectorIndex<'a> {
     pub fn visit_vectors(&self, entries: &[EntryId], mut visit: impl FnMut(usize, &'a [u8])) {
         const PREFETCH_DISTANCE: usize = 4;
         let mut vectors = Vec::with_capacity(entries.len());
-        self.vectors.locate_payloads(entries, |vector| vectors.push(vector));
-        vectors.iter().take(PREFETCH_DISTANCE).flatten().for_each(|vector| prefetch_bytes(vector));
+        self.vectors
+            .locate_payloads(entries, |vector| vectors.push(vector));
+        vectors
+            .iter()
+            .take(PREFETCH_DISTANCE)
+            .flatten()
+            .for_each(|vector| prefetch_bytes(vector));
         for (index, vector) in vectors.iter().enumerate() {
-            prefetch_bytes(vectors.get(index + PREFETCH_DISTANCE).copied().flatten().unwrap_or_default());
+            prefetch_bytes(
+                vectors
+                    .get(index + PREFETCH_DISTANCE)
+                    .copied()
+                    .flatten()
+                    .unwrap_or_default(),
+            );
             vector.inspect(|vector| visit(index, vector));
         }
     }

@@ -29,8 +29,10 @@ pub(crate) fn get_member_order(name: MemberName<'_>) -> (MemberId, Option<&str>)
 pub(crate) fn is_mirrored(kind: FieldKind, value: SourceValue<'_>) -> bool {
     matches!(
         (kind, value),
-        (FieldKind::Integer | FieldKind::Long | FieldKind::Date, SourceValue::Integer(_))
-            | (FieldKind::Keyword { .. }, SourceValue::String(_))
+        (
+            FieldKind::Integer | FieldKind::Long | FieldKind::Date,
+            SourceValue::Integer(_)
+        ) | (FieldKind::Keyword { .. }, SourceValue::String(_))
             | (FieldKind::Boolean, SourceValue::Json("true" | "false"))
             | (FieldKind::Vector { .. }, SourceValue::Vector(_))
     )
@@ -46,14 +48,26 @@ pub(crate) fn read_group<'a>(
     row_id: RowId,
     arena: &'a Bump,
 ) -> Result<&'a [u8]> {
-    let Some(entry) = view.get_liveness(family_id).get_entry(row_id) else { return Ok(&[]) };
-    let payload = sources.get_family(family_id).stored.read_payload(entry.version, arena);
+    let Some(entry) = view.get_liveness(family_id).get_entry(row_id) else {
+        return Ok(&[]);
+    };
+    let payload = sources
+        .get_family(family_id)
+        .stored
+        .read_payload(entry.version, arena);
     payload.ok_or_else(|| report_missing_entry(view, family_id, entry))
 }
 
 #[cold]
-pub(super) fn report_missing_entry(view: DirectoryView<'_>, family_id: FamilyId, entry: EntryId) -> Error {
-    Error::internal(format!("family {} lacks the live {entry:?}", view.get_layout().families[family_id].name))
+pub(super) fn report_missing_entry(
+    view: DirectoryView<'_>,
+    family_id: FamilyId,
+    entry: EntryId,
+) -> Error {
+    Error::internal(format!(
+        "family {} lacks the live {entry:?}",
+        view.get_layout().families[family_id].name
+    ))
 }
 
 /// Where the value of a member is if its group's payload lacks it.
@@ -74,7 +88,9 @@ impl<'a> Mirror<'a> {
                 let column = view.get_attribute(attribute_id);
                 Some(match column.get_dictionary() {
                     Some(dictionary) => Self::Keyword(column, dictionary),
-                    None if schema.get_field(field_id).kind == FieldKind::Boolean => Self::Boolean(column),
+                    None if schema.get_field(field_id).kind == FieldKind::Boolean => {
+                        Self::Boolean(column)
+                    }
                     None => Self::Integer(column),
                 })
             }
@@ -86,7 +102,9 @@ impl<'a> Mirror<'a> {
     #[inline]
     pub fn get_column(&self) -> Option<&AttributeColumn<'a>> {
         match self {
-            Self::Integer(column) | Self::Boolean(column) | Self::Keyword(column, _) => Some(column),
+            Self::Integer(column) | Self::Boolean(column) | Self::Keyword(column, _) => {
+                Some(column)
+            }
             Self::Vector(_) => None,
         }
     }
@@ -107,12 +125,11 @@ impl<'a> Mirror<'a> {
         };
         Ok(match self {
             Self::Integer(column) => get_value(column).map(SourceValue::Integer),
-            Self::Boolean(column) => {
-                get_value(column).map(|value| SourceValue::Json(if value == 0 { "false" } else { "true" }))
-            }
-            Self::Keyword(column, dictionary) => {
-                get_value(column).and_then(|id| dictionary.get_value(id as KeywordId)).map(SourceValue::String)
-            }
+            Self::Boolean(column) => get_value(column)
+                .map(|value| SourceValue::Json(if value == 0 { "false" } else { "true" })),
+            Self::Keyword(column, dictionary) => get_value(column)
+                .and_then(|id| dictionary.get_value(id as KeywordId))
+                .map(SourceValue::String),
             Self::Vector(family_id) => {
                 let vector = read_group(view, sources, *family_id, row_id, arena)?;
                 (!vector.is_empty()).then_some(SourceValue::Vector(vector))
@@ -129,7 +146,11 @@ pub(crate) fn read_mirror<'a>(
     member_id: MemberId,
     arena: &'a Bump,
 ) -> Result<Option<SourceValue<'a>>> {
-    let Some(mirror) = Mirror::find(schema, view, member_id) else { return Ok(None) };
-    let cell = mirror.get_column().map_or(MISSING_CELL, |column| column.get_cell(row_id));
+    let Some(mirror) = Mirror::find(schema, view, member_id) else {
+        return Ok(None);
+    };
+    let cell = mirror
+        .get_column()
+        .map_or(MISSING_CELL, |column| column.get_cell(row_id));
     mirror.read_value((view, sources), row_id, cell, arena)
 }

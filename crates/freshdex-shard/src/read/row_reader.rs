@@ -49,51 +49,102 @@ struct Payload<'a> {
 }
 
 impl<'a> RowReader<'a> {
-    pub fn new(snapshot: &'a Snapshot, is_selected: impl Fn(MemberId) -> bool, includes_unmapped: bool) -> Self {
+    pub fn new(
+        snapshot: &'a Snapshot,
+        is_selected: impl Fn(MemberId) -> bool,
+        includes_unmapped: bool,
+    ) -> Self {
         let layout = snapshot.get_layout();
         let (mut members, mut groups) = (Vec::with_capacity(layout.members.len()), SmallVec::new());
-        for member_id in (0..layout.members.len() as MemberId).filter(|&member_id| is_selected(member_id)) {
-            members.push((member_id, Mirror::find(snapshot.get_schema(), snapshot.get_view(), member_id)));
+        for member_id in
+            (0..layout.members.len() as MemberId).filter(|&member_id| is_selected(member_id))
+        {
+            members.push((
+                member_id,
+                Mirror::find(snapshot.get_schema(), snapshot.get_view(), member_id),
+            ));
             let group = layout.get_member(member_id).group;
             if !groups.contains(&group) {
                 groups.push(group);
             }
         }
         groups.extend(includes_unmapped.then_some(UNMAPPED_FAMILY));
-        Self { snapshot, members, groups }
+        Self {
+            snapshot,
+            members,
+            groups,
+        }
     }
 
     /// Visits the rows in the given order. Fails if one does not exist.
-    pub fn visit_rows(&self, row_ids: &[RowId], mut visit: impl FnMut(Row<'_>) -> Result<()>) -> Result<()> {
-        row_ids.chunks(BATCH_ROW_COUNT).try_for_each(|row_ids| self.visit_batch(row_ids, &mut visit))
+    pub fn visit_rows(
+        &self,
+        row_ids: &[RowId],
+        mut visit: impl FnMut(Row<'_>) -> Result<()>,
+    ) -> Result<()> {
+        row_ids
+            .chunks(BATCH_ROW_COUNT)
+            .try_for_each(|row_ids| self.visit_batch(row_ids, &mut visit))
     }
 
-    fn visit_batch(&self, row_ids: &[RowId], visit: &mut dyn FnMut(Row<'_>) -> Result<()>) -> Result<()> {
+    fn visit_batch(
+        &self,
+        row_ids: &[RowId],
+        visit: &mut dyn FnMut(Row<'_>) -> Result<()>,
+    ) -> Result<()> {
         let (view, sources) = (self.snapshot.get_view(), &*self.snapshot.sources);
         self.prefetch_cells(row_ids);
         let mut payloads = self.list_payloads(row_ids);
         let cells = self.read_cells(row_ids);
         row_ids.iter().for_each(|&row_id| view.prefetch_key(row_id));
         let mut locations = SmallVec::<[_; 64]>::new();
-        let get_lookup = |payload: &Payload<'_>| (&sources.get_family(payload.group).stored, payload.entry.version);
-        StoredSources::locate_in_families(&payloads, get_lookup, |location| locations.push(location));
-        payloads.iter_mut().zip(locations).for_each(|(payload, location)| payload.location = location);
-        let prefetch_payload = |payload: &Payload<'_>| prefetch_bytes(payload.location.map_or(&[], |(_, bytes)| bytes));
-        payloads.iter().take(PREFETCH_PAYLOAD_COUNT).for_each(prefetch_payload);
+        let get_lookup = |payload: &Payload<'_>| {
+            (
+                &sources.get_family(payload.group).stored,
+                payload.entry.version,
+            )
+        };
+        StoredSources::locate_in_families(&payloads, get_lookup, |location| {
+            locations.push(location)
+        });
+        payloads
+            .iter_mut()
+            .zip(locations)
+            .for_each(|(payload, location)| payload.location = location);
+        let prefetch_payload = |payload: &Payload<'_>| {
+            prefetch_bytes(payload.location.map_or(&[], |(_, bytes)| bytes))
+        };
+        payloads
+            .iter()
+            .take(PREFETCH_PAYLOAD_COUNT)
+            .for_each(prefetch_payload);
         self.prefetch_keywords(&cells, row_ids.len());
 
         let (mut arena, mut payload_index) = (Bump::new(), 0);
         for (row_index, &row_id) in row_ids.iter().enumerate() {
             let state = view.read_stamp(STATE_COLUMN, row_id);
-            let key = view.get_key(row_id).filter(|_| state.is_present()).ok_or_else(|| {
-                Error::internal(format!("row_id {row_id} does not exist at version {}", self.snapshot.get_version()))
-            })?;
+            let key = view
+                .get_key(row_id)
+                .filter(|_| state.is_present())
+                .ok_or_else(|| {
+                    Error::internal(format!(
+                        "row_id {row_id} does not exist at version {}",
+                        self.snapshot.get_version()
+                    ))
+                })?;
             arena.reset();
             let mut stored_members = SmallVec::<[_; 8]>::new();
-            while let Some(payload) = payloads.get(payload_index).filter(|payload| payload.row_index == row_index) {
-                payloads.get(payload_index + PREFETCH_PAYLOAD_COUNT).into_iter().for_each(prefetch_payload);
-                let (source, bytes) =
-                    payload.location.ok_or_else(|| report_missing_entry(view, payload.group, payload.entry))?;
+            while let Some(payload) = payloads
+                .get(payload_index)
+                .filter(|payload| payload.row_index == row_index)
+            {
+                payloads
+                    .get(payload_index + PREFETCH_PAYLOAD_COUNT)
+                    .into_iter()
+                    .for_each(prefetch_payload);
+                let (source, bytes) = payload
+                    .location
+                    .ok_or_else(|| report_missing_entry(view, payload.group, payload.entry))?;
                 for member in MemberDecoder::new(source.decode_payload(bytes, &arena)) {
                     stored_members.push(member?);
                 }
@@ -102,13 +153,20 @@ impl<'a> RowReader<'a> {
             // The sort is stable, and the unmapped members are in order.
             stored_members.sort_by_key(|&(name, _)| get_member_order(name).0);
 
-            let (mut members, mut stored_members) = (SmallVec::<[_; 16]>::new(), &stored_members[..]);
-            for ((member_id, mirror), cells) in self.members.iter().zip(cells.chunks_exact(row_ids.len())) {
+            let (mut members, mut stored_members) =
+                (SmallVec::<[_; 16]>::new(), &stored_members[..]);
+            for ((member_id, mirror), cells) in
+                self.members.iter().zip(cells.chunks_exact(row_ids.len()))
+            {
                 let (name, mut value) = (MemberName::Mapped(*member_id), None);
-                while let [(MemberName::Mapped(stored_id), stored_value), remainder @ ..] = stored_members
+                while let [
+                    (MemberName::Mapped(stored_id), stored_value),
+                    remainder @ ..,
+                ] = stored_members
                     && stored_id <= member_id
                 {
-                    (value, stored_members) = ((stored_id == member_id).then_some(*stored_value), remainder);
+                    (value, stored_members) =
+                        ((stored_id == member_id).then_some(*stored_value), remainder);
                 }
                 if let (None, Some(mirror)) = (value, mirror) {
                     value = mirror.read_value((view, sources), row_id, cells[row_index], &arena)?;
@@ -117,11 +175,19 @@ impl<'a> RowReader<'a> {
                     members.push((name, value));
                 }
             }
-            for &member in stored_members.iter().filter(|(name, _)| matches!(name, MemberName::Unmapped(_))) {
+            for &member in stored_members
+                .iter()
+                .filter(|(name, _)| matches!(name, MemberName::Unmapped(_)))
+            {
                 members.push(member);
             }
             let document_version = view.read_bits(DOCUMENT_VERSION_COLUMN, row_id);
-            visit(Row { key, document_version, sequence_number: state.get_version(), members: &members })?;
+            visit(Row {
+                key,
+                document_version,
+                sequence_number: state.get_version(),
+                members: &members,
+            })?;
         }
         Ok(())
     }
@@ -129,26 +195,49 @@ impl<'a> RowReader<'a> {
     /// The stamps come first, because the longest chain of loads starts with them.
     fn prefetch_cells(&self, row_ids: &[RowId]) {
         let (view, layout) = (self.snapshot.get_view(), self.snapshot.get_layout());
-        let stamp_columns = self.groups.iter().map(|&group| layout.families[group].stamp_column);
+        let stamp_columns = self
+            .groups
+            .iter()
+            .map(|&group| layout.families[group].stamp_column);
         for column_id in stamp_columns.chain([KEY_COLUMN, STATE_COLUMN, DOCUMENT_VERSION_COLUMN]) {
-            row_ids.iter().for_each(|&row_id| view.prefetch_cell(column_id, row_id));
+            row_ids
+                .iter()
+                .for_each(|&row_id| view.prefetch_cell(column_id, row_id));
         }
-        for column in self.members.iter().filter_map(|(_, mirror)| mirror.as_ref()?.get_column()) {
-            row_ids.iter().for_each(|&row_id| column.prefetch_cell(row_id));
+        for column in self
+            .members
+            .iter()
+            .filter_map(|(_, mirror)| mirror.as_ref()?.get_column())
+        {
+            row_ids
+                .iter()
+                .for_each(|&row_id| column.prefetch_cell(row_id));
         }
     }
 
     /// Returns the payloads in the order of their rows, and prefetches the first step of locating them.
     fn list_payloads(&self, row_ids: &[RowId]) -> SmallVec<[Payload<'a>; 8]> {
         let view = self.snapshot.get_view();
-        let livenesses: SmallVec<[_; 12]> =
-            self.groups.iter().map(|&group| (group, view.get_liveness(group))).collect();
+        let livenesses: SmallVec<[_; 12]> = self
+            .groups
+            .iter()
+            .map(|&group| (group, view.get_liveness(group)))
+            .collect();
         let mut payloads = SmallVec::with_capacity(3 * row_ids.len());
         for (row_index, &row_id) in row_ids.iter().enumerate() {
             for &(group, ref liveness) in &livenesses {
                 if let Some(entry) = liveness.get_entry(row_id) {
-                    self.snapshot.sources.get_family(group).stored.prefetch_lookup(entry.version);
-                    payloads.push(Payload { row_index, group, entry, location: None });
+                    self.snapshot
+                        .sources
+                        .get_family(group)
+                        .stored
+                        .prefetch_lookup(entry.version);
+                    payloads.push(Payload {
+                        row_index,
+                        group,
+                        entry,
+                        location: None,
+                    });
                 }
             }
         }
@@ -157,10 +246,18 @@ impl<'a> RowReader<'a> {
 
     /// Returns the cell of each member in each row, member by member, and prefetches the addresses of keywords.
     fn read_cells(&self, row_ids: &[RowId]) -> SmallVec<[Cell; 16]> {
-        let mut cells: SmallVec<[Cell; 16]> = smallvec![MISSING_CELL; self.members.len() * row_ids.len()];
-        for ((_, mirror), cells) in self.members.iter().zip(cells.chunks_exact_mut(row_ids.len())) {
+        let mut cells: SmallVec<[Cell; 16]> =
+            smallvec![MISSING_CELL; self.members.len() * row_ids.len()];
+        for ((_, mirror), cells) in self
+            .members
+            .iter()
+            .zip(cells.chunks_exact_mut(row_ids.len()))
+        {
             if let Some(column) = mirror.as_ref().and_then(Mirror::get_column) {
-                cells.iter_mut().zip(row_ids).for_each(|(cell, &row_id)| *cell = column.get_cell(row_id));
+                cells
+                    .iter_mut()
+                    .zip(row_ids)
+                    .for_each(|(cell, &row_id)| *cell = column.get_cell(row_id));
             }
             if let Some(Mirror::Keyword(_, dictionary)) = mirror {
                 list_keyword_ids(cells).for_each(|id| dictionary.prefetch_address(id));
@@ -179,5 +276,7 @@ impl<'a> RowReader<'a> {
 }
 
 fn list_keyword_ids(cells: &[Cell]) -> impl Iterator<Item = KeywordId> {
-    cells.iter().filter_map(|&cell| KeywordId::try_from(cell).ok())
+    cells
+        .iter()
+        .filter_map(|&cell| KeywordId::try_from(cell).ok())
 }

@@ -28,25 +28,39 @@ pub struct SymbolTable {
 
 impl SymbolTable {
     fn from_symbols(used_symbols: impl Iterator<Item = (Symbol, u8)>) -> Self {
-        let mut table = Self { symbols: [Symbol::ZERO; SYMBOL_COUNT], lengths: [0; SYMBOL_COUNT] };
-        (used_symbols.enumerate()).for_each(|(code, symbol)| (table.symbols[code], table.lengths[code]) = symbol);
+        let mut table = Self {
+            symbols: [Symbol::ZERO; SYMBOL_COUNT],
+            lengths: [0; SYMBOL_COUNT],
+        };
+        (used_symbols.enumerate())
+            .for_each(|(code, symbol)| (table.symbols[code], table.lengths[code]) = symbol);
         table
     }
 
     fn list_symbols(&self) -> impl Iterator<Item = (Symbol, u8)> {
-        self.symbols.into_iter().zip(self.lengths).take_while(|&(_, length)| length > 0)
+        self.symbols
+            .into_iter()
+            .zip(self.lengths)
+            .take_while(|&(_, length)| length > 0)
     }
 
     /// Returns `None` if `bytes` are not from [`Self::to_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (records @ [_, ..], []) = bytes.as_chunks::<9>() else { return None };
-        let symbols = records.iter().map(|[symbol @ .., length]| (Symbol::from_slice(symbol), *length));
-        let is_valid = records.len() <= SYMBOL_COUNT && symbols.clone().all(|(_, length)| (1..=8).contains(&length));
+        let (records @ [_, ..], []) = bytes.as_chunks::<9>() else {
+            return None;
+        };
+        let symbols = records
+            .iter()
+            .map(|[symbol @ .., length]| (Symbol::from_slice(symbol), *length));
+        let is_valid = records.len() <= SYMBOL_COUNT
+            && symbols.clone().all(|(_, length)| (1..=8).contains(&length));
         is_valid.then(|| Self::from_symbols(symbols))
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        let encode_symbol = |(symbol, length): (Symbol, u8)| symbol.to_u64().to_le_bytes().into_iter().chain([length]);
+        let encode_symbol = |(symbol, length): (Symbol, u8)| {
+            symbol.to_u64().to_le_bytes().into_iter().chain([length])
+        };
         self.list_symbols().flat_map(encode_symbol).collect()
     }
 
@@ -73,10 +87,17 @@ pub struct PayloadEncoder {
 
 impl PayloadEncoder {
     /// Returns the encoder for payloads like `sample`, or `None` if they should stay uncompressed.
-    pub fn choose_encoder(sample: &[&[u8]], inherited_table: Option<&Arc<SymbolTable>>) -> Option<Self> {
+    pub fn choose_encoder(
+        sample: &[&[u8]],
+        inherited_table: Option<&Arc<SymbolTable>>,
+    ) -> Option<Self> {
         let inherited = inherited_table.map(|table| {
             let (symbols, lengths): (Vec<_>, Vec<_>) = table.list_symbols().unzip();
-            Self { table: table.clone(), compressor: Compressor::rebuild_from(symbols, lengths), buffer: Vec::new() }
+            Self {
+                table: table.clone(),
+                compressor: Compressor::rebuild_from(symbols, lengths),
+                buffer: Vec::new(),
+            }
         });
         if sample.iter().map(|payload| payload.len()).sum::<usize>() < MIN_SAMPLE_BYTES {
             return inherited;
@@ -84,16 +105,30 @@ impl PayloadEncoder {
         // Scoring the new table on its own training data would always favor it.
         let compressor = Compressor::train(&sample.iter().copied().step_by(2).collect());
         let test_sample = sample.iter().skip(1).step_by(2);
-        let symbols = compressor.symbol_table().iter().copied().zip(compressor.symbol_lengths().iter().copied());
-        let trained = Self { table: Arc::new(SymbolTable::from_symbols(symbols)), compressor, buffer: Vec::new() };
+        let symbols = compressor
+            .symbol_table()
+            .iter()
+            .copied()
+            .zip(compressor.symbol_lengths().iter().copied());
+        let trained = Self {
+            table: Arc::new(SymbolTable::from_symbols(symbols)),
+            compressor,
+            buffer: Vec::new(),
+        };
         let test_bytes: usize = test_sample.clone().map(|payload| payload.len()).sum();
         let score_encoder = |mut encoder: Self, factor: f64| {
-            let encoded_bytes: usize = test_sample.clone().map(|payload| encoder.encode_payload(payload).len()).sum();
+            let encoded_bytes: usize = test_sample
+                .clone()
+                .map(|payload| encoder.encode_payload(payload).len())
+                .sum();
             (encoded_bytes as f64 * factor, encoder)
         };
-        let candidates = inherited.map(|encoder| score_encoder(encoder, 1.0 / RETRAINING_FACTOR)).into_iter();
-        let (score, encoder) =
-            candidates.chain([score_encoder(trained, 1.0)]).min_by(|left, right| left.0.total_cmp(&right.0))?;
+        let candidates = inherited
+            .map(|encoder| score_encoder(encoder, 1.0 / RETRAINING_FACTOR))
+            .into_iter();
+        let (score, encoder) = candidates
+            .chain([score_encoder(trained, 1.0)])
+            .min_by(|left, right| left.0.total_cmp(&right.0))?;
         (score < test_bytes as f64 * MAX_COMPRESSED_FRACTION).then_some(encoder)
     }
 
@@ -111,7 +146,9 @@ impl PayloadEncoder {
         // SAFETY: the spare capacity holds the worst case of two bytes per input byte, and `compress_into` returns
         // the number of bytes that it has initialized.
         unsafe {
-            let code_count = self.compressor.compress_into(payload, buffer.spare_capacity_mut());
+            let code_count = self
+                .compressor
+                .compress_into(payload, buffer.spare_capacity_mut());
             buffer.set_len(buffer.len() + code_count);
         }
         if buffer.len() > payload.len() {
@@ -132,11 +169,18 @@ mod tests {
     fn generate_payloads(words: &[&[u8]], seed: u64) -> Vec<Vec<u8>> {
         let mut random = SmallRng::seed_from_u64(seed);
         (0..400)
-            .map(|index| (0..index % 200).flat_map(|_| words.choose(&mut random).unwrap().to_vec()).collect())
+            .map(|index| {
+                (0..index % 200)
+                    .flat_map(|_| words.choose(&mut random).unwrap().to_vec())
+                    .collect()
+            })
             .collect()
     }
 
-    fn choose_encoder(payloads: &[Vec<u8>], inherited: Option<&PayloadEncoder>) -> Option<PayloadEncoder> {
+    fn choose_encoder(
+        payloads: &[Vec<u8>],
+        inherited: Option<&PayloadEncoder>,
+    ) -> Option<PayloadEncoder> {
         let sample: Vec<_> = payloads.iter().map(Vec::as_slice).collect();
         PayloadEncoder::choose_encoder(&sample, inherited.map(PayloadEncoder::get_table))
     }
@@ -162,8 +206,12 @@ mod tests {
     #[test]
     fn table_is_inherited_until_the_content_changes() {
         let first = choose_encoder(&generate_payloads(&WORDS, 1), None).unwrap();
-        let is_inherited =
-            |words| choose_encoder(&generate_payloads(words, 2), Some(&first)).unwrap().table == first.table;
+        let is_inherited = |words| {
+            choose_encoder(&generate_payloads(words, 2), Some(&first))
+                .unwrap()
+                .table
+                == first.table
+        };
         assert!(is_inherited(&WORDS));
         assert!(!is_inherited(&[b"other ", b"words "]));
     }
@@ -171,6 +219,12 @@ mod tests {
     #[test]
     fn random_payloads_stay_uncompressed() {
         let bytes: Vec<u8> = (b'0'..=b'z').collect();
-        assert!(choose_encoder(&generate_payloads(&bytes.chunks(1).collect::<Vec<_>>(), 1), None).is_none());
+        assert!(
+            choose_encoder(
+                &generate_payloads(&bytes.chunks(1).collect::<Vec<_>>(), 1),
+                None
+            )
+            .is_none()
+        );
     }
 }

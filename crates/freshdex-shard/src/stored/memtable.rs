@@ -48,7 +48,10 @@ impl StoredMemtable {
 
     #[inline]
     pub fn get_entry(&self, ordinal: u32) -> EntryId {
-        EntryId { row_id: self.rows.load_word(ordinal) as RowId, version: self.versions.load_word(ordinal) }
+        EntryId {
+            row_id: self.rows.load_word(ordinal) as RowId,
+            version: self.versions.load_word(ordinal),
+        }
     }
 
     #[inline]
@@ -57,7 +60,8 @@ impl StoredMemtable {
         if length == 0 {
             return &[];
         }
-        let address = ptr::with_exposed_provenance(self.payload_addresses.load_word(ordinal) as usize);
+        let address =
+            ptr::with_exposed_provenance(self.payload_addresses.load_word(ordinal) as usize);
         // SAFETY: the length is stored after the payload and its address. `chunks` owns those immutable bytes.
         unsafe { std::slice::from_raw_parts(address, length) }
     }
@@ -75,7 +79,9 @@ impl StoredMemtable {
     pub fn read_bucket(&self, version: Version) -> Range<u32> {
         let bucket = self.buckets.load_word(self.get_bucket_index(version));
         let start = (bucket >> 32) as u32;
-        [&self.versions, &self.rows, &self.payload_addresses].iter().for_each(|words| words.prefetch_word(start));
+        [&self.versions, &self.rows, &self.payload_addresses]
+            .iter()
+            .for_each(|words| words.prefetch_word(start));
         start..bucket as u32
     }
 }
@@ -89,7 +95,13 @@ pub struct StoredMemtableWriter {
 impl StoredMemtableWriter {
     /// Creates a memtable for entries from `first_version` on.
     pub fn new(first_version: Version) -> Self {
-        Self { memtable: Arc::new(StoredMemtable { first_version, ..StoredMemtable::default() }), free_addresses: 0..0 }
+        Self {
+            memtable: Arc::new(StoredMemtable {
+                first_version,
+                ..StoredMemtable::default()
+            }),
+            free_addresses: 0..0,
+        }
     }
 
     pub fn get_reader(&self) -> Arc<StoredMemtable> {
@@ -102,11 +114,16 @@ impl StoredMemtableWriter {
         let ordinal = self.memtable.entry_count.load(Ordering::Relaxed);
         if !payload.is_empty() {
             let address = self.copy_payload(payload);
-            self.memtable.payload_addresses.store_word(ordinal, address as u64);
+            self.memtable
+                .payload_addresses
+                .store_word(ordinal, address as u64);
         }
         let memtable = &*self.memtable;
         memtable.versions.store_word(ordinal, entry.version);
-        memtable.rows.store_word(ordinal, (payload.len() as u64) << 32 | u64::from(entry.row_id));
+        memtable.rows.store_word(
+            ordinal,
+            (payload.len() as u64) << 32 | u64::from(entry.row_id),
+        );
         let bucket_index = memtable.get_bucket_index(entry.version);
         let bucket = match memtable.buckets.load_word(bucket_index) {
             0 => u64::from(ordinal) << 32 | u64::from(ordinal),
@@ -120,17 +137,27 @@ impl StoredMemtableWriter {
     fn copy_payload(&mut self, payload: &[u8]) -> usize {
         if self.free_addresses.len() < payload.len() {
             let allocated_bytes = self.memtable.chunk_bytes.load(Ordering::Relaxed) as usize;
-            let size_bytes = allocated_bytes.clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES).max(payload.len());
+            let size_bytes = allocated_bytes
+                .clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES)
+                .max(payload.len());
             let mut chunk = Vec::<u8>::with_capacity(size_bytes);
             let start = chunk.as_mut_ptr().expose_provenance();
             self.free_addresses = start..start + size_bytes;
             self.memtable.chunks.lock().push(chunk);
-            self.memtable.chunk_bytes.fetch_add(size_bytes as u64, Ordering::Relaxed);
+            self.memtable
+                .chunk_bytes
+                .fetch_add(size_bytes as u64, Ordering::Relaxed);
         }
         let address = self.free_addresses.start;
         self.free_addresses.start += payload.len();
         // SAFETY: the target is allocated capacity of a chunk, and no reader has its address yet.
-        unsafe { ptr::copy_nonoverlapping(payload.as_ptr(), ptr::with_exposed_provenance_mut(address), payload.len()) };
+        unsafe {
+            ptr::copy_nonoverlapping(
+                payload.as_ptr(),
+                ptr::with_exposed_provenance_mut(address),
+                payload.len(),
+            )
+        };
         address
     }
 }

@@ -103,7 +103,11 @@ impl StoredSource {
     }
 
     #[inline]
-    fn search_bucket(&self, Range { mut start, mut end }: Range<u32>, version: Version) -> Option<&[u8]> {
+    fn search_bucket(
+        &self,
+        Range { mut start, mut end }: Range<u32>,
+        version: Version,
+    ) -> Option<&[u8]> {
         while start < end {
             let middle = start.midpoint(end);
             let middle_version = match self {
@@ -135,13 +139,17 @@ impl StoredSources {
 
     #[inline]
     fn find_source(&self, version: Version) -> Option<&StoredSource> {
-        self.sources[..self.first_versions.partition_point(|&first_version| first_version <= version)].last()
+        self.sources[..self
+            .first_versions
+            .partition_point(|&first_version| first_version <= version)]
+            .last()
     }
 
     /// Prefetches the first cache line that a lookup of `version` reads.
     #[inline]
     pub fn prefetch_lookup(&self, version: Version) {
-        self.find_source(version).inspect(|source| source.prefetch_bucket(version));
+        self.find_source(version)
+            .inspect(|source| source.prefetch_bucket(version));
     }
 
     /// Returns the payload as stored, or `None` if a flush or a merge has dropped the entry.
@@ -155,11 +163,18 @@ impl StoredSources {
     #[inline]
     pub fn read_payload<'a>(&'a self, version: Version, arena: &'a Bump) -> Option<&'a [u8]> {
         let source = self.find_source(version)?;
-        Some(source.decode_payload(source.search_bucket(source.read_bucket(version), version)?, arena))
+        Some(source.decode_payload(
+            source.search_bucket(source.read_bucket(version), version)?,
+            arena,
+        ))
     }
 
     /// Calls `visit` with the result of [`Self::find_payload`] for each entry, in order. Reads no payload.
-    pub fn locate_payloads<'a>(&'a self, entries: &[EntryId], mut visit: impl FnMut(Option<&'a [u8]>)) {
+    pub fn locate_payloads<'a>(
+        &'a self,
+        entries: &[EntryId],
+        mut visit: impl FnMut(Option<&'a [u8]>),
+    ) {
         Self::locate_in_families(
             entries,
             |entry| (self, entry.version),
@@ -176,14 +191,21 @@ impl StoredSources {
     ) {
         for window in items.chunks(LOOKUP_WINDOW_COUNT) {
             let mut lookups = [const { (None, 0..0) }; LOOKUP_WINDOW_COUNT];
-            for ((family, version), (source, _)) in window.iter().map(&get_lookup).zip(&mut lookups) {
-                *source = family.find_source(version).inspect(|source| source.prefetch_bucket(version));
+            for ((family, version), (source, _)) in window.iter().map(&get_lookup).zip(&mut lookups)
+            {
+                *source = family
+                    .find_source(version)
+                    .inspect(|source| source.prefetch_bucket(version));
             }
-            for ((_, version), (source, bucket)) in window.iter().map(&get_lookup).zip(&mut lookups) {
+            for ((_, version), (source, bucket)) in window.iter().map(&get_lookup).zip(&mut lookups)
+            {
                 *bucket = source.map_or(0..0, |source| source.read_bucket(version));
             }
             for ((_, version), (source, bucket)) in window.iter().map(&get_lookup).zip(lookups) {
-                visit(source.and_then(|source| Some((source, source.search_bucket(bucket, version)?))));
+                visit(
+                    source
+                        .and_then(|source| Some((source, source.search_bucket(bucket, version)?))),
+                );
             }
         }
     }
@@ -191,7 +213,8 @@ impl StoredSources {
     /// Iterates over all entries, dead ones included, in version order.
     pub fn scan_entries(&self) -> impl Iterator<Item = (EntryId, &[u8])> {
         self.sources.iter().flat_map(|source| {
-            (0..source.get_entry_count()).map(|ordinal| (source.get_entry(ordinal), source.get_payload(ordinal)))
+            (0..source.get_entry_count())
+                .map(|ordinal| (source.get_entry(ordinal), source.get_payload(ordinal)))
         })
     }
 }

@@ -15,7 +15,10 @@ use crate::file_store::FileTrailer;
 use crate::memory::prefetch_line;
 use crate::packed_table::{PackedTable, split_suffix, write_packed_table};
 
-const TRAILER: FileTrailer = FileTrailer { format_version: 1, magic: *b"FDXS" };
+const TRAILER: FileTrailer = FileTrailer {
+    format_version: 1,
+    magic: *b"FDXS",
+};
 const FOOTER_BYTES: usize = 28;
 const ENTRIES_PER_BUCKET: u64 = 4;
 
@@ -40,20 +43,25 @@ pub struct StoredSegment {
 
 impl StoredSegment {
     pub fn open(content: Bytes) -> Result<Self> {
-        Self::split_sections(TRAILER.strip_trailer(content)?)
-            .ok_or_else(|| Error::internal("the footer of the stored segment does not match its size"))
+        Self::split_sections(TRAILER.strip_trailer(content)?).ok_or_else(|| {
+            Error::internal("the footer of the stored segment does not match its size")
+        })
     }
 
     fn split_sections(mut payloads: Bytes) -> Option<Self> {
         let size_bytes = payloads.len() as u64;
         let mut footer = split_suffix(&mut payloads, FOOTER_BYTES)?;
         let (first_version, mean_payload_bytes) = (footer.get_u64_le(), footer.get_i64_le());
-        let [bucket_count, bucket_shift, symbol_table_bytes] = std::array::from_fn(|_| footer.get_u32_le());
+        let [bucket_count, bucket_shift, symbol_table_bytes] =
+            std::array::from_fn(|_| footer.get_u32_le());
         let symbol_table = match &split_suffix(&mut payloads, symbol_table_bytes as usize)?[..] {
             [] => None,
             bytes => Some(Arc::new(SymbolTable::from_bytes(bytes)?)),
         };
-        let buckets = split_suffix(&mut payloads, (bucket_count as usize + 1) * size_of::<u32>())?;
+        let buckets = split_suffix(
+            &mut payloads,
+            (bucket_count as usize + 1) * size_of::<u32>(),
+        )?;
         let entries = PackedTable::split_from(&mut payloads)?;
         let segment = Self {
             payloads,
@@ -89,12 +97,16 @@ impl StoredSegment {
     #[inline]
     pub fn get_entry(&self, ordinal: u32) -> EntryId {
         let row_id = self.entries.get_value(ordinal as usize, ROW_ID_COLUMN) as RowId;
-        EntryId { row_id, version: self.get_version(ordinal) }
+        EntryId {
+            row_id,
+            version: self.get_version(ordinal),
+        }
     }
 
     /// Iterates over the row ids of all entries.
     pub fn list_row_ids(&self) -> impl Iterator<Item = RowId> {
-        (0..self.get_entry_count() as usize).map(|ordinal| self.entries.get_value(ordinal, ROW_ID_COLUMN) as RowId)
+        (0..self.get_entry_count() as usize)
+            .map(|ordinal| self.entries.get_value(ordinal, ROW_ID_COLUMN) as RowId)
     }
 
     #[inline]
@@ -105,43 +117,58 @@ impl StoredSegment {
     #[inline]
     fn get_end_offset(&self, ordinal: u32) -> usize {
         let predicted_offset = (i64::from(ordinal) + 1).wrapping_mul(self.mean_payload_bytes);
-        predicted_offset.wrapping_add(self.entries.get_value(ordinal as usize, OFFSET_COLUMN)) as usize
+        predicted_offset.wrapping_add(self.entries.get_value(ordinal as usize, OFFSET_COLUMN))
+            as usize
     }
 
     /// Returns the payload as stored, or an empty one if the offsets are corrupt.
     #[inline]
     pub fn get_payload(&self, ordinal: u32) -> &[u8] {
-        let start_offset = ordinal.checked_sub(1).map_or(0, |previous| self.get_end_offset(previous));
-        self.payloads.get(start_offset..self.get_end_offset(ordinal)).unwrap_or_default()
+        let start_offset = ordinal
+            .checked_sub(1)
+            .map_or(0, |previous| self.get_end_offset(previous));
+        self.payloads
+            .get(start_offset..self.get_end_offset(ordinal))
+            .unwrap_or_default()
     }
 
     /// Decodes a result of [`Self::get_payload`]. Allocates from `arena` only if it is compressed.
     #[inline]
     pub fn decode_payload<'a>(&self, payload: &'a [u8], arena: &'a Bump) -> &'a [u8] {
-        self.symbol_table.as_ref().map_or(payload, |table| table.decode_payload(payload, arena))
+        self.symbol_table
+            .as_ref()
+            .map_or(payload, |table| table.decode_payload(payload, arena))
     }
 
     /// Prefetches what [`Self::get_entry`] and [`Self::get_payload`] read.
     #[inline]
     pub fn prefetch_entry(&self, ordinal: u32) {
-        self.entries.prefetch_row((ordinal as usize).wrapping_sub(1));
+        self.entries
+            .prefetch_row((ordinal as usize).wrapping_sub(1));
         self.entries.prefetch_row(ordinal as usize + 1);
     }
 
     #[inline]
     fn get_bucket_bounds(&self, version: Version) -> Option<&[[u8; 4]; 2]> {
         let bucket_index = ((version - self.first_version) >> self.bucket_shift) as usize;
-        self.buckets.as_chunks().0.get(bucket_index..)?.first_chunk()
+        self.buckets
+            .as_chunks()
+            .0
+            .get(bucket_index..)?
+            .first_chunk()
     }
 
     #[inline]
     pub fn prefetch_bucket(&self, version: Version) {
-        self.get_bucket_bounds(version).inspect(|bounds| prefetch_line(*bounds));
+        self.get_bucket_bounds(version)
+            .inspect(|bounds| prefetch_line(*bounds));
     }
 
     #[inline]
     pub fn read_bucket(&self, version: Version) -> Range<u32> {
-        let [start, end] = self.get_bucket_bounds(version).map_or([0; 2], |bounds| bounds.map(u32::from_le_bytes));
+        let [start, end] = self
+            .get_bucket_bounds(version)
+            .map_or([0; 2], |bounds| bounds.map(u32::from_le_bytes));
         self.prefetch_entry(start);
         self.prefetch_entry(end);
         start..end.min(self.get_entry_count())
@@ -158,7 +185,11 @@ pub struct StoredSegmentWriter<W> {
 
 impl<W: Write> StoredSegmentWriter<W> {
     pub fn new(output: W, entry_count: usize) -> Self {
-        Self { output, payload_bytes: 0, entries: Vec::with_capacity(entry_count) }
+        Self {
+            output,
+            payload_bytes: 0,
+            entries: Vec::with_capacity(entry_count),
+        }
     }
 
     /// Appends an entry whose version is above all earlier ones.
@@ -173,18 +204,28 @@ impl<W: Write> StoredSegmentWriter<W> {
     pub fn finish_segment(mut self, symbol_table: Option<&SymbolTable>) -> io::Result<()> {
         // The bucket of a version below the first would wrap around, and the bucket table would have no end.
         if !self.entries.is_sorted_by_key(|(entry, _)| entry.version) {
-            return Err(io::Error::other("the entries of the stored segment are not in version order"));
+            return Err(io::Error::other(
+                "the entries of the stored segment are not in version order",
+            ));
         }
         let mean_payload_bytes = (self.payload_bytes / self.entries.len().max(1) as u64) as i64;
-        let rows = (1..).zip(&self.entries).map(|(payload_count, &(entry, end_offset))| {
-            [i64::from(entry.row_id), entry.version as i64, end_offset as i64 - payload_count * mean_payload_bytes]
-        });
+        let rows = (1..)
+            .zip(&self.entries)
+            .map(|(payload_count, &(entry, end_offset))| {
+                [
+                    i64::from(entry.row_id),
+                    entry.version as i64,
+                    end_offset as i64 - payload_count * mean_payload_bytes,
+                ]
+            });
         write_packed_table(rows.clone(), rows, &mut self.output)?;
         let get_version = |(entry, _): &(EntryId, u64)| entry.version;
         let first_version = self.entries.first().map_or(0, get_version);
         let version_span = self.entries.last().map_or(0, get_version) - first_version;
         let entry_count = self.entries.len() as u32;
-        let bucket_shift = (version_span * ENTRIES_PER_BUCKET / u64::from(entry_count.max(1))).max(1).ilog2();
+        let bucket_shift = (version_span * ENTRIES_PER_BUCKET / u64::from(entry_count.max(1)))
+            .max(1)
+            .ilog2();
         let mut bucket_count = 0u32;
         for (ordinal, version) in (0u32..).zip(self.entries.iter().map(get_version)) {
             while u64::from(bucket_count) <= (version - first_version) >> bucket_shift {
@@ -197,8 +238,11 @@ impl<W: Write> StoredSegmentWriter<W> {
         self.output.write_all(&symbol_table)?;
         self.output.write_all(&first_version.to_le_bytes())?;
         self.output.write_all(&mean_payload_bytes.to_le_bytes())?;
-        self.output
-            .write_all([bucket_count, bucket_shift, symbol_table.len() as u32].map(u32::to_le_bytes).as_flattened())?;
+        self.output.write_all(
+            [bucket_count, bucket_shift, symbol_table.len() as u32]
+                .map(u32::to_le_bytes)
+                .as_flattened(),
+        )?;
         TRAILER.write_trailer(&mut self.output)
     }
 }
@@ -212,8 +256,16 @@ mod tests {
         let mut output = [0; 1024];
         let mut writer = StoredSegmentWriter::new(&mut output[..], 2);
         for version in [2, 1] {
-            writer.append_entry(EntryId { row_id: 0, version }, b"payload").unwrap();
+            writer
+                .append_entry(EntryId { row_id: 0, version }, b"payload")
+                .unwrap();
         }
-        assert!(writer.finish_segment(None).unwrap_err().to_string().contains("version order"));
+        assert!(
+            writer
+                .finish_segment(None)
+                .unwrap_err()
+                .to_string()
+                .contains("version order")
+        );
     }
 }

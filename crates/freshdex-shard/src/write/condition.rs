@@ -17,7 +17,10 @@ pub enum KeyState {
 }
 
 pub fn is_external(condition: Condition) -> bool {
-    matches!(condition, Condition::External(_) | Condition::ExternalOrEqual(_))
+    matches!(
+        condition,
+        Condition::External(_) | Condition::ExternalOrEqual(_)
+    )
 }
 
 /// Returns the status and the new `_version` if the operation changes the row, and otherwise its result as the error.
@@ -28,18 +31,31 @@ pub fn decide_operation(
     state: KeyState,
 ) -> Result<(OperationStatus, u64), OperationResult> {
     let (known_version, current) = match state {
-        KeyState::Exists { document_version, sequence_number } => {
-            (Some(document_version), Some((document_version, sequence_number)))
-        }
+        KeyState::Exists {
+            document_version,
+            sequence_number,
+        } => (
+            Some(document_version),
+            Some((document_version, sequence_number)),
+        ),
         KeyState::Deleted { document_version } => (Some(document_version), None),
         KeyState::Unknown => (None, None),
     };
     let (document_version, sequence_number) = current.unwrap_or_default();
-    let refuse = |status| Err(OperationResult { status, document_version, sequence_number });
+    let refuse = |status| {
+        Err(OperationResult {
+            status,
+            document_version,
+            sequence_number,
+        })
+    };
     let next_version = known_version.unwrap_or(0).saturating_add(1);
     let (is_satisfied, new_version) = match condition {
         Condition::None => (true, next_version),
-        Condition::IfSequenceNumber(expected) => (current.is_some() && sequence_number == expected, next_version),
+        Condition::IfSequenceNumber(expected) => (
+            current.is_some() && sequence_number == expected,
+            next_version,
+        ),
         Condition::External(version) => (known_version < Some(version), version),
         Condition::ExternalOrEqual(version) => (known_version <= Some(version), version),
     };

@@ -36,25 +36,40 @@ macro_rules! define_accessor {
 impl Memtables {
     /// Creates memtables for entries from `first_version` on, with the current quantizers of `table`.
     pub fn new(layout: &Layout, table: &Table, first_version: u64) -> Self {
-        let writers = layout.families.iter().zip(&table.families).map(|(family, files)| match family.kind {
-            FamilyKind::Rows | FamilyKind::Members { .. } | FamilyKind::Vectors => {
-                MemtableWriter::Stored(StoredMemtableWriter::new(first_version))
-            }
-            FamilyKind::AttributeIndex { .. } => MemtableWriter::Ordered(OrderedMemtableWriter::default()),
-            FamilyKind::TextIndex { analyzer } => MemtableWriter::Text(Box::new(TextMemtableWriter::new(analyzer))),
-            FamilyKind::VectorIndex { .. } => {
-                MemtableWriter::Vector(Box::new(VectorMemtableWriter::new(files.get_quantizer().clone())))
-            }
-        });
+        let writers =
+            layout
+                .families
+                .iter()
+                .zip(&table.families)
+                .map(|(family, files)| match family.kind {
+                    FamilyKind::Rows | FamilyKind::Members { .. } | FamilyKind::Vectors => {
+                        MemtableWriter::Stored(StoredMemtableWriter::new(first_version))
+                    }
+                    FamilyKind::AttributeIndex { .. } => {
+                        MemtableWriter::Ordered(OrderedMemtableWriter::default())
+                    }
+                    FamilyKind::TextIndex { analyzer } => {
+                        MemtableWriter::Text(Box::new(TextMemtableWriter::new(analyzer)))
+                    }
+                    FamilyKind::VectorIndex { .. } => MemtableWriter::Vector(Box::new(
+                        VectorMemtableWriter::new(files.get_quantizer().clone()),
+                    )),
+                });
         Self(writers.collect())
     }
 
     pub fn list_readers(&self) -> Arc<[Source]> {
         let readers = self.0.iter().map(|writer| match writer {
-            MemtableWriter::Stored(writer) => Source::Stored(StoredSource::Memtable(writer.get_reader())),
-            MemtableWriter::Ordered(writer) => Source::Ordered(OrderedSource::Memtable(writer.get_reader())),
+            MemtableWriter::Stored(writer) => {
+                Source::Stored(StoredSource::Memtable(writer.get_reader()))
+            }
+            MemtableWriter::Ordered(writer) => {
+                Source::Ordered(OrderedSource::Memtable(writer.get_reader()))
+            }
             MemtableWriter::Text(writer) => Source::Text(TextSource::Memtable(writer.get_reader())),
-            MemtableWriter::Vector(writer) => Source::Vector(VectorSource::Memtable(writer.get_reader())),
+            MemtableWriter::Vector(writer) => {
+                Source::Vector(VectorSource::Memtable(writer.get_reader()))
+            }
         });
         readers.collect()
     }

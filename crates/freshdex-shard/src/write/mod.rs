@@ -12,7 +12,9 @@ mod window;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshdex_core::operation::{Operation, OperationDecoder, OperationKind, OperationResult, OperationStatus};
+use freshdex_core::operation::{
+    Operation, OperationDecoder, OperationKind, OperationResult, OperationStatus,
+};
 use freshdex_core::{EntryId, Error, Result, RowId, Timestamp, Version};
 
 pub(crate) use memtables::Memtables;
@@ -51,7 +53,12 @@ impl ShardWriter {
         remembered_deletes: Vec<EntryId>,
     ) -> Self {
         let remembered_deletes = (remembered_deletes.iter())
-            .map(|entry| ((read_delete_expiry(&directory, entry.row_id), entry.version), entry.row_id))
+            .map(|entry| {
+                (
+                    (read_delete_expiry(&directory, entry.row_id), entry.version),
+                    entry.row_id,
+                )
+            })
             .collect();
         Self {
             shard,
@@ -82,7 +89,10 @@ impl ShardWriter {
         }
         let (oldest_batch_number, sources) = {
             let mut timeline = self.shard.timeline.lock();
-            (timeline.trim_points(), timeline.get_newest_sources().clone())
+            (
+                timeline.trim_points(),
+                timeline.get_newest_sources().clone(),
+            )
         };
         // SAFETY: the timeline keeps every commit point that exists.
         unsafe { self.rows.directory.reclaim_garbage(oldest_batch_number) };
@@ -107,7 +117,10 @@ impl ShardWriter {
             }
         }
 
-        let point = self.rows.directory.finish_batch(commit_timestamp, self.version);
+        let point = self
+            .rows
+            .directory
+            .finish_batch(commit_timestamp, self.version);
         self.shard.timeline.lock().push_point(point);
         self.timestamp = commit_timestamp;
         Ok(results)
@@ -122,19 +135,28 @@ impl ShardWriter {
         (self.timestamp, self.frozen_timestamp) = (commit_timestamp, commit_timestamp);
         let layout = &self.shard.context.directory.layout;
         self.rows.memtables = Memtables::new(layout, &self.shard.get_table(), self.version + 1);
-        let end = FlushPoint { timestamp: commit_timestamp, version: self.version };
-        self.shard.rotate_memtables(end, self.rows.memtables.list_readers());
+        let end = FlushPoint {
+            timestamp: commit_timestamp,
+            version: self.version,
+        };
+        self.shard
+            .rotate_memtables(end, self.rows.memtables.list_readers());
     }
 
     fn assign_version(&mut self, row_id: RowId) -> EntryId {
         self.version += 1;
-        EntryId { row_id, version: self.version }
+        EntryId {
+            row_id,
+            version: self.version,
+        }
     }
 
     /// Frees the rows of the oldest expired deletes. Each takes a version, like any other change of a row.
     fn expire_deletes(&mut self, context: BatchContext<'_>) {
         for _ in 0..EXPIRIES_PER_OPERATION {
-            let Some((&(expiry, _), &row_id)) = self.remembered_deletes.first_key_value() else { return };
+            let Some((&(expiry, _), &row_id)) = self.remembered_deletes.first_key_value() else {
+                return;
+            };
             if expiry > context.commit_timestamp {
                 return;
             }
@@ -147,9 +169,16 @@ impl ShardWriter {
     }
 
     fn read_key_state(&self, context: BatchContext<'_>, row_id: RowId, state: Stamp) -> KeyState {
-        let document_version = self.rows.directory.get_view().read_bits(DOCUMENT_VERSION_COLUMN, row_id);
+        let document_version = self
+            .rows
+            .directory
+            .get_view()
+            .read_bits(DOCUMENT_VERSION_COLUMN, row_id);
         if state.is_present() {
-            KeyState::Exists { document_version, sequence_number: state.get_version() }
+            KeyState::Exists {
+                document_version,
+                sequence_number: state.get_version(),
+            }
         } else if read_delete_expiry(&self.rows.directory, row_id) <= context.commit_timestamp {
             KeyState::Unknown
         } else {
@@ -167,11 +196,14 @@ impl ShardWriter {
         let view = self.rows.directory.get_view();
         let row = (view.find_hashed_key(operation.key, key_hash))
             .map(|row_id| (row_id, view.read_stamp(STATE_COLUMN, row_id)));
-        let key_state = row.map_or(KeyState::Unknown, |(row_id, state)| self.read_key_state(context, row_id, state));
-        let (status, document_version) = match decide_operation(operation.kind, operation.condition, key_state) {
-            Ok(decision) => decision,
-            Err(result_without_change) => return Ok(result_without_change),
-        };
+        let key_state = row.map_or(KeyState::Unknown, |(row_id, state)| {
+            self.read_key_state(context, row_id, state)
+        });
+        let (status, document_version) =
+            match decide_operation(operation.kind, operation.condition, key_state) {
+                Ok(decision) => decision,
+                Err(result_without_change) => return Ok(result_without_change),
+            };
 
         let row_id = row.map_or_else(|| self.rows.directory.allocate_row(), |(row_id, _)| row_id);
         let entry = self.assign_version(row_id);
@@ -179,36 +211,52 @@ impl ShardWriter {
         let directory = &mut self.rows.directory;
         let was_remembered = row.is_some_and(|(_, state)| {
             !state.is_present()
-                && (self.remembered_deletes.remove(&(read_delete_expiry(directory, row_id), state.get_version())))
-                    .is_some()
+                && (self
+                    .remembered_deletes
+                    .remove(&(read_delete_expiry(directory, row_id), state.get_version())))
+                .is_some()
         });
         if row.is_none() {
             directory.stage_key(row_id, operation.key, key_hash);
         }
         directory.stage_bits(DOCUMENT_VERSION_COLUMN, document_version);
         if is_delete {
-            let expiry = context.commit_timestamp.saturating_add(match is_external(operation.condition) {
-                true => context.definition.delete_retention,
-                false => context.definition.plain_delete_retention,
-            });
+            let expiry =
+                context
+                    .commit_timestamp
+                    .saturating_add(match is_external(operation.condition) {
+                        true => context.definition.delete_retention,
+                        false => context.definition.plain_delete_retention,
+                    });
             directory.stage_bits(DELETE_EXPIRY_COLUMN, expiry.0);
-            self.remembered_deletes.insert((expiry, entry.version), row_id);
+            self.remembered_deletes
+                .insert((expiry, entry.version), row_id);
         } else if was_remembered {
             directory.stage_bits(DELETE_EXPIRY_COLUMN, 0);
         }
 
         match (operation.kind, status) {
             (OperationKind::Delete, _) => self.rows.replace_members(context, entry, &[])?,
-            (OperationKind::Index | OperationKind::Create, _) => self.rows.replace_members(context, entry, members)?,
+            (OperationKind::Index | OperationKind::Create, _) => {
+                self.rows.replace_members(context, entry, members)?
+            }
             (_, OperationStatus::Updated) => self.rows.patch_members(context, entry, members)?,
             _ => {
                 let mut document = Vec::new();
-                decode_members(operation.members.get_upsert_document(), context.layout, &mut document)?;
+                decode_members(
+                    operation.members.get_upsert_document(),
+                    context.layout,
+                    &mut document,
+                )?;
                 self.rows.replace_members(context, entry, &document)?;
             }
         }
         self.rows.commit_row(context.layout, entry, !is_delete);
-        Ok(OperationResult { status, document_version, sequence_number: entry.version })
+        Ok(OperationResult {
+            status,
+            document_version,
+            sequence_number: entry.version,
+        })
     }
 }
 

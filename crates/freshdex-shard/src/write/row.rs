@@ -15,7 +15,9 @@ use smallvec::SmallVec;
 
 use super::Memtables;
 use crate::directory::{AttributeColumn, DirectoryWriter, Stamp};
-use crate::layout::{AttributeId, FamilyId, FamilyKind, FieldTarget, Layout, ROWS_FAMILY, TEXT_FAMILY};
+use crate::layout::{
+    AttributeId, FamilyId, FamilyKind, FieldTarget, Layout, ROWS_FAMILY, TEXT_FAMILY,
+};
 use crate::read::{SourceMember, get_member_order, is_mirrored, read_group, read_mirror};
 use crate::sources::SourceLists;
 use crate::{Cell, KeywordId, MISSING_CELL, MULTIPLE_CELL, encode_float};
@@ -56,7 +58,13 @@ pub struct RowWriter {
 
 impl RowWriter {
     pub fn new(directory: DirectoryWriter, memtables: Memtables) -> Self {
-        Self { directory, memtables, changed_indexes: Vec::new(), payload_buffer: Vec::new(), cell_buffer: Vec::new() }
+        Self {
+            directory,
+            memtables,
+            changed_indexes: Vec::new(),
+            payload_buffer: Vec::new(),
+            cell_buffer: Vec::new(),
+        }
     }
 
     /// Stages `members` as the row's only members.
@@ -90,8 +98,8 @@ impl RowWriter {
         }
         let merged_objects = self.merge_objects(context, entry.row_id, members)?;
         let merged_members = members.iter().zip(&merged_objects);
-        let merged_members =
-            merged_members.map(|(&(name, value), json)| (name, json.as_deref().map_or(value, SourceValue::Json)));
+        let merged_members = merged_members
+            .map(|(&(name, value), json)| (name, json.as_deref().map_or(value, SourceValue::Json)));
         self.stage_members(context, entry, &merged_members.collect_vec(), false)
     }
 
@@ -103,9 +111,9 @@ impl RowWriter {
         members: &[SourceMember<'_>],
     ) -> Result<Vec<Option<String>>> {
         let (mut merged_objects, arena) = (Vec::with_capacity(members.len()), Bump::new());
-        for members in
-            members.chunk_by(|left, right| context.layout.get_group(left.0) == context.layout.get_group(right.0))
-        {
+        for members in members.chunk_by(|left, right| {
+            context.layout.get_group(left.0) == context.layout.get_group(right.0)
+        }) {
             let payload = match members.iter().any(|(_, value)| is_object(*value)) {
                 true => read_group(
                     self.directory.get_view(),
@@ -118,9 +126,11 @@ impl RowWriter {
             };
             let old_members: Vec<_> = MemberDecoder::new(payload).try_collect()?;
             for &(name, value) in members {
-                let position = old_members.binary_search_by_key(&get_member_order(name), |old| get_member_order(old.0));
-                merged_objects
-                    .push(position.map_or(Ok(None), |index| merge_source_values(old_members[index].1, value))?);
+                let position = old_members
+                    .binary_search_by_key(&get_member_order(name), |old| get_member_order(old.0));
+                merged_objects.push(position.map_or(Ok(None), |index| {
+                    merge_source_values(old_members[index].1, value)
+                })?);
             }
         }
         Ok(merged_objects)
@@ -146,22 +156,37 @@ impl RowWriter {
         let mut fields: SmallVec<[FieldId; 16]> = SmallVec::new();
         // A mirrored member has no value here, which removes it from its group.
         let mut updates: SmallVec<[(MemberName, Option<SourceValue>); 4]> = SmallVec::new();
-        for members in members.chunk_by(|left, right| layout.get_group(left.0) == layout.get_group(right.0)) {
+        for members in
+            members.chunk_by(|left, right| layout.get_group(left.0) == layout.get_group(right.0))
+        {
             updates.clear();
             for &(name, value) in members {
                 let is_mirrored = match name {
                     MemberName::Mapped(member_id) => {
-                        layout.get_member(member_id).fields.iter().for_each(|&field_id| fields.push(field_id));
+                        layout
+                            .get_member(member_id)
+                            .fields
+                            .iter()
+                            .for_each(|&field_id| fields.push(field_id));
                         change.extract_values(context, member_id, value)?
                     }
                     MemberName::Unmapped(_) => false,
                 };
                 updates.push((name, (!is_mirrored).then_some(value)));
             }
-            self.stage_group(context, &mut change, layout.get_group(members[0].0), &updates)?;
+            self.stage_group(
+                context,
+                &mut change,
+                layout.get_group(members[0].0),
+                &updates,
+            )?;
         }
         if is_replacement {
-            let has_member = |group| members.binary_search_by_key(&group, |(name, _)| layout.get_group(*name)).is_ok();
+            let has_member = |group| {
+                members
+                    .binary_search_by_key(&group, |(name, _)| layout.get_group(*name))
+                    .is_ok()
+            };
             layout
                 .list_groups()
                 .filter(|&group| !has_member(group))
@@ -170,7 +195,10 @@ impl RowWriter {
         } else {
             fields.sort_unstable();
             fields.dedup();
-            for &field_id in fields.iter().filter(|&&field_id| layout.get_field(field_id).members.len() > 1) {
+            for &field_id in fields
+                .iter()
+                .filter(|&&field_id| layout.get_field(field_id).members.len() > 1)
+            {
                 self.read_kept_values(context, &mut change, field_id)?;
             }
         }
@@ -178,10 +206,18 @@ impl RowWriter {
         change.values.sort_by_key(|(field_id, _)| *field_id);
         let mut remaining_values = &change.values[..];
         for field_id in fields {
-            let value_count = remaining_values.iter().take_while(|value| value.0 == field_id).count();
+            let value_count = remaining_values
+                .iter()
+                .take_while(|value| value.0 == field_id)
+                .count();
             let values;
             (values, remaining_values) = remaining_values.split_at(value_count);
-            self.stage_field(context, &change, field_id, values.iter().map(|(_, value)| value))?;
+            self.stage_field(
+                context,
+                &change,
+                field_id,
+                values.iter().map(|(_, value)| value),
+            )?;
         }
         Ok(())
     }
@@ -193,23 +229,38 @@ impl RowWriter {
         change: &mut Change<'a>,
         field_id: FieldId,
     ) -> Result<()> {
-        let (layout, schema, view) = (context.layout, &context.definition.schema, self.directory.get_view());
+        let (layout, schema, view) = (
+            context.layout,
+            &context.definition.schema,
+            self.directory.get_view(),
+        );
         for &member_id in &layout.get_field(field_id).members {
             let name = MemberName::Mapped(member_id);
             if change.members.iter().any(|member| member.0 == name) {
                 continue;
             }
             let payload = self.read_old_payload(context, change, layout.get_group(name))?;
-            let stored_member = MemberDecoder::new(payload).filter_ok(|member| member.0 == name).next().transpose()?;
+            let stored_member = MemberDecoder::new(payload)
+                .filter_ok(|member| member.0 == name)
+                .next()
+                .transpose()?;
             if let Some((_, value)) = stored_member {
                 extract_field_values(schema, member_id, value, |id, value| {
-                    change.values.extend((id == field_id).then_some((id, value)));
+                    change
+                        .values
+                        .extend((id == field_id).then_some((id, value)));
                 })?;
-            } else if let Some(value) =
-                read_mirror(schema, (view, context.sources), change.entry.row_id, member_id, change.arena)?
-            {
+            } else if let Some(value) = read_mirror(
+                schema,
+                (view, context.sources),
+                change.entry.row_id,
+                member_id,
+                change.arena,
+            )? {
                 extract_field_values(schema, member_id, value, |id, value| {
-                    change.values.extend((id == field_id).then(|| (id, convert_to_owned(value))));
+                    change
+                        .values
+                        .extend((id == field_id).then(|| (id, convert_to_owned(value))));
                 })?;
             }
         }
@@ -226,7 +277,13 @@ impl RowWriter {
         if let Some((_, payload)) = change.old_group.filter(|old_group| old_group.0 == group) {
             return Ok(payload);
         }
-        let payload = read_group(self.directory.get_view(), context.sources, group, change.entry.row_id, change.arena)?;
+        let payload = read_group(
+            self.directory.get_view(),
+            context.sources,
+            group,
+            change.entry.row_id,
+            change.arena,
+        )?;
         change.old_group = Some((group, payload));
         Ok(payload)
     }
@@ -247,33 +304,43 @@ impl RowWriter {
         };
         self.payload_buffer.clear();
         let mut encoder = MembersEncoder::new(&mut self.payload_buffer);
-        let mut write_member = |name, old_value: Option<SourceValue>, new_value: Option<SourceValue>| {
-            new_value.inspect(|&value| encoder.push_member(name, value));
-            if let (TEXT_FAMILY, MemberName::Mapped(member_id)) = (group, name)
-                && old_value != new_value
-            {
-                change.changed_text_members.push(member_id);
-            }
-        };
+        let mut write_member =
+            |name, old_value: Option<SourceValue>, new_value: Option<SourceValue>| {
+                new_value.inspect(|&value| encoder.push_member(name, value));
+                if let (TEXT_FAMILY, MemberName::Mapped(member_id)) = (group, name)
+                    && old_value != new_value
+                {
+                    change.changed_text_members.push(member_id);
+                }
+            };
         if old_payload.is_empty() {
-            updates.iter().for_each(|&(name, value)| write_member(name, None, value));
+            updates
+                .iter()
+                .for_each(|&(name, value)| write_member(name, None, value));
         } else {
             MemberDecoder::new(old_payload).process_results(|old_members| {
-                let compare_names =
-                    |old: &SourceMember, new: &&(MemberName, _)| get_member_order(old.0).cmp(&get_member_order(new.0));
-                old_members.merge_join_by(updates, compare_names).for_each(|pair| match pair {
-                    EitherOrBoth::Left((name, old)) => {
-                        write_member(name, Some(old), (!change.is_replacement).then_some(old))
-                    }
-                    EitherOrBoth::Right(&(name, new)) => write_member(name, None, new),
-                    EitherOrBoth::Both((name, old), &(_, new)) => write_member(name, Some(old), new),
-                });
+                let compare_names = |old: &SourceMember, new: &&(MemberName, _)| {
+                    get_member_order(old.0).cmp(&get_member_order(new.0))
+                };
+                old_members
+                    .merge_join_by(updates, compare_names)
+                    .for_each(|pair| match pair {
+                        EitherOrBoth::Left((name, old)) => {
+                            write_member(name, Some(old), (!change.is_replacement).then_some(old))
+                        }
+                        EitherOrBoth::Right(&(name, new)) => write_member(name, None, new),
+                        EitherOrBoth::Both((name, old), &(_, new)) => {
+                            write_member(name, Some(old), new)
+                        }
+                    });
             })?;
         }
         if self.payload_buffer.is_empty() {
             self.stage_removal(context.layout, group, change.entry);
         } else if self.payload_buffer != old_payload {
-            self.memtables.get_stored(group).append_entry(change.entry, &self.payload_buffer);
+            self.memtables
+                .get_stored(group)
+                .append_entry(change.entry, &self.payload_buffer);
             self.stage_entry(context.layout, group, change.entry);
         }
         Ok(())
@@ -287,29 +354,50 @@ impl RowWriter {
         field_id: FieldId,
         mut values: impl ExactSizeIterator<Item = &'a FieldValue<'a>>,
     ) -> Result<()> {
-        let (layout, entry, field) = (context.layout, change.entry, context.layout.get_field(field_id));
+        let (layout, entry, field) = (
+            context.layout,
+            change.entry,
+            context.layout.get_field(field_id),
+        );
         match field.target {
             FieldTarget::None => {}
-            FieldTarget::Attribute(attribute_id) => self.stage_attribute(layout, attribute_id, entry, values),
-            FieldTarget::Text { index } | FieldTarget::Vector { index, .. } if values.len() == 0 => {
+            FieldTarget::Attribute(attribute_id) => {
+                self.stage_attribute(layout, attribute_id, entry, values)
+            }
+            FieldTarget::Text { index } | FieldTarget::Vector { index, .. }
+                if values.len() == 0 =>
+            {
                 self.stage_removal(layout, index, entry);
             }
             FieldTarget::Text { index } => {
-                if field.members.iter().any(|member_id| change.changed_text_members.contains(member_id)) {
+                if field
+                    .members
+                    .iter()
+                    .any(|member_id| change.changed_text_members.contains(member_id))
+                {
                     let texts = values.filter_map(|value| match value {
                         FieldValue::String(text) => Some(&**text),
                         _ => None,
                     });
-                    self.memtables.get_text(index).append_entry(entry, &texts.collect::<SmallVec<[_; 8]>>());
+                    self.memtables
+                        .get_text(index)
+                        .append_entry(entry, &texts.collect::<SmallVec<[_; 8]>>());
                     self.stage_entry(layout, index, entry);
                 }
             }
             FieldTarget::Vector { vectors, index } => {
                 if let Some(FieldValue::Vector(vector)) = values.next()
-                    && read_group(self.directory.get_view(), context.sources, vectors, entry.row_id, change.arena)?
-                        != &**vector
+                    && read_group(
+                        self.directory.get_view(),
+                        context.sources,
+                        vectors,
+                        entry.row_id,
+                        change.arena,
+                    )? != &**vector
                 {
-                    self.memtables.get_stored(vectors).append_entry(entry, vector);
+                    self.memtables
+                        .get_stored(vectors)
+                        .append_entry(entry, vector);
                     self.memtables.get_vector(index).append_bytes(entry, vector);
                     self.stage_entry(layout, index, entry);
                 }
@@ -330,18 +418,28 @@ impl RowWriter {
             self.cell_buffer.push(match value {
                 FieldValue::Integer(integer) => *integer,
                 FieldValue::Float(float) => encode_float(*float),
-                FieldValue::String(keyword) => self.directory.acquire_keyword(attribute_id, keyword),
+                FieldValue::String(keyword) => {
+                    self.directory.acquire_keyword(attribute_id, keyword)
+                }
                 FieldValue::Vector(_) => unreachable!("a vector field is not an attribute"),
             });
         }
-        if self.directory.stage_attribute(attribute_id, entry.row_id, &mut self.cell_buffer) {
+        if self
+            .directory
+            .stage_attribute(attribute_id, entry.row_id, &mut self.cell_buffer)
+        {
             self.stage_index_entries(layout, attribute_id, entry);
         }
     }
 
     /// Gives the row a new entry in each index of a changed attribute.
     #[inline]
-    pub(super) fn stage_index_entries(&mut self, layout: &Layout, attribute_id: AttributeId, entry: EntryId) {
+    pub(super) fn stage_index_entries(
+        &mut self,
+        layout: &Layout,
+        attribute_id: AttributeId,
+        entry: EntryId,
+    ) {
         for &index in &layout.attributes[attribute_id].indexes {
             if !self.changed_indexes.contains(&index) {
                 self.changed_indexes.push(index);
@@ -353,30 +451,48 @@ impl RowWriter {
     /// Makes `entry` the row's live entry in a family.
     #[inline]
     pub(super) fn stage_entry(&mut self, layout: &Layout, family_id: FamilyId, entry: EntryId) {
-        self.directory.stage_bits(layout.families[family_id].stamp_column, Stamp::new(entry.version, true).0);
+        self.directory.stage_bits(
+            layout.families[family_id].stamp_column,
+            Stamp::new(entry.version, true).0,
+        );
     }
 
     /// Leaves the row without a live entry in a family.
     #[inline]
     fn stage_removal(&mut self, layout: &Layout, family_id: FamilyId, entry: EntryId) {
-        if self.directory.get_view().get_liveness(family_id).get_entry(entry.row_id).is_some() {
-            self.directory.stage_bits(layout.families[family_id].stamp_column, Stamp::new(entry.version, false).0);
+        if self
+            .directory
+            .get_view()
+            .get_liveness(family_id)
+            .get_entry(entry.row_id)
+            .is_some()
+        {
+            self.directory.stage_bits(
+                layout.families[family_id].stamp_column,
+                Stamp::new(entry.version, false).0,
+            );
         }
     }
 
     /// Commits the staged change, and indexes the attribute values that the row now has.
     pub fn commit_row(&mut self, layout: &Layout, entry: EntryId, is_present: bool) {
-        self.directory.commit_row(entry.row_id, Stamp::new(entry.version, is_present));
-        self.memtables.get_stored(ROWS_FAMILY).append_entry(entry, &[]);
+        self.directory
+            .commit_row(entry.row_id, Stamp::new(entry.version, is_present));
+        self.memtables
+            .get_stored(ROWS_FAMILY)
+            .append_entry(entry, &[]);
         let view = self.directory.get_view();
         for index in self.changed_indexes.drain(..) {
-            let FamilyKind::AttributeIndex { attributes, .. } = &layout.families[index].kind else { continue };
-            let second_component = attributes.get(1).map(|&id| view.get_attribute(id)).map_or(0, |column| match column
-                .get_cell(entry.row_id)
-            {
-                cell @ (MISSING_CELL | MULTIPLE_CELL) => cell,
-                value => encode_key_component(column, value),
-            });
+            let FamilyKind::AttributeIndex { attributes, .. } = &layout.families[index].kind else {
+                continue;
+            };
+            let second_component = attributes.get(1).map(|&id| view.get_attribute(id)).map_or(
+                0,
+                |column| match column.get_cell(entry.row_id) {
+                    cell @ (MISSING_CELL | MULTIPLE_CELL) => cell,
+                    value => encode_key_component(column, value),
+                },
+            );
             let column = view.get_attribute(attributes[0]);
             for &value in column.get_values(entry.row_id).iter().dedup() {
                 let key = [encode_key_component(column, value), second_component];
@@ -395,7 +511,10 @@ impl<'a> Change<'a> {
         member_id: MemberId,
         value: SourceValue<'a>,
     ) -> Result<bool> {
-        let (schema, member) = (&context.definition.schema, context.layout.get_member(member_id));
+        let (schema, member) = (
+            &context.definition.schema,
+            context.layout.get_member(member_id),
+        );
         let mut has_mirror_value = false;
         if !member.fields.is_empty() {
             extract_field_values(schema, member_id, value, |field_id, field_value| {
@@ -405,13 +524,18 @@ impl<'a> Change<'a> {
                 }
             })?;
         }
-        Ok(has_mirror_value && member.mirror_field.is_some_and(|id| is_mirrored(schema.get_field(id).kind, value)))
+        Ok(has_mirror_value
+            && member
+                .mirror_field
+                .is_some_and(|id| is_mirrored(schema.get_field(id).kind, value)))
     }
 }
 
 #[inline]
 fn encode_key_component(column: AttributeColumn<'_>, value: i64) -> i64 {
-    column.get_dictionary().map_or(value, |dictionary| dictionary.get_hash(value as KeywordId))
+    column
+        .get_dictionary()
+        .map_or(value, |dictionary| dictionary.get_hash(value as KeywordId))
 }
 
 fn convert_to_owned(value: FieldValue<'_>) -> FieldValue<'static> {

@@ -6,13 +6,17 @@
 
 use std::ops::Range;
 
-use freshdex_core::operation::{MemberDecoder, MemberName, Operation, OperationDecoder, OperationKind};
+use freshdex_core::operation::{
+    MemberDecoder, MemberName, Operation, OperationDecoder, OperationKind,
+};
 use freshdex_core::{EntryId, Error, Result, RowId};
 use smallvec::SmallVec;
 
 use super::row::BatchContext;
 use crate::directory::{DirectoryWriter, hash_key};
-use crate::layout::{DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, Layout, MemberLayout, STATE_COLUMN};
+use crate::layout::{
+    DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, Layout, MemberLayout, STATE_COLUMN,
+};
 use crate::memory::prefetch_bytes;
 use crate::read::{SourceMember, get_member_order};
 
@@ -30,7 +34,9 @@ pub fn decode_members<'a>(
         if let MemberName::Mapped(member_id) = name
             && usize::from(member_id) >= layout.members.len()
         {
-            return Err(Error::internal(format!("member id {member_id} is not in the schema")));
+            return Err(Error::internal(format!(
+                "member id {member_id} is not in the schema"
+            )));
         }
         members.push((name, value));
     }
@@ -50,46 +56,68 @@ pub struct Window<'a> {
 impl<'a> Window<'a> {
     pub fn new() -> Self {
         let members = Vec::with_capacity(6 * WINDOW_OPERATION_COUNT);
-        Self { operations: Vec::with_capacity(WINDOW_OPERATION_COUNT), members }
+        Self {
+            operations: Vec::with_capacity(WINDOW_OPERATION_COUNT),
+            members,
+        }
     }
 
     /// Replaces the window by the next operations. Returns false at the end of the batch.
-    pub fn decode_operations(&mut self, decoder: &mut OperationDecoder<'a>, layout: &Layout) -> Result<bool> {
+    pub fn decode_operations(
+        &mut self,
+        decoder: &mut OperationDecoder<'a>,
+        layout: &Layout,
+    ) -> Result<bool> {
         self.operations.clear();
         self.members.clear();
         for operation in decoder.take(WINDOW_OPERATION_COUNT) {
             let (operation, start) = (operation?, self.members.len());
             decode_members(operation.members.clone(), layout, &mut self.members)?;
             let key_hash = hash_key(operation.key);
-            self.operations.push((operation, key_hash, start..self.members.len()));
+            self.operations
+                .push((operation, key_hash, start..self.members.len()));
         }
         Ok(!self.operations.is_empty())
     }
 
     /// Iterates over each operation, its key's hash and its members.
-    pub fn list_operations(&self) -> impl ExactSizeIterator<Item = (&Operation<'a>, u64, &[SourceMember<'a>])> {
-        self.operations.iter().map(|(operation, key_hash, range)| (operation, *key_hash, &self.members[range.clone()]))
+    pub fn list_operations(
+        &self,
+    ) -> impl ExactSizeIterator<Item = (&Operation<'a>, u64, &[SourceMember<'a>])> {
+        self.operations.iter().map(|(operation, key_hash, range)| {
+            (operation, *key_hash, &self.members[range.clone()])
+        })
     }
 
     pub fn prefetch_rows(&self, directory: &DirectoryWriter, context: BatchContext<'_>) {
         let view = directory.get_view();
-        self.list_operations().for_each(|(_, key_hash, _)| view.prefetch_key_slot(key_hash));
+        self.list_operations()
+            .for_each(|(_, key_hash, _)| view.prefetch_key_slot(key_hash));
 
         let mut row_ids: SmallVec<[RowId; WINDOW_OPERATION_COUNT]> = SmallVec::new();
-        let mut compared_groups: SmallVec<[(FamilyId, RowId); WINDOW_OPERATION_COUNT]> = SmallVec::new();
+        let mut compared_groups: SmallVec<[(FamilyId, RowId); WINDOW_OPERATION_COUNT]> =
+            SmallVec::new();
         for (operation, key_hash, members) in self.list_operations() {
-            let Some(row_id) = view.predict_row(key_hash) else { continue };
+            let Some(row_id) = view.predict_row(key_hash) else {
+                continue;
+            };
             row_ids.push(row_id);
             directory.prefetch_bookkeeping(row_id);
             let members = list_member_layouts(context.layout, members);
-            if matches!(operation.kind, OperationKind::Update | OperationKind::Upsert) {
+            if matches!(
+                operation.kind,
+                OperationKind::Update | OperationKind::Upsert
+            ) {
                 let columns = members.clone().flat_map(|member| &member.patch_columns);
-                let columns = [KEY_COLUMN, STATE_COLUMN, DOCUMENT_VERSION_COLUMN].iter().chain(columns);
+                let columns = [KEY_COLUMN, STATE_COLUMN, DOCUMENT_VERSION_COLUMN]
+                    .iter()
+                    .chain(columns);
                 columns.for_each(|&column_id| view.prefetch_cell(column_id, row_id));
             } else {
                 view.prefetch_row(row_id);
             }
-            compared_groups.extend(members.filter_map(|member| Some((member.compared_family?, row_id))));
+            compared_groups
+                .extend(members.filter_map(|member| Some((member.compared_family?, row_id))));
         }
 
         row_ids.iter().for_each(|&row_id| view.prefetch_key(row_id));
@@ -97,10 +125,14 @@ impl<'a> Window<'a> {
         compared_groups.dedup();
         for groups in compared_groups.chunk_by(|left, right| left.0 == right.0) {
             let liveness = view.get_liveness(groups[0].0);
-            let entries: SmallVec<[EntryId; WINDOW_OPERATION_COUNT]> =
-                groups.iter().filter_map(|&(_, row_id)| liveness.get_entry(row_id)).collect();
+            let entries: SmallVec<[EntryId; WINDOW_OPERATION_COUNT]> = groups
+                .iter()
+                .filter_map(|&(_, row_id)| liveness.get_entry(row_id))
+                .collect();
             let sources = &context.sources.get_family(groups[0].0).stored;
-            sources.locate_payloads(&entries, |payload| prefetch_bytes(payload.unwrap_or_default()));
+            sources.locate_payloads(&entries, |payload| {
+                prefetch_bytes(payload.unwrap_or_default())
+            });
         }
     }
 }

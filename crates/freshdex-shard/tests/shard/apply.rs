@@ -20,10 +20,14 @@ fn create_write(kind: freshdex_core::operation::OperationKind) -> Write {
 
 #[test]
 fn operations_of_one_batch_apply_in_order_and_failed_ones_take_no_sequence_number() {
-    let kinds = [Update, Delete, Create, Create, Update, Index, Upsert, Delete, Upsert];
+    let kinds = [
+        Update, Delete, Create, Create, Update, Index, Upsert, Delete, Upsert,
+    ];
     let results = TestShard::new().apply_writes(&kinds.map(create_write));
-    let results: Vec<_> =
-        results.iter().map(|item| (item.status, item.document_version, item.sequence_number)).collect();
+    let results: Vec<_> = results
+        .iter()
+        .map(|item| (item.status, item.document_version, item.sequence_number))
+        .collect();
     let expected = [
         (DocumentMissing, 0, 0),
         (NotFound, 1, 1),
@@ -41,12 +45,22 @@ fn operations_of_one_batch_apply_in_order_and_failed_ones_take_no_sequence_numbe
 #[test]
 fn sequence_number_condition_requires_existing_row_with_that_number() {
     let mut shard = TestShard::new();
-    let mut apply = |kind, number| apply_write(&mut shard, create_write(kind).with_condition(IfSequenceNumber(number)));
+    let mut apply = |kind, number| {
+        apply_write(
+            &mut shard,
+            create_write(kind).with_condition(IfSequenceNumber(number)),
+        )
+    };
     assert_eq!(apply(Index, 0), (VersionConflict, 0));
     assert_eq!(apply(Delete, 0), (VersionConflict, 0));
     assert_eq!(apply(Update, 0), (DocumentMissing, 0));
     shard.apply_writes(&[create_write(Index)]);
-    let mut apply = |kind, number| apply_write(&mut shard, create_write(kind).with_condition(IfSequenceNumber(number)));
+    let mut apply = |kind, number| {
+        apply_write(
+            &mut shard,
+            create_write(kind).with_condition(IfSequenceNumber(number)),
+        )
+    };
     assert_eq!(apply(Update, 1), (Updated, 2));
     assert_eq!(apply(Update, 1), (VersionConflict, 2));
     assert_eq!(apply(Delete, 2), (Deleted, 3));
@@ -55,7 +69,8 @@ fn sequence_number_condition_requires_existing_row_with_that_number() {
 #[test]
 fn external_version_must_increase_unless_equal_is_allowed() {
     let mut shard = TestShard::new();
-    let mut apply = |kind, condition| apply_write(&mut shard, create_write(kind).with_condition(condition));
+    let mut apply =
+        |kind, condition| apply_write(&mut shard, create_write(kind).with_condition(condition));
     assert_eq!(apply(Index, External(0)), (Created, 0));
     assert_eq!(apply(Update, External(7)), (Updated, 7));
     assert_eq!(apply(Update, External(7)), (VersionConflict, 7));
@@ -70,17 +85,38 @@ fn external_delete_is_remembered_across_reopen_until_retention_ends() {
         if exists_before_delete {
             shard.apply_writes(&[create_write(Index)]);
         }
-        let status = if exists_before_delete { Deleted } else { NotFound };
-        assert_eq!(apply_write(&mut shard, create_write(Delete).with_condition(External(9))), (status, 9));
+        let status = if exists_before_delete {
+            Deleted
+        } else {
+            NotFound
+        };
+        assert_eq!(
+            apply_write(&mut shard, create_write(Delete).with_condition(External(9))),
+            (status, 9)
+        );
         let deleted_at_millis = shard.clock_millis;
         shard.flush_memtables();
-        shard.finish_merges(MergeGoal::Base { through: Timestamp::MAX });
+        shard.finish_merges(MergeGoal::Base {
+            through: Timestamp::MAX,
+        });
         (shard.shard, shard.writer) = shard.open_replica();
-        assert_eq!((shard.get_source("key"), shard.get_snapshot().get_row_count()), (None, 0));
+        assert_eq!(
+            (
+                shard.get_source("key"),
+                shard.get_snapshot().get_row_count()
+            ),
+            (None, 0)
+        );
 
         shard.clock_millis = deleted_at_millis + DELETE_RETENTION_MILLIS - 20;
-        assert_eq!(apply_write(&mut shard, create_write(Index).with_condition(External(5))), (VersionConflict, 0));
-        assert_eq!(apply_write(&mut shard, create_write(Index).with_condition(External(5))), (Created, 5));
+        assert_eq!(
+            apply_write(&mut shard, create_write(Index).with_condition(External(5))),
+            (VersionConflict, 0)
+        );
+        assert_eq!(
+            apply_write(&mut shard, create_write(Index).with_condition(External(5))),
+            (Created, 5)
+        );
     }
 }
 
@@ -98,7 +134,13 @@ fn plain_delete_refuses_older_external_version_until_retention_ends() {
 fn document_version_continues_after_remembered_delete() {
     let mut shard = TestShard::new();
     shard.apply_writes(&[create_write(Delete).with_condition(External(9))]);
-    assert_eq!(apply_write(&mut shard, create_write(Update).with_condition(External(10))), (DocumentMissing, 0));
+    assert_eq!(
+        apply_write(
+            &mut shard,
+            create_write(Update).with_condition(External(10))
+        ),
+        (DocumentMissing, 0)
+    );
     assert_eq!(apply_write(&mut shard, create_write(Create)), (Created, 10));
     shard.clock_millis += 2 * DELETE_RETENTION_MILLIS;
     assert_eq!(apply_write(&mut shard, create_write(Update)), (Updated, 11));
@@ -122,11 +164,11 @@ fn source_keeps_values_as_sent_in_every_tier() {
 #[test]
 fn patch_merges_objects_replaces_arrays_and_keeps_null() {
     let mut shard = TestShard::new();
-    let source =
-        json!({"price": 1, "tags": ["a", "b"], "details": {"color": "red"}, "extra": {"a": {"b": 1}}, "kept": 1});
+    let source = json!({"price": 1, "tags": ["a", "b"], "details": {"color": "red"}, "extra": {"a": {"b": 1}}, "kept": 1});
     shard.apply_writes(&[Write::new(Index, "key", source)]);
     shard.flush_memtables();
-    let patch = json!({"price": null, "tags": ["c"], "details": {"weight": 3}, "extra": {"a": {"c": 2}}});
+    let patch =
+        json!({"price": null, "tags": ["c"], "details": {"weight": 3}, "extra": {"a": {"c": 2}}});
     shard.apply_writes(&[Write::new(Update, "key", patch)]);
     let expected = json!({
         "price": null, "tags": ["c"], "details": {"color": "red", "weight": 3}, "extra": {"a": {"b": 1, "c": 2}}, "kept": 1,
@@ -137,12 +179,17 @@ fn patch_merges_objects_replaces_arrays_and_keeps_null() {
 #[test]
 fn upsert_document_creates_missing_row_and_is_ignored_for_existing_row() {
     let mut shard = TestShard::new();
-    let upsert =
-        || Write { upsert_document: Some(json!({"views": 1})), ..Write::new(Upsert, "key", json!({"price": 2})) };
+    let upsert = || Write {
+        upsert_document: Some(json!({"views": 1})),
+        ..Write::new(Upsert, "key", json!({"price": 2}))
+    };
     shard.apply_writes(&[upsert()]);
     assert_eq!(shard.get_source("key"), Some(json!({"views": 1})));
     shard.apply_writes(&[upsert()]);
-    assert_eq!(shard.get_source("key"), Some(json!({"views": 1, "price": 2})));
+    assert_eq!(
+        shard.get_source("key"),
+        Some(json!({"views": 1, "price": 2}))
+    );
 }
 
 #[test]
@@ -150,26 +197,51 @@ fn write_adds_entries_only_to_families_that_it_changes() {
     let mut shard = TestShard::new();
     let source = json!({"category": "c", "price": 1, "title": "t", "description": "d", "embedding": [1, 2, 3, 4]});
     let mut count_new_entries = |kind, document: &Value| {
-        let count_entries = |shard: &TestShard| shard.shard.get_statistics(Timestamp::MAX).tiers.memtable_entries;
+        let count_entries = |shard: &TestShard| {
+            shard
+                .shard
+                .get_statistics(Timestamp::MAX)
+                .tiers
+                .memtable_entries
+        };
         let old_count = count_entries(&shard);
         shard.apply_writes(&[Write::new(kind, "key", document.clone())]);
         count_entries(&shard) - old_count
     };
     assert_eq!(count_new_entries(Index, &source), 6);
     assert_eq!(count_new_entries(Index, &source), 1, "row record");
-    assert_eq!(count_new_entries(Update, &json!({"views": 5})), 1, "row record");
-    assert_eq!(count_new_entries(Update, &json!({"price": 2})), 2, "row record and attribute index");
-    assert_eq!(count_new_entries(Update, &json!({"description": "e"})), 3, "row record, text source and text index");
+    assert_eq!(
+        count_new_entries(Update, &json!({"views": 5})),
+        1,
+        "row record"
+    );
+    assert_eq!(
+        count_new_entries(Update, &json!({"price": 2})),
+        2,
+        "row record and attribute index"
+    );
+    assert_eq!(
+        count_new_entries(Update, &json!({"description": "e"})),
+        3,
+        "row record, text source and text index"
+    );
 }
 
 #[test]
 fn malformed_batch_stays_invisible_and_stops_writer() {
-    let writes: Vec<_> =
-        (0..40).map(|index| Write::new(Index, &index.to_string(), json!({"tags": ["a", "b"]}))).collect();
+    let writes: Vec<_> = (0..40)
+        .map(|index| Write::new(Index, &index.to_string(), json!({"tags": ["a", "b"]})))
+        .collect();
     let mut shard = TestShard::new();
     let encoded = encode_writes(&shard.definition, &writes);
-    let error = shard.writer.apply_batch(Timestamp(1), &encoded[..encoded.len() - 1]).unwrap_err();
+    let error = shard
+        .writer
+        .apply_batch(Timestamp(1), &encoded[..encoded.len() - 1])
+        .unwrap_err();
     assert_eq!(error.kind, ErrorKind::Internal);
     assert!(shard.writer.apply_batch(Timestamp(2), &encoded).is_err());
-    assert_eq!((shard.get_source("0"), shard.get_snapshot().get_row_count()), (None, 0));
+    assert_eq!(
+        (shard.get_source("0"), shard.get_snapshot().get_row_count()),
+        (None, 0)
+    );
 }

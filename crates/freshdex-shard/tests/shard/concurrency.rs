@@ -15,8 +15,19 @@ fn run_jobs(shard: &Shard, is_finished: &AtomicBool) {
     let mut manifest = TableManifest::default();
     for job_number in (0u64..).take_while(|_| !is_finished.load(Ordering::Relaxed)) {
         let prefix = job_number.to_string();
-        let merge = || shard.plan_merge(&prefix, MergeGoal::Background { now: Timestamp::MAX });
-        match (job_number % 8 == 0).then(|| shard.plan_flush(&prefix)).flatten().or_else(merge) {
+        let merge = || {
+            shard.plan_merge(
+                &prefix,
+                MergeGoal::Background {
+                    now: Timestamp::MAX,
+                },
+            )
+        };
+        match (job_number % 8 == 0)
+            .then(|| shard.plan_flush(&prefix))
+            .flatten()
+            .or_else(merge)
+        {
             Some(job) => {
                 manifest = manifest.apply_edit(&job.run().unwrap()).unwrap();
                 shard.install_manifest(&manifest).unwrap();
@@ -32,7 +43,9 @@ fn snapshot_is_stable_and_consistent_during_writes_and_handovers() {
     let mut random = StdRng::seed_from_u64(1);
     let batches: Vec<_> = (0..200)
         .map(|batch| {
-            (0..20).map(|index| generate_write(&mut random, &((batch * 7 + index) % 100).to_string())).collect()
+            (0..20)
+                .map(|index| generate_write(&mut random, &((batch * 7 + index) % 100).to_string()))
+                .collect()
         })
         .map(|writes: Vec<_>| encode_writes(&owner.definition, &writes))
         .collect();

@@ -7,7 +7,9 @@ use serde_json::json;
 
 use crate::harness::{TestShard, Write, read_rows};
 
-const ALL_WRITES: MergeGoal = MergeGoal::Base { through: Timestamp::MAX };
+const ALL_WRITES: MergeGoal = MergeGoal::Base {
+    through: Timestamp::MAX,
+};
 
 fn create_shard_with_runs(run_count: u32) -> TestShard {
     let mut shard = TestShard::new();
@@ -23,20 +25,48 @@ fn create_shard_with_runs(run_count: u32) -> TestShard {
 }
 
 fn describe_open_error(shard: &TestShard, manifest: &TableManifest) -> String {
-    Shard::open(shard.definition.clone(), ShardOptions::default(), shard.store.clone(), manifest).err().unwrap().message
+    Shard::open(
+        shard.definition.clone(),
+        ShardOptions::default(),
+        shard.store.clone(),
+        manifest,
+    )
+    .err()
+    .unwrap()
+    .message
 }
 
 #[test]
 fn manifest_round_trips_and_lists_each_file_with_its_checksum() {
     let mut shard = create_shard_with_runs(4);
-    shard.finish_merges(MergeGoal::Background { now: Timestamp::ZERO });
+    shard.finish_merges(MergeGoal::Background {
+        now: Timestamp::ZERO,
+    });
     let manifest = &shard.manifest;
-    assert_eq!(&postcard::from_bytes::<TableManifest>(&postcard::to_stdvec(manifest).unwrap()).unwrap(), manifest);
-    assert_eq!(&serde_json::from_value::<TableManifest>(json!(manifest)).unwrap(), manifest);
-    assert_eq!(manifest.list_files().count(), shard.store.list_files().len());
-    assert_eq!(manifest.list_files().filter(|file| file.name.ends_with("quantizer")).count(), 1);
+    assert_eq!(
+        &postcard::from_bytes::<TableManifest>(&postcard::to_stdvec(manifest).unwrap()).unwrap(),
+        manifest
+    );
+    assert_eq!(
+        &serde_json::from_value::<TableManifest>(json!(manifest)).unwrap(),
+        manifest
+    );
+    assert_eq!(
+        manifest.list_files().count(),
+        shard.store.list_files().len()
+    );
+    assert_eq!(
+        manifest
+            .list_files()
+            .filter(|file| file.name.ends_with("quantizer"))
+            .count(),
+        1
+    );
     for file in manifest.list_files() {
-        assert_eq!(crc32fast::hash(&shard.store.open_file(&file.name).unwrap()), file.checksum);
+        assert_eq!(
+            crc32fast::hash(&shard.store.open_file(&file.name).unwrap()),
+            file.checksum
+        );
     }
 }
 
@@ -45,34 +75,66 @@ fn runs_only_bounds_source_count_and_background_empties_runs_after_delay() {
     let mut shard = create_shard_with_runs(8);
     shard.finish_merges(MergeGoal::RunsOnly);
     let statistics = shard.shard.get_statistics(shard.get_timestamp());
-    assert!(statistics.source_count <= 2 && statistics.tiers.base_entries == 0, "{statistics:?}");
+    assert!(
+        statistics.source_count <= 2 && statistics.tiers.base_entries == 0,
+        "{statistics:?}"
+    );
     assert_eq!(statistics.tiers.merge_lag_seconds, 0.15);
     assert!(shard.manifest.get_merged_timestamp() < shard.manifest.get_flushed_timestamp());
 
     shard.clock_millis += ShardOptions::for_tests().base_merge_delay.as_millis() as u64;
-    shard.finish_merges(MergeGoal::Background { now: shard.get_timestamp() });
+    shard.finish_merges(MergeGoal::Background {
+        now: shard.get_timestamp(),
+    });
     let tiers = shard.shard.get_statistics(shard.get_timestamp()).tiers;
-    assert_eq!((tiers.row_count, tiers.memtable_bytes, tiers.run_entries, tiers.merge_lag_seconds), (80, 0, 0, 0.0));
-    assert_eq!(shard.manifest.get_merged_timestamp(), shard.manifest.get_flushed_timestamp());
+    assert_eq!(
+        (
+            tiers.row_count,
+            tiers.memtable_bytes,
+            tiers.run_entries,
+            tiers.merge_lag_seconds
+        ),
+        (80, 0, 0, 0.0)
+    );
+    assert_eq!(
+        shard.manifest.get_merged_timestamp(),
+        shard.manifest.get_flushed_timestamp()
+    );
 }
 
 fn list_file_names(shard: &TestShard, family: &str) -> Vec<String> {
-    shard.manifest.list_files().map(|file| file.name.clone()).filter(|name| name.ends_with(family)).collect()
+    shard
+        .manifest
+        .list_files()
+        .map(|file| file.name.clone())
+        .filter(|name| name.ends_with(family))
+        .collect()
 }
 
 #[test]
 fn stored_runs_enter_base_without_rewrite_unless_most_of_them_is_dead() {
     let mut shard = create_shard_with_runs(1);
     let run_names = list_file_names(&shard, ".text");
-    shard.finish_merges(MergeGoal::Background { now: Timestamp::MAX });
+    shard.finish_merges(MergeGoal::Background {
+        now: Timestamp::MAX,
+    });
     assert_eq!(list_file_names(&shard, ".text"), run_names);
-    assert_eq!(shard.manifest.get_merged_timestamp(), shard.manifest.get_flushed_timestamp());
+    assert_eq!(
+        shard.manifest.get_merged_timestamp(),
+        shard.manifest.get_flushed_timestamp()
+    );
 
     for title in ["first", "second", "third"] {
-        shard.apply_writes(&[Write::new(OperationKind::Index, "hot", json!({"title": title}))]);
+        shard.apply_writes(&[Write::new(
+            OperationKind::Index,
+            "hot",
+            json!({"title": title}),
+        )]);
         shard.flush_memtables();
     }
-    shard.finish_merges(MergeGoal::Background { now: Timestamp::MAX });
+    shard.finish_merges(MergeGoal::Background {
+        now: Timestamp::MAX,
+    });
     assert_eq!(list_file_names(&shard, ".text").len(), 2);
 }
 
@@ -85,10 +147,25 @@ fn merges_of_base_files_run_one_at_a_time_at_the_rewrite_limit() {
     shard.flush_memtables();
     shard.finish_merges(ALL_WRITES);
     let count_concurrent_jobs = |max_concurrent_rewrite_bytes| {
-        let options = ShardOptions { max_concurrent_rewrite_bytes, ..ShardOptions::for_tests() };
-        let (replica, _) =
-            Shard::open(shard.definition.clone(), options, shard.store.clone(), &shard.manifest).unwrap();
-        let jobs = std::iter::from_fn(|| replica.plan_merge("job", MergeGoal::Background { now: Timestamp::MAX }));
+        let options = ShardOptions {
+            max_concurrent_rewrite_bytes,
+            ..ShardOptions::for_tests()
+        };
+        let (replica, _) = Shard::open(
+            shard.definition.clone(),
+            options,
+            shard.store.clone(),
+            &shard.manifest,
+        )
+        .unwrap();
+        let jobs = std::iter::from_fn(|| {
+            replica.plan_merge(
+                "job",
+                MergeGoal::Background {
+                    now: Timestamp::MAX,
+                },
+            )
+        });
         jobs.collect::<Vec<_>>().len()
     };
     assert_eq!(count_concurrent_jobs(1), 1);
@@ -99,7 +176,10 @@ fn merges_of_base_files_run_one_at_a_time_at_the_rewrite_limit() {
 fn planned_merge_keeps_no_replaced_file_of_another_family() {
     let mut shard = create_shard_with_runs(2);
     let _job = shard.plan_merge(ALL_WRITES).unwrap();
-    let content = shard.store.open_file(&list_file_names(&shard, ".text")[0]).unwrap();
+    let content = shard
+        .store
+        .open_file(&list_file_names(&shard, ".text")[0])
+        .unwrap();
     shard.finish_merges(ALL_WRITES);
     shard.shard.release_snapshots_before(shard.get_timestamp());
     assert!(content.is_unique());
@@ -108,9 +188,16 @@ fn planned_merge_keeps_no_replaced_file_of_another_family() {
 #[test]
 fn merges_succeed_after_their_inputs_are_removed_from_the_store() {
     let mut shard = create_shard_with_runs(2);
-    shard.store.list_files().iter().for_each(|name| shard.store.remove_file(name));
+    shard
+        .store
+        .list_files()
+        .iter()
+        .for_each(|name| shard.store.remove_file(name));
     shard.finish_merges(ALL_WRITES);
-    assert_eq!(read_rows(&shard.open_replica().0.get_snapshot(Timestamp::MAX).unwrap()).len(), 20);
+    assert_eq!(
+        read_rows(&shard.open_replica().0.get_snapshot(Timestamp::MAX).unwrap()).len(),
+        20
+    );
 }
 
 #[test]
@@ -119,7 +206,10 @@ fn empty_flush_advances_timestamp_without_files() {
     assert!(shard.plan_flush().is_none());
     shard.flush_memtables();
     assert_eq!(
-        (shard.manifest.list_files().count(), shard.manifest.get_merged_timestamp()),
+        (
+            shard.manifest.list_files().count(),
+            shard.manifest.get_merged_timestamp()
+        ),
         (0, shard.get_timestamp())
     );
 }
@@ -133,7 +223,10 @@ fn edit_reserves_its_inputs_and_applies_only_once() {
     edits.extend(std::iter::from_fn(|| shard.plan_merge(ALL_WRITES)).map(|job| job.run().unwrap()));
     for edit in &edits {
         let manifest = shard.manifest.apply_edit(edit).unwrap();
-        assert_eq!(manifest.apply_edit(edit).unwrap_err().kind, ErrorKind::Unavailable);
+        assert_eq!(
+            manifest.apply_edit(edit).unwrap_err().kind,
+            ErrorKind::Unavailable
+        );
     }
     drop(edits);
     assert!(shard.plan_flush().is_some() && shard.plan_merge(ALL_WRITES).is_some());
@@ -142,10 +235,24 @@ fn edit_reserves_its_inputs_and_applies_only_once() {
 #[test]
 fn install_refuses_manifest_that_writer_has_not_reached() {
     let manifest_owner = create_shard_with_runs(1);
-    let (definition, store) = (manifest_owner.definition.clone(), manifest_owner.store.clone());
-    let (standby, _writer) =
-        Shard::open(definition, ShardOptions::default(), store, &TableManifest::default()).unwrap();
-    assert!(standby.install_manifest(&manifest_owner.manifest).unwrap_err().message.contains("nor a later freeze"));
+    let (definition, store) = (
+        manifest_owner.definition.clone(),
+        manifest_owner.store.clone(),
+    );
+    let (standby, _writer) = Shard::open(
+        definition,
+        ShardOptions::default(),
+        store,
+        &TableManifest::default(),
+    )
+    .unwrap();
+    assert!(
+        standby
+            .install_manifest(&manifest_owner.manifest)
+            .unwrap_err()
+            .message
+            .contains("nor a later freeze")
+    );
 }
 
 #[test]
@@ -154,7 +261,12 @@ fn released_timestamp_is_unavailable() {
     shard.shard.release_snapshots_before(shard.get_timestamp());
     assert_eq!(shard.get_snapshot().get_row_count(), 20);
     assert_eq!(
-        shard.shard.get_snapshot(shard.get_timestamp().to_previous()).err().unwrap().kind,
+        shard
+            .shard
+            .get_snapshot(shard.get_timestamp().to_previous())
+            .err()
+            .unwrap()
+            .kind,
         ErrorKind::Unavailable
     );
 }
@@ -172,27 +284,42 @@ fn open_names_missing_truncated_and_newer_files() {
             let mut newer_content = content.to_vec();
             newer_content[content.len() - 8] = 2;
             shard.store.insert_file(&file.name, newer_content.into());
-            assert!(describe_open_error(&shard, &shard.manifest).contains("format version is 2, expected 1"));
+            assert!(
+                describe_open_error(&shard, &shard.manifest)
+                    .contains("format version is 2, expected 1")
+            );
         }
         shard.store.insert_file(&file.name, content);
     }
     let mut newer_manifest = json!(shard.manifest);
     newer_manifest["format_version"] = json!(2);
     assert!(
-        describe_open_error(&shard, &serde_json::from_value(newer_manifest).unwrap()).contains("format version is 2")
+        describe_open_error(&shard, &serde_json::from_value(newer_manifest).unwrap())
+            .contains("format version is 2")
     );
 }
 
 #[test]
 fn open_does_not_panic_on_any_damaged_byte_of_row_records() {
     let shard = create_shard_with_runs(1);
-    let name = &shard.manifest.list_files().find(|file| file.name.ends_with("rows")).unwrap().name;
+    let name = &shard
+        .manifest
+        .list_files()
+        .find(|file| file.name.ends_with("rows"))
+        .unwrap()
+        .name;
     let content = shard.store.open_file(name).unwrap();
     let is_refused = |offset: &usize| {
         let mut damaged_content = content.to_vec();
         damaged_content[*offset] ^= 0x83;
         shard.store.insert_file(name, damaged_content.into());
-        Shard::open(shard.definition.clone(), ShardOptions::default(), shard.store.clone(), &shard.manifest).is_err()
+        Shard::open(
+            shard.definition.clone(),
+            ShardOptions::default(),
+            shard.store.clone(),
+            &shard.manifest,
+        )
+        .is_err()
     };
     assert!((0..content.len()).filter(is_refused).count() > content.len() / 2);
 }
@@ -205,30 +332,66 @@ fn text_is_compressed_and_survives_patches_and_merges_of_different_symbol_tables
     for (row_count, word) in [(200, "lamp"), (120, "würfel"), (60, "0123"), (1, "x")] {
         let create_write = |(number, title): (usize, &mut String)| {
             *title = format!("{word} {number} ").repeat(60);
-            Write::new(OperationKind::Index, &number.to_string(), json!({"title": title}))
+            Write::new(
+                OperationKind::Index,
+                &number.to_string(),
+                json!({"title": title}),
+            )
         };
-        shard.apply_writes(&titles.iter_mut().enumerate().take(row_count).map(create_write).collect::<Vec<_>>());
+        shard.apply_writes(
+            &titles
+                .iter_mut()
+                .enumerate()
+                .take(row_count)
+                .map(create_write)
+                .collect::<Vec<_>>(),
+        );
         shard.flush_memtables();
         shard.finish_merges(MergeGoal::RunsOnly);
     }
-    shard.apply_writes(&[Write::new(OperationKind::Update, "199", json!({"description": "new"}))]);
+    shard.apply_writes(&[Write::new(
+        OperationKind::Update,
+        "199",
+        json!({"description": "new"}),
+    )]);
     shard.flush_memtables();
     shard.finish_merges(ALL_WRITES);
     let rows = read_rows(&shard.get_snapshot());
-    assert!(titles.iter().enumerate().all(|(number, title)| rows[&number.to_string()].source["title"] == *title));
+    assert!(
+        titles
+            .iter()
+            .enumerate()
+            .all(|(number, title)| rows[&number.to_string()].source["title"] == *title)
+    );
     assert_eq!(rows["199"].source["description"], "new");
-    let text_files = shard.manifest.list_files().filter(|file| file.name.ends_with(".text"));
+    let text_files = shard
+        .manifest
+        .list_files()
+        .filter(|file| file.name.ends_with(".text"));
     let file_bytes: u64 = text_files.map(|file| file.size_bytes).sum();
-    assert!(file_bytes < titles.concat().len() as u64 * 3 / 4, "{file_bytes}");
+    assert!(
+        file_bytes < titles.concat().len() as u64 * 3 / 4,
+        "{file_bytes}"
+    );
 }
 
 #[test]
 fn replica_opens_from_compressed_row_records() {
     let mut shard = TestShard::new();
-    let create_write =
-        |number| Write::new(OperationKind::Index, &format!("a-long-common-prefix-{number}"), json!({"price": number}));
+    let create_write = |number| {
+        Write::new(
+            OperationKind::Index,
+            &format!("a-long-common-prefix-{number}"),
+            json!({"price": number}),
+        )
+    };
     let sum_record_bytes = |shard: &TestShard| -> u64 {
-        shard.manifest.list_files().filter(|file| file.name.ends_with(".rows")).map(|file| file.size_bytes).sum()
+        shard
+            .manifest
+            .list_files()
+            .filter(|file| file.name.ends_with(".rows"))
+            .map(|file| file.size_bytes)
+            .sum()
     };
     shard.apply_writes(&(0..1000).map(create_write).collect::<Vec<_>>());
     shard.flush_memtables();
@@ -236,7 +399,13 @@ fn replica_opens_from_compressed_row_records() {
     shard.finish_merges(ALL_WRITES);
     assert!(sum_record_bytes(&shard) < run_bytes * 3 / 4);
     assert_eq!(
-        read_rows(&shard.open_replica().0.get_snapshot(shard.get_timestamp()).unwrap()),
+        read_rows(
+            &shard
+                .open_replica()
+                .0
+                .get_snapshot(shard.get_timestamp())
+                .unwrap()
+        ),
         read_rows(&shard.get_snapshot())
     );
 }

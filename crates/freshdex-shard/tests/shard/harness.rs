@@ -5,11 +5,14 @@ use std::sync::Arc;
 
 use freshdex_core::document::encode_document;
 use freshdex_core::mapping::parse_index_definition;
-use freshdex_core::operation::{Condition, MemberName, OperationKind, OperationResult, encode_operation};
+use freshdex_core::operation::{
+    Condition, MemberName, OperationKind, OperationResult, encode_operation,
+};
 use freshdex_core::value::write_source_json;
 use freshdex_core::{IndexDefinition, RowId, Timestamp};
 use freshdex_shard::{
-    Job, MemoryFileStore, MergeGoal, RowReader, Shard, ShardOptions, ShardWriter, Snapshot, TableEdit, TableManifest,
+    Job, MemoryFileStore, MergeGoal, RowReader, Shard, ShardOptions, ShardWriter, Snapshot,
+    TableEdit, TableManifest,
 };
 use serde_json::{Value, json};
 
@@ -51,7 +54,13 @@ pub struct Write {
 
 impl Write {
     pub fn new(kind: OperationKind, key: &str, document: Value) -> Self {
-        Self { kind, condition: Condition::None, key: key.to_owned(), document, upsert_document: None }
+        Self {
+            kind,
+            condition: Condition::None,
+            key: key.to_owned(),
+            document,
+            upsert_document: None,
+        }
     }
 
     pub fn with_condition(self, condition: Condition) -> Self {
@@ -62,13 +71,23 @@ impl Write {
 pub fn encode_writes(definition: &IndexDefinition, writes: &[Write]) -> Vec<u8> {
     let mut encoded = Vec::new();
     for write in writes {
-        let result = encode_operation(&mut encoded, write.kind, write.condition, &write.key, |members| {
-            encode_document(&definition.schema, write.document.to_string().as_bytes(), members)?;
-            write.upsert_document.iter().try_for_each(|document| {
-                members.start_upsert_document();
-                encode_document(&definition.schema, document.to_string().as_bytes(), members)
-            })
-        });
+        let result = encode_operation(
+            &mut encoded,
+            write.kind,
+            write.condition,
+            &write.key,
+            |members| {
+                encode_document(
+                    &definition.schema,
+                    write.document.to_string().as_bytes(),
+                    members,
+                )?;
+                write.upsert_document.iter().try_for_each(|document| {
+                    members.start_upsert_document();
+                    encode_document(&definition.schema, document.to_string().as_bytes(), members)
+                })
+            },
+        );
         result.unwrap();
     }
     encoded
@@ -96,13 +115,32 @@ impl TestShard {
     pub fn with_sort_fields(sort_fields: &[&str]) -> Self {
         let (definition, manifest) = (create_definition(sort_fields), TableManifest::default());
         let store = Arc::new(MemoryFileStore::default());
-        let (shard, writer) =
-            Shard::open(definition.clone(), ShardOptions::for_tests(), store.clone(), &manifest).unwrap();
-        Self { definition, store, manifest, shard, writer, clock_millis: 0, job_count: 0 }
+        let (shard, writer) = Shard::open(
+            definition.clone(),
+            ShardOptions::for_tests(),
+            store.clone(),
+            &manifest,
+        )
+        .unwrap();
+        Self {
+            definition,
+            store,
+            manifest,
+            shard,
+            writer,
+            clock_millis: 0,
+            job_count: 0,
+        }
     }
 
     pub fn open_replica(&self) -> (Arc<Shard>, ShardWriter) {
-        Shard::open(self.definition.clone(), ShardOptions::for_tests(), self.store.clone(), &self.manifest).unwrap()
+        Shard::open(
+            self.definition.clone(),
+            ShardOptions::for_tests(),
+            self.store.clone(),
+            &self.manifest,
+        )
+        .unwrap()
     }
 
     pub fn get_timestamp(&self) -> Timestamp {
@@ -116,7 +154,9 @@ impl TestShard {
 
     pub fn apply_writes(&mut self, writes: &[Write]) -> Vec<OperationResult> {
         let timestamp = self.advance_clock();
-        self.writer.apply_batch(timestamp, &encode_writes(&self.definition, writes)).unwrap()
+        self.writer
+            .apply_batch(timestamp, &encode_writes(&self.definition, writes))
+            .unwrap()
     }
 
     pub fn get_snapshot(&self) -> Snapshot {
@@ -125,7 +165,9 @@ impl TestShard {
 
     pub fn get_source(&self, key: &str) -> Option<Value> {
         let snapshot = self.get_snapshot();
-        snapshot.find_row(key).map(|row_id| read_source(&snapshot, row_id))
+        snapshot
+            .find_row(key)
+            .map(|row_id| read_source(&snapshot, row_id))
     }
 
     pub fn freeze_memtables(&mut self) {
@@ -160,7 +202,11 @@ impl TestShard {
             self.commit_edit(job.run().unwrap());
         }
         let is_obsolete = |name: &String| self.manifest.list_files().all(|file| file.name != *name);
-        self.store.list_files().into_iter().filter(is_obsolete).for_each(|name| self.store.remove_file(&name));
+        self.store
+            .list_files()
+            .into_iter()
+            .filter(is_obsolete)
+            .for_each(|name| self.store.remove_file(&name));
     }
 }
 
@@ -175,15 +221,30 @@ fn read_row(snapshot: &Snapshot, row_id: RowId) -> (String, Row) {
         let mut source = serde_json::Map::new();
         for &(name, value) in row.members {
             let name = match name {
-                MemberName::Mapped(member_id) => &snapshot.get_schema().members[usize::from(member_id)].name,
+                MemberName::Mapped(member_id) => {
+                    &snapshot.get_schema().members[usize::from(member_id)].name
+                }
                 MemberName::Unmapped(name) => name,
             };
             let mut json = Vec::new();
             write_source_json(&mut json, value);
-            assert!(source.insert(name.to_owned(), serde_json::from_slice(&json).unwrap()).is_none(), "{name}");
+            assert!(
+                source
+                    .insert(name.to_owned(), serde_json::from_slice(&json).unwrap())
+                    .is_none(),
+                "{name}"
+            );
         }
         let (document_version, sequence_number) = (row.document_version, row.sequence_number);
-        result = Some((row.key.to_owned(), Row { row_id, document_version, sequence_number, source: source.into() }));
+        result = Some((
+            row.key.to_owned(),
+            Row {
+                row_id,
+                document_version,
+                sequence_number,
+                source: source.into(),
+            },
+        ));
         Ok(())
     });
     outcome.unwrap();

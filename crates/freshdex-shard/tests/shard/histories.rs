@@ -16,49 +16,93 @@ fn generate_document(random: &mut StdRng, member_probability: f64) -> Value {
     let mut generate_number = || random.random_range(0..8);
     let [first, second, third] = [(); 3].map(|()| generate_number());
     let (keyword, text) = (format!("k{first}"), format!("word{second} word{third}"));
-    let keywords = json!([keyword, keyword, [keyword, format!("k{second}"), keyword], [], 5]);
+    let keywords = json!([
+        keyword,
+        keyword,
+        [keyword, format!("k{second}"), keyword],
+        [],
+        5
+    ]);
     let choices = [
         ("category", keywords.clone()),
         ("brand", keywords.clone()),
         ("tags", keywords),
-        ("price", json!([first, second, third.to_string(), [third, first, third], i32::MAX, i32::MIN, ""])),
+        (
+            "price",
+            json!([
+                first,
+                second,
+                third.to_string(),
+                [third, first, third],
+                i32::MAX,
+                i32::MIN,
+                ""
+            ]),
+        ),
         ("views", json!([first, i64::MIN, i64::MAX])),
         ("rating", json!([-1.5, second])),
         ("is_active", json!([true, false, "true"])),
         ("updated_at", json!([third, "2026-01-02"])),
         ("title", json!([text, [text, "word0"]])),
         ("description", json!([format!("word{first}"), ""])),
-        ("details", json!([{"color": keyword}, {"weight": second}, {"other": {keyword.clone(): 1}}])),
+        (
+            "details",
+            json!([{"color": keyword}, {"weight": second}, {"other": {keyword.clone(): 1}}]),
+        ),
         ("note", json!([text])),
-        ("embedding", json!([[f64::from(first) + 0.5, f64::from(second) + 0.5, f64::from(third) + 0.5, 0.5]])),
+        (
+            "embedding",
+            json!([[
+                f64::from(first) + 0.5,
+                f64::from(second) + 0.5,
+                f64::from(third) + 0.5,
+                0.5
+            ]]),
+        ),
         ("extra", json!([{keyword.clone(): first}, second])),
         ("other_extra", json!([text])),
     ];
     let members = choices.into_iter().filter_map(|(name, values)| {
         let value = values.as_array().unwrap().choose(random).unwrap().clone();
-        let value = if random.random_bool(0.1) { Value::Null } else { value };
-        random.random_bool(member_probability).then(|| (name.to_owned(), value))
+        let value = if random.random_bool(0.1) {
+            Value::Null
+        } else {
+            value
+        };
+        random
+            .random_bool(member_probability)
+            .then(|| (name.to_owned(), value))
     });
     Value::Object(members.collect())
 }
 
 pub fn generate_write(random: &mut StdRng, key: &str) -> Write {
     use OperationKind::{Create, Delete, Index, Update, Upsert};
-    let kind = *[Index, Index, Create, Update, Update, Update, Upsert, Delete, Delete].choose(random).unwrap();
+    let kind = *[
+        Index, Index, Create, Update, Update, Update, Upsert, Delete, Delete,
+    ]
+    .choose(random)
+    .unwrap();
     let member_probability = match kind {
         Index | Create => 0.8,
         Update | Upsert => 0.2,
         Delete => 0.0,
     };
     let is_external = random.random_bool(0.25);
-    let condition = if is_external { Condition::External(random.random_range(0..20)) } else { Condition::None };
+    let condition = if is_external {
+        Condition::External(random.random_range(0..20))
+    } else {
+        Condition::None
+    };
     Write::new(kind, key, generate_document(random, member_probability)).with_condition(condition)
 }
 
 fn merge_json(target: &mut Value, patch: &Value) {
     match (target, patch) {
         (Value::Object(target), Value::Object(patch)) => {
-            patch.iter().for_each(|(name, value)| merge_json(target.entry(name).or_insert(Value::Null), value));
+            patch.iter().for_each(|(name, value)| {
+                merge_json(target.entry(name).or_insert(Value::Null), value)
+            });
         }
         (target, patch) => *target = patch.clone(),
     }
@@ -67,13 +111,21 @@ fn merge_json(target: &mut Value, patch: &Value) {
 /// Applies a write to the expected sources, given that it had `result`.
 fn update_sources(sources: &mut BTreeMap<String, Value>, write: &Write, result: OperationResult) {
     match (result.status, write.kind) {
-        (OperationStatus::Created, _) => assert!(sources.insert(write.key.clone(), write.document.clone()).is_none()),
+        (OperationStatus::Created, _) => assert!(
+            sources
+                .insert(write.key.clone(), write.document.clone())
+                .is_none()
+        ),
         (OperationStatus::Updated, OperationKind::Index) => {
             *sources.get_mut(&write.key).unwrap() = write.document.clone()
         }
-        (OperationStatus::Updated, _) => merge_json(sources.get_mut(&write.key).unwrap(), &write.document),
+        (OperationStatus::Updated, _) => {
+            merge_json(sources.get_mut(&write.key).unwrap(), &write.document)
+        }
         (OperationStatus::Deleted, _) => assert!(sources.remove(&write.key).is_some()),
-        (OperationStatus::NotFound | OperationStatus::DocumentMissing, _) => assert!(!sources.contains_key(&write.key)),
+        (OperationStatus::NotFound | OperationStatus::DocumentMissing, _) => {
+            assert!(!sources.contains_key(&write.key))
+        }
         (OperationStatus::VersionConflict, _) => {}
     }
 }
@@ -98,7 +150,9 @@ struct History {
 
 fn replay_record(writer: &mut ShardWriter, (timestamp, record): &(Timestamp, LogRecord)) {
     match record {
-        LogRecord::Batch(encoded, results) => assert_eq!(&writer.apply_batch(*timestamp, encoded).unwrap(), results),
+        LogRecord::Batch(encoded, results) => {
+            assert_eq!(&writer.apply_batch(*timestamp, encoded).unwrap(), results)
+        }
         LogRecord::Freeze => writer.freeze_memtables(*timestamp),
     }
 }
@@ -124,11 +178,19 @@ impl History {
             .collect();
         self.owner.clock_millis += self.random.random_range(0..100);
         let results = self.owner.apply_writes(&writes);
-        writes.iter().zip(&results).for_each(|(write, result)| update_sources(&mut self.sources, write, *result));
-        self.append_record(LogRecord::Batch(encode_writes(&self.owner.definition, &writes), results));
+        writes
+            .iter()
+            .zip(&results)
+            .for_each(|(write, result)| update_sources(&mut self.sources, write, *result));
+        self.append_record(LogRecord::Batch(
+            encode_writes(&self.owner.definition, &writes),
+            results,
+        ));
         let rows = read_rows(&self.owner.get_snapshot());
         assert_eq!(
-            rows.iter().map(|(key, row)| (key, &row.source)).collect::<BTreeMap<_, _>>(),
+            rows.iter()
+                .map(|(key, row)| (key, &row.source))
+                .collect::<BTreeMap<_, _>>(),
             self.sources.iter().collect()
         );
         self.states.push((self.owner.get_timestamp(), rows));
@@ -137,18 +199,28 @@ impl History {
     fn reopen_standby(&mut self) {
         self.standby = self.owner.open_replica();
         let flushed_timestamp = self.owner.manifest.get_flushed_timestamp();
-        self.log.retain(|(timestamp, _)| *timestamp > flushed_timestamp);
-        self.log.iter().for_each(|record| replay_record(&mut self.standby.1, record));
+        self.log
+            .retain(|(timestamp, _)| *timestamp > flushed_timestamp);
+        self.log
+            .iter()
+            .for_each(|record| replay_record(&mut self.standby.1, record));
     }
 
     fn verify_random_state(&mut self) {
-        let Some((timestamp, rows)) = self.states.choose(&mut self.random) else { return };
+        let Some((timestamp, rows)) = self.states.choose(&mut self.random) else {
+            return;
+        };
         let owner_snapshot = self.owner.shard.get_snapshot(*timestamp).unwrap();
         // A standby has no state before the manifest that it opened.
         let standby_snapshot = self.standby.0.get_snapshot(*timestamp);
-        assert!(standby_snapshot.is_ok() || *timestamp < self.owner.manifest.get_flushed_timestamp());
+        assert!(
+            standby_snapshot.is_ok() || *timestamp < self.owner.manifest.get_flushed_timestamp()
+        );
         let detached_snapshot = owner_snapshot.detach_from_shard().unwrap();
-        for snapshot in standby_snapshot.iter().chain([&owner_snapshot, &detached_snapshot]) {
+        for snapshot in standby_snapshot
+            .iter()
+            .chain([&owner_snapshot, &detached_snapshot])
+        {
             assert_eq!(&read_rows(snapshot), rows);
             verify_indexes(snapshot, rows);
         }
@@ -166,21 +238,36 @@ impl History {
             14..20 => {
                 for _ in 0..8 {
                     let background = MergeGoal::Background { now };
-                    let goals =
-                        [background, background, background, MergeGoal::RunsOnly, MergeGoal::Base { through: now }];
-                    self.jobs.extend(self.owner.plan_merge(*goals.choose(&mut self.random).unwrap()));
+                    let goals = [
+                        background,
+                        background,
+                        background,
+                        MergeGoal::RunsOnly,
+                        MergeGoal::Base { through: now },
+                    ];
+                    self.jobs.extend(
+                        self.owner
+                            .plan_merge(*goals.choose(&mut self.random).unwrap()),
+                    );
                 }
             }
             20..27 => {
-                let jobs = (0..8).map_while(|_| take_random_element(&mut self.random, &mut self.jobs));
+                let jobs =
+                    (0..8).map_while(|_| take_random_element(&mut self.random, &mut self.jobs));
                 self.edits.extend(jobs.map(|job| job.run().unwrap()));
             }
             27..34 => {
-                for edit in (0..8).map_while(|_| take_random_element(&mut self.random, &mut self.edits)) {
+                for edit in
+                    (0..8).map_while(|_| take_random_element(&mut self.random, &mut self.edits))
+                {
                     self.owner.commit_edit(edit);
                 }
             }
-            34 => self.standby.0.install_manifest(&self.owner.manifest).unwrap(),
+            34 => self
+                .standby
+                .0
+                .install_manifest(&self.owner.manifest)
+                .unwrap(),
             35 => self.reopen_standby(),
             36 => {
                 self.states.drain(..self.states.len() / 2);
@@ -196,10 +283,16 @@ impl History {
 
 #[test]
 fn every_snapshot_of_every_replica_matches_model() {
-    let seed_count = std::env::var("FRESHDEX_SEED_COUNT").map_or(12, |count| count.parse().unwrap());
+    let seed_count =
+        std::env::var("FRESHDEX_SEED_COUNT").map_or(12, |count| count.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed {seed}");
-        let sort_fields: [&[_]; 4] = [&["category", "price"], &[], &["price", "category", "views"], &["rating"]];
+        let sort_fields: [&[_]; 4] = [
+            &["category", "price"],
+            &[],
+            &["price", "category", "views"],
+            &["rating"],
+        ];
         let owner = TestShard::with_sort_fields(sort_fields[seed as usize % 4]);
         let mut history = History {
             random: StdRng::seed_from_u64(seed),
@@ -213,6 +306,14 @@ fn every_snapshot_of_every_replica_matches_model() {
             edits: Vec::new(),
         };
         (0..600).for_each(|_| history.run_step());
-        assert!(history.owner.shard.get_statistics(Timestamp::MAX).tiers.base_entries > 0);
+        assert!(
+            history
+                .owner
+                .shard
+                .get_statistics(Timestamp::MAX)
+                .tiers
+                .base_entries
+                > 0
+        );
     }
 }

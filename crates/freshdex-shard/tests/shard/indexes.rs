@@ -8,7 +8,9 @@ use freshdex_core::operation::{MemberDecoder, MemberName, MembersEncoder, Operat
 use freshdex_core::schema::FieldKind;
 use freshdex_core::value::{FieldValue, extract_field_values};
 use freshdex_core::{EntryId, FieldId, RowId, Schema};
-use freshdex_shard::{AttributeIndex, MISSING_CELL, MULTIPLE_CELL, Snapshot, encode_float, hash_keyword};
+use freshdex_shard::{
+    AttributeIndex, MISSING_CELL, MULTIPLE_CELL, Snapshot, encode_float, hash_keyword,
+};
 use freshdex_text::TextSearcher;
 use itertools::Itertools;
 use serde_json::{Value, json};
@@ -26,14 +28,23 @@ struct ExpectedValues {
 
 fn extract_values(schema: &Schema, source: &Value) -> ExpectedValues {
     let (mut encoded, mut expected) = (Vec::new(), ExpectedValues::default());
-    encode_document(schema, source.to_string().as_bytes(), &mut MembersEncoder::new(&mut encoded)).unwrap();
+    encode_document(
+        schema,
+        source.to_string().as_bytes(),
+        &mut MembersEncoder::new(&mut encoded),
+    )
+    .unwrap();
     for (name, value) in MemberDecoder::new(&encoded).map(Result::unwrap) {
-        let MemberName::Mapped(member_id) = name else { continue };
+        let MemberName::Mapped(member_id) = name else {
+            continue;
+        };
         let result = extract_field_values(schema, member_id, value, |field_id, value| {
             let is_text = matches!(schema.get_field(field_id).kind, FieldKind::Text { .. });
             let values = expected.attributes.entry(field_id).or_default();
             match value {
-                FieldValue::String(text) if is_text => expected.words.extend(text.split_whitespace().map(String::from)),
+                FieldValue::String(text) if is_text => expected
+                    .words
+                    .extend(text.split_whitespace().map(String::from)),
                 FieldValue::String(keyword) if values.contains(&hash_keyword(&keyword)) => {}
                 FieldValue::String(keyword) => values.push(hash_keyword(&keyword)),
                 FieldValue::Integer(integer) => values.push(integer),
@@ -55,15 +66,27 @@ impl ExpectedValues {
 
 pub fn verify_indexes(snapshot: &Snapshot, rows: &BTreeMap<String, Row>) {
     let schema = snapshot.get_schema();
-    let expected = rows.values().map(|row| (row.row_id, extract_values(schema, &row.source))).collect();
-    (0..schema.fields.len() as FieldId).for_each(|field_id| verify_column(snapshot, field_id, &expected));
-    snapshot.list_attribute_indexes().for_each(|index| verify_attribute_index(index, &expected));
+    let expected = rows
+        .values()
+        .map(|row| (row.row_id, extract_values(schema, &row.source)))
+        .collect();
+    (0..schema.fields.len() as FieldId)
+        .for_each(|field_id| verify_column(snapshot, field_id, &expected));
+    snapshot
+        .list_attribute_indexes()
+        .for_each(|index| verify_attribute_index(index, &expected));
     verify_text_index(snapshot, &expected);
     verify_vector_index(snapshot, &expected);
 }
 
-fn verify_column(snapshot: &Snapshot, field_id: FieldId, expected: &BTreeMap<RowId, ExpectedValues>) {
-    let Some(column) = snapshot.get_attribute(field_id) else { return };
+fn verify_column(
+    snapshot: &Snapshot,
+    field_id: FieldId,
+    expected: &BTreeMap<RowId, ExpectedValues>,
+) {
+    let Some(column) = snapshot.get_attribute(field_id) else {
+        return;
+    };
     let hash_value = |&value: &i64| match column.get_dictionary() {
         Some(dictionary) => {
             let keyword = dictionary.get_value(value as u32).unwrap();
@@ -78,10 +101,19 @@ fn verify_column(snapshot: &Snapshot, field_id: FieldId, expected: &BTreeMap<Row
         let matches = column.match_block(block, 1, 5);
         for (offset, row_id) in (block * 64..).take(64).enumerate() {
             let values = column.get_values(row_id);
-            let expected_values = expected.get(&row_id).map_or(&[][..], |row| row.get_values(field_id));
-            assert_eq!(values.iter().map(hash_value).sorted().collect_vec(), expected_values, "field {field_id}");
+            let expected_values = expected
+                .get(&row_id)
+                .map_or(&[][..], |row| row.get_values(field_id));
+            assert_eq!(
+                values.iter().map(hash_value).sorted().collect_vec(),
+                expected_values,
+                "field {field_id}"
+            );
             assert_eq!(cells[offset], column.get_cell(row_id));
-            assert_eq!(matches >> offset & 1 == 1, values.iter().any(|value| (1..=5).contains(value)));
+            assert_eq!(
+                matches >> offset & 1 == 1,
+                values.iter().any(|value| (1..=5).contains(value))
+            );
         }
     }
 }
@@ -95,14 +127,32 @@ fn verify_attribute_index(index: AttributeIndex<'_>, expected: &BTreeMap<RowId, 
             Some(&[value]) if value != i64::from(i32::MIN) && value != i64::from(i32::MAX) => value,
             Some(_) => MULTIPLE_CELL,
         };
-        row.get_values(fields[0]).iter().dedup().map(move |&value| ([value, second_component], row_id))
+        row.get_values(fields[0])
+            .iter()
+            .dedup()
+            .map(move |&value| ([value, second_component], row_id))
     });
     let all_entries = all_entries.sorted().collect_vec();
-    let get_key = |numerator: usize| all_entries.get(all_entries.len() * numerator / 4).map_or([0; 2], |entry| entry.0);
-    for (lower, upper) in [([i64::MIN; 2], [i64::MAX; 2]), (get_key(1), get_key(2)), (get_key(3), get_key(1))] {
-        let entries = all_entries.iter().copied().filter(|entry| (lower..=upper).contains(&entry.0)).collect_vec();
-        let scan =
-            |is_descending| index.scan_range(lower, upper, is_descending).map(|item| (item.key, item.entry.row_id));
+    let get_key = |numerator: usize| {
+        all_entries
+            .get(all_entries.len() * numerator / 4)
+            .map_or([0; 2], |entry| entry.0)
+    };
+    for (lower, upper) in [
+        ([i64::MIN; 2], [i64::MAX; 2]),
+        (get_key(1), get_key(2)),
+        (get_key(3), get_key(1)),
+    ] {
+        let entries = all_entries
+            .iter()
+            .copied()
+            .filter(|entry| (lower..=upper).contains(&entry.0))
+            .collect_vec();
+        let scan = |is_descending| {
+            index
+                .scan_range(lower, upper, is_descending)
+                .map(|item| (item.key, item.entry.row_id))
+        };
         assert_eq!(scan(false).collect_vec(), entries);
         assert!(scan(true).eq(entries.iter().rev().copied()));
         let ranges = index.find_ranges(&[(lower, upper)]);
@@ -112,34 +162,68 @@ fn verify_attribute_index(index: AttributeIndex<'_>, expected: &BTreeMap<RowId, 
             row_ids.append(batch);
             ControlFlow::Continue(())
         });
-        assert!(row_ids.into_iter().sorted().eq(entries.iter().map(|entry| entry.1).sorted()));
+        assert!(
+            row_ids
+                .into_iter()
+                .sorted()
+                .eq(entries.iter().map(|entry| entry.1).sorted())
+        );
     }
 }
 
 fn verify_text_index(snapshot: &Snapshot, expected: &BTreeMap<RowId, ExpectedValues>) {
-    let index = snapshot.get_text_index(snapshot.get_schema().find_field("content").unwrap()).unwrap();
+    let index = snapshot
+        .get_text_index(snapshot.get_schema().find_field("content").unwrap())
+        .unwrap();
     let searcher = TextSearcher::new(index.get_sources(), snapshot.get_version());
     for word in ["word0", "word1", "word2"] {
         let mut is_live = |entry: EntryId, _: f32| index.get_liveness().is_live(entry);
-        let hits = searcher.prepare_match(&[word], 1).search_top(10_000, &mut is_live, &|| false).unwrap();
-        let expected_rows = expected.iter().filter(|(_, row)| row.words.contains(word)).map(|(row_id, _)| *row_id);
-        assert_eq!(hits.iter().map(|hit| hit.entry.row_id).sorted().collect_vec(), expected_rows.collect_vec());
+        let hits = searcher
+            .prepare_match(&[word], 1)
+            .search_top(10_000, &mut is_live, &|| false)
+            .unwrap();
+        let expected_rows = expected
+            .iter()
+            .filter(|(_, row)| row.words.contains(word))
+            .map(|(row_id, _)| *row_id);
+        assert_eq!(
+            hits.iter()
+                .map(|hit| hit.entry.row_id)
+                .sorted()
+                .collect_vec(),
+            expected_rows.collect_vec()
+        );
     }
 }
 
 fn verify_vector_index(snapshot: &Snapshot, expected: &BTreeMap<RowId, ExpectedValues>) {
-    let index = snapshot.get_vector_index(snapshot.get_schema().find_field("embedding").unwrap()).unwrap();
-    let expected = expected.iter().filter_map(|(&row_id, row)| Some((row_id, row.vector.as_deref()?))).collect_vec();
+    let index = snapshot
+        .get_vector_index(snapshot.get_schema().find_field("embedding").unwrap())
+        .unwrap();
+    let expected = expected
+        .iter()
+        .filter_map(|(&row_id, row)| Some((row_id, row.vector.as_deref()?)))
+        .collect_vec();
     let entries = (index.get_sources().iter())
         .flat_map(|source| (0..source.get_entry_count()).map(|ordinal| source.get_entry(ordinal)))
         .filter(|&entry| index.get_liveness().is_live(entry))
         .sorted_by_key(|entry| entry.row_id)
         .collect_vec();
     let mut vectors = Vec::new();
-    index.visit_vectors(&entries, |position, vector| vectors.push((entries[position].row_id, vector)));
+    index.visit_vectors(&entries, |position, vector| {
+        vectors.push((entries[position].row_id, vector))
+    });
     assert_eq!(vectors, expected);
-    let scanned_vectors = index.scan_vectors().filter(|(entry, _)| index.get_liveness().is_live(*entry));
-    assert_eq!(scanned_vectors.map(|(entry, vector)| (entry.row_id, vector)).sorted().collect_vec(), expected);
+    let scanned_vectors = index
+        .scan_vectors()
+        .filter(|(entry, _)| index.get_liveness().is_live(*entry));
+    assert_eq!(
+        scanned_vectors
+            .map(|(entry, vector)| (entry.row_id, vector))
+            .sorted()
+            .collect_vec(),
+        expected
+    );
 }
 
 #[test]

@@ -46,15 +46,26 @@ fn churn_rows(shard: &mut TestShard, rounds: std::ops::Range<u64>) -> isize {
                 "category": format!("c{number}"), "tags": [format!("t{number}"), "shared"], "price": [1, 2],
                 "title": format!("word{number}"), "embedding": [number, 0, 0, 0],
             });
-            let condition = if number % 2 == 0 { Condition::External(9) } else { Condition::None };
+            let condition = if number % 2 == 0 {
+                Condition::External(9)
+            } else {
+                Condition::None
+            };
             shard.apply_writes(&[
                 Write::new(OperationKind::Index, &(number + 100).to_string(), source),
-                Write::new(OperationKind::Delete, &number.to_string(), json!({})).with_condition(condition),
-                Write::new(OperationKind::Upsert, "hot", json!({"brand": format!("b{number}"), "note": number})),
+                Write::new(OperationKind::Delete, &number.to_string(), json!({}))
+                    .with_condition(condition),
+                Write::new(
+                    OperationKind::Upsert,
+                    "hot",
+                    json!({"brand": format!("b{number}"), "note": number}),
+                ),
             ]);
         }
         shard.flush_memtables();
-        shard.finish_merges(MergeGoal::Background { now: shard.get_timestamp() });
+        shard.finish_merges(MergeGoal::Background {
+            now: shard.get_timestamp(),
+        });
         shard.shard.release_snapshots_before(shard.get_timestamp());
         max_bytes = ALLOCATED_BYTES.get().max(max_bytes);
     }
@@ -69,11 +80,17 @@ fn memory_and_files_stay_bounded_under_churn_and_are_freed_with_shard() {
     let mut shard = TestShard::new();
     let early_bytes = churn_rows(&mut shard, 0..60) - initial_bytes;
     let late_bytes = churn_rows(&mut shard, 60..240) - initial_bytes;
-    assert!(late_bytes < early_bytes * 21 / 20, "{early_bytes} bytes grew to {late_bytes}");
+    assert!(
+        late_bytes < early_bytes * 21 / 20,
+        "{early_bytes} bytes grew to {late_bytes}"
+    );
     // Each batch deletes one key, whose row is kept until the retention ends. The bound has no slack for a leak.
     let (live_row_count, remembered_count) = (101, DELETE_RETENTION_MILLIS / BATCH_INTERVAL_MILLIS);
     let row_id_bound = u64::from(shard.get_snapshot().get_row_id_bound());
-    assert!(row_id_bound <= live_row_count + remembered_count, "row_id_bound {row_id_bound}");
+    assert!(
+        row_id_bound <= live_row_count + remembered_count,
+        "row_id_bound {row_id_bound}"
+    );
     drop(shard);
     assert_eq!(ALLOCATED_BYTES.get(), initial_bytes);
 }
@@ -93,8 +110,18 @@ fn measure_heap_bytes<T>(hold: impl Fn(Snapshot) -> T) -> [isize; 2] {
     let (initial_bytes, mut shard) = (ALLOCATED_BYTES.get(), TestShard::new());
     let patch_rows = |shard: &mut TestShard, rounds: std::ops::Range<u32>| {
         for price in rounds {
-            let create_write = |key: u32| Write::new(OperationKind::Upsert, &key.to_string(), json!({"price": price}));
-            for writes in (0..10_000).map(create_write).collect::<Vec<_>>().chunks(500) {
+            let create_write = |key: u32| {
+                Write::new(
+                    OperationKind::Upsert,
+                    &key.to_string(),
+                    json!({"price": price}),
+                )
+            };
+            for writes in (0..10_000)
+                .map(create_write)
+                .collect::<Vec<_>>()
+                .chunks(500)
+            {
                 shard.apply_writes(writes);
                 shard.shard.release_snapshots_before(shard.get_timestamp());
             }
@@ -112,7 +139,9 @@ fn detached_snapshot_keeps_no_memory_for_later_writes() {
     let baseline = measure_heap_bytes(drop);
     let subtract_baseline = |bytes: [isize; 2]| [bytes[0] - baseline[0], bytes[1] - baseline[1]];
     let attached = subtract_baseline(measure_heap_bytes(|snapshot| snapshot));
-    let detached = subtract_baseline(measure_heap_bytes(|snapshot| snapshot.detach_from_shard().unwrap()));
+    let detached = subtract_baseline(measure_heap_bytes(|snapshot| {
+        snapshot.detach_from_shard().unwrap()
+    }));
     println!("bytes after 20,000 and 100,000 writes: attached {attached:?}, detached {detached:?}");
     assert!(attached[1] > attached[0] * 2);
     assert!(detached[1] < detached[0] * 11 / 10);

@@ -11,7 +11,11 @@ use tokio::time::{Instant, sleep};
 
 use crate::{Fixture, SECOND, Topology, run_directed};
 
-const TOPOLOGY: Topology = Topology { node_count: 4, shard_count: 4, standby_count: 1 };
+const TOPOLOGY: Topology = Topology {
+    node_count: 4,
+    shard_count: 4,
+    standby_count: 1,
+};
 const SEED_COUNT: u64 = 8;
 const FAULT_DURATION: Duration = Duration::from_secs(6);
 const LOSS: LinkFault = LinkFault::Lose(1.0);
@@ -24,10 +28,21 @@ const COORDINATOR_SEARCH_DELAY_LIMIT: Duration = Duration::from_secs(3);
 impl Fixture {
     /// Returns the coordinator in even seeds and another owner in odd ones, with the limit on the search delay.
     fn choose_victim(&self) -> Result<(NodeHandle, Duration)> {
-        let (mut nodes, is_coordinator) =
-            (self.workload.cluster.list_gateways().into_iter(), self.seed.is_multiple_of(2));
-        let victim = nodes.find(|node| node.is_coordinator() == is_coordinator).context("no node has that role")?;
-        Ok((victim, if is_coordinator { COORDINATOR_SEARCH_DELAY_LIMIT } else { SEARCH_DELAY_LIMIT }))
+        let (mut nodes, is_coordinator) = (
+            self.workload.cluster.list_gateways().into_iter(),
+            self.seed.is_multiple_of(2),
+        );
+        let victim = nodes
+            .find(|node| node.is_coordinator() == is_coordinator)
+            .context("no node has that role")?;
+        Ok((
+            victim,
+            if is_coordinator {
+                COORDINATOR_SEARCH_DELAY_LIMIT
+            } else {
+                SEARCH_DELAY_LIMIT
+            },
+        ))
     }
 
     /// Sends open-loop requests through every node but `victim`, and checks that each succeeds within its limit.
@@ -54,10 +69,17 @@ impl Fixture {
         futures::join!(send_requests, run_event);
         sleep(WRITE_DELAY_LIMIT).await;
         let check_calls = |name: &str, calls: Vec<CallSummary>, limit: Duration| {
-            let measured = calls.into_iter().filter(|call| call.start_time >= start_time && call.machine != victim);
-            let worst = measured.max_by_key(|call| (!call.is_success, call.latency)).context("no request was sent")?;
+            let measured = calls
+                .into_iter()
+                .filter(|call| call.start_time >= start_time && call.machine != victim);
+            let worst = measured
+                .max_by_key(|call| (!call.is_success, call.latency))
+                .context("no request was sent")?;
             println!("seed {}: slowest {name}: {:?}", self.seed, worst.latency);
-            ensure!(worst.is_success && worst.latency <= limit, "a {name} failed or exceeded {limit:?}: {worst:?}");
+            ensure!(
+                worst.is_success && worst.latency <= limit,
+                "a {name} failed or exceeded {limit:?}: {worst:?}"
+            );
             Ok(())
         };
         let history = workload.history.lock();
@@ -71,7 +93,9 @@ fn check_failover(fail_node: impl Fn(&Cluster, &NodeHandle) + Sync) {
     run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
         let (victim, limit) = fixture.choose_victim()?;
         fixture
-            .check_delays(victim.process.machine, limit, async { fail_node(&fixture.workload.cluster, &victim) })
+            .check_delays(victim.process.machine, limit, async {
+                fail_node(&fixture.workload.cluster, &victim)
+            })
             .await
     });
 }
@@ -89,21 +113,36 @@ fn frozen_node_delays_requests_within_limits() {
 #[test]
 fn isolated_node_delays_requests_within_limits() {
     check_failover(|cluster, victim| {
-        cluster.network.add_partition(&[victim.process.machine], &cluster.list_machines(), LOSS, FAULT_DURATION);
+        cluster.network.add_partition(
+            &[victim.process.machine],
+            &cluster.list_machines(),
+            LOSS,
+            FAULT_DURATION,
+        );
     });
 }
 
 #[test]
 fn node_that_cannot_send_delays_requests_within_limits() {
     check_failover(|cluster, victim| {
-        cluster.network.add_fault(&[victim.process.machine], &cluster.list_machines(), LOSS, FAULT_DURATION);
+        cluster.network.add_fault(
+            &[victim.process.machine],
+            &cluster.list_machines(),
+            LOSS,
+            FAULT_DURATION,
+        );
     });
 }
 
 #[test]
 fn node_that_cannot_receive_delays_requests_within_limits() {
     check_failover(|cluster, victim| {
-        cluster.network.add_fault(&cluster.list_machines(), &[victim.process.machine], LOSS, FAULT_DURATION);
+        cluster.network.add_fault(
+            &cluster.list_machines(),
+            &[victim.process.machine],
+            LOSS,
+            FAULT_DURATION,
+        );
     });
 }
 
@@ -111,9 +150,9 @@ fn node_that_cannot_receive_delays_requests_within_limits() {
 fn node_without_store_delays_requests_within_limits() {
     check_failover(|cluster, victim| {
         let machine = victim.process.machine;
-        cluster
-            .store
-            .add_rule(FAULT_DURATION, move |request| (request.machine == machine).then_some(StoreFault::Discard));
+        cluster.store.add_rule(FAULT_DURATION, move |request| {
+            (request.machine == machine).then_some(StoreFault::Discard)
+        });
     });
 }
 
@@ -132,15 +171,33 @@ fn draining_node_fails_no_request() {
 
 #[test]
 fn joining_node_gets_its_share_and_fails_no_request() {
-    run_directed(SEED_COUNT, Topology { node_count: 3, ..TOPOLOGY }, async |fixture| {
-        let (cluster, machine) = (&fixture.workload.cluster, 3);
-        fixture.check_delays(machine, SEARCH_DELAY_LIMIT, async { cluster.start_node(machine) }).await?;
-        let shards = cluster.wait_until_green().await?.shards;
-        let replicas = shards.iter().flat_map(|shard| shard.owner.iter().chain(&shard.standbys));
-        let replica_count = replicas.filter(|name| **name == machine.to_string()).count();
-        ensure!(replica_count == 2, "the new node has {replica_count} of 8 replicas");
-        Ok(())
-    });
+    run_directed(
+        SEED_COUNT,
+        Topology {
+            node_count: 3,
+            ..TOPOLOGY
+        },
+        async |fixture| {
+            let (cluster, machine) = (&fixture.workload.cluster, 3);
+            fixture
+                .check_delays(machine, SEARCH_DELAY_LIMIT, async {
+                    cluster.start_node(machine)
+                })
+                .await?;
+            let shards = cluster.wait_until_green().await?.shards;
+            let replicas = shards
+                .iter()
+                .flat_map(|shard| shard.owner.iter().chain(&shard.standbys));
+            let replica_count = replicas
+                .filter(|name| **name == machine.to_string())
+                .count();
+            ensure!(
+                replica_count == 2,
+                "the new node has {replica_count} of 8 replicas"
+            );
+            Ok(())
+        },
+    );
 }
 
 #[test]
@@ -150,8 +207,14 @@ fn node_without_cache_space_loses_its_shards_until_it_has_space() {
         let count_replicas = async || {
             sleep(10 * SECOND).await;
             let shards = cluster.wait_until_green().await?.shards;
-            let replicas = shards.iter().flat_map(|shard| shard.owner.iter().chain(&shard.standbys));
-            anyhow::Ok(replicas.filter(|name| **name == machine.to_string()).count())
+            let replicas = shards
+                .iter()
+                .flat_map(|shard| shard.owner.iter().chain(&shard.standbys));
+            anyhow::Ok(
+                replicas
+                    .filter(|name| **name == machine.to_string())
+                    .count(),
+            )
         };
         // After these writes are flushed, every shard has files.
         fixture.send_writes(&fixture.owner, SECOND).await;
@@ -160,9 +223,15 @@ fn node_without_cache_space_loses_its_shards_until_it_has_space() {
         cluster.clear_cache(machine);
         cluster.set_cache_full(machine, true);
         cluster.start_node(machine);
-        ensure!(count_replicas().await? == 0, "the node has replicas without the space for them");
+        ensure!(
+            count_replicas().await? == 0,
+            "the node has replicas without the space for them"
+        );
         cluster.set_cache_full(machine, false);
-        ensure!(count_replicas().await? == 2, "the node did not get its share back");
+        ensure!(
+            count_replicas().await? == 2,
+            "the node did not get its share back"
+        );
         Ok(())
     });
 }
@@ -171,11 +240,16 @@ fn node_without_cache_space_loses_its_shards_until_it_has_space() {
 fn writes_outlast_a_store_outage_that_is_shorter_than_the_write_timeout() {
     run_directed(4 * SEED_COUNT, TOPOLOGY, async |fixture| {
         let (workload, start_time) = (&fixture.workload, Instant::now());
-        workload.cluster.store.add_rule(5 * SECOND, |_| Some(StoreFault::Discard));
+        workload
+            .cluster
+            .store
+            .add_rule(5 * SECOND, |_| Some(StoreFault::Discard));
         fixture.send_writes(&fixture.owner, SECOND).await;
         sleep(10 * SECOND).await;
         let writes = workload.history.lock().summarize_writes();
-        let failure = writes.iter().find(|call| call.start_time >= start_time && !call.is_success);
+        let failure = writes
+            .iter()
+            .find(|call| call.start_time >= start_time && !call.is_success);
         ensure!(failure.is_none(), "a write failed: {failure:?}");
         Ok(())
     });

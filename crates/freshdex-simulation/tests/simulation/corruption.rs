@@ -8,29 +8,48 @@ use crate::{SECOND, Topology, run_directed};
 
 #[test]
 fn shard_with_corrupt_object_answers_nothing_until_object_is_restored() {
-    const KINDS: [ObjectKind; 4] =
-        [ObjectKind::Segment, ObjectKind::Manifest, ObjectKind::TableFile, ObjectKind::Lease];
-    run_directed(KINDS.len() as u64, Topology { node_count: 2, shard_count: 1, standby_count: 1 }, async |fixture| {
-        let (workload, cluster, kind) = (&fixture.workload, &fixture.workload.cluster, KINDS[fixture.seed as usize]);
-        // Afterward recovery needs every file and the last segment.
-        sleep(10 * SECOND).await;
-        ensure!(workload.send_write(&fixture.owner).await, "a write failed");
-        cluster.kill_all_nodes();
-        sleep(SECOND).await;
-        let mut objects = cluster.store.list_objects().into_iter();
-        let (path, content) = (objects
-            .rfind(|(path, content)| ObjectKind::classify_object(path, content.len()) == kind))
-        .with_context(|| format!("the store has no {kind:?}"))?;
-        let mut corrupt_content = content.to_vec();
-        corrupt_content[content.len() / 2] ^= 1;
-        cluster.store.replace_object(&path, corrupt_content.into());
-        for machine in cluster.list_machines() {
-            cluster.clear_cache(machine);
-            cluster.start_node(machine);
-        }
-        let gateway = cluster.choose_gateway().await;
-        ensure!(!workload.send_read(&gateway).await, "a read succeeded although {path} is corrupt");
-        cluster.store.replace_object(&path, content);
-        cluster.wait_until_green().await.map(drop)
-    });
+    const KINDS: [ObjectKind; 4] = [
+        ObjectKind::Segment,
+        ObjectKind::Manifest,
+        ObjectKind::TableFile,
+        ObjectKind::Lease,
+    ];
+    run_directed(
+        KINDS.len() as u64,
+        Topology {
+            node_count: 2,
+            shard_count: 1,
+            standby_count: 1,
+        },
+        async |fixture| {
+            let (workload, cluster, kind) = (
+                &fixture.workload,
+                &fixture.workload.cluster,
+                KINDS[fixture.seed as usize],
+            );
+            // Afterward recovery needs every file and the last segment.
+            sleep(10 * SECOND).await;
+            ensure!(workload.send_write(&fixture.owner).await, "a write failed");
+            cluster.kill_all_nodes();
+            sleep(SECOND).await;
+            let mut objects = cluster.store.list_objects().into_iter();
+            let (path, content) = (objects
+                .rfind(|(path, content)| ObjectKind::classify_object(path, content.len()) == kind))
+            .with_context(|| format!("the store has no {kind:?}"))?;
+            let mut corrupt_content = content.to_vec();
+            corrupt_content[content.len() / 2] ^= 1;
+            cluster.store.replace_object(&path, corrupt_content.into());
+            for machine in cluster.list_machines() {
+                cluster.clear_cache(machine);
+                cluster.start_node(machine);
+            }
+            let gateway = cluster.choose_gateway().await;
+            ensure!(
+                !workload.send_read(&gateway).await,
+                "a read succeeded although {path} is corrupt"
+            );
+            cluster.store.replace_object(&path, content);
+            cluster.wait_until_green().await.map(drop)
+        },
+    );
 }

@@ -11,8 +11,15 @@ use tokio::time::{sleep, timeout};
 
 use crate::{Fixture, SECOND, Topology, run_directed};
 
-const ONE_SHARD: Topology = Topology { node_count: 3, shard_count: 1, standby_count: 1 };
-const THREE_SHARDS: Topology = Topology { shard_count: 3, ..ONE_SHARD };
+const ONE_SHARD: Topology = Topology {
+    node_count: 3,
+    shard_count: 1,
+    standby_count: 1,
+};
+const THREE_SHARDS: Topology = Topology {
+    shard_count: 3,
+    ..ONE_SHARD
+};
 
 fn is_segment_put(request: &StoreRequest) -> bool {
     (request.method, request.object_kind) == (Method::Put, ObjectKind::Segment)
@@ -22,24 +29,36 @@ impl Fixture {
     /// Cuts the owner off from the other nodes, but not from the store.
     fn isolate_owner(&self, duration: Duration) {
         let network = &self.workload.cluster.network;
-        network.add_partition(&[self.owner.process.machine], &self.other_machines, LinkFault::Lose(1.0), duration);
+        network.add_partition(
+            &[self.owner.process.machine],
+            &self.other_machines,
+            LinkFault::Lose(1.0),
+            duration,
+        );
     }
 
     async fn write_through_other_node(&self) -> Result<()> {
-        ensure!(self.workload.send_write(&self.choose_other_node()).await, "a write through another node failed");
+        ensure!(
+            self.workload.send_write(&self.choose_other_node()).await,
+            "a write through another node failed"
+        );
         Ok(())
     }
 
     async fn flush_index(&self) -> Result<()> {
         let index = self.workload.index.clone();
-        let flush = self.choose_other_node().call_node(|node| async move { node.flush_index(&index).await });
+        let flush = self
+            .choose_other_node()
+            .call_node(|node| async move { node.flush_index(&index).await });
         Ok(flush.await.context("the gateway was killed")??)
     }
 
     fn count_objects(&self, kind: ObjectKind, path_part: &str) -> usize {
         let objects = self.workload.cluster.store.list_objects().into_iter();
         let matching = objects.filter(|(path, _)| path.contains(path_part));
-        matching.filter(|(path, content)| ObjectKind::classify_object(path, content.len()) == kind).count()
+        matching
+            .filter(|(path, content)| ObjectKind::classify_object(path, content.len()) == kind)
+            .count()
     }
 }
 
@@ -48,11 +67,17 @@ fn former_owner_cannot_acknowledge_behind_idle_successor() {
     run_directed(4, ONE_SHARD, async |fixture| {
         fixture.isolate_owner(8 * SECOND);
         sleep(4 * SECOND).await;
-        ensure!(fixture.count_objects(ObjectKind::Seal, "/wal/0000000001/") > 0, "epoch 1 has no seal");
+        ensure!(
+            fixture.count_objects(ObjectKind::Seal, "/wal/0000000001/") > 0,
+            "epoch 1 has no seal"
+        );
         let write = timeout(3 * SECOND, fixture.workload.send_write(&fixture.owner)).await;
         ensure!(write != Ok(true), "the former owner acknowledged a write");
         sleep(3 * SECOND).await;
-        ensure!(fixture.workload.send_read(&fixture.owner).await, "the former owner did not rejoin");
+        ensure!(
+            fixture.workload.send_read(&fixture.owner).await,
+            "the former owner did not rejoin"
+        );
         Ok(())
     });
 }
@@ -64,7 +89,10 @@ fn paused_owner_stays_fenced_after_its_log_is_collected() {
         fixture.write_through_other_node().await?;
         fixture.flush_index().await?;
         sleep(3 * SECOND).await;
-        ensure!(fixture.count_objects(ObjectKind::Segment, "/wal/0000000001/") == 0, "epoch 1 was not collected");
+        ensure!(
+            fixture.count_objects(ObjectKind::Segment, "/wal/0000000001/") == 0,
+            "epoch 1 was not collected"
+        );
         fixture.isolate_owner(7 * SECOND);
         tokio::spawn(fixture.send_writes(&fixture.owner, 6 * SECOND));
         sleep(9 * SECOND).await;
@@ -75,12 +103,35 @@ fn paused_owner_stays_fenced_after_its_log_is_collected() {
 #[test]
 fn claimant_paused_at_any_store_request_loses_no_write() {
     // The claim takes two requests, the first reads of the log 32, and the seals and the recheck follow.
-    const SKIPPED_COUNTS: [u32; 16] = [0, 1, 1, 1, 1, 2, 3, 33, 34, 35, 36, 37, 38, 39, 40, u32::MAX];
+    const SKIPPED_COUNTS: [u32; 16] = [
+        0,
+        1,
+        1,
+        1,
+        1,
+        2,
+        3,
+        33,
+        34,
+        35,
+        36,
+        37,
+        38,
+        39,
+        40,
+        u32::MAX,
+    ];
     // The other seeds pause at the claim's PUT, where only about 10% of the schedules depend on the recheck.
     run_directed(80, ONE_SHARD, async |fixture| {
-        let skipped_count = SKIPPED_COUNTS.get(fixture.seed as usize).copied().unwrap_or(1);
+        let skipped_count = SKIPPED_COUNTS
+            .get(fixture.seed as usize)
+            .copied()
+            .unwrap_or(1);
         let (mut remaining_count, workload) = (Some(skipped_count), &fixture.workload);
-        let (network, machines) = (workload.cluster.network.clone(), workload.cluster.list_machines());
+        let (network, machines) = (
+            workload.cluster.network.clone(),
+            workload.cluster.list_machines(),
+        );
         let mut has_sealed = false;
         workload.cluster.store.add_rule(3 * SECOND, move |request| {
             if !request.is_takeover_step() {
@@ -91,19 +142,33 @@ fn claimant_paused_at_any_store_request_loses_no_write() {
             let is_recheck = has_sealed && request.object_kind == ObjectKind::Manifest;
             remaining_count = remaining_count?.checked_sub(1).filter(|_| !is_recheck);
             remaining_count.is_none().then(|| {
-                network.add_fault(&machines, &[request.machine], LinkFault::Lose(1.0), 8 * SECOND);
+                network.add_fault(
+                    &machines,
+                    &[request.machine],
+                    LinkFault::Lose(1.0),
+                    8 * SECOND,
+                );
                 StoreFault::PauseSender(7 * SECOND)
             })
         });
         // The incumbent logs these writes and cannot answer, so the claimant later asks itself about them.
         let owner = [fixture.owner.process.machine];
-        workload.cluster.network.add_fault(&owner, &fixture.other_machines, LinkFault::Lose(1.0), 3 * SECOND);
+        workload.cluster.network.add_fault(
+            &owner,
+            &fixture.other_machines,
+            LinkFault::Lose(1.0),
+            3 * SECOND,
+        );
         for gateway in workload.cluster.list_gateways() {
             tokio::spawn(fixture.send_writes(&gateway, SECOND / 10));
         }
         let _clients = workload.start_clients(2, 100);
         sleep(6 * SECOND).await;
-        let is_paused = workload.cluster.list_gateways().iter().any(|node| node.process.is_paused());
+        let is_paused = workload
+            .cluster
+            .list_gateways()
+            .iter()
+            .any(|node| node.process.is_paused());
         ensure!(is_paused, "incomplete schedule: no claimant was paused");
         sleep(6 * SECOND).await;
         fixture.write_through_other_node().await
@@ -114,9 +179,13 @@ fn claimant_paused_at_any_store_request_loses_no_write() {
 fn lost_put_replies_cause_no_duplicate_and_no_failed_write() {
     run_directed(4, THREE_SHARDS, async |fixture| {
         let (workload, random) = (&fixture.workload, fixture.workload.cluster.random.clone());
-        workload.cluster.store.add_rule(60 * SECOND, move |request| {
-            (request.method == Method::Put && random.draw_bool(0.5)).then_some(StoreFault::LoseReply)
-        });
+        workload
+            .cluster
+            .store
+            .add_rule(60 * SECOND, move |request| {
+                (request.method == Method::Put && random.draw_bool(0.5))
+                    .then_some(StoreFault::LoseReply)
+            });
         for _ in 0..5 {
             fixture.write_through_other_node().await?;
             fixture.flush_index().await?;
@@ -128,12 +197,19 @@ fn lost_put_replies_cause_no_duplicate_and_no_failed_write() {
 #[test]
 fn slow_claimant_overtakes_busy_incumbent() {
     run_directed(4, ONE_SHARD, async |fixture| {
-        let (incumbent, delay) = (fixture.owner.process.machine, StoreFault::DelayRequest(Duration::from_millis(150)));
+        let (incumbent, delay) = (
+            fixture.owner.process.machine,
+            StoreFault::DelayRequest(Duration::from_millis(150)),
+        );
         let store = &fixture.workload.cluster.store;
-        store.add_rule(8 * SECOND, move |request| (request.machine != incumbent).then_some(delay));
+        store.add_rule(8 * SECOND, move |request| {
+            (request.machine != incumbent).then_some(delay)
+        });
         fixture.isolate_owner(8 * SECOND);
         tokio::spawn(fixture.send_writes(&fixture.owner, 7 * SECOND));
-        timeout(7 * SECOND, fixture.write_through_other_node()).await.context("the incumbent kept the shard")?
+        timeout(7 * SECOND, fixture.write_through_other_node())
+            .await
+            .context("the incumbent kept the shard")?
     });
 }
 
@@ -142,9 +218,14 @@ fn write_after_flush_is_not_acknowledged_while_wal_puts_are_held() {
     run_directed(4, THREE_SHARDS, async |fixture| {
         fixture.flush_index().await?;
         let workload = &fixture.workload;
-        workload.cluster.store.add_rule(3 * SECOND, |request| is_segment_put(request).then_some(StoreFault::Hold));
+        workload.cluster.store.add_rule(3 * SECOND, |request| {
+            is_segment_put(request).then_some(StoreFault::Hold)
+        });
         let mut write = Box::pin(workload.send_write(&fixture.owner));
-        ensure!(timeout(3 * SECOND, &mut write).await.is_err(), "the write ended without a WAL PUT");
+        ensure!(
+            timeout(3 * SECOND, &mut write).await.is_err(),
+            "the write ended without a WAL PUT"
+        );
         ensure!(write.await, "the write failed after the PUTs were released");
         Ok(())
     });
@@ -159,10 +240,16 @@ fn reads_show_no_failed_append_and_no_stale_row_of_former_owner() {
         });
         drop(workload.send_write(&fixture.owner));
         sleep(SECOND / 4).await;
-        ensure!(workload.send_read(&fixture.owner).await, "a read waited for a PUT");
+        ensure!(
+            workload.send_read(&fixture.owner).await,
+            "a read waited for a PUT"
+        );
         fixture.isolate_owner(6 * SECOND);
         fixture.write_through_other_node().await?;
-        ensure!(workload.send_read(&fixture.owner).await, "the former owner did not answer after the partition");
+        ensure!(
+            workload.send_read(&fixture.owner).await,
+            "the former owner did not answer after the partition"
+        );
         Ok(())
     });
 }

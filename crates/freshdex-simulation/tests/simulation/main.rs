@@ -60,7 +60,11 @@ struct Fixture {
 }
 
 /// Runs `scenario` once per seed, then restarts all nodes with empty caches and checks the history.
-fn run_directed(seed_count: u64, topology: Topology, scenario: impl AsyncFn(&Fixture) -> Result<()> + Sync) {
+fn run_directed(
+    seed_count: u64,
+    topology: Topology,
+    scenario: impl AsyncFn(&Fixture) -> Result<()> + Sync,
+) {
     run_directed_with_config(seed_count, topology, &create_node_config(), scenario);
 }
 
@@ -73,15 +77,31 @@ fn run_directed_with_config(
     assert_seeds_pass(seed_count, |seed| {
         run_simulation(seed, async |random| {
             let cluster = Cluster::start(random, config.clone(), topology.node_count);
-            let workload = Workload::create(cluster.clone(), topology.shard_count, topology.standby_count).await?;
+            let workload = Workload::create(
+                cluster.clone(),
+                topology.shard_count,
+                topology.standby_count,
+            )
+            .await?;
             let clients = workload.start_clients(2, 100);
             sleep(SECOND).await;
             drop(clients);
             let status = cluster.wait_until_green().await?;
-            let machine = status.shards[0].owner.as_ref().context("a green shard has an owner")?.parse()?;
+            let machine = status.shards[0]
+                .owner
+                .as_ref()
+                .context("a green shard has an owner")?
+                .parse()?;
             let owner = cluster.find_node(machine).context("the owner is running")?;
-            let other_machines = (0..topology.node_count).filter(|other| *other != machine).collect();
-            let fixture = Fixture { seed, workload, owner, other_machines };
+            let other_machines = (0..topology.node_count)
+                .filter(|other| *other != machine)
+                .collect();
+            let fixture = Fixture {
+                seed,
+                workload,
+                owner,
+                other_machines,
+            };
             scenario(&fixture).await?;
             fixture.workload.restart_and_check().await
         })
@@ -90,8 +110,16 @@ fn run_directed_with_config(
 
 impl Fixture {
     /// Writes through `gateway` every 10 ms for `duration`, without waiting for replies.
-    fn send_writes(&self, gateway: &NodeHandle, duration: Duration) -> impl Future<Output = ()> + use<> {
-        let (workload, gateway, end_time) = (self.workload.clone(), gateway.clone(), Instant::now() + duration);
+    fn send_writes(
+        &self,
+        gateway: &NodeHandle,
+        duration: Duration,
+    ) -> impl Future<Output = ()> + use<> {
+        let (workload, gateway, end_time) = (
+            self.workload.clone(),
+            gateway.clone(),
+            Instant::now() + duration,
+        );
         async move {
             while Instant::now() < end_time {
                 drop(workload.send_write(&gateway));
@@ -101,13 +129,26 @@ impl Fixture {
     }
 
     async fn sum_counters(&self, name: &'static str) -> u64 {
-        let read_counter =
-            |node: NodeHandle| node.call_node(move |node| async move { node.get_node_statistics().counters[name] });
-        join_all(self.workload.cluster.list_gateways().into_iter().map(read_counter)).await.into_iter().flatten().sum()
+        let read_counter = |node: NodeHandle| {
+            node.call_node(move |node| async move { node.get_node_statistics().counters[name] })
+        };
+        join_all(
+            self.workload
+                .cluster
+                .list_gateways()
+                .into_iter()
+                .map(read_counter),
+        )
+        .await
+        .into_iter()
+        .flatten()
+        .sum()
     }
 
     fn choose_other_node(&self) -> NodeHandle {
         let cluster = &self.workload.cluster;
-        cluster.find_node(cluster.random.choose_element(&self.other_machines)).expect("the other nodes are running")
+        cluster
+            .find_node(cluster.random.choose_element(&self.other_machines))
+            .expect("the other nodes are running")
     }
 }

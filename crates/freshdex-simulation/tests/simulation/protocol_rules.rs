@@ -22,133 +22,266 @@ impl Fixture {
         message_type: &'static str,
         duration: Duration,
     ) {
-        self.workload.cluster.network.add_selective_fault(senders, receivers, Some(message_type), LOSS, duration);
+        self.workload.cluster.network.add_selective_fault(
+            senders,
+            receivers,
+            Some(message_type),
+            LOSS,
+            duration,
+        );
     }
 
     fn find_coordinator(&self) -> NodeHandle {
         let mut nodes = self.workload.cluster.list_gateways().into_iter();
-        nodes.find(NodeHandle::is_coordinator).expect("a green cluster has a coordinator")
+        nodes
+            .find(NodeHandle::is_coordinator)
+            .expect("a green cluster has a coordinator")
     }
 
     /// Returns the owner and the standbys of each shard whose owner is not the coordinator.
     async fn list_other_owners(&self) -> Result<Vec<(usize, Vec<usize>)>> {
         let (status, mut shards) = (self.workload.cluster.wait_until_green().await?, Vec::new());
         for shard in &status.shards {
-            if let Some(owner) = shard.owner.as_ref().filter(|owner| **owner != status.coordinator) {
-                shards
-                    .push((owner.parse()?, shard.standbys.iter().map(|name| name.parse()).collect::<Result<_, _>>()?));
+            if let Some(owner) = shard
+                .owner
+                .as_ref()
+                .filter(|owner| **owner != status.coordinator)
+            {
+                shards.push((
+                    owner.parse()?,
+                    shard
+                        .standbys
+                        .iter()
+                        .map(|name| name.parse())
+                        .collect::<Result<_, _>>()?,
+                ));
             }
         }
         Ok(shards)
     }
 
     fn advance_clock(&self, machine: usize) {
-        self.workload.cluster.find_node(machine).expect("the node is running").process.advance_clock(3 * SECOND);
+        self.workload
+            .cluster
+            .find_node(machine)
+            .expect("the node is running")
+            .process
+            .advance_clock(3 * SECOND);
     }
 }
 
 #[test]
 fn replaced_owner_does_not_refuse_batch_of_later_epoch() {
-    run_directed(SEED_COUNT, Topology { node_count: 3, shard_count: 3, standby_count: 1 }, async |fixture| {
-        let (machines, shards) = (fixture.workload.cluster.list_machines(), fixture.list_other_owners().await?);
-        // The successor must be the coordinator, because the other nodes receive no new state.
-        let is_swapped = shards[0].1.contains(&shards[1].0);
-        let (replaced, asker) = (shards[usize::from(is_swapped)].0, shards[usize::from(!is_swapped)].0);
-        // An idle owner writes nothing, so it does not notice that it is fenced.
-        sleep(5 * SECOND).await;
-        fixture.block_messages(&[replaced], &machines, "Report", 4 * SECOND);
-        fixture.block_messages(&machines, &[replaced, asker], "State", 4 * SECOND);
-        let store = &fixture.workload.cluster.store;
-        store.add_rule(4 * SECOND, move |request| (request.machine == replaced).then_some(StoreFault::Discard));
-        sleep(2 * SECOND).await;
-        // The asker learns no outcome, except from the replaced owner.
-        let voters: Vec<_> = machines.iter().copied().filter(|machine| *machine != replaced).collect();
-        fixture.block_messages(&voters, &[asker], "Answers", 2 * SECOND);
-        fixture.block_messages(&machines, &[asker], "Decision", 2 * SECOND);
-        fixture.send_writes(&fixture.find_coordinator(), SECOND / 4).await;
-        sleep(3 * SECOND).await;
-        Ok(())
-    });
+    run_directed(
+        SEED_COUNT,
+        Topology {
+            node_count: 3,
+            shard_count: 3,
+            standby_count: 1,
+        },
+        async |fixture| {
+            let (machines, shards) = (
+                fixture.workload.cluster.list_machines(),
+                fixture.list_other_owners().await?,
+            );
+            // The successor must be the coordinator, because the other nodes receive no new state.
+            let is_swapped = shards[0].1.contains(&shards[1].0);
+            let (replaced, asker) = (
+                shards[usize::from(is_swapped)].0,
+                shards[usize::from(!is_swapped)].0,
+            );
+            // An idle owner writes nothing, so it does not notice that it is fenced.
+            sleep(5 * SECOND).await;
+            fixture.block_messages(&[replaced], &machines, "Report", 4 * SECOND);
+            fixture.block_messages(&machines, &[replaced, asker], "State", 4 * SECOND);
+            let store = &fixture.workload.cluster.store;
+            store.add_rule(4 * SECOND, move |request| {
+                (request.machine == replaced).then_some(StoreFault::Discard)
+            });
+            sleep(2 * SECOND).await;
+            // The asker learns no outcome, except from the replaced owner.
+            let voters: Vec<_> = machines
+                .iter()
+                .copied()
+                .filter(|machine| *machine != replaced)
+                .collect();
+            fixture.block_messages(&voters, &[asker], "Answers", 2 * SECOND);
+            fixture.block_messages(&machines, &[asker], "Decision", 2 * SECOND);
+            fixture
+                .send_writes(&fixture.find_coordinator(), SECOND / 4)
+                .await;
+            sleep(3 * SECOND).await;
+            Ok(())
+        },
+    );
 }
 
 #[test]
 fn returning_owner_does_not_log_prepare_of_its_earlier_epoch() {
     // Only about one seed in four fails without the rule.
-    run_directed(8 * SEED_COUNT, Topology { node_count: 3, shard_count: 3, standby_count: 2 }, async |fixture| {
-        let (cluster, owner) = (&fixture.workload.cluster, fixture.list_other_owners().await?[0].0);
-        let machines = cluster.list_machines();
-        cluster.network.add_selective_fault(&machines, &[owner], Some("Prepare"), LinkFault::Hold, 4 * SECOND);
-        fixture.send_writes(&fixture.find_coordinator(), SECOND / 4).await;
-        fixture.block_messages(&[owner], &machines, "Report", SECOND * 5 / 4);
-        sleep(6 * SECOND).await;
-        Ok(())
-    });
+    run_directed(
+        8 * SEED_COUNT,
+        Topology {
+            node_count: 3,
+            shard_count: 3,
+            standby_count: 2,
+        },
+        async |fixture| {
+            let (cluster, owner) = (
+                &fixture.workload.cluster,
+                fixture.list_other_owners().await?[0].0,
+            );
+            let machines = cluster.list_machines();
+            cluster.network.add_selective_fault(
+                &machines,
+                &[owner],
+                Some("Prepare"),
+                LinkFault::Hold,
+                4 * SECOND,
+            );
+            fixture
+                .send_writes(&fixture.find_coordinator(), SECOND / 4)
+                .await;
+            fixture.block_messages(&[owner], &machines, "Report", SECOND * 5 / 4);
+            sleep(6 * SECOND).await;
+            Ok(())
+        },
+    );
 }
 
 #[test]
 fn new_owner_stamps_above_watermark_that_only_standbys_reported() {
-    run_directed(SEED_COUNT, Topology { node_count: 4, shard_count: 1, standby_count: 2 }, async |fixture| {
-        let Some(&(owner, _)) = fixture.list_other_owners().await?.first() else { return Ok(()) };
-        let (machines, coordinator) = (fixture.workload.cluster.list_machines(), fixture.find_coordinator());
-        fixture.block_messages(&[owner], &machines, "Report", 4 * SECOND);
-        fixture.block_messages(&machines, &machines, "Subscription", 4 * SECOND);
-        fixture.advance_clock(owner);
-        sleep(SECOND * 5 / 4).await;
-        for _ in 0..5 {
-            fixture.workload.send_write(&coordinator).await;
-            fixture.workload.send_read(&coordinator).await;
-        }
-        sleep(3 * SECOND).await;
-        Ok(())
-    });
+    run_directed(
+        SEED_COUNT,
+        Topology {
+            node_count: 4,
+            shard_count: 1,
+            standby_count: 2,
+        },
+        async |fixture| {
+            let Some(&(owner, _)) = fixture.list_other_owners().await?.first() else {
+                return Ok(());
+            };
+            let (machines, coordinator) = (
+                fixture.workload.cluster.list_machines(),
+                fixture.find_coordinator(),
+            );
+            fixture.block_messages(&[owner], &machines, "Report", 4 * SECOND);
+            fixture.block_messages(&machines, &machines, "Subscription", 4 * SECOND);
+            fixture.advance_clock(owner);
+            sleep(SECOND * 5 / 4).await;
+            for _ in 0..5 {
+                fixture.workload.send_write(&coordinator).await;
+                fixture.workload.send_read(&coordinator).await;
+            }
+            sleep(3 * SECOND).await;
+            Ok(())
+        },
+    );
 }
 
 /// One standby applies a batch at the stamp of a participant whose clock is ahead. The other standby takes over
 /// without knowing that stamp, and must not order a new batch below it.
 #[test]
 fn new_owner_stamps_above_replayed_batch_that_standby_has_applied() {
-    run_directed(2 * SEED_COUNT, Topology { node_count: 6, shard_count: 2, standby_count: 2 }, async |fixture| {
-        let [(owner, standbys), (participant, _)] = &fixture.list_other_owners().await?[..] else { return Ok(()) };
-        let (cluster, coordinator, owner) = (&fixture.workload.cluster, fixture.find_coordinator(), *owner);
-        let (machines, is_swapped) = (cluster.list_machines(), standbys[0] == coordinator.process.machine);
-        let (follower, successor) = (standbys[usize::from(is_swapped)], standbys[usize::from(!is_swapped)]);
-        fixture.block_messages(&[owner], &machines, "Report", 4 * SECOND);
-        sleep(Duration::from_millis(550)).await;
+    run_directed(
+        2 * SEED_COUNT,
+        Topology {
+            node_count: 6,
+            shard_count: 2,
+            standby_count: 2,
+        },
+        async |fixture| {
+            let [(owner, standbys), (participant, _)] = &fixture.list_other_owners().await?[..]
+            else {
+                return Ok(());
+            };
+            let (cluster, coordinator, owner) = (
+                &fixture.workload.cluster,
+                fixture.find_coordinator(),
+                *owner,
+            );
+            let (machines, is_swapped) = (
+                cluster.list_machines(),
+                standbys[0] == coordinator.process.machine,
+            );
+            let (follower, successor) = (
+                standbys[usize::from(is_swapped)],
+                standbys[usize::from(!is_swapped)],
+            );
+            fixture.block_messages(&[owner], &machines, "Report", 4 * SECOND);
+            sleep(Duration::from_millis(550)).await;
 
-        let hidden_period = Duration::from_millis(850);
-        fixture.block_messages(&[follower, *participant], &machines, "Report", hidden_period);
-        fixture.block_messages(&[*participant], &machines, "Replication", hidden_period);
-        fixture.block_messages(&[owner], &[successor], "Replication", hidden_period);
-        fixture.block_messages(&[successor], &[*participant], "Questions", hidden_period);
-        fixture.advance_clock(*participant);
-        fixture.send_writes(&coordinator, Duration::from_millis(40)).await;
-        // The prepares are in flight, and the outcomes are not logged.
-        cluster.store.add_rule(4 * SECOND, move |request| {
-            (request.machine == owner && request.object_kind == ObjectKind::Segment).then_some(StoreFault::Discard)
-        });
-        sleep(Duration::from_millis(600)).await;
-        fixture.send_writes(&coordinator, Duration::from_millis(200)).await;
-        sleep(SECOND).await;
-        let _clients = fixture.workload.start_clients(1, 100);
-        sleep(4 * SECOND).await;
-        Ok(())
-    });
+            let hidden_period = Duration::from_millis(850);
+            fixture.block_messages(
+                &[follower, *participant],
+                &machines,
+                "Report",
+                hidden_period,
+            );
+            fixture.block_messages(&[*participant], &machines, "Replication", hidden_period);
+            fixture.block_messages(&[owner], &[successor], "Replication", hidden_period);
+            fixture.block_messages(&[successor], &[*participant], "Questions", hidden_period);
+            fixture.advance_clock(*participant);
+            fixture
+                .send_writes(&coordinator, Duration::from_millis(40))
+                .await;
+            // The prepares are in flight, and the outcomes are not logged.
+            cluster.store.add_rule(4 * SECOND, move |request| {
+                (request.machine == owner && request.object_kind == ObjectKind::Segment)
+                    .then_some(StoreFault::Discard)
+            });
+            sleep(Duration::from_millis(600)).await;
+            fixture
+                .send_writes(&coordinator, Duration::from_millis(200))
+                .await;
+            sleep(SECOND).await;
+            let _clients = fixture.workload.start_clients(1, 100);
+            sleep(4 * SECOND).await;
+            Ok(())
+        },
+    );
 }
 
 /// The last writes are undecided when their shards freeze. Held prepares commit after that freeze, and held answers
 /// before it.
 #[test]
 fn idle_shard_flushes_and_truncates_batches_that_were_pending_at_its_freeze() {
-    run_directed(4, Topology { node_count: 3, shard_count: 3, standby_count: 0 }, async |fixture| {
-        let (cluster, owner) = (&fixture.workload.cluster, fixture.list_other_owners().await?[0].0);
-        let (machines, fault) = (cluster.list_machines(), LinkFault::Hold);
-        if fixture.seed.is_multiple_of(2) {
-            cluster.network.add_selective_fault(&machines, &[owner], Some("Prepare"), fault, 2 * SECOND);
-            fixture.block_messages(&machines, &machines, "Questions", 3 * SECOND);
-        } else {
-            cluster.network.add_selective_fault(&machines, &machines, Some("Answers"), fault, 2 * SECOND);
-        }
-        fixture.send_writes(&fixture.find_coordinator(), SECOND / 4).await;
-        check_garbage_collection(&fixture.workload).await
-    });
+    run_directed(
+        4,
+        Topology {
+            node_count: 3,
+            shard_count: 3,
+            standby_count: 0,
+        },
+        async |fixture| {
+            let (cluster, owner) = (
+                &fixture.workload.cluster,
+                fixture.list_other_owners().await?[0].0,
+            );
+            let (machines, fault) = (cluster.list_machines(), LinkFault::Hold);
+            if fixture.seed.is_multiple_of(2) {
+                cluster.network.add_selective_fault(
+                    &machines,
+                    &[owner],
+                    Some("Prepare"),
+                    fault,
+                    2 * SECOND,
+                );
+                fixture.block_messages(&machines, &machines, "Questions", 3 * SECOND);
+            } else {
+                cluster.network.add_selective_fault(
+                    &machines,
+                    &machines,
+                    Some("Answers"),
+                    fault,
+                    2 * SECOND,
+                );
+            }
+            fixture
+                .send_writes(&fixture.find_coordinator(), SECOND / 4)
+                .await;
+            check_garbage_collection(&fixture.workload).await
+        },
+    );
 }

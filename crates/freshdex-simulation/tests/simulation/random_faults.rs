@@ -34,5 +34,10 @@ fn panic_in_detached_task_fails_the_run() {
         tokio::time::sleep(SECOND).await;
         Ok(())
     });
-    assert!(result.unwrap_err().to_string().contains("expected by the test"));
+    assert!(
+        result
+            .unwrap_err()
+            .to_string()
+            .contains("expected by the test")
+    );
 }

@@ -50,20 +50,39 @@ type Request = (Mutation, oneshot::Sender<Result<(), CommitError>>);
 pub(super) struct Committer(Mutex<Option<(mpsc::Sender<Request>, JoinHandle<()>)>>);
 
 impl Committer {
-    pub fn spawn(journal: Journal, index: Arc<RwLock<Index>>, min_compaction_record_count: usize) -> io::Result<Self> {
+    pub fn spawn(
+        journal: Journal,
+        index: Arc<RwLock<Index>>,
+        min_compaction_record_count: usize,
+    ) -> io::Result<Self> {
         let (sender, receiver) = mpsc::channel();
-        let state = CommitState { journal, index, min_compaction_record_count, compaction: None, failure: None };
-        let thread = std::thread::Builder::new().name("store-commit".into()).spawn(move || state.serve(receiver))?;
+        let state = CommitState {
+            journal,
+            index,
+            min_compaction_record_count,
+            compaction: None,
+            failure: None,
+        };
+        let thread = std::thread::Builder::new()
+            .name("store-commit".into())
+            .spawn(move || state.serve(receiver))?;
         Ok(Self(Mutex::new(Some((sender, thread)))))
     }
 
     /// Queues `mutation` at once. Dropping the future does not cancel it.
-    pub fn submit_mutation(&self, mutation: Mutation) -> impl Future<Output = Result<(), CommitError>> + use<> {
+    pub fn submit_mutation(
+        &self,
+        mutation: Mutation,
+    ) -> impl Future<Output = Result<(), CommitError>> + use<> {
         let (reply_sender, reply_receiver) = oneshot::channel();
         if let Some((sender, _)) = &*self.0.lock() {
             let _ = sender.send((mutation, reply_sender));
         }
-        async { reply_receiver.await.unwrap_or_else(|_| Err(CommitError::Journal("the store is stopped".into()))) }
+        async {
+            reply_receiver
+                .await
+                .unwrap_or_else(|_| Err(CommitError::Journal("the store is stopped".into())))
+        }
     }
 
     /// Finishes the queued mutations and ends the thread.
@@ -88,10 +107,13 @@ struct CommitState {
 impl CommitState {
     fn serve(mut self, receiver: mpsc::Receiver<Request>) {
         while let Ok(first_request) = receiver.recv() {
-            let batch = std::iter::once(first_request).chain(receiver.try_iter()).take(MAX_BATCH_SIZE);
+            let batch = std::iter::once(first_request)
+                .chain(receiver.try_iter())
+                .take(MAX_BATCH_SIZE);
             let mut changes = HashMap::new();
-            let replies: Vec<_> =
-                batch.map(|(mutation, sender)| (sender, self.stage_mutation(mutation, &mut changes))).collect();
+            let replies: Vec<_> = batch
+                .map(|(mutation, sender)| (sender, self.stage_mutation(mutation, &mut changes)))
+                .collect();
             let batch_result = self.commit_changes(changes);
             for (sender, result) in replies {
                 let _ = sender.send(batch_result.clone().and(result));
@@ -110,8 +132,10 @@ impl CommitState {
         mutation: Mutation,
         changes: &mut HashMap<String, Option<Arc<Object>>>,
     ) -> Result<(), CommitError> {
-        let current =
-            changes.get(&mutation.name).cloned().unwrap_or_else(|| self.index.read().get_object(&mutation.name));
+        let current = changes
+            .get(&mutation.name)
+            .cloned()
+            .unwrap_or_else(|| self.index.read().get_object(&mutation.name));
         match (&mutation.condition, &current) {
             (Condition::Absent, Some(_)) => return Err(CommitError::PreconditionFailed),
             (Condition::Present | Condition::ETag(_), None) => return Err(CommitError::NotFound),
@@ -126,15 +150,20 @@ impl CommitState {
         Ok(())
     }
 
-    fn commit_changes(&mut self, changes: HashMap<String, Option<Arc<Object>>>) -> Result<(), CommitError> {
+    fn commit_changes(
+        &mut self,
+        changes: HashMap<String, Option<Arc<Object>>>,
+    ) -> Result<(), CommitError> {
         if let Some(failure) = &self.failure {
             return Err(failure.clone());
         }
         if changes.is_empty() {
             return Ok(());
         }
-        let records: Vec<_> =
-            changes.iter().map(|(name, object)| create_record(name.clone(), object.as_deref())).collect();
+        let records: Vec<_> = changes
+            .iter()
+            .map(|(name, object)| create_record(name.clone(), object.as_deref()))
+            .collect();
         if let Err(error) = self.journal.append_records(&records) {
             let error = CommitError::Journal(error.to_string());
             if self.journal.truncate_to_durable_size().is_err() {
@@ -152,18 +181,27 @@ impl CommitState {
     }
 
     fn compact_if_due(&mut self) -> io::Result<()> {
-        let threshold = self.min_compaction_record_count.max(2 * self.index.read().get_object_count());
-        let is_running = self.compaction.as_ref().is_some_and(|thread| !thread.is_finished());
+        let threshold = self
+            .min_compaction_record_count
+            .max(2 * self.index.read().get_object_count());
+        let is_running = self
+            .compaction
+            .as_ref()
+            .is_some_and(|thread| !thread.is_finished());
         if is_running || self.failure.is_some() || self.journal.get_record_count() < threshold {
             return Ok(());
         }
         let compaction = self.journal.start_generation()?;
         let index = self.index.clone();
-        self.compaction = Some(std::thread::Builder::new().name("store-compact".into()).spawn(move || {
-            if let Err(error) = compaction.write_snapshot(&index) {
-                tracing::warn!(%error, "cannot write a journal snapshot");
-            }
-        })?);
+        self.compaction = Some(
+            std::thread::Builder::new()
+                .name("store-compact".into())
+                .spawn(move || {
+                    if let Err(error) = compaction.write_snapshot(&index) {
+                        tracing::warn!(%error, "cannot write a journal snapshot");
+                    }
+                })?,
+        );
         Ok(())
     }
 }

@@ -22,7 +22,12 @@ pub(crate) struct Attributes {
 impl Attributes {
     pub fn new(content_type: Option<String>, metadata: Option<HashMap<String, String>>) -> Self {
         let etag = format!("{:032x}", rand::random::<u128>());
-        Self { etag, last_modified: SystemTime::now(), content_type, metadata }
+        Self {
+            etag,
+            last_modified: SystemTime::now(),
+            content_type,
+            metadata,
+        }
     }
 }
 
@@ -91,18 +96,27 @@ impl Index {
         let mut skipped_prefix = Some(start_after.to_owned());
         std::iter::from_fn(move || {
             loop {
-                let (name, object) = self.objects.range::<String, _>((cursor.as_ref(), Bound::Unbounded)).next()?;
+                let (name, object) = self
+                    .objects
+                    .range::<String, _>((cursor.as_ref(), Bound::Unbounded))
+                    .next()?;
                 let suffix = name.strip_prefix(prefix)?;
                 let Some(offset) = suffix.find(delimiter).filter(|_| !delimiter.is_empty()) else {
                     cursor = Bound::Excluded(name.clone());
-                    return Some(ListEntry { name: name.clone(), object: Some(object.clone()) });
+                    return Some(ListEntry {
+                        name: name.clone(),
+                        object: Some(object.clone()),
+                    });
                 };
                 let common_prefix = &name[..prefix.len() + offset + delimiter.len()];
                 // Skips the group in one step, except names that continue with `char::MAX`, which the loop skips.
                 cursor = Bound::Excluded(format!("{common_prefix}{}", char::MAX).max(name.clone()));
                 if skipped_prefix.as_deref() != Some(common_prefix) {
                     skipped_prefix = Some(common_prefix.to_owned());
-                    return Some(ListEntry { name: common_prefix.to_owned(), object: None });
+                    return Some(ListEntry {
+                        name: common_prefix.to_owned(),
+                        object: None,
+                    });
                 }
             }
         })

@@ -38,7 +38,11 @@ pub(super) type Record = (String, Option<ObjectRecord>);
 pub(super) fn create_record(name: String, object: Option<&Object>) -> Record {
     let object_record = object.map(|object| ObjectRecord {
         attributes: object.attributes.clone(),
-        locations: object.extents.iter().map(|extent| extent.location).collect(),
+        locations: object
+            .extents
+            .iter()
+            .map(|extent| extent.location)
+            .collect(),
     });
     (name, object_record)
 }
@@ -59,7 +63,11 @@ impl Journal {
         let mut objects = BTreeMap::new();
         let snapshot_generation = list_file_numbers(directory, SNAPSHOT_EXTENSION)?.pop();
         if let Some(generation) = snapshot_generation {
-            replay_file(&directory.join(format_file_name(generation, SNAPSHOT_EXTENSION)), false, &mut objects)?;
+            replay_file(
+                &directory.join(format_file_name(generation, SNAPSHOT_EXTENSION)),
+                false,
+                &mut objects,
+            )?;
         }
         let first_generation = snapshot_generation.unwrap_or(0);
         let generation = match list_file_numbers(directory, LOG_EXTENSION)?.pop() {
@@ -70,12 +78,22 @@ impl Journal {
         let get_log_path = |generation| directory.join(format_file_name(generation, LOG_EXTENSION));
         let (mut durable_size, mut record_count) = (0, 0);
         for log_generation in first_generation..=generation {
-            let replay = replay_file(&get_log_path(log_generation), log_generation == generation, &mut objects)?;
+            let replay = replay_file(
+                &get_log_path(log_generation),
+                log_generation == generation,
+                &mut objects,
+            )?;
             durable_size = replay.valid_size;
             record_count += replay.record_count;
         }
         let file = File::options().write(true).open(get_log_path(generation))?;
-        let journal = Self { directory: directory.to_owned(), generation, file, durable_size, record_count };
+        let journal = Self {
+            directory: directory.to_owned(),
+            generation,
+            file,
+            durable_size,
+            record_count,
+        };
         // This also syncs frames that a killed process left in the page cache, before they become visible.
         journal.truncate_to_durable_size()?;
         sync_directory(directory)?;
@@ -107,7 +125,10 @@ impl Journal {
         self.file = create_log(&self.directory, self.generation + 1)?;
         self.generation += 1;
         self.durable_size = FILE_HEADER_SIZE as u64;
-        Ok(Compaction { directory: self.directory.clone(), generation: self.generation })
+        Ok(Compaction {
+            directory: self.directory.clone(),
+            generation: self.generation,
+        })
     }
 }
 
@@ -119,18 +140,30 @@ pub(super) struct Compaction {
 
 impl Compaction {
     pub fn write_snapshot(self, index: &RwLock<Index>) -> io::Result<()> {
-        create_file_atomically(&self.directory, self.generation, SNAPSHOT_EXTENSION, |file| {
-            let mut last_name = String::new();
-            loop {
-                let entries: Vec<_> =
-                    index.read().list_entries("", "", &last_name).take(SNAPSHOT_FRAME_RECORD_COUNT).collect();
-                let Some(last_entry) = entries.last() else { return Ok(()) };
-                last_name = last_entry.name.clone();
-                let records: Vec<_> =
-                    entries.into_iter().map(|entry| create_record(entry.name, entry.object.as_deref())).collect();
-                file.write_all(&encode_frame(&records)?)?;
-            }
-        })?;
+        create_file_atomically(
+            &self.directory,
+            self.generation,
+            SNAPSHOT_EXTENSION,
+            |file| {
+                let mut last_name = String::new();
+                loop {
+                    let entries: Vec<_> = index
+                        .read()
+                        .list_entries("", "", &last_name)
+                        .take(SNAPSHOT_FRAME_RECORD_COUNT)
+                        .collect();
+                    let Some(last_entry) = entries.last() else {
+                        return Ok(());
+                    };
+                    last_name = last_entry.name.clone();
+                    let records: Vec<_> = entries
+                        .into_iter()
+                        .map(|entry| create_record(entry.name, entry.object.as_deref()))
+                        .collect();
+                    file.write_all(&encode_frame(&records)?)?;
+                }
+            },
+        )?;
         for extension in [LOG_EXTENSION, SNAPSHOT_EXTENSION] {
             for generation in list_file_numbers(&self.directory, extension)? {
                 if generation < self.generation {
@@ -157,7 +190,10 @@ fn create_file_atomically(
     file.write_all(&[FILE_MAGIC, FORMAT_VERSION.to_le_bytes()].concat())?;
     write_frames(&mut file)?;
     file.sync_all()?;
-    fs::rename(temporary_path, directory.join(format_file_name(generation, extension)))?;
+    fs::rename(
+        temporary_path,
+        directory.join(format_file_name(generation, extension)),
+    )?;
     sync_directory(directory)?;
     Ok(file)
 }
@@ -165,7 +201,13 @@ fn create_file_atomically(
 fn encode_frame(records: &[Record]) -> io::Result<Vec<u8>> {
     let payload = postcard::to_stdvec(records).map_err(io::Error::other)?;
     let size = u32::try_from(payload.len()).map_err(io::Error::other)?;
-    Ok([&FRAME_MAGIC[..], &size.to_le_bytes(), &crc32fast::hash(&payload).to_le_bytes(), &payload].concat())
+    Ok([
+        &FRAME_MAGIC[..],
+        &size.to_le_bytes(),
+        &crc32fast::hash(&payload).to_le_bytes(),
+        &payload,
+    ]
+    .concat())
 }
 
 /// Returns the payload of the frame at the start of `bytes`, if it is complete and its checksum matches.
@@ -173,7 +215,8 @@ fn decode_frame(bytes: &[u8]) -> Option<&[u8]> {
     let (size, rest) = bytes.strip_prefix(&FRAME_MAGIC)?.split_first_chunk()?;
     let (checksum, rest) = rest.split_first_chunk()?;
     let payload = rest.get(..u32::from_le_bytes(*size) as usize)?;
-    (!payload.is_empty() && crc32fast::hash(payload) == u32::from_le_bytes(*checksum)).then_some(payload)
+    (!payload.is_empty() && crc32fast::hash(payload) == u32::from_le_bytes(*checksum))
+        .then_some(payload)
 }
 
 struct Replay {
@@ -181,9 +224,16 @@ struct Replay {
     record_count: usize,
 }
 
-fn replay_file(path: &Path, is_last_log: bool, objects: &mut BTreeMap<String, ObjectRecord>) -> anyhow::Result<Replay> {
+fn replay_file(
+    path: &Path,
+    is_last_log: bool,
+    objects: &mut BTreeMap<String, ObjectRecord>,
+) -> anyhow::Result<Replay> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let Some(version) = bytes.strip_prefix(&FILE_MAGIC).and_then(<[u8]>::first_chunk) else {
+    let Some(version) = bytes
+        .strip_prefix(&FILE_MAGIC)
+        .and_then(<[u8]>::first_chunk)
+    else {
         bail!("{} is not a store journal file", path.display());
     };
     let version = u32::from_le_bytes(*version);
@@ -196,7 +246,8 @@ fn replay_file(path: &Path, is_last_log: bool, objects: &mut BTreeMap<String, Ob
     let (mut offset, mut record_count) = (FILE_HEADER_SIZE, 0);
     let describe_corruption = |offset| format!("{} is corrupt at offset {offset}", path.display());
     while let Some(payload) = decode_frame(&bytes[offset..]) {
-        let records: Vec<Record> = postcard::from_bytes(payload).with_context(|| describe_corruption(offset))?;
+        let records: Vec<Record> =
+            postcard::from_bytes(payload).with_context(|| describe_corruption(offset))?;
         record_count += records.len();
         for (name, object) in records {
             match object {
@@ -207,7 +258,14 @@ fn replay_file(path: &Path, is_last_log: bool, objects: &mut BTreeMap<String, Ob
         offset += FRAME_HEADER_SIZE + payload.len();
     }
     // A frame is synced before the next is written, so a crash can damage only the last frame of the last log.
-    let has_later_frame = (offset..bytes.len()).any(|start| decode_frame(&bytes[start..]).is_some());
-    ensure!(offset == bytes.len() || (is_last_log && !has_later_frame), describe_corruption(offset));
-    Ok(Replay { valid_size: offset as u64, record_count })
+    let has_later_frame =
+        (offset..bytes.len()).any(|start| decode_frame(&bytes[start..]).is_some());
+    ensure!(
+        offset == bytes.len() || (is_last_log && !has_later_frame),
+        describe_corruption(offset)
+    );
+    Ok(Replay {
+        valid_size: offset as u64,
+        record_count,
+    })
 }

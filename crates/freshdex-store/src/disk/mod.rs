@@ -48,25 +48,48 @@ impl Disk {
         Self::open_with_threshold(data_directory, MIN_COMPACTION_RECORD_COUNT)
     }
 
-    fn open_with_threshold(data_directory: &Path, min_compaction_record_count: usize) -> anyhow::Result<Self> {
+    fn open_with_threshold(
+        data_directory: &Path,
+        min_compaction_record_count: usize,
+    ) -> anyhow::Result<Self> {
         let pack_directory = data_directory.join("packs");
         let journal_directory = data_directory.join("journal");
         create_directory_durably(&pack_directory)?;
         create_directory_durably(&journal_directory)?;
         let lock_file = File::create(data_directory.join("lock"))?;
-        lock_file.try_lock().context("another store process is using it")?;
+        lock_file
+            .try_lock()
+            .context("another store process is using it")?;
 
         let (journal, records) = Journal::recover(&journal_directory)?;
-        let locations = records.values().flat_map(|record| record.locations.iter().copied());
+        let locations = records
+            .values()
+            .flat_map(|record| record.locations.iter().copied());
         let (packs, reclaimer) = Packs::recover(pack_directory, locations)?;
         let mut index = Index::default();
         for (name, record) in records {
-            let extents = record.locations.into_iter().map(|location| packs.adopt_extent(location)).collect();
-            index.set_object(name, Some(Arc::new(Object { attributes: record.attributes, extents })));
+            let extents = record
+                .locations
+                .into_iter()
+                .map(|location| packs.adopt_extent(location))
+                .collect();
+            index.set_object(
+                name,
+                Some(Arc::new(Object {
+                    attributes: record.attributes,
+                    extents,
+                })),
+            );
         }
         let index = Arc::new(RwLock::new(index));
         let committer = Committer::spawn(journal, index.clone(), min_compaction_record_count)?;
-        Ok(Self { packs, index, committer, reclaimer, lock_file: Mutex::new(Some(lock_file)) })
+        Ok(Self {
+            packs,
+            index,
+            committer,
+            reclaimer,
+            lock_file: Mutex::new(Some(lock_file)),
+        })
     }
 
     pub fn get_packs(&self) -> &Arc<Packs> {
@@ -79,7 +102,10 @@ impl Disk {
     }
 
     /// Applies `mutation` if its condition holds, and returns when it is durable and visible.
-    pub fn commit_mutation(&self, mutation: Mutation) -> impl Future<Output = Result<(), CommitError>> + use<> {
+    pub fn commit_mutation(
+        &self,
+        mutation: Mutation,
+    ) -> impl Future<Output = Result<(), CommitError>> + use<> {
         self.committer.submit_mutation(mutation)
     }
 
@@ -104,9 +130,16 @@ fn sync_directory(directory: &Path) -> io::Result<()> {
 
 fn create_directory_durably(directory: &Path) -> io::Result<()> {
     let directory = std::path::absolute(directory)?;
-    let missing_count = directory.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    let missing_count = directory
+        .ancestors()
+        .take_while(|ancestor| !ancestor.exists())
+        .count();
     fs::create_dir_all(&directory)?;
-    directory.ancestors().skip(1).take(missing_count).try_for_each(sync_directory)
+    directory
+        .ancestors()
+        .skip(1)
+        .take(missing_count)
+        .try_for_each(sync_directory)
 }
 
 fn format_file_name(number: u64, extension: &str) -> String {
@@ -118,7 +151,10 @@ fn list_file_numbers(directory: &Path, extension: &str) -> io::Result<Vec<u64>> 
     let mut numbers = Vec::new();
     for entry in fs::read_dir(directory)? {
         let name = entry?.file_name().to_string_lossy().into_owned();
-        let number = name.split('.').next().and_then(|stem| u64::from_str_radix(stem, 16).ok());
+        let number = name
+            .split('.')
+            .next()
+            .and_then(|stem| u64::from_str_radix(stem, 16).ok());
         numbers.extend(number.filter(|&number| name == format_file_name(number, extension)));
     }
     numbers.sort_unstable();

@@ -61,7 +61,8 @@ impl Extent {
 
 impl Drop for Extent {
     fn drop(&mut self) {
-        self.reclaim_queue.free_range(self.location.pack_id, self.location.get_block_range());
+        self.reclaim_queue
+            .free_range(self.location.pack_id, self.location.get_block_range());
     }
 }
 
@@ -76,7 +77,8 @@ struct OpenPack {
 impl OpenPack {
     fn append_chunks(&mut self, chunks: &[Bytes]) -> io::Result<()> {
         for chunk in chunks {
-            self.file.write_all_at(chunk, self.tail.offset + self.tail.size)?;
+            self.file
+                .write_all_at(chunk, self.tail.offset + self.tail.size)?;
             self.tail.size += chunk.len() as u64;
         }
         Ok(())
@@ -86,8 +88,10 @@ impl OpenPack {
 impl Drop for OpenPack {
     fn drop(&mut self) {
         let unfinished_range = self.tail.get_block_range();
-        self.reclaim_queue.free_range(self.tail.pack_id, unfinished_range.clone());
-        self.reclaim_queue.seal_pack(self.tail.pack_id, unfinished_range.end);
+        self.reclaim_queue
+            .free_range(self.tail.pack_id, unfinished_range.clone());
+        self.reclaim_queue
+            .seal_pack(self.tail.pack_id, unfinished_range.end);
     }
 }
 
@@ -110,20 +114,32 @@ impl Packs {
         live_locations: impl Iterator<Item = Location>,
     ) -> anyhow::Result<(Arc<Self>, Reclaimer)> {
         let mut locations_by_pack: HashMap<u64, Vec<Location>> =
-            list_file_numbers(&directory, PACK_EXTENSION)?.into_iter().map(|id| (id, Vec::new())).collect();
+            list_file_numbers(&directory, PACK_EXTENSION)?
+                .into_iter()
+                .map(|id| (id, Vec::new()))
+                .collect();
         for location in live_locations {
-            locations_by_pack.entry(location.pack_id).or_default().push(location);
+            locations_by_pack
+                .entry(location.pack_id)
+                .or_default()
+                .push(location);
         }
 
         let reclaim_queue = ReclaimQueue::default();
         for (pack_id, mut locations) in locations_by_pack {
             let path = get_pack_path(&directory, pack_id);
-            let file_size = fs::metadata(&path).with_context(|| format!("cannot read {}", path.display()))?.len();
+            let file_size = fs::metadata(&path)
+                .with_context(|| format!("cannot read {}", path.display()))?
+                .len();
             locations.sort_unstable_by_key(|location| location.offset);
             let mut gap_start = 0;
             for location in locations {
                 let end = location.offset + location.size;
-                ensure!(end <= file_size, "{} has {file_size} bytes, but an object ends at {end}", path.display());
+                ensure!(
+                    end <= file_size,
+                    "{} has {file_size} bytes, but an object ends at {end}",
+                    path.display()
+                );
                 reclaim_queue.free_range(pack_id, gap_start..location.offset);
                 gap_start = location.get_block_range().end;
             }
@@ -134,12 +150,23 @@ impl Packs {
 
         let reclaimer = Reclaimer::spawn(directory.clone(), reclaim_queue.clone())?;
         let small_write_permits = Semaphore::new(POOL_SIZE);
-        Ok((Arc::new(Self { directory, idle_packs: Mutex::default(), small_write_permits, reclaim_queue }), reclaimer))
+        Ok((
+            Arc::new(Self {
+                directory,
+                idle_packs: Mutex::default(),
+                small_write_permits,
+                reclaim_queue,
+            }),
+            reclaimer,
+        ))
     }
 
     /// Takes ownership of `location`, which no other extent may own.
     pub(super) fn adopt_extent(&self, location: Location) -> Arc<Extent> {
-        Arc::new(Extent { location, reclaim_queue: self.reclaim_queue.clone() })
+        Arc::new(Extent {
+            location,
+            reclaim_queue: self.reclaim_queue.clone(),
+        })
     }
 
     /// Writes `body` durably. An empty body has no extent.
@@ -153,7 +180,10 @@ impl Packs {
             buffered_bytes += chunk.len();
             chunks.push(chunk);
             if buffered_bytes >= STEP_SIZE_BYTES {
-                pack = Some(self.write_step(pack, std::mem::take(&mut chunks), false).await?);
+                pack = Some(
+                    self.write_step(pack, std::mem::take(&mut chunks), false)
+                        .await?,
+                );
                 buffered_bytes = 0;
             }
         }
@@ -188,15 +218,27 @@ impl Packs {
     fn create_pack(&self) -> io::Result<OpenPack> {
         let pack_id = rand::random();
         let file = File::create_new(get_pack_path(&self.directory, pack_id))?;
-        let tail = Location { pack_id, offset: 0, size: 0 };
-        let pack = OpenPack { file, tail, reclaim_queue: self.reclaim_queue.clone() };
+        let tail = Location {
+            pack_id,
+            offset: 0,
+            size: 0,
+        };
+        let pack = OpenPack {
+            file,
+            tail,
+            reclaim_queue: self.reclaim_queue.clone(),
+        };
         sync_directory(&self.directory)?;
         Ok(pack)
     }
 
     fn finish_body(&self, mut pack: OpenPack) -> Arc<Extent> {
         let extent = self.adopt_extent(pack.tail);
-        pack.tail = Location { offset: pack.tail.get_block_range().end, size: 0, ..pack.tail };
+        pack.tail = Location {
+            offset: pack.tail.get_block_range().end,
+            size: 0,
+            ..pack.tail
+        };
         let mut idle_packs = self.idle_packs.lock();
         if pack.tail.offset < PACK_SIZE_BYTES && idle_packs.len() < POOL_SIZE {
             idle_packs.push(pack);
@@ -215,7 +257,11 @@ impl Packs {
         for extent in &object.extents {
             let end = range.end.min(extent_start + extent.get_size());
             for start in (range.start.max(extent_start)..end).step_by(STEP_SIZE_BYTES) {
-                steps.push((extent.clone(), start - extent_start, STEP_SIZE_BYTES.min((end - start) as usize)));
+                steps.push((
+                    extent.clone(),
+                    start - extent_start,
+                    STEP_SIZE_BYTES.min((end - start) as usize),
+                ));
             }
             extent_start += extent.get_size();
         }

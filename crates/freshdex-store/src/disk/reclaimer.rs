@@ -57,9 +57,12 @@ impl ReclaimQueue {
             }
             !is_dead
         });
-        let removals = dead_packs.into_iter().map(|id| (id, std::fs::remove_file(get_pack_path(directory, id))));
-        let punches =
-            sparse_packs.into_iter().map(|(id, ranges)| (id, punch_holes(&get_pack_path(directory, id), ranges)));
+        let removals = dead_packs
+            .into_iter()
+            .map(|id| (id, std::fs::remove_file(get_pack_path(directory, id))));
+        let punches = sparse_packs
+            .into_iter()
+            .map(|(id, ranges)| (id, punch_holes(&get_pack_path(directory, id), ranges)));
         for (pack_id, result) in removals.chain(punches) {
             if let Err(error) = result {
                 tracing::warn!(path = %get_pack_path(directory, pack_id).display(), %error, "cannot reclaim space");
@@ -75,8 +78,16 @@ fn punch_holes(path: &Path, mut ranges: Vec<Range<u64>>) -> io::Result<()> {
     let file = std::fs::File::options().write(true).open(path)?;
     ranges.sort_unstable_by_key(|range| range.start);
     for adjacent_ranges in ranges.chunk_by(|left, right| left.end == right.start) {
-        let (start, end) = (adjacent_ranges[0].start, adjacent_ranges[adjacent_ranges.len() - 1].end);
-        fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, start, end - start)?;
+        let (start, end) = (
+            adjacent_ranges[0].start,
+            adjacent_ranges[adjacent_ranges.len() - 1].end,
+        );
+        fallocate(
+            &file,
+            FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+            start,
+            end - start,
+        )?;
     }
     Ok(())
 }
@@ -93,16 +104,19 @@ pub(super) struct Reclaimer(Mutex<Option<(mpsc::Sender<()>, JoinHandle<()>)>>);
 impl Reclaimer {
     pub fn spawn(directory: PathBuf, queue: ReclaimQueue) -> io::Result<Self> {
         let (stop_sender, stop_receiver) = mpsc::channel();
-        let thread = std::thread::Builder::new().name("store-reclaim".into()).spawn(move || {
-            // A disconnected channel means a failed start, which drops live extents: their space must not be freed.
-            while let signal @ (Ok(()) | Err(RecvTimeoutError::Timeout)) = stop_receiver.recv_timeout(RECLAIM_INTERVAL)
-            {
-                queue.reclaim_space(&directory);
-                if signal.is_ok() {
-                    break;
+        let thread = std::thread::Builder::new()
+            .name("store-reclaim".into())
+            .spawn(move || {
+                // A disconnected channel means a failed start, which drops live extents: their space must not be freed.
+                while let signal @ (Ok(()) | Err(RecvTimeoutError::Timeout)) =
+                    stop_receiver.recv_timeout(RECLAIM_INTERVAL)
+                {
+                    queue.reclaim_space(&directory);
+                    if signal.is_ok() {
+                        break;
+                    }
                 }
-            }
-        })?;
+            })?;
         Ok(Self(Mutex::new(Some((stop_sender, thread)))))
     }
 

@@ -16,13 +16,27 @@ async fn set_object(disk: &Disk, name: &str, body: Option<&[u8]>) {
     if let Some(body) = body {
         let stream = futures::stream::iter([io::Result::Ok(Bytes::copy_from_slice(body))]);
         let extents = Vec::from_iter(disk.get_packs().write_body(stream).await.unwrap());
-        object = Some(Arc::new(Object { attributes: Attributes::new(None, None), extents }));
+        object = Some(Arc::new(Object {
+            attributes: Attributes::new(None, None),
+            extents,
+        }));
     }
-    disk.commit_mutation(Mutation { name: name.to_owned(), condition: Condition::None, object }).await.unwrap();
+    disk.commit_mutation(Mutation {
+        name: name.to_owned(),
+        condition: Condition::None,
+        object,
+    })
+    .await
+    .unwrap();
 }
 
 async fn read_body(disk: &Disk, object: &Object) -> Vec<u8> {
-    disk.get_packs().read_body(object, 0..object.get_size()).map_ok(Vec::from).try_concat().await.unwrap()
+    disk.get_packs()
+        .read_body(object, 0..object.get_size())
+        .map_ok(Vec::from)
+        .try_concat()
+        .await
+        .unwrap()
 }
 
 async fn read_all_objects(disk: &Disk) -> BTreeMap<String, Vec<u8>> {
@@ -35,7 +49,10 @@ async fn read_all_objects(disk: &Disk) -> BTreeMap<String, Vec<u8>> {
 }
 
 fn list_file_sizes(directory: PathBuf) -> Vec<u64> {
-    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().metadata().unwrap().blocks() * 512).collect()
+    fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().metadata().unwrap().blocks() * 512)
+        .collect()
 }
 
 /// Writes objects `a` and `b` in separate frames, and returns the log's path and content.
@@ -43,7 +60,9 @@ async fn write_two_frames(data_directory: &Path) -> (PathBuf, Vec<u8>) {
     let disk = Disk::open(data_directory).unwrap();
     set_object(&disk, "a", Some(b"first")).await;
     set_object(&disk, "b", Some(b"second")).await;
-    let path = data_directory.join("journal").join(format_file_name(0, "log"));
+    let path = data_directory
+        .join("journal")
+        .join(format_file_name(0, "log"));
     let bytes = fs::read(&path).unwrap();
     (path, bytes)
 }
@@ -62,15 +81,24 @@ async fn objects_equal_the_model_across_restarts_compactions_and_reclamation() {
                 set_object(&disk, &name, None).await;
                 model.remove(&name);
             } else {
-                let body =
-                    vec![rng.random_range(1..=u8::MAX); [0, 1, 4095, 4096, 4097, 20_000][rng.random_range(0..6)]];
+                let body = vec![
+                    rng.random_range(1..=u8::MAX);
+                    [0, 1, 4095, 4096, 4097, 20_000][rng.random_range(0..6)]
+                ];
                 set_object(&disk, &name, Some(&body)).await;
                 model.insert(name, body);
             }
         }
-        assert_eq!(disk.read_index().get_stored_bytes(), model.values().map(|body| body.len() as u64).sum::<u64>());
+        assert_eq!(
+            disk.read_index().get_stored_bytes(),
+            model.values().map(|body| body.len() as u64).sum::<u64>()
+        );
     }
-    assert_eq!(list_file_sizes(directory.path().join("journal")).len(), 2, "expected one snapshot and one log");
+    assert_eq!(
+        list_file_sizes(directory.path().join("journal")).len(),
+        2,
+        "expected one snapshot and one log"
+    );
 }
 
 #[tokio::test]
@@ -80,15 +108,21 @@ async fn recovery_discards_a_torn_last_frame() {
     fs::write(path, &bytes[..bytes.len() - 3]).unwrap();
     set_object(&Disk::open(directory.path()).unwrap(), "c", Some(b"third")).await;
     let objects = read_all_objects(&Disk::open(directory.path()).unwrap()).await;
-    assert_eq!(objects, [("a".into(), b"first".into()), ("c".into(), b"third".into())].into());
+    assert_eq!(
+        objects,
+        [("a".into(), b"first".into()), ("c".into(), b"third".into())].into()
+    );
 }
 
 #[tokio::test]
 async fn recovery_refuses_corruption_and_unknown_versions() {
     let directory = tempfile::tempdir().unwrap();
     let (path, bytes) = write_two_frames(directory.path()).await;
-    for (offset, expected_message) in [(0, "not a store journal"), (4, "format version 3"), (25, "corrupt at offset 8")]
-    {
+    for (offset, expected_message) in [
+        (0, "not a store journal"),
+        (4, "format version 3"),
+        (25, "corrupt at offset 8"),
+    ] {
         let mut damaged_bytes = bytes.clone();
         damaged_bytes[offset] ^= 2;
         fs::write(&path, damaged_bytes).unwrap();

@@ -42,7 +42,10 @@ pub fn split_words(text: &str, buffer: &mut Vec<u8>, sink: &mut impl FnMut(Word)
                 unicode::split_words(text, sink);
             } else {
                 let mask = u128::MAX >> (8 * PREFIX_BYTES.saturating_sub(text.len()));
-                sink(Word { text, prefix: u128::from_le_bytes(read_array(lowercase, start)) & mask });
+                sink(Word {
+                    text,
+                    prefix: u128::from_le_bytes(read_array(lowercase, start)) & mask,
+                });
             }
         }
         if starts != 0 {
@@ -66,9 +69,12 @@ fn compute_word_mask(bytes: &[u8; CHUNK_BYTES + 2]) -> u64 {
         let (previous, current, next) = (load_lanes(0), load_lanes(1), load_lanes(2));
         let is_byte = |byte| current.cmp_eq(u8x16::splat(byte));
         let is_mid_num_let = is_byte(b'.') | is_byte(b'\'');
-        let joins_letters = (is_mid_num_let | is_byte(b':')) & is_letter(previous) & is_letter(next);
-        let joins_digits = (is_mid_num_let | is_byte(b',') | is_byte(b';')) & is_digit(previous) & is_digit(next);
-        let is_word = is_letter(current) | is_digit(current) | is_byte(b'_') | joins_letters | joins_digits;
+        let joins_letters =
+            (is_mid_num_let | is_byte(b':')) & is_letter(previous) & is_letter(next);
+        let joins_digits =
+            (is_mid_num_let | is_byte(b',') | is_byte(b';')) & is_digit(previous) & is_digit(next);
+        let is_word =
+            is_letter(current) | is_digit(current) | is_byte(b'_') | joins_letters | joins_digits;
         mask | u64::from(is_word.move_mask() as u16) << (index * LANE_COUNT)
     })
 }

@@ -31,7 +31,10 @@ pub(crate) struct Word<'a> {
 
 impl<'a> Word<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { text, prefix: load_prefix(text.as_bytes()) }
+        Self {
+            text,
+            prefix: load_prefix(text.as_bytes()),
+        }
     }
 }
 
@@ -44,7 +47,11 @@ pub(crate) struct Tokenizer {
 
 impl Tokenizer {
     pub fn new(analyzer: Analyzer) -> Self {
-        Self { analyzer, word_buffer: Vec::new(), stem_buffer: Vec::new() }
+        Self {
+            analyzer,
+            word_buffer: Vec::new(),
+            stem_buffer: Vec::new(),
+        }
     }
 
     /// See [`analyze`].
@@ -79,7 +86,9 @@ fn split_words(mut text: &str, buffer: &mut Vec<u8>, sink: &mut impl FnMut(Word)
     }
     while let Some(offset) = text.bytes().position(|byte| !byte.is_ascii()) {
         let start = text[..offset].rfind(' ').unwrap_or(0);
-        let end = text[offset..].find(' ').map_or(text.len(), |length| offset + length);
+        let end = text[offset..]
+            .find(' ')
+            .map_or(text.len(), |length| offset + length);
         ascii::split_words(&text[..start], buffer, sink);
         unicode::split_words(&text[start..end], sink);
         text = &text[end..];

@@ -8,11 +8,18 @@ const STEP_2_RULES: &[(&str, &str)] = &[
     ("ator", "ate"), ("alism", "al"), ("iveness", "ive"), ("fulness", "ful"), ("ousness", "ous"), ("aliti", "al"),
     ("iviti", "ive"), ("biliti", "ble"), ("logi", "log"),
 ];
-const STEP_3_RULES: &[(&str, &str)] =
-    &[("icate", "ic"), ("ative", ""), ("alize", "al"), ("iciti", "ic"), ("ical", "ic"), ("ful", ""), ("ness", "")];
+const STEP_3_RULES: &[(&str, &str)] = &[
+    ("icate", "ic"),
+    ("ative", ""),
+    ("alize", "al"),
+    ("iciti", "ic"),
+    ("ical", "ic"),
+    ("ful", ""),
+    ("ness", ""),
+];
 const STEP_4_SUFFIXES: &[&str] = &[
-    "al", "ance", "ence", "er", "ic", "able", "ible", "ant", "ement", "ment", "ent", "ion", "ou", "ism", "ate", "iti",
-    "ous", "ive", "ize",
+    "al", "ance", "ence", "er", "ic", "able", "ible", "ant", "ement", "ment", "ent", "ion", "ou",
+    "ism", "ate", "iti", "ous", "ive", "ize",
 ];
 
 /// Replaces the lowercase `word` with its stem.
@@ -50,14 +57,19 @@ fn remove_participle(word: &mut Vec<char>) {
         }
         return;
     }
-    let Some(stem) = strip_suffix(word, "ed").or(strip_suffix(word, "ing")).filter(|stem| has_vowel(stem)) else {
+    let Some(stem) = strip_suffix(word, "ed")
+        .or(strip_suffix(word, "ing"))
+        .filter(|stem| has_vowel(stem))
+    else {
         return;
     };
     word.truncate(stem.len());
     match word[..] {
         [.., 'a', 't'] | [.., 'b', 'l'] | [.., 'i', 'z'] => word.push('e'),
         [.., 'l', 'l'] | [.., 's', 's'] | [.., 'z', 'z'] => {}
-        [.., previous, last] if previous == last && classify_consonants(word).last() == Some(true) => {
+        [.., previous, last]
+            if previous == last && classify_consonants(word).last() == Some(true) =>
+        {
             word.pop();
         }
         _ if compute_measure(word) == 1 && ends_with_short_syllable(word) => word.push('e'),
@@ -67,7 +79,9 @@ fn remove_participle(word: &mut Vec<char>) {
 
 /// Steps 2 and 3. Only the first rule whose suffix matches is considered.
 fn replace_suffix(word: &mut Vec<char>, rules: &[(&str, &str)]) {
-    let rule = rules.iter().find_map(|(suffix, replacement)| Some((strip_suffix(word, suffix)?, replacement)));
+    let rule = rules
+        .iter()
+        .find_map(|(suffix, replacement)| Some((strip_suffix(word, suffix)?, replacement)));
     if let Some((stem, replacement)) = rule
         && compute_measure(stem) > 0
     {
@@ -103,7 +117,11 @@ fn simplify_ending(word: &mut Vec<char>) {
 
 fn strip_suffix<'a>(word: &'a [char], suffix: &str) -> Option<&'a [char]> {
     let (stem, ending) = word.split_at(word.len().checked_sub(suffix.len())?);
-    ending.iter().copied().eq(suffix.bytes().map(char::from)).then_some(stem)
+    ending
+        .iter()
+        .copied()
+        .eq(suffix.bytes().map(char::from))
+        .then_some(stem)
 }
 
 /// Yields whether each letter is a consonant. `y` is one unless it follows a consonant.
@@ -124,11 +142,16 @@ fn has_vowel(word: &[char]) -> bool {
 
 /// Returns Porter's `m`: the number of vowels that a consonant follows.
 fn compute_measure(word: &[char]) -> usize {
-    classify_consonants(word).zip(classify_consonants(word).skip(1)).filter(|&pair| pair == (false, true)).count()
+    classify_consonants(word)
+        .zip(classify_consonants(word).skip(1))
+        .filter(|&pair| pair == (false, true))
+        .count()
 }
 
 /// Returns whether `word` ends with a consonant, a vowel and a consonant other than `w`, `x` and `y`.
 fn ends_with_short_syllable(word: &[char]) -> bool {
     !matches!(word, [.., 'w' | 'x' | 'y'])
-        && classify_consonants(word).skip(word.len().saturating_sub(3)).eq([true, false, true])
+        && classify_consonants(word)
+            .skip(word.len().saturating_sub(3))
+            .eq([true, false, true])
 }

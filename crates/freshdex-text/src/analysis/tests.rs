@@ -13,9 +13,18 @@ fn list_tokens(analyzer: Analyzer, text: &str) -> Vec<String> {
 #[test]
 fn standard_analyzer_produces_opensearch_tokens() {
     for (text, expected) in [
-        ("Red Wi-Fi shoes, men's 3.5mm a_b U.S.A. Café 東京", "red wi fi shoes men's 3.5mm a_b u.s.a café 東 京"),
-        ("1,000.50 a:b 1:2 a.1 __ _x_ 'quoted' bob@example.com", "1,000.50 a:b 1 2 a 1 _x_ quoted bob example.com"),
-        ("İSTANBUL ΟΔΟΣ men’s カタカナひら 한국어 ภาษาไทย", "istanbul οδοσ men’s カタカナ ひ ら 한국어 ภาษาไทย"),
+        (
+            "Red Wi-Fi shoes, men's 3.5mm a_b U.S.A. Café 東京",
+            "red wi fi shoes men's 3.5mm a_b u.s.a café 東 京",
+        ),
+        (
+            "1,000.50 a:b 1:2 a.1 __ _x_ 'quoted' bob@example.com",
+            "1,000.50 a:b 1 2 a 1 _x_ quoted bob example.com",
+        ),
+        (
+            "İSTANBUL ΟΔΟΣ men’s カタカナひら 한국어 ภาษาไทย",
+            "istanbul οδοσ men’s カタカナ ひ ら 한국어 ภาษาไทย",
+        ),
         ("a👍🏽b 🇩🇪 # ½ €5\r\n\u{feff}x", "a 👍🏽 b 🇩🇪 5 x"),
         ("x 🏽 \u{e49}", "x 🏽 \u{e49}"),
         (" \t-- ", ""),
@@ -26,9 +35,19 @@ fn standard_analyzer_produces_opensearch_tokens() {
 
 #[test]
 fn long_word_is_split_at_255_utf16_code_units() {
-    for (letter, expected_lengths) in [("a", vec![255, 45]), ("é", vec![255, 45]), ("𐐨", vec![127, 127, 46])] {
+    for (letter, expected_lengths) in [
+        ("a", vec![255, 45]),
+        ("é", vec![255, 45]),
+        ("𐐨", vec![127, 127, 46]),
+    ] {
         let tokens = list_tokens(Analyzer::Standard, &letter.repeat(300));
-        assert_eq!(tokens.iter().map(|token| token.chars().count()).collect::<Vec<_>>(), expected_lengths);
+        assert_eq!(
+            tokens
+                .iter()
+                .map(|token| token.chars().count())
+                .collect::<Vec<_>>(),
+            expected_lengths
+        );
     }
 }
 
@@ -47,9 +66,13 @@ fn ascii_path_equals_unicode_path() {
             }
         }
         let mut expected = Vec::new();
-        unicode::split_words(&text, &mut |word| expected.push((word.text.to_owned(), word.prefix)));
+        unicode::split_words(&text, &mut |word| {
+            expected.push((word.text.to_owned(), word.prefix))
+        });
         let mut actual = Vec::new();
-        Tokenizer::new(Analyzer::Standard).tokenize(&text, |_, word| actual.push((word.text.to_owned(), word.prefix)));
+        Tokenizer::new(Analyzer::Standard).tokenize(&text, |_, word| {
+            actual.push((word.text.to_owned(), word.prefix))
+        });
         assert_eq!(actual, expected, "text {text:?}");
     }
 }
@@ -66,9 +89,11 @@ fn english_analyzer_stems_like_lucene() {
 #[test]
 fn english_analyzer_keeps_positions_of_stop_words() {
     let mut tokens = Vec::new();
-    let position_count = analyze(Analyzer::English, "The Dog's bones of Men’S it", |position, token| {
-        tokens.push(format!("{position}:{token}"))
-    });
+    let position_count = analyze(
+        Analyzer::English,
+        "The Dog's bones of Men’S it",
+        |position, token| tokens.push(format!("{position}:{token}")),
+    );
     assert_eq!(tokens, ["1:dog", "2:bone", "4:men"]);
     assert_eq!(position_count, 6);
 }

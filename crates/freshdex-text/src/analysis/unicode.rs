@@ -2,7 +2,9 @@
 //!
 //! The boundaries are those of UAX #29, except that a run of a Southeast Asian script is one word.
 
-use icu_properties::props::{Emoji, EmojiModifier, ExtendedPictographic, LineBreak, Script, WordBreak};
+use icu_properties::props::{
+    Emoji, EmojiModifier, ExtendedPictographic, LineBreak, Script, WordBreak,
+};
 use icu_properties::{CodePointMapData, CodePointSetData};
 use unicode_segmentation::UnicodeSegmentation;
 
@@ -23,7 +25,11 @@ pub fn split_words(mut text: &str, sink: &mut dyn FnMut(Word)) {
         if is_word(segment) {
             word.clear();
             // Java maps each code point to one code point, so U+0130 becomes `i` without a combining dot.
-            word.extend(segment.chars().flat_map(|character| character.to_lowercase().next()));
+            word.extend(
+                segment
+                    .chars()
+                    .flat_map(|character| character.to_lowercase().next()),
+            );
             sink(Word::new(&word));
         } else if let Some(offset) = segment.find(is_standalone_mark) {
             segment = &segment[..offset];
@@ -75,8 +81,12 @@ fn is_word(segment: &str) -> bool {
             WordBreak::ALetter | WordBreak::HebrewLetter | WordBreak::Numeric | WordBreak::Katakana
         )
     };
-    let is_ideograph =
-        |character| matches!(CodePointMapData::<Script>::new().get(character), Script::Han | Script::Hiragana);
+    let is_ideograph = |character| {
+        matches!(
+            CodePointMapData::<Script>::new().get(character),
+            Script::Han | Script::Hiragana
+        )
+    };
     segment.contains(is_letter_or_digit)
         || segment.starts_with(is_ideograph)
         || segment.starts_with(is_standalone_mark)
@@ -85,9 +95,12 @@ fn is_word(segment: &str) -> bool {
 
 fn is_emoji(segment: &str) -> bool {
     let mut characters = segment.chars();
-    let Some(first) = characters.next() else { return false };
-    let is_regional_indicator =
-        |character| CodePointMapData::<WordBreak>::new().get(character) == WordBreak::RegionalIndicator;
+    let Some(first) = characters.next() else {
+        return false;
+    };
+    let is_regional_indicator = |character| {
+        CodePointMapData::<WordBreak>::new().get(character) == WordBreak::RegionalIndicator
+    };
     if is_regional_indicator(first) {
         return characters.any(is_regional_indicator);
     }

@@ -41,7 +41,10 @@ impl ListState {
 
     #[inline]
     pub fn from_bits(bits: u64) -> Self {
-        Self { end: bits as u32, size_class: (bits >> 32) as u8 }
+        Self {
+            end: bits as u32,
+            size_class: (bits >> 32) as u8,
+        }
     }
 
     /// Returns a number that grows with the logarithm of the list's length, up to a limit.
@@ -80,8 +83,10 @@ impl Allocator {
         let next_chunk = &mut self.next_chunks[length.ilog2() as usize];
         if next_chunk.is_multiple_of(MAX_CHUNK_LENGTH) {
             *next_chunk = self.next_block;
-            self.next_block =
-                self.next_block.checked_add(MAX_CHUNK_LENGTH).expect("a memtable is frozen long before it has 16 GiB");
+            self.next_block = self
+                .next_block
+                .checked_add(MAX_CHUNK_LENGTH)
+                .expect("a memtable is frozen long before it has 16 GiB");
         }
         *next_chunk += length;
         *next_chunk - length
@@ -90,7 +95,9 @@ impl Allocator {
 
 impl Arena {
     pub fn new() -> Self {
-        Self { words: PagedArray::new() }
+        Self {
+            words: PagedArray::new(),
+        }
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -104,12 +111,19 @@ impl Arena {
     }
 
     #[inline]
-    pub fn append_occurrence(&self, allocator: &mut Allocator, list: &mut ListState, occurrence: Occurrence) {
+    pub fn append_occurrence(
+        &self,
+        allocator: &mut Allocator,
+        list: &mut ListState,
+        occurrence: Occurrence,
+    ) {
         let Occurrence { ordinal, position } = occurrence;
         if position < 1 << POSITION_BITS && ordinal < ESCAPE >> POSITION_BITS {
             self.append_word(allocator, list, ordinal << POSITION_BITS | position);
         } else {
-            [ESCAPE, ordinal, position].into_iter().for_each(|word| self.append_word(allocator, list, word));
+            [ESCAPE, ordinal, position]
+                .into_iter()
+                .for_each(|word| self.append_word(allocator, list, word));
         }
     }
 
@@ -120,7 +134,10 @@ impl Arena {
             let address = allocator.allocate_chunk(get_chunk_length(size_class));
             let link = list.end | u32::from(size_class == list.size_class);
             self.words.get_element(address).store(link, Relaxed);
-            *list = ListState { end: address + u32::from(size_class > 1), size_class };
+            *list = ListState {
+                end: address + u32::from(size_class > 1),
+                size_class,
+            };
         }
         self.words.get_element(list.end).store(word, Relaxed);
         list.end += 1;
@@ -135,9 +152,17 @@ impl Arena {
         if previous_class == 0 {
             return Some((chunk, ListState::default()));
         }
-        (0..chunk.len()).step_by(CACHE_LINE_BYTES / size_of::<u32>()).for_each(|index| prefetch_element(chunk, index));
+        (0..chunk.len())
+            .step_by(CACHE_LINE_BYTES / size_of::<u32>())
+            .for_each(|index| prefetch_element(chunk, index));
         let link = chunk[0].load(Relaxed);
-        Some((&chunk[1..], ListState { end: link & !1, size_class: previous_class + (link & 1) as u8 }))
+        Some((
+            &chunk[1..],
+            ListState {
+                end: link & !1,
+                size_class: previous_class + (link & 1) as u8,
+            },
+        ))
     }
 
     /// Returns the words of the list's chunks, last chunk first.
@@ -153,7 +178,12 @@ impl Arena {
 
     /// Replaces the content of `ordinals` and `frequencies` with the postings of the list. Returns false, and leaves
     /// unspecified content, if the list has an escaped occurrence or a frequency above 255.
-    pub fn read_frequencies(&self, list: ListState, ordinals: &mut Vec<u32>, frequencies: &mut Vec<u8>) -> bool {
+    pub fn read_frequencies(
+        &self,
+        list: ListState,
+        ordinals: &mut Vec<u32>,
+        frequencies: &mut Vec<u8>,
+    ) -> bool {
         let chunks = self.list_chunks(list);
         let word_count = chunks.iter().map(|chunk| chunk.len()).sum();
         ordinals.resize(word_count, 0);
@@ -166,7 +196,11 @@ impl Arena {
                 let ordinal = word >> POSITION_BITS;
                 count += usize::from(ordinal != previous);
                 frequency = select_unpredictable(ordinal == previous, frequency, 0).wrapping_add(1);
-                (ordinal_slots[count - 1], frequency_slots[count - 1], previous) = (ordinal, frequency, ordinal);
+                (
+                    ordinal_slots[count - 1],
+                    frequency_slots[count - 1],
+                    previous,
+                ) = (ordinal, frequency, ordinal);
                 is_exact &= (word != ESCAPE) & (frequency != 0);
             }
         }
@@ -185,7 +219,10 @@ impl Arena {
             occurrences.extend(chunk.iter().map(|word| {
                 let word = word.load(Relaxed);
                 has_escape |= word == ESCAPE;
-                Occurrence { ordinal: word >> POSITION_BITS, position: word % (1 << POSITION_BITS) }
+                Occurrence {
+                    ordinal: word >> POSITION_BITS,
+                    position: word % (1 << POSITION_BITS),
+                }
             }));
         }
         if has_escape {
@@ -195,18 +232,28 @@ impl Arena {
 
     /// Stores a term, which has at most 765 bytes, and returns its address.
     pub fn store_term(&self, allocator: &mut Allocator, term: &[u8]) -> u32 {
-        let address = allocator.allocate_chunk((1 + term.len().div_ceil(4) as u32).next_power_of_two());
+        let address =
+            allocator.allocate_chunk((1 + term.len().div_ceil(4) as u32).next_power_of_two());
         let words = self.words.get_slice(address);
         words[0].store(term.len() as u32, Relaxed);
         for (word, bytes) in words[1..].iter().zip(term.chunks(4)) {
-            word.store(bytes.iter().rev().fold(0, |word, &byte| word << 8 | u32::from(byte)), Relaxed);
+            word.store(
+                bytes
+                    .iter()
+                    .rev()
+                    .fold(0, |word, &byte| word << 8 | u32::from(byte)),
+                Relaxed,
+            );
         }
         address
     }
 
     pub fn read_term(&self, address: u32) -> impl Iterator<Item = u8> {
         let words = self.words.get_slice(address);
-        words[1..].iter().flat_map(|word| word.load(Relaxed).to_le_bytes()).take(words[0].load(Relaxed) as usize)
+        words[1..]
+            .iter()
+            .flat_map(|word| word.load(Relaxed).to_le_bytes())
+            .take(words[0].load(Relaxed) as usize)
     }
 }
 
@@ -214,14 +261,19 @@ impl Arena {
 #[cold]
 fn resolve_escapes(occurrences: &mut Vec<Occurrence>) {
     let decoded = std::mem::take(occurrences);
-    let encode_word = |occurrence: &Occurrence| occurrence.ordinal << POSITION_BITS | occurrence.position;
+    let encode_word =
+        |occurrence: &Occurrence| occurrence.ordinal << POSITION_BITS | occurrence.position;
     let mut remaining = &decoded[..];
     loop {
         let occurrence;
         (occurrence, remaining) = match remaining {
-            [first, ordinal, position, rest @ ..] if encode_word(first) == ESCAPE => {
-                (Occurrence { ordinal: encode_word(ordinal), position: encode_word(position) }, rest)
-            }
+            [first, ordinal, position, rest @ ..] if encode_word(first) == ESCAPE => (
+                Occurrence {
+                    ordinal: encode_word(ordinal),
+                    position: encode_word(position),
+                },
+                rest,
+            ),
             [first, rest @ ..] => (*first, rest),
             [] => return,
         };

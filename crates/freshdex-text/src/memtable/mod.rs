@@ -62,14 +62,18 @@ impl TextMemtable {
     /// Returns the heap memory of the index.
     pub fn get_size_bytes(&self) -> u64 {
         let entries_size_bytes = self.entries.get_size_bytes() + self.norms.get_size_bytes();
-        let terms_size_bytes = self.term_table.load().get_size_bytes() + self.arena.get_size_bytes();
+        let terms_size_bytes =
+            self.term_table.load().get_size_bytes() + self.arena.get_size_bytes();
         (size_of::<Self>() + entries_size_bytes + terms_size_bytes) as u64
     }
 
     #[inline]
     pub(crate) fn get_entry(&self, ordinal: u32) -> EntryId {
         let record = self.entries.get_element(ordinal);
-        EntryId { row_id: record.row_id.load(Relaxed), version: record.version.load(Relaxed) }
+        EntryId {
+            row_id: record.row_id.load(Relaxed),
+            version: record.version.load(Relaxed),
+        }
     }
 
     #[inline]
@@ -79,17 +83,21 @@ impl TextMemtable {
 
     /// Returns the statistics of the first `entry_count` entries.
     pub(crate) fn get_statistics(&self, entry_count: u32) -> FieldStatistics {
-        entry_count.checked_sub(1).map_or_else(FieldStatistics::default, |ordinal| {
-            let record = self.entries.get_element(ordinal);
-            FieldStatistics {
-                document_count: record.document_count.load(Relaxed).into(),
-                token_count: record.token_count.load(Relaxed),
-            }
-        })
+        entry_count
+            .checked_sub(1)
+            .map_or_else(FieldStatistics::default, |ordinal| {
+                let record = self.entries.get_element(ordinal);
+                FieldStatistics {
+                    document_count: record.document_count.load(Relaxed).into(),
+                    token_count: record.token_count.load(Relaxed),
+                }
+            })
     }
 
     pub(crate) fn prefetch_term(&self, term: &[u8]) {
-        self.term_table.load().prefetch_slot(TermKey::new(term, load_prefix(term)));
+        self.term_table
+            .load()
+            .prefetch_slot(TermKey::new(term, load_prefix(term)));
     }
 
     pub(crate) fn find_list(&self, term: &[u8]) -> Option<ListState> {
@@ -106,13 +114,18 @@ impl TextMemtable {
 
     /// Returns the terms that start with `prefix`, in no particular order.
     pub(crate) fn list_terms(&self, prefix: &[u8]) -> Vec<(Term, ListState)> {
-        self.term_table.load().list_terms(prefix, &self.arena).collect()
+        self.term_table
+            .load()
+            .list_terms(prefix, &self.arena)
+            .collect()
     }
 
     /// Requests the last chunk of a list, or with `skipped_count` one of its predecessors.
     #[inline]
     pub(crate) fn prefetch_chunk(&self, list: ListState, skipped_count: usize) {
-        if let Some(rest) = (0..skipped_count).try_fold(list, |rest, _| Some(self.arena.split_last_chunk(rest)?.1)) {
+        if let Some(rest) =
+            (0..skipped_count).try_fold(list, |rest, _| Some(self.arena.split_last_chunk(rest)?.1))
+        {
             self.arena.prefetch_list(rest);
         }
     }
@@ -133,9 +146,17 @@ impl TextMemtable {
     }
 
     /// Replaces the content of `occurrences` with those of a list in the first `entry_count` entries.
-    pub(crate) fn read_occurrences(&self, list: ListState, entry_count: u32, occurrences: &mut Vec<Occurrence>) {
+    pub(crate) fn read_occurrences(
+        &self,
+        list: ListState,
+        entry_count: u32,
+        occurrences: &mut Vec<Occurrence>,
+    ) {
         self.arena.read_occurrences(list, occurrences);
-        while occurrences.pop_if(|occurrence| occurrence.ordinal >= entry_count).is_some() {}
+        while occurrences
+            .pop_if(|occurrence| occurrence.ordinal >= entry_count)
+            .is_some()
+        {}
     }
 }
 

@@ -17,7 +17,9 @@ pub struct PagedArray<T> {
 
 impl<T: Default> PagedArray<T> {
     pub fn new() -> Self {
-        Self { pages: [const { OnceLock::new() }; PAGE_COUNT] }
+        Self {
+            pages: [const { OnceLock::new() }; PAGE_COUNT],
+        }
     }
 
     /// Returns the elements from `index` to the end of its page.
@@ -27,7 +29,8 @@ impl<T: Default> PagedArray<T> {
         let page_bits = index.ilog2() - PAGES_PER_SIZE.ilog2();
         let size_class = (page_bits - MIN_PAGE_LENGTH.ilog2()) as usize;
         let page = &self.pages[size_class * PAGES_PER_SIZE + (index >> page_bits) % PAGES_PER_SIZE];
-        &page.get_or_init(|| (0..1usize << page_bits).map(|_| T::default()).collect())[index & ((1 << page_bits) - 1)..]
+        &page.get_or_init(|| (0..1usize << page_bits).map(|_| T::default()).collect())
+            [index & ((1 << page_bits) - 1)..]
     }
 
     #[inline]
@@ -36,6 +39,10 @@ impl<T: Default> PagedArray<T> {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.pages.iter().map_while(OnceLock::get).map(|page| size_of_val(&**page)).sum()
+        self.pages
+            .iter()
+            .map_while(OnceLock::get)
+            .map(|page| size_of_val(&**page))
+            .sum()
     }
 }

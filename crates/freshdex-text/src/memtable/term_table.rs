@@ -31,9 +31,15 @@ impl TermKey {
     pub fn new(term: &[u8], prefix: u128) -> Self {
         if term.len() > INLINE_TERM_BYTES {
             let hash = hash_term(term);
-            return Self { head: hash << 40 | LONG_TERM_TAG, tail: hash >> 40 };
+            return Self {
+                head: hash << 40 | LONG_TERM_TAG,
+                tail: hash >> 40,
+            };
         }
-        Self { head: prefix as u64, tail: (prefix >> 64) as u64 }
+        Self {
+            head: prefix as u64,
+            tail: (prefix >> 64) as u64,
+        }
     }
 
     #[inline]
@@ -48,12 +54,20 @@ impl TermKey {
 
     #[inline]
     fn remove_address(self) -> Self {
-        if self.is_long() { Self { head: self.head ^ u64::from(self.get_address()) << 8, ..self } } else { self }
+        if self.is_long() {
+            Self {
+                head: self.head ^ u64::from(self.get_address()) << 8,
+                ..self
+            }
+        } else {
+            self
+        }
     }
 
     #[inline]
     fn compute_hash(self) -> u64 {
-        let product = u128::from(self.head ^ 0x243f_6a88_85a3_08d3) * u128::from(self.tail ^ 0x9e37_79b9_7f4a_7c15);
+        let product = u128::from(self.head ^ 0x243f_6a88_85a3_08d3)
+            * u128::from(self.tail ^ 0x9e37_79b9_7f4a_7c15);
         product as u64 ^ (product >> 64) as u64
     }
 }
@@ -70,17 +84,27 @@ impl Slot {
     #[inline]
     fn load_key(&self) -> Option<TermKey> {
         let head = self.head.load(Acquire);
-        (head != 0).then(|| TermKey { head, tail: self.tail_and_list.load(Relaxed) >> ListState::BITS })
+        (head != 0).then(|| TermKey {
+            head,
+            tail: self.tail_and_list.load(Relaxed) >> ListState::BITS,
+        })
     }
 
     fn store_key(&self, key: TermKey) {
-        self.tail_and_list.store(key.tail << ListState::BITS, Relaxed);
+        self.tail_and_list
+            .store(key.tail << ListState::BITS, Relaxed);
         self.head.store(key.head, Release);
     }
 
     /// Occupies an empty slot. `term` is read only if `key` is long.
     #[inline]
-    pub fn insert_term(&self, mut key: TermKey, term: &[u8], arena: &Arena, allocator: &mut Allocator) {
+    pub fn insert_term(
+        &self,
+        mut key: TermKey,
+        term: &[u8],
+        arena: &Arena,
+        allocator: &mut Allocator,
+    ) {
         if key.is_long() {
             key.head |= u64::from(arena.store_term(allocator, term)) << 8;
         }
@@ -94,7 +118,10 @@ impl Slot {
 
     #[inline]
     pub fn store_list(&self, list: ListState) {
-        self.tail_and_list.store(self.tail_and_list.load(Relaxed) & !LIST_MASK | list.to_bits(), Release);
+        self.tail_and_list.store(
+            self.tail_and_list.load(Relaxed) & !LIST_MASK | list.to_bits(),
+            Release,
+        );
     }
 }
 
@@ -106,7 +133,9 @@ pub struct TermTable {
 impl TermTable {
     /// `slot_count` must be a power of two.
     pub fn new(slot_count: usize) -> Self {
-        Self { slots: (0..slot_count).map(|_| Slot::default()).collect() }
+        Self {
+            slots: (0..slot_count).map(|_| Slot::default()).collect(),
+        }
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -143,12 +172,19 @@ impl TermTable {
     #[inline(never)]
     fn find_long_slot(&self, key: TermKey, term: &[u8], arena: &Arena) -> Result<&Slot, &Slot> {
         self.probe_slots(key, |stored| {
-            stored.remove_address() == key && arena.read_term(stored.get_address()).eq(term.iter().copied())
+            stored.remove_address() == key
+                && arena
+                    .read_term(stored.get_address())
+                    .eq(term.iter().copied())
         })
     }
 
     #[inline(always)]
-    fn probe_slots(&self, key: TermKey, is_match: impl Fn(TermKey) -> bool) -> Result<&Slot, &Slot> {
+    fn probe_slots(
+        &self,
+        key: TermKey,
+        is_match: impl Fn(TermKey) -> bool,
+    ) -> Result<&Slot, &Slot> {
         let mut index = self.compute_first_index(key);
         loop {
             let slot = &self.slots[index];
@@ -174,9 +210,15 @@ impl TermTable {
     }
 
     /// Yields each term that starts with `prefix`, with its list, in no particular order.
-    pub fn list_terms(&self, prefix: &[u8], arena: &Arena) -> impl Iterator<Item = (Term, ListState)> {
+    pub fn list_terms(
+        &self,
+        prefix: &[u8],
+        arena: &Arena,
+    ) -> impl Iterator<Item = (Term, ListState)> {
         // One comparison rejects nearly every short term and, unless `prefix` is empty, every empty slot.
-        let head_mask = u64::MAX.checked_shl(8 * prefix.len().min(8) as u32).map_or(u64::MAX, |mask| !mask);
+        let head_mask = u64::MAX
+            .checked_shl(8 * prefix.len().min(8) as u32)
+            .map_or(u64::MAX, |mask| !mask);
         let prefix_head = load_prefix(prefix) as u64;
         let may_match = move |slot: &&Slot| {
             let head = slot.head.load(Relaxed);
@@ -185,11 +227,16 @@ impl TermTable {
         self.slots.iter().filter(may_match).filter_map(|slot| {
             let key = slot.load_key()?;
             let term = if key.is_long() {
-                Term::new(&arena.read_term(key.get_address()).collect::<SmallVec<[u8; 64]>>())
+                Term::new(
+                    &arena
+                        .read_term(key.get_address())
+                        .collect::<SmallVec<[u8; 64]>>(),
+                )
             } else {
                 Term::from_prefix(u128::from(key.tail) << 64 | u128::from(key.head))
             };
-            (prefix.is_empty() || term.to_bytes().starts_with(prefix)).then(|| (term, slot.load_list()))
+            (prefix.is_empty() || term.to_bytes().starts_with(prefix))
+                .then(|| (term, slot.load_list()))
         })
     }
 }

@@ -71,9 +71,16 @@ impl TextMemtableWriter {
         let record = self.memtable.entries.get_element(ordinal);
         record.version.store(entry.version, Relaxed);
         record.row_id.store(entry.row_id, Relaxed);
-        record.document_count.store(self.statistics.document_count as u32, Relaxed);
-        record.token_count.store(self.statistics.token_count, Relaxed);
-        self.memtable.norms.get_element(ordinal).store(encode_norm(self.tokens.len() as u32), Relaxed);
+        record
+            .document_count
+            .store(self.statistics.document_count as u32, Relaxed);
+        record
+            .token_count
+            .store(self.statistics.token_count, Relaxed);
+        self.memtable
+            .norms
+            .get_element(ordinal)
+            .store(encode_norm(self.tokens.len() as u32), Relaxed);
         self.memtable.entry_count.store(ordinal + 1, Release);
     }
 
@@ -91,9 +98,15 @@ impl TextMemtableWriter {
                     self.long_terms.extend_from_slice(word.text.as_bytes());
                 }
                 let long_term = start..self.long_terms.len() as u32;
-                self.tokens.push(Token { key, position: first_position.saturating_add(position), long_term });
+                self.tokens.push(Token {
+                    key,
+                    position: first_position.saturating_add(position),
+                    long_term,
+                });
             });
-            first_position = first_position.saturating_add(position_count).saturating_add(POSITION_GAP);
+            first_position = first_position
+                .saturating_add(position_count)
+                .saturating_add(POSITION_GAP);
         }
     }
 
@@ -107,12 +120,15 @@ impl TextMemtableWriter {
             let table = &*self.term_table;
             let mut slots = [None; STAGE_LENGTH];
             for (token, found_slot) in tokens.iter().zip(&mut slots) {
-                let term = &self.long_terms[token.long_term.start as usize..token.long_term.end as usize];
-                let slot = table.find_slot(token.key, term, arena).unwrap_or_else(|slot| {
-                    slot.insert_term(token.key, term, arena, &mut self.allocator);
-                    self.term_count += 1;
-                    slot
-                });
+                let term =
+                    &self.long_terms[token.long_term.start as usize..token.long_term.end as usize];
+                let slot = table
+                    .find_slot(token.key, term, arena)
+                    .unwrap_or_else(|slot| {
+                        slot.insert_term(token.key, term, arena, &mut self.allocator);
+                        self.term_count += 1;
+                        slot
+                    });
                 arena.prefetch_list(slot.load_list());
                 *found_slot = Some(slot);
             }
@@ -121,7 +137,10 @@ impl TextMemtableWriter {
                 arena.append_occurrence(
                     &mut self.allocator,
                     &mut list,
-                    Occurrence { ordinal, position: token.position },
+                    Occurrence {
+                        ordinal,
+                        position: token.position,
+                    },
                 );
                 slot.store_list(list);
             }

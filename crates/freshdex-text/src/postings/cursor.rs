@@ -28,7 +28,11 @@ impl<'a> Cursor<'a> {
     pub fn new(postings: &'a Postings<'a>) -> Self {
         Self {
             postings,
-            window_starts: if postings.is_sparse() { &[] } else { postings.get_window_starts() },
+            window_starts: if postings.is_sparse() {
+                &[]
+            } else {
+                postings.get_window_starts()
+            },
             ordinals: &postings.bytes[postings.layout.ordinals..],
             index: 0,
             window_count: 0,
@@ -56,8 +60,12 @@ impl<'a> Cursor<'a> {
 
     /// Reads the next postings without their impacts, and returns their number.
     pub fn read_ordinals(&mut self, ordinals: &mut [u32; BATCH_CAPACITY]) -> usize {
-        let count = BATCH_CAPACITY.min(self.postings.get_posting_count().saturating_sub(self.index));
-        ordinals[..count].iter_mut().zip(self.index as u32..).for_each(|(slot, index)| *slot = index);
+        let count =
+            BATCH_CAPACITY.min(self.postings.get_posting_count().saturating_sub(self.index));
+        ordinals[..count]
+            .iter_mut()
+            .zip(self.index as u32..)
+            .for_each(|(slot, index)| *slot = index);
         self.index += count;
         self.resolve_ordinals(&mut ordinals[..count]);
         count
@@ -74,13 +82,18 @@ impl<'a> Cursor<'a> {
         ordinals: &mut [u32; BATCH_CAPACITY],
         impacts: &mut [u8; BATCH_CAPACITY],
     ) -> usize {
-        let Postings { bytes, header, layout } = self.postings;
+        let Postings {
+            bytes,
+            header,
+            layout,
+        } = self.postings;
         let blocks = view_array::<BLOCK_LENGTH>(bytes, layout.impacts, layout.block_count);
         let ordinal_bytes = if self.window_starts.is_empty() { 4 } else { 2 };
         let mut count = 0;
         while !self.is_exhausted() && count <= BATCH_CAPACITY / 2 {
             let mut selected = [0; BATCH_CAPACITY / BLOCK_LENGTH];
-            let selected = self.select_blocks(min_impact, &mut selected[count.div_ceil(BLOCK_LENGTH)..]);
+            let selected =
+                self.select_blocks(min_impact, &mut selected[count.div_ceil(BLOCK_LENGTH)..]);
             for &block_index in selected {
                 prefetch_element(&blocks[block_index], 0);
                 prefetch_element(&blocks[block_index], BLOCK_LENGTH - 1);
@@ -88,16 +101,22 @@ impl<'a> Cursor<'a> {
             for &block_index in selected {
                 let (block, start) = (&blocks[block_index], block_index * BLOCK_LENGTH);
                 let length = BLOCK_LENGTH.min(header.posting_count - start);
-                let mut mask = select_at_least(block, min_impact) & u64::MAX >> (BLOCK_LENGTH - length);
+                let mut mask =
+                    select_at_least(block, min_impact) & u64::MAX >> (BLOCK_LENGTH - length);
                 let (first, last) = (mask.trailing_zeros() as usize, (mask | 1).ilog2() as usize);
                 for lane in [first, (first + last) / 2, last] {
                     prefetch_element(self.ordinals, (start + lane) * ordinal_bytes);
                 }
                 // `ordinals` holds posting indexes until the last stage.
-                let (indexes, impacts) =
-                    (&mut ordinals[count..][..BLOCK_LENGTH], &mut impacts[count..][..BLOCK_LENGTH]);
+                let (indexes, impacts) = (
+                    &mut ordinals[count..][..BLOCK_LENGTH],
+                    &mut impacts[count..][..BLOCK_LENGTH],
+                );
                 if mask & mask.wrapping_add(1) == 0 {
-                    indexes.iter_mut().zip(start as u32..).for_each(|(slot, index)| *slot = index);
+                    indexes
+                        .iter_mut()
+                        .zip(start as u32..)
+                        .for_each(|(slot, index)| *slot = index);
                     impacts.copy_from_slice(block);
                     count += mask.trailing_ones() as usize;
                     continue;
@@ -136,7 +155,10 @@ impl<'a> Cursor<'a> {
     fn resolve_ordinals(&mut self, indexes: &mut [u32]) {
         let mut cursor = self.clone();
         match *indexes {
-            [first, .., last] if (last - first) as usize == indexes.len() - 1 && !self.window_starts.is_empty() => {
+            [first, .., last]
+                if (last - first) as usize == indexes.len() - 1
+                    && !self.window_starts.is_empty() =>
+            {
                 let mut start = first as usize;
                 while start <= last as usize {
                     let high = cursor.read_ordinal(start) >> WINDOW_BITS << WINDOW_BITS;
@@ -147,7 +169,9 @@ impl<'a> Cursor<'a> {
                     start = cursor.window_end;
                 }
             }
-            _ => indexes.iter_mut().for_each(|index| *index = cursor.read_ordinal(*index as usize)),
+            _ => indexes
+                .iter_mut()
+                .for_each(|index| *index = cursor.read_ordinal(*index as usize)),
         }
         *self = cursor;
     }
@@ -169,8 +193,13 @@ impl Iterator for Cursor<'_> {
 /// Returns a mask with bit `i` set if `values[i] >= minimum`.
 #[inline(always)]
 fn select_at_least(values: &[u8; BLOCK_LENGTH], minimum: u8) -> u64 {
-    values.as_chunks::<16>().0.iter().rev().fold(0, |mask, lane| {
-        let lane = u8x16::new(*lane);
-        mask << 16 | u64::from(lane.max(u8x16::splat(minimum)).cmp_eq(lane).move_mask() as u16)
-    })
+    values
+        .as_chunks::<16>()
+        .0
+        .iter()
+        .rev()
+        .fold(0, |mask, lane| {
+            let lane = u8x16::new(*lane);
+            mask << 16 | u64::from(lane.max(u8x16::splat(minimum)).cmp_eq(lane).move_mask() as u16)
+        })
 }

@@ -42,18 +42,36 @@ impl PostingsEncoder {
     /// sum of their frequencies.
     pub fn copy_postings(&mut self, postings: &Postings, map_ordinals: impl Fn(&mut [u32])) -> u64 {
         let (mut input, mut input_impacts) = (postings.get_positions(), postings.get_impacts());
-        let (mut length, mut positions_length, mut token_count) = (self.ordinals.len(), self.positions.len(), 0);
-        self.resize_buffers(length + postings.get_posting_count(), positions_length + input.len());
-        let batch = &mut **self.batch.get_or_insert_with(|| Box::new([0; BATCH_CAPACITY]));
+        let (mut length, mut positions_length, mut token_count) =
+            (self.ordinals.len(), self.positions.len(), 0);
+        self.resize_buffers(
+            length + postings.get_posting_count(),
+            positions_length + input.len(),
+        );
+        let batch = &mut **self
+            .batch
+            .get_or_insert_with(|| Box::new([0; BATCH_CAPACITY]));
         let mut cursor = Cursor::new(postings);
         while let count @ 1.. = cursor.read_ordinals(batch) {
             let ordinals = &mut batch[..count];
             map_ordinals(ordinals);
             let offsets = &mut self.position_offsets[length..];
-            token_count +=
-                copy_kept_positions(ordinals, &mut input, offsets, &mut self.positions, &mut positions_length);
-            let impacts = input_impacts.split_off(..count).expect("each posting has an impact");
-            length += copy_kept_ordinals(ordinals, impacts, &mut self.ordinals[length..], &mut self.impacts[length..]);
+            token_count += copy_kept_positions(
+                ordinals,
+                &mut input,
+                offsets,
+                &mut self.positions,
+                &mut positions_length,
+            );
+            let impacts = input_impacts
+                .split_off(..count)
+                .expect("each posting has an impact");
+            length += copy_kept_ordinals(
+                ordinals,
+                impacts,
+                &mut self.ordinals[length..],
+                &mut self.impacts[length..],
+            );
         }
         self.resize_buffers(length, positions_length);
         token_count
@@ -69,8 +87,12 @@ impl PostingsEncoder {
     /// Recomputes the impacts of the postings from index `start` on. `norms` is indexed by ordinal.
     pub fn rescale_impacts(&mut self, start: usize, scale: ImpactScale, norms: &[u8]) {
         for index in start..self.ordinals.len() {
-            let frequency = read_positions(&mut &self.positions[self.position_offsets[index] as usize..], |_| {});
-            self.impacts[index] = scale.encode_impact(frequency, norms[self.ordinals[index] as usize]);
+            let frequency = read_positions(
+                &mut &self.positions[self.position_offsets[index] as usize..],
+                |_| {},
+            );
+            self.impacts[index] =
+                scale.encode_impact(frequency, norms[self.ordinals[index] as usize]);
         }
     }
 
@@ -98,12 +120,25 @@ impl PostingsEncoder {
         }
         output.extend_from_slice(&self.impacts);
         if layout.window_count > 0 {
-            output.extend(self.ordinals.iter().flat_map(|&ordinal| (ordinal as u16).to_le_bytes()));
+            output.extend(
+                self.ordinals
+                    .iter()
+                    .flat_map(|&ordinal| (ordinal as u16).to_le_bytes()),
+            );
         } else {
-            output.extend(self.ordinals.iter().flat_map(|ordinal| ordinal.to_le_bytes()));
+            output.extend(
+                self.ordinals
+                    .iter()
+                    .flat_map(|ordinal| ordinal.to_le_bytes()),
+            );
         }
-        output
-            .extend(self.position_offsets.iter().step_by(BLOCK_LENGTH).skip(1).flat_map(|offset| offset.to_le_bytes()));
+        output.extend(
+            self.position_offsets
+                .iter()
+                .step_by(BLOCK_LENGTH)
+                .skip(1)
+                .flat_map(|offset| offset.to_le_bytes()),
+        );
         output.resize(start + layout.positions, 0);
         output.extend_from_slice(&self.positions);
         debug_assert_eq!(output.len() - start, layout.end);
@@ -136,7 +171,11 @@ impl PostingsEncoder {
         output.extend_from_slice(&starts[bucket_count].to_le_bytes());
         if layout.bucket_count > 0 {
             for window in windows {
-                output.extend(window.iter().flat_map(|start| ((start - window[0]) as u16).to_le_bytes()));
+                output.extend(
+                    window
+                        .iter()
+                        .flat_map(|start| ((start - window[0]) as u16).to_le_bytes()),
+                );
             }
         }
     }
@@ -145,7 +184,12 @@ impl PostingsEncoder {
 /// Returns the number of kept postings. Which are kept is unpredictable, so each is written and the length advances
 /// conditionally.
 #[inline(never)]
-fn copy_kept_ordinals(ordinals: &[u32], impacts: &[u8], kept_ordinals: &mut [u32], kept_impacts: &mut [u8]) -> usize {
+fn copy_kept_ordinals(
+    ordinals: &[u32],
+    impacts: &[u8],
+    kept_ordinals: &mut [u32],
+    kept_impacts: &mut [u8],
+) -> usize {
     let mut length = 0;
     for (&ordinal, &impact) in ordinals.iter().zip(impacts) {
         (kept_ordinals[length], kept_impacts[length]) = (ordinal, impact);
@@ -163,7 +207,8 @@ fn copy_kept_positions(
     output: &mut [u8],
     output_length: &mut usize,
 ) -> u64 {
-    let (mut remaining_input, mut offset, mut length, mut repeat_count) = (*input, *output_length, 0, 0);
+    let (mut remaining_input, mut offset, mut length, mut repeat_count) =
+        (*input, *output_length, 0, 0);
     for &ordinal in ordinals {
         let is_kept = ordinal != DROPPED_ORDINAL;
         offsets[length] = offset as u32;

@@ -30,7 +30,9 @@ impl ImpactScale {
     pub fn new(average_length: f32) -> Self {
         let exact = Self::compute_saturation_per_token(average_length) as u32;
         let shift = (u32::BITS - exact.leading_zeros()).saturating_sub(SCALE_PRECISION_BITS);
-        Self { saturation_per_token: exact >> shift << shift }
+        Self {
+            saturation_per_token: exact >> shift << shift,
+        }
     }
 
     fn compute_saturation_per_token(average_length: f32) -> f32 {
@@ -54,12 +56,15 @@ impl ImpactScale {
         let (impact, saturation) = (u64::from(impact), self.compute_saturation(norm));
         let highest = (impact * saturation).checked_div((MAX_IMPACT - impact) * ONE)?;
         let lower = highest.saturating_sub(1) * ONE;
-        (MAX_IMPACT * lower <= impact.saturating_sub(1) * (lower + saturation)).then_some(highest as u32)
+        (MAX_IMPACT * lower <= impact.saturating_sub(1) * (lower + saturation))
+            .then_some(highest as u32)
     }
 
     /// Returns the lowest norm at which one occurrence has at most this impact.
     pub fn find_min_norm(self, impact: u8) -> u8 {
-        (0..u8::MAX).find(|&norm| self.encode_impact(1, norm) <= impact).unwrap_or(u8::MAX)
+        (0..u8::MAX)
+            .find(|&norm| self.encode_impact(1, norm) <= impact)
+            .unwrap_or(u8::MAX)
     }
 
     /// Returns true only if [`Self::decode_frequency`] succeeds for all frequencies up to `max_frequency` and all
@@ -76,7 +81,8 @@ impl ImpactScale {
 
     /// Returns `unit` such that `weight * unit * impact` is at least the score under `average_length`.
     pub fn compute_bound_unit(self, average_length: f32) -> f32 {
-        let drift = self.saturation_per_token as f32 / Self::compute_saturation_per_token(average_length);
+        let drift =
+            self.saturation_per_token as f32 / Self::compute_saturation_per_token(average_length);
         drift.max(1.0) * ROUNDING_MARGIN / MAX_IMPACT as f32
     }
 }
@@ -94,21 +100,32 @@ mod tests {
         let mut sample_count = || 2f64.powf(rng.random_range(0.0..5f64).powi(2)) as u32;
         for _ in 0..200_000 {
             let scale = ImpactScale::new(sample_count() as f32);
-            let bm25 = Bm25::new(FieldStatistics { document_count: 1, token_count: sample_count().into() });
+            let bm25 = Bm25::new(FieldStatistics {
+                document_count: 1,
+                token_count: sample_count().into(),
+            });
             let (frequency, norm) = (sample_count(), crate::bm25::encode_norm(sample_count()));
             let impact = scale.encode_impact(frequency, norm);
             let bound = 3.0 * scale.compute_bound_unit(bm25.average_length) * f32::from(impact);
             assert!(bm25.compute_score_from_norm(3.0, frequency, norm) <= bound);
             let decoded = scale.decode_frequency(impact, norm);
-            assert!(decoded == Some(frequency) || decoded.is_none() && !scale.is_unambiguous(frequency, norm..=norm));
+            assert!(
+                decoded == Some(frequency)
+                    || decoded.is_none() && !scale.is_unambiguous(frequency, norm..=norm)
+            );
         }
     }
 
     #[test]
     fn common_frequencies_are_unambiguous() {
         let scale = ImpactScale::new(43.0);
-        for (frequency, norm) in (1..10).flat_map(|frequency| (10..70).map(move |norm| (frequency, norm))) {
-            assert_eq!(scale.decode_frequency(scale.encode_impact(frequency, norm), norm), Some(frequency));
+        for (frequency, norm) in
+            (1..10).flat_map(|frequency| (10..70).map(move |norm| (frequency, norm)))
+        {
+            assert_eq!(
+                scale.decode_frequency(scale.encode_impact(frequency, norm), norm),
+                Some(frequency)
+            );
         }
     }
 }

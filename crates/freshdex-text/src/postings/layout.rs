@@ -34,7 +34,14 @@ impl Header {
         let mut offset = 0;
         let posting_count = read_varint(bytes, &mut offset);
         let positions_size_bytes = read_varint(bytes, &mut offset);
-        (Self { posting_count, positions_size_bytes, max_impact: bytes[offset] }, offset + 1)
+        (
+            Self {
+                posting_count,
+                positions_size_bytes,
+                max_impact: bytes[offset],
+            },
+            offset + 1,
+        )
     }
 }
 
@@ -67,7 +74,8 @@ impl Layout {
         let is_sparse = posting_count < MIN_POSTINGS_PER_WINDOW * (window_count + 1);
         let (mut bucket_bits, mut bucket_count) = (WINDOW_BITS, 0);
         if !is_sparse {
-            let bucket_width = u64::from(entry_count) * MAX_MEAN_BUCKET_LENGTH / posting_count as u64;
+            let bucket_width =
+                u64::from(entry_count) * MAX_MEAN_BUCKET_LENGTH / posting_count as u64;
             bucket_bits = bucket_width.ilog2().min(WINDOW_BITS);
         }
         if bucket_bits < WINDOW_BITS {

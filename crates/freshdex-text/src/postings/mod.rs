@@ -40,7 +40,11 @@ impl<'a> Postings<'a> {
     #[inline]
     pub fn new(bytes: Cow<'a, [u8]>, entry_count: u32) -> Self {
         let (header, header_size_bytes) = Header::read_from(&bytes);
-        Self { bytes, header, layout: Layout::new(header, header_size_bytes, entry_count) }
+        Self {
+            bytes,
+            header,
+            layout: Layout::new(header, header_size_bytes, entry_count),
+        }
     }
 
     pub fn get_posting_count(&self) -> usize {
@@ -86,7 +90,12 @@ impl<'a> Postings<'a> {
     pub fn get_frequency(&self, index: usize, norm: u8, scale: ImpactScale) -> u32 {
         scale
             .decode_frequency(self.get_impacts()[index], norm)
-            .unwrap_or_else(|| positions::read_positions(&mut PositionReader::new(self).seek_posting(index), |_| {}))
+            .unwrap_or_else(|| {
+                positions::read_positions(
+                    &mut PositionReader::new(self).seek_posting(index),
+                    |_| {},
+                )
+            })
     }
 
     /// Returns the encoded positions of all postings.
@@ -99,16 +108,24 @@ impl<'a> Postings<'a> {
         let set_bit = |bitmap: &mut [u64], index: usize| bitmap[index / 64] |= 1 << (index % 64);
         if self.is_sparse() {
             let (start, end) = (windows.start << WINDOW_BITS, windows.end << WINDOW_BITS);
-            let (ordinals, decode) = (self.get_whole_ordinals(), |bytes: &[u8; 4]| u32::from_le_bytes(*bytes) as usize);
-            let later_ordinals = ordinals[ordinals.partition_point(|bytes| decode(bytes) < start)..].iter().map(decode);
+            let (ordinals, decode) = (self.get_whole_ordinals(), |bytes: &[u8; 4]| {
+                u32::from_le_bytes(*bytes) as usize
+            });
+            let later_ordinals = ordinals
+                [ordinals.partition_point(|bytes| decode(bytes) < start)..]
+                .iter()
+                .map(decode);
             return later_ordinals
                 .take_while(|&ordinal| ordinal < end)
                 .for_each(|ordinal| set_bit(bitmap, ordinal - start));
         }
         let (window_starts, low_ordinals) = (self.get_window_starts(), self.get_low_ordinals());
         for (window, words) in windows.zip(bitmap.chunks_mut((1 << WINDOW_BITS) / 64)) {
-            let [start, end] = [window, window + 1].map(|index| u32::from_le_bytes(window_starts[index]) as usize);
-            low_ordinals[start..end].iter().for_each(|&low| set_bit(words, u16::from_le_bytes(low).into()));
+            let [start, end] =
+                [window, window + 1].map(|index| u32::from_le_bytes(window_starts[index]) as usize);
+            low_ordinals[start..end]
+                .iter()
+                .for_each(|&low| set_bit(words, u16::from_le_bytes(low).into()));
         }
     }
 
@@ -126,12 +143,20 @@ impl<'a> Postings<'a> {
     /// Returns the low bits of the ordinals of a dense list, followed by padding.
     #[inline]
     fn get_low_ordinals(&self) -> &[[u8; 2]] {
-        view_array(&self.bytes, self.layout.ordinals, self.header.posting_count + PADDING_BYTES / 2)
+        view_array(
+            &self.bytes,
+            self.layout.ordinals,
+            self.header.posting_count + PADDING_BYTES / 2,
+        )
     }
 
     /// Returns the index of the first posting of each window of a dense list, followed by the posting count.
     #[inline]
     fn get_window_starts(&self) -> &[[u8; 4]] {
-        view_array(&self.bytes, self.layout.window_starts, self.layout.window_count + 1)
+        view_array(
+            &self.bytes,
+            self.layout.window_starts,
+            self.layout.window_count + 1,
+        )
     }
 }

@@ -46,7 +46,11 @@ pub fn read_positions(bytes: &mut &[u8], mut sink: impl FnMut(u32)) -> u32 {
     for _ in 0..frequency {
         let byte = bytes[offset];
         offset += 1;
-        position += if byte == LARGE_DELTA_MARKER { read_varint(bytes, &mut offset) as u32 } else { byte.into() };
+        position += if byte == LARGE_DELTA_MARKER {
+            read_varint(bytes, &mut offset) as u32
+        } else {
+            byte.into()
+        };
         sink(position);
     }
     *bytes = &bytes[offset..];
@@ -76,7 +80,9 @@ impl<'a> PositionReader<'a> {
     pub fn new(postings: &'a Postings<'a>) -> Self {
         let Postings { bytes, layout, .. } = postings;
         Self {
-            block_offsets: bytes[layout.position_offsets..layout.positions].as_chunks().0,
+            block_offsets: bytes[layout.position_offsets..layout.positions]
+                .as_chunks()
+                .0,
             bytes: &bytes[layout.positions..],
             has_one_byte_per_posting: postings.has_single_occurrences(),
             index: 0,
@@ -86,7 +92,9 @@ impl<'a> PositionReader<'a> {
 
     #[inline(always)]
     fn get_block_offset(&self, index: usize) -> usize {
-        let offset = self.block_offsets.get((index / BLOCK_LENGTH).wrapping_sub(1));
+        let offset = self
+            .block_offsets
+            .get((index / BLOCK_LENGTH).wrapping_sub(1));
         offset.map_or(0, |&offset| u32::from_le_bytes(offset) as usize)
     }
 
@@ -108,7 +116,10 @@ impl<'a> PositionReader<'a> {
         let is_continued = (block_start.0 <= self.index) & (self.index <= index);
         let (first_index, offset) =
             std::hint::select_unpredictable(is_continued, (self.index, self.offset), block_start);
-        (self.index, self.offset) = (index, skip_postings(self.bytes, offset, index - first_index));
+        (self.index, self.offset) = (
+            index,
+            skip_postings(self.bytes, offset, index - first_index),
+        );
         &self.bytes[self.offset..]
     }
 }
@@ -120,10 +131,16 @@ fn skip_postings(bytes: &[u8], mut offset: usize, mut skipped_count: usize) -> u
     const CHUNK_BYTES: usize = 32;
     loop {
         let chunk: [u8; CHUNK_BYTES] = read_array(bytes, offset);
-        let marker_mask = chunk.as_chunks::<16>().0.iter().rev().fold(1, |mask, &lanes| {
-            let is_marker = (u8x16::new(lanes) | u8x16::splat(1)).cmp_eq(u8x16::splat(FREQUENCY_MARKER));
-            mask << 16 | u64::from(is_marker.move_mask() as u16)
-        });
+        let marker_mask = chunk
+            .as_chunks::<16>()
+            .0
+            .iter()
+            .rev()
+            .fold(1, |mask, &lanes| {
+                let is_marker =
+                    (u8x16::new(lanes) | u8x16::splat(1)).cmp_eq(u8x16::splat(FREQUENCY_MARKER));
+                mask << 16 | u64::from(is_marker.move_mask() as u16)
+            });
         let plain_count = marker_mask.trailing_zeros() as usize;
         if skipped_count <= plain_count {
             return offset + skipped_count;
@@ -135,7 +152,8 @@ fn skip_postings(bytes: &[u8], mut offset: usize, mut skipped_count: usize) -> u
         skipped_count -= 1;
         // The usual posting with a marker has a one-byte frequency, and one byte per position before the next marker.
         let [marker, frequency] = read_array(bytes, offset);
-        let later_markers = marker_mask >> plain_count >> 2 | 1 << (CHUNK_BYTES - plain_count).saturating_sub(2);
+        let later_markers =
+            marker_mask >> plain_count >> 2 | 1 << (CHUNK_BYTES - plain_count).saturating_sub(2);
         if marker == FREQUENCY_MARKER && u32::from(frequency) <= later_markers.trailing_zeros() {
             offset += 2 + usize::from(frequency);
         } else {
@@ -157,18 +175,29 @@ mod tests {
     fn seek_finds_positions_of_any_posting_in_any_order() {
         let rng = &mut StdRng::seed_from_u64(1);
         for _ in 0..200 {
-            let [repeat_probability, gap_probability] = [0; 2].map(|_| *[0.0, 0.03, 0.5].choose(rng).unwrap());
+            let [repeat_probability, gap_probability] =
+                [0; 2].map(|_| *[0.0, 0.03, 0.5].choose(rng).unwrap());
             let generate_posting = |rng: &mut StdRng| -> Vec<u32> {
                 let frequency = *[2, 2, 3, 29, 30, 31, 127, 254, 255].choose(rng).unwrap();
-                let frequency = if rng.random_bool(repeat_probability) { frequency } else { 1 };
+                let frequency = if rng.random_bool(repeat_probability) {
+                    frequency
+                } else {
+                    1
+                };
                 let advance_position = |position: &mut u32, _| {
-                    let deltas = if rng.random_bool(gap_probability) { [254, 255, 40_000] } else { [1, 2, 253] };
+                    let deltas = if rng.random_bool(gap_probability) {
+                        [254, 255, 40_000]
+                    } else {
+                        [1, 2, 253]
+                    };
                     *position += deltas.choose(rng).unwrap();
                     Some(*position)
                 };
                 (0..frequency).scan(0, advance_position).collect()
             };
-            let expected: Vec<_> = (0..rng.random_range(1..200)).map(|_| generate_posting(rng)).collect();
+            let expected: Vec<_> = (0..rng.random_range(1..200))
+                .map(|_| generate_posting(rng))
+                .collect();
             let (mut encoder, mut bytes) = (PostingsEncoder::default(), Vec::new());
             for (ordinal, positions) in (0..).zip(&expected) {
                 write_positions(encoder.add_posting(ordinal, 1), positions.iter().copied());
@@ -177,9 +206,13 @@ mod tests {
             bytes.extend([*[0, FREQUENCY_MARKER].choose(rng).unwrap(); PADDING_BYTES]);
             let postings = Postings::new(bytes.into(), 200);
             let mut reader = PositionReader::new(&postings);
-            for index in (0..expected.len()).chain((0..100).map(|_| rng.random_range(0..expected.len()))) {
+            for index in
+                (0..expected.len()).chain((0..100).map(|_| rng.random_range(0..expected.len())))
+            {
                 let mut positions = Vec::new();
-                read_positions(&mut reader.seek_posting(index), |position| positions.push(position));
+                read_positions(&mut reader.seek_posting(index), |position| {
+                    positions.push(position)
+                });
                 assert_eq!(positions, expected[index]);
             }
         }

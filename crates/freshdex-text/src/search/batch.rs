@@ -87,8 +87,14 @@ impl Batch {
             self.length = cursor.read_ordinals(&mut self.ordinals);
         }
         let mut work = self.length;
-        if self.get_ordinals().last().is_some_and(|&ordinal| ordinal >= visible_count) {
-            self.length = self.get_ordinals().partition_point(|&ordinal| ordinal < visible_count);
+        if self
+            .get_ordinals()
+            .last()
+            .is_some_and(|&ordinal| ordinal >= visible_count)
+        {
+            self.length = self
+                .get_ordinals()
+                .partition_point(|&ordinal| ordinal < visible_count);
         }
         let requires_all = lead.multiplicity + lead.later_match_count == query.minimum_match_count;
         if !requires_all {
@@ -96,12 +102,16 @@ impl Batch {
         }
         for clause in &clauses[1..] {
             work += self.length;
-            clause.postings.find_postings(&self.ordinals[..self.length], &mut self.hits);
+            clause
+                .postings
+                .find_postings(&self.ordinals[..self.length], &mut self.hits);
             let min_bound = threshold.map(|threshold| threshold - clause.later_bound);
             if requires_all {
                 self.retain_hits(clause, min_bound);
             } else {
-                let min_match_count = query.minimum_match_count.saturating_sub(clause.later_match_count);
+                let min_match_count = query
+                    .minimum_match_count
+                    .saturating_sub(clause.later_match_count);
                 self.add_hits(clause, min_match_count, min_bound.unwrap_or(0.0));
             }
         }
@@ -114,21 +124,28 @@ impl Batch {
 
     /// Applies the hits of a clause that every match contains.
     fn retain_hits(&mut self, clause: &Clause, min_bound: Option<f32>) {
-        let (probe_indexes, posting_indexes) = (self.hits.get_probe_indexes(), self.hits.get_posting_indexes());
+        let (probe_indexes, posting_indexes) = (
+            self.hits.get_probe_indexes(),
+            self.hits.get_posting_indexes(),
+        );
         let mut length = 0;
         // The terms of a phrase after the first add nothing to its bound.
         if let Some(min_bound) = min_bound.filter(|_| clause.bound_unit > 0.0) {
             let impacts = clause.postings.get_impacts();
-            posting_indexes.iter().for_each(|&index| prefetch_element(impacts, index as usize));
+            posting_indexes
+                .iter()
+                .for_each(|&index| prefetch_element(impacts, index as usize));
             for (&probe_index, &posting_index) in probe_indexes.iter().zip(posting_indexes) {
                 let impact = f32::from(impacts[posting_index as usize]);
                 let bound = self.bounds[probe_index as usize] + clause.bound_unit * impact;
-                (self.ordinals[length], self.bounds[length]) = (self.ordinals[probe_index as usize], bound);
+                (self.ordinals[length], self.bounds[length]) =
+                    (self.ordinals[probe_index as usize], bound);
                 length += usize::from(bound >= min_bound);
             }
         } else {
             for index in probe_indexes.iter().map(|&index| index as usize) {
-                (self.ordinals[length], self.bounds[length]) = (self.ordinals[index], self.bounds[index]);
+                (self.ordinals[length], self.bounds[length]) =
+                    (self.ordinals[index], self.bounds[index]);
                 length += 1;
             }
         }
@@ -139,17 +156,26 @@ impl Batch {
     fn retain_phrases(&mut self, query: &TermQuery, clauses: &[Clause]) {
         self.posting_indexes.clear();
         for clause in clauses {
-            clause.postings.find_postings(&self.ordinals[..self.length], &mut self.hits);
+            clause
+                .postings
+                .find_postings(&self.ordinals[..self.length], &mut self.hits);
             let reader = PositionReader::new(clause.postings);
-            self.hits.get_posting_indexes().iter().for_each(|&index| reader.prefetch_posting(index as usize));
-            self.posting_indexes.extend_from_slice(self.hits.get_posting_indexes());
+            self.hits
+                .get_posting_indexes()
+                .iter()
+                .for_each(|&index| reader.prefetch_posting(index as usize));
+            self.posting_indexes
+                .extend_from_slice(self.hits.get_posting_indexes());
         }
-        let mut matcher = PhraseMatcher::new(&query.terms, clauses.iter().map(|clause| clause.postings));
+        let mut matcher =
+            PhraseMatcher::new(&query.terms, clauses.iter().map(|clause| clause.postings));
         let mut length = 0;
         for index in 0..self.length {
-            let get_posting_index = |term_index| self.posting_indexes[term_index * self.length + index] as usize;
+            let get_posting_index =
+                |term_index| self.posting_indexes[term_index * self.length + index] as usize;
             let is_match = matcher.count_occurrences(get_posting_index) > 0;
-            (self.ordinals[length], self.bounds[length]) = (self.ordinals[index], self.bounds[index]);
+            (self.ordinals[length], self.bounds[length]) =
+                (self.ordinals[index], self.bounds[index]);
             length += usize::from(is_match);
         }
         self.length = length;
@@ -157,18 +183,31 @@ impl Batch {
 
     /// Applies the hits of a clause that a match can lack.
     fn add_hits(&mut self, clause: &Clause, min_match_count: u32, min_bound: f32) {
-        let (impacts, posting_indexes) = (clause.postings.get_impacts(), self.hits.get_posting_indexes());
-        posting_indexes.iter().for_each(|&index| prefetch_element(impacts, index as usize));
-        for (&probe_index, &posting_index) in self.hits.get_probe_indexes().iter().zip(posting_indexes) {
-            self.bounds[probe_index as usize] += clause.bound_unit * f32::from(impacts[posting_index as usize]);
+        let (impacts, posting_indexes) = (
+            clause.postings.get_impacts(),
+            self.hits.get_posting_indexes(),
+        );
+        posting_indexes
+            .iter()
+            .for_each(|&index| prefetch_element(impacts, index as usize));
+        for (&probe_index, &posting_index) in
+            self.hits.get_probe_indexes().iter().zip(posting_indexes)
+        {
+            self.bounds[probe_index as usize] +=
+                clause.bound_unit * f32::from(impacts[posting_index as usize]);
             self.match_counts[probe_index as usize] += clause.multiplicity;
         }
         // Few entries survive, so a vectorized test of a whole group comes first.
-        let is_kept = |bound: f32, match_count: u32| (bound >= min_bound) & (match_count >= min_match_count);
+        let is_kept =
+            |bound: f32, match_count: u32| (bound >= min_bound) & (match_count >= min_match_count);
         let mut length = 0;
         for start in (0..self.length).step_by(GROUP_LENGTH) {
-            let group = self.bounds[start..][..GROUP_LENGTH].iter().zip(&self.match_counts[start..][..GROUP_LENGTH]);
-            if !group.fold(false, |has_kept, (&bound, &match_count)| has_kept | is_kept(bound, match_count)) {
+            let group = self.bounds[start..][..GROUP_LENGTH]
+                .iter()
+                .zip(&self.match_counts[start..][..GROUP_LENGTH]);
+            if !group.fold(false, |has_kept, (&bound, &match_count)| {
+                has_kept | is_kept(bound, match_count)
+            }) {
                 continue;
             }
             for index in start..self.length.min(start + GROUP_LENGTH) {
@@ -197,10 +236,14 @@ impl<'a> TermQuery<'a> {
         if self.get_postings(&self.terms[lead], source_index).is_none() {
             return false;
         }
-        let unit = searcher.views[source_index].impact_scale.compute_bound_unit(searcher.bm25.average_length);
+        let unit = searcher.views[source_index]
+            .impact_scale
+            .compute_bound_unit(searcher.bm25.average_length);
         let (mut later_bound, mut later_match_count) = (0.0, 0);
         for (term_index, term) in self.terms.iter().enumerate().skip(lead).rev() {
-            let Some(postings) = self.get_postings(term, source_index) else { continue };
+            let Some(postings) = self.get_postings(term, source_index) else {
+                continue;
+            };
             let multiplicity = term.get_multiplicity();
             // A phrase occurs at most as often as its rarest term.
             let weight = match self.phrase_weight {
@@ -208,7 +251,13 @@ impl<'a> TermQuery<'a> {
                 Some(_) => 0.0,
                 None => term.weight * multiplicity as f32,
             };
-            let clause = Clause { postings, bound_unit: weight * unit, multiplicity, later_bound, later_match_count };
+            let clause = Clause {
+                postings,
+                bound_unit: weight * unit,
+                multiplicity,
+                later_bound,
+                later_match_count,
+            };
             clauses.push(clause);
             later_bound = clause.compute_max_bound();
             later_match_count += multiplicity;

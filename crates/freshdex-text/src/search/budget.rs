@@ -12,20 +12,30 @@ pub struct Budget<'a> {
 
 impl<'a> Budget<'a> {
     pub fn new(is_cancelled: &'a dyn Fn() -> bool) -> Self {
-        Self { is_cancelled, work_since_poll: 0 }
+        Self {
+            is_cancelled,
+            work_since_poll: 0,
+        }
     }
 
     #[inline]
     pub fn charge_work(&mut self, posting_count: usize) -> Result<()> {
         self.work_since_poll += posting_count;
-        if self.work_since_poll < POLL_INTERVAL { Ok(()) } else { self.poll_cancellation() }
+        if self.work_since_poll < POLL_INTERVAL {
+            Ok(())
+        } else {
+            self.poll_cancellation()
+        }
     }
 
     #[cold]
     fn poll_cancellation(&mut self) -> Result<()> {
         self.work_since_poll = 0;
         if (self.is_cancelled)() {
-            return Err(Error::new(ErrorKind::DeadlineExceeded, "the keyword search exceeded its deadline"));
+            return Err(Error::new(
+                ErrorKind::DeadlineExceeded,
+                "the keyword search exceeded its deadline",
+            ));
         }
         Ok(())
     }

@@ -27,7 +27,12 @@ pub struct Candidates<'a> {
 impl Candidates<'_> {
     /// Returns the score of `entries[index]`, or `None` if an earlier pass was responsible for that entry.
     pub fn compute_score(&self, index: usize) -> Option<f32> {
-        self.query.score_ordinal(self.searcher, self.source_index, self.ordinals[index], self.lead)
+        self.query.score_ordinal(
+            self.searcher,
+            self.source_index,
+            self.ordinals[index],
+            self.lead,
+        )
     }
 }
 
@@ -39,7 +44,8 @@ impl TermQuery<'_> {
         mut budget: Budget,
         sink: &mut dyn FnMut(&Candidates) -> f32,
     ) -> Result<()> {
-        let (mut batch, mut clauses, mut entries, mut threshold) = (Batch::new(), Vec::new(), Vec::new(), 0.0);
+        let (mut batch, mut clauses, mut entries, mut threshold) =
+            (Batch::new(), Vec::new(), Vec::new(), 0.0);
         for lead in 0..self.count_leads() {
             for (source_index, view) in searcher.views.iter().enumerate() {
                 if !self.list_clauses(searcher, source_index, lead, &mut clauses) {
@@ -47,7 +53,13 @@ impl TermQuery<'_> {
                 }
                 let mut cursor = Cursor::new(clauses[0].postings);
                 while !cursor.is_exhausted() && clauses[0].compute_max_bound() >= threshold {
-                    let work = batch.fill_from_cursor(&mut cursor, self, &clauses, view.visible_count, Some(threshold));
+                    let work = batch.fill_from_cursor(
+                        &mut cursor,
+                        self,
+                        &clauses,
+                        view.visible_count,
+                        Some(threshold),
+                    );
                     let (ordinals, bounds) = (batch.get_ordinals(), batch.get_bounds());
                     budget.charge_work(work + ordinals.len() * MATCH_WORK)?;
                     if !ordinals.is_empty() {
@@ -55,8 +67,15 @@ impl TermQuery<'_> {
                         view.source.prefetch_entries(ordinals);
                         view.source.read_entries(ordinals, &mut entries);
                         let (entries, query) = (&entries[..], self);
-                        threshold =
-                            sink(&Candidates { entries, bounds, ordinals, searcher, query, source_index, lead });
+                        threshold = sink(&Candidates {
+                            entries,
+                            bounds,
+                            ordinals,
+                            searcher,
+                            query,
+                            source_index,
+                            lead,
+                        });
                     }
                 }
             }

@@ -36,7 +36,11 @@ impl Eq for Ranked {}
 impl Ord for Ranked {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        other.0.score.total_cmp(&self.0.score).then(self.0.entry.version.cmp(&other.0.entry.version))
+        other
+            .0
+            .score
+            .total_cmp(&self.0.score)
+            .then(self.0.entry.version.cmp(&other.0.entry.version))
     }
 }
 
@@ -58,7 +62,12 @@ pub(super) struct Collector<'a> {
 impl<'a> Collector<'a> {
     /// `limit` must not be 0.
     pub fn new(limit: usize, filter: &'a mut dyn EntryFilter) -> Self {
-        Self { limit, filter, best: BinaryHeap::with_capacity(limit.min(64)), candidates: Vec::with_capacity(64) }
+        Self {
+            limit,
+            filter,
+            best: BinaryHeap::with_capacity(limit.min(64)),
+            candidates: Vec::with_capacity(64),
+        }
     }
 
     pub fn get_limit(&self) -> usize {
@@ -76,7 +85,10 @@ impl<'a> Collector<'a> {
     /// Returns the score below which no entry can enter the result.
     #[inline]
     pub fn get_threshold(&self) -> f32 {
-        self.best.peek().filter(|_| self.is_full()).map_or(0.0, |worst| worst.0.score)
+        self.best
+            .peek()
+            .filter(|_| self.is_full())
+            .map_or(0.0, |worst| worst.0.score)
     }
 
     #[inline]
@@ -97,7 +109,11 @@ impl<'a> Collector<'a> {
     pub fn filter_candidates(&mut self) {
         let mut candidates = std::mem::take(&mut self.candidates);
         for candidate in candidates.drain(..) {
-            if self.is_competitive(&candidate) && self.filter.accept_candidate(candidate.0.entry, candidate.0.score) {
+            if self.is_competitive(&candidate)
+                && self
+                    .filter
+                    .accept_candidate(candidate.0.entry, candidate.0.score)
+            {
                 if self.is_full() {
                     self.best.pop();
                 }
@@ -108,6 +124,10 @@ impl<'a> Collector<'a> {
     }
 
     pub fn into_sorted_entries(self) -> Vec<ScoredEntry> {
-        self.best.into_sorted_vec().into_iter().map(|ranked| ranked.0).collect()
+        self.best
+            .into_sorted_vec()
+            .into_iter()
+            .map(|ranked| ranked.0)
+            .collect()
     }
 }

@@ -14,8 +14,11 @@ pub struct PhraseMatcher<'a> {
 
 impl<'a> PhraseMatcher<'a> {
     pub fn new(terms: &'a [Term], lists: impl Iterator<Item = &'a Postings<'a>>) -> Self {
-        let open_term = |(term, postings): (&'a Term, _)| (&term.positions[..], PositionReader::new(postings));
-        Self { terms: terms.iter().zip(lists).map(open_term).collect() }
+        let open_term =
+            |(term, postings): (&'a Term, _)| (&term.positions[..], PositionReader::new(postings));
+        Self {
+            terms: terms.iter().zip(lists).map(open_term).collect(),
+        }
     }
 
     /// `get_posting_index` returns the entry's posting in the list of the term with the given index.
@@ -46,15 +49,21 @@ impl<'a> PhraseMatcher<'a> {
             for (offset_index, &offset) in offsets.iter().enumerate() {
                 let compute_start = |position| i64::from(position) - i64::from(offset);
                 if term_index + offset_index == 0 {
-                    read_positions(&mut { encoded }, |position| starts.push(compute_start(position)));
+                    read_positions(&mut { encoded }, |position| {
+                        starts.push(compute_start(position))
+                    });
                     continue;
                 }
                 let (candidates, mut next_index, mut kept_count) = (&mut starts[..], 0, 0);
                 read_positions(&mut { encoded }, |position| {
                     let start = compute_start(position);
-                    while let Some(&candidate) = candidates.get(next_index).filter(|&&candidate| candidate <= start) {
+                    while let Some(&candidate) = candidates
+                        .get(next_index)
+                        .filter(|&&candidate| candidate <= start)
+                    {
                         candidates[kept_count] = candidate;
-                        (next_index, kept_count) = (next_index + 1, kept_count + usize::from(candidate == start));
+                        (next_index, kept_count) =
+                            (next_index + 1, kept_count + usize::from(candidate == start));
                     }
                 });
                 if kept_count == 0 {

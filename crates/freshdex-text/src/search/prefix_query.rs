@@ -25,7 +25,9 @@ impl PrefixQuery {
     pub fn new(prefix: &[u8], views: &[SourceView]) -> Self {
         let estimate_matches = |view: &SourceView| {
             if let TextSource::Segment(segment) = view.source {
-                let mut counts = segment.find_prefix_postings(prefix).map(|list| list.get_posting_count() as u64);
+                let mut counts = segment
+                    .find_prefix_postings(prefix)
+                    .map(|list| list.get_posting_count() as u64);
                 let count = counts.by_ref().take(MAX_ESTIMATED_TERM_COUNT).sum();
                 if counts.next().is_none() {
                     return count;
@@ -41,7 +43,12 @@ impl PrefixQuery {
     }
 
     /// Returns the bitmap of the matches in `view`, which is source `source_index`. It covers all visible entries.
-    pub fn get_matches(&self, source_index: usize, view: &SourceView, budget: &mut Budget) -> Result<&[u64]> {
+    pub fn get_matches(
+        &self,
+        source_index: usize,
+        view: &SourceView,
+        budget: &mut Budget,
+    ) -> Result<&[u64]> {
         if let Some(bitmap) = self.matches[source_index].get() {
             return Ok(bitmap);
         }
@@ -52,7 +59,10 @@ impl PrefixQuery {
                 let mut occurrences = Vec::new();
                 for (_, list) in memtable.list_terms(&self.prefix) {
                     memtable.read_occurrences(list, view.visible_count, &mut occurrences);
-                    for ordinal in occurrences.iter().map(|occurrence| occurrence.ordinal as usize) {
+                    for ordinal in occurrences
+                        .iter()
+                        .map(|occurrence| occurrence.ordinal as usize)
+                    {
                         bitmap[ordinal / 64] |= 1 << (ordinal % 64);
                     }
                     budget.charge_work(occurrences.len())?;

@@ -31,11 +31,17 @@ pub struct TextQuery<'a> {
 impl TextQuery<'_> {
     /// Returns an upper bound on the number of matching entries, dead ones included.
     pub fn estimate_match_count(&self) -> u64 {
-        let entry_count = self.searcher.views.iter().map(|view| u64::from(view.visible_count)).sum::<u64>();
+        let entry_count = self
+            .searcher
+            .views
+            .iter()
+            .map(|view| u64::from(view.visible_count))
+            .sum::<u64>();
         entry_count.min(match &self.matcher {
-            Matcher::Terms(query) => {
-                query.terms[..query.count_leads()].iter().map(|term| term.document_frequency).sum()
-            }
+            Matcher::Terms(query) => query.terms[..query.count_leads()]
+                .iter()
+                .map(|term| term.document_frequency)
+                .sum(),
             Matcher::Prefix(query) => query.estimated_match_count,
             Matcher::All => entry_count,
         })
@@ -72,9 +78,14 @@ impl TextQuery<'_> {
         Ok(collector.into_sorted_entries())
     }
 
-    fn collect_top(&self, collector: &mut Collector, is_cancelled: &dyn Fn() -> bool) -> Result<()> {
+    fn collect_top(
+        &self,
+        collector: &mut Collector,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<()> {
         if let Some(query) = self.get_pruned_query() {
-            return TopSearch::new(&self.searcher, query, collector, Budget::new(is_cancelled)).run_passes();
+            return TopSearch::new(&self.searcher, query, collector, Budget::new(is_cancelled))
+                .run_passes();
         }
         let has_constant_score = !matches!(self.matcher, Matcher::Terms(_));
         self.for_each_match(true, is_cancelled, |entries, scores| {
@@ -83,7 +94,11 @@ impl TextQuery<'_> {
                 .zip(scores)
                 .for_each(|(&entry, &score)| collector.add_candidate(ScoredEntry { score, entry }));
             collector.filter_candidates();
-            if has_constant_score && collector.is_full() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            if has_constant_score && collector.is_full() {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
         })
     }
 
@@ -97,7 +112,11 @@ impl TextQuery<'_> {
         is_cancelled: &dyn Fn() -> bool,
         mut sink: impl FnMut(&[EntryId], &[f32]) -> ControlFlow<()>,
     ) -> Result<()> {
-        match self.scan_sources(&mut MatchWriter::new(needs_scores, Budget::new(is_cancelled), &mut sink)) {
+        match self.scan_sources(&mut MatchWriter::new(
+            needs_scores,
+            Budget::new(is_cancelled),
+            &mut sink,
+        )) {
             Ok(()) | Err(Interruption::StoppedBySink) => Ok(()),
             Err(Interruption::Failed(error)) => Err(error),
         }
@@ -112,7 +131,8 @@ impl TextQuery<'_> {
                 let matches = query.get_matches(source_index, view, &mut writer.budget)?;
                 writer.add_bitmap(view, 0, matches, CONSTANT_SCORE)?;
             } else {
-                (0..view.visible_count).try_for_each(|ordinal| writer.add_match(view, ordinal, CONSTANT_SCORE))?;
+                (0..view.visible_count)
+                    .try_for_each(|ordinal| writer.add_match(view, ordinal, CONSTANT_SCORE))?;
             }
             writer.flush_block(view)?;
         }
@@ -144,24 +164,34 @@ impl TextQuery<'_> {
         is_cancelled: &dyn Fn() -> bool,
         mut sink: impl FnMut(&Candidates) -> f32,
     ) -> Result<()> {
-        let query = self.get_pruned_query().expect("count_candidate_passes has returned a count");
+        let query = self
+            .get_pruned_query()
+            .expect("count_candidate_passes has returned a count");
         query.visit_candidates(&self.searcher, Budget::new(is_cancelled), &mut sink)
     }
 
     /// Returns the score of the entry with this version, or `None` if there is none or it does not match.
     pub fn score_entry(&self, version: Version) -> Option<f32> {
         let views = &self.searcher.views;
-        let source_index = views.partition_point(|view| view.source.get_entry(0).version <= version).checked_sub(1)?;
+        let source_index = views
+            .partition_point(|view| view.source.get_entry(0).version <= version)
+            .checked_sub(1)?;
         let view = &views[source_index];
-        let ordinal = view.source.count_entries_through(version, view.visible_count) - 1;
+        let ordinal = view
+            .source
+            .count_entries_through(version, view.visible_count)
+            - 1;
         if view.source.get_entry(ordinal).version != version {
             return None;
         }
         match &self.matcher {
             Matcher::Terms(query) => query.score_ordinal(&self.searcher, source_index, ordinal, 0),
             Matcher::Prefix(query) => {
-                let matches = query.get_matches(source_index, view, &mut Budget::new(&|| false)).ok()?;
-                (matches[ordinal as usize / 64] >> (ordinal % 64) & 1 == 1).then_some(CONSTANT_SCORE)
+                let matches = query
+                    .get_matches(source_index, view, &mut Budget::new(&|| false))
+                    .ok()?;
+                (matches[ordinal as usize / 64] >> (ordinal % 64) & 1 == 1)
+                    .then_some(CONSTANT_SCORE)
             }
             Matcher::All => Some(CONSTANT_SCORE),
         }

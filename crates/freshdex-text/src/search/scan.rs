@@ -62,7 +62,12 @@ impl<'a> MatchWriter<'a> {
 
     /// `ordinal` must be visible.
     #[inline]
-    pub fn add_match(&mut self, view: &SourceView, ordinal: u32, score: f32) -> Result<(), Interruption> {
+    pub fn add_match(
+        &mut self,
+        view: &SourceView,
+        ordinal: u32,
+        score: f32,
+    ) -> Result<(), Interruption> {
         view.source.prefetch_entry(ordinal);
         self.ordinals.push(ordinal);
         if self.needs_scores {
@@ -79,12 +84,19 @@ impl<'a> MatchWriter<'a> {
         words: &[u64],
         score: f32,
     ) -> Result<(), Interruption> {
-        for (first_word, words) in (first_word..).step_by(CHUNK_WORD_COUNT).zip(words.chunks(CHUNK_WORD_COUNT)) {
+        for (first_word, words) in (first_word..)
+            .step_by(CHUNK_WORD_COUNT)
+            .zip(words.chunks(CHUNK_WORD_COUNT))
+        {
             self.flush_full_block(view)?;
             let ordinals = list_set_bits(first_word, words, &mut self.buffer);
             view.source.prefetch_entries(ordinals);
             self.ordinals.extend_from_slice(ordinals);
-            while self.ordinals.pop_if(|ordinal| *ordinal >= view.visible_count).is_some() {}
+            while self
+                .ordinals
+                .pop_if(|ordinal| *ordinal >= view.visible_count)
+                .is_some()
+            {}
             if self.needs_scores {
                 self.scores.resize(self.ordinals.len(), score);
             }
@@ -94,7 +106,11 @@ impl<'a> MatchWriter<'a> {
 
     #[inline]
     fn flush_full_block(&mut self, view: &SourceView) -> Result<(), Interruption> {
-        if self.ordinals.len() < BLOCK_LENGTH { Ok(()) } else { self.flush_block(view) }
+        if self.ordinals.len() < BLOCK_LENGTH {
+            Ok(())
+        } else {
+            self.flush_block(view)
+        }
     }
 
     /// Passes the buffered matches, which are all in `view`, to the sink.
@@ -111,7 +127,11 @@ impl<'a> MatchWriter<'a> {
 }
 
 impl TermQuery<'_> {
-    pub fn scan_sources(&self, searcher: &TextSearcher, writer: &mut MatchWriter) -> Result<(), Interruption> {
+    pub fn scan_sources(
+        &self,
+        searcher: &TextSearcher,
+        writer: &mut MatchWriter,
+    ) -> Result<(), Interruption> {
         let mut batch = Batch::new();
         for (source_index, view) in searcher.views.iter().enumerate() {
             match self.count_leads() {
@@ -129,15 +149,29 @@ impl TermQuery<'_> {
 
     /// For a query with one lead: returns the number of its postings in a sample, and of the matches among them.
     pub fn sample_matches(&self, searcher: &TextSearcher) -> (u64, u64) {
-        let count_postings = |index: &usize| self.get_postings(&self.terms[0], *index).map(Postings::get_posting_count);
+        let count_postings = |index: &usize| {
+            self.get_postings(&self.terms[0], *index)
+                .map(Postings::get_posting_count)
+        };
         let (mut batch, mut clauses) = (Batch::new(), Vec::new());
         let largest_index = (0..searcher.views.len()).max_by_key(count_postings);
-        let Some(index) = largest_index.filter(|&index| self.list_clauses(searcher, index, 0, &mut clauses)) else {
+        let Some(index) =
+            largest_index.filter(|&index| self.list_clauses(searcher, index, 0, &mut clauses))
+        else {
             return (1, 0);
         };
         let postings = clauses[0].postings;
-        batch.fill_from_cursor(&mut Cursor::new(postings), self, &clauses, searcher.views[index].visible_count, None);
-        (postings.get_posting_count().min(BATCH_CAPACITY) as u64, batch.get_ordinals().len() as u64)
+        batch.fill_from_cursor(
+            &mut Cursor::new(postings),
+            self,
+            &clauses,
+            searcher.views[index].visible_count,
+            None,
+        );
+        (
+            postings.get_posting_count().min(BATCH_CAPACITY) as u64,
+            batch.get_ordinals().len() as u64,
+        )
     }
 
     /// For a query whose matches all contain the rarest term.
@@ -155,7 +189,8 @@ impl TermQuery<'_> {
         }
         let mut cursor = Cursor::new(clauses[0].postings);
         while !cursor.is_exhausted() {
-            let work = batch.fill_from_cursor(&mut cursor, self, &clauses, view.visible_count, None);
+            let work =
+                batch.fill_from_cursor(&mut cursor, self, &clauses, view.visible_count, None);
             let ordinals = batch.get_ordinals();
             writer.budget.charge_work(work)?;
             // A block waits for one batch, during which its entries arrive.
@@ -163,9 +198,12 @@ impl TermQuery<'_> {
             view.source.prefetch_entries(ordinals);
             if writer.needs_scores {
                 let score_match = |&ordinal| self.score_ordinal(searcher, source_index, ordinal, 0);
-                writer
-                    .scores
-                    .extend(ordinals.iter().map(score_match).map(|score| score.expect("a batch holds matches")));
+                writer.scores.extend(
+                    ordinals
+                        .iter()
+                        .map(score_match)
+                        .map(|score| score.expect("a batch holds matches")),
+                );
             }
             writer.ordinals.extend_from_slice(ordinals);
         }
@@ -173,14 +211,27 @@ impl TermQuery<'_> {
     }
 
     /// Finds the entries with any term in a bitmap, one window of ordinals at a time.
-    fn mark_union(&self, view: &SourceView, source_index: usize, writer: &mut MatchWriter) -> Result<(), Interruption> {
-        let word_count = (view.source.get_entry_count() as usize).min(1 << WINDOW_BITS).div_ceil(64);
+    fn mark_union(
+        &self,
+        view: &SourceView,
+        source_index: usize,
+        writer: &mut MatchWriter,
+    ) -> Result<(), Interruption> {
+        let word_count = (view.source.get_entry_count() as usize)
+            .min(1 << WINDOW_BITS)
+            .div_ceil(64);
         let mut bitmap = vec![0; word_count];
         let window_count = (view.visible_count as usize).div_ceil(1 << WINDOW_BITS);
         for window in 0..window_count {
-            for postings in self.terms.iter().filter_map(|term| self.get_postings(term, source_index)) {
+            for postings in self
+                .terms
+                .iter()
+                .filter_map(|term| self.get_postings(term, source_index))
+            {
                 postings.mark_ordinals(window..window + 1, &mut bitmap);
-                writer.budget.charge_work(1 + postings.get_posting_count() / window_count)?;
+                writer
+                    .budget
+                    .charge_work(1 + postings.get_posting_count() / window_count)?;
             }
             writer.add_bitmap(view, ((window << WINDOW_BITS) / 64) as u32, &bitmap, 0.0)?;
             bitmap.fill(0);
@@ -196,7 +247,10 @@ impl TermQuery<'_> {
         writer: &mut MatchWriter,
     ) -> Result<(), Interruption> {
         let view = &searcher.views[source_index];
-        let lists = self.terms.iter().filter_map(|term| Some((term, self.get_postings(term, source_index)?)));
+        let lists = self
+            .terms
+            .iter()
+            .filter_map(|term| Some((term, self.get_postings(term, source_index)?)));
         let mut cursors: Vec<_> = lists
             .map(|(term, postings)| {
                 (
@@ -208,21 +262,34 @@ impl TermQuery<'_> {
             })
             .collect();
         let (mut bitmap, mut offsets) = ([0u64; UNION_RANGE_LENGTH / 64], Vec::new());
-        let mut accumulators = vec![(0f64, 0u32); UNION_RANGE_LENGTH.min(view.source.get_entry_count() as usize)];
-        while let Some(start) = cursors.iter_mut().filter_map(|(_, _, cursor, _)| Some(cursor.peek()?.1)).min() {
+        let mut accumulators =
+            vec![(0f64, 0u32); UNION_RANGE_LENGTH.min(view.source.get_entry_count() as usize)];
+        while let Some(start) = cursors
+            .iter_mut()
+            .filter_map(|(_, _, cursor, _)| Some(cursor.peek()?.1))
+            .min()
+        {
             let mut work = cursors.len();
             for (term, postings, cursor, prefetch_cursor) in &mut cursors {
-                let is_in_range = |&(_, ordinal): &(usize, u32)| ((ordinal - start) as usize) < UNION_RANGE_LENGTH;
+                let is_in_range = |&(_, ordinal): &(usize, u32)| {
+                    ((ordinal - start) as usize) < UNION_RANGE_LENGTH
+                };
                 while let Some((index, ordinal)) = cursor.next_if(is_in_range) {
                     let offset = (ordinal - start) as usize;
                     bitmap[offset / 64] |= 1 << (offset % 64);
                     let (score, match_count) = &mut accumulators[offset];
                     *match_count += term.get_multiplicity();
                     if writer.needs_scores {
-                        prefetch_cursor.next().inspect(|&ordinal| view.source.prefetch_entry(ordinal));
+                        prefetch_cursor
+                            .next()
+                            .inspect(|&ordinal| view.source.prefetch_entry(ordinal));
                         let norm = view.source.get_norm(ordinal);
-                        *score +=
-                            score_term(searcher, term, postings.get_frequency(index, norm, view.impact_scale), norm);
+                        *score += score_term(
+                            searcher,
+                            term,
+                            postings.get_frequency(index, norm, view.impact_scale),
+                            norm,
+                        );
                     }
                     work += 1;
                 }

@@ -33,16 +33,31 @@ pub struct TermQuery<'a> {
 }
 
 impl<'a> TermQuery<'a> {
-    pub fn new_match(mut terms: Vec<Term>, lists: Vec<Option<Postings<'a>>>, minimum_match_count: u32) -> Self {
+    pub fn new_match(
+        mut terms: Vec<Term>,
+        lists: Vec<Option<Postings<'a>>>,
+        minimum_match_count: u32,
+    ) -> Self {
         terms.retain(|term| term.document_frequency > 0);
         terms.sort_by_key(|term| term.document_frequency);
-        Self { terms, lists, minimum_match_count: minimum_match_count.max(1), phrase_weight: None }
+        Self {
+            terms,
+            lists,
+            minimum_match_count: minimum_match_count.max(1),
+            phrase_weight: None,
+        }
     }
 
     pub fn new_phrase(terms: Vec<Term>, lists: Vec<Option<Postings<'a>>>) -> Self {
         let token_count = terms.iter().map(Term::get_multiplicity).sum();
-        let weight: f64 = terms.iter().map(|term| f64::from(term.weight) * f64::from(term.get_multiplicity())).sum();
-        Self { phrase_weight: (token_count > 1).then_some(weight as f32), ..Self::new_match(terms, lists, token_count) }
+        let weight: f64 = terms
+            .iter()
+            .map(|term| f64::from(term.weight) * f64::from(term.get_multiplicity()))
+            .sum();
+        Self {
+            phrase_weight: (token_count > 1).then_some(weight as f32),
+            ..Self::new_match(terms, lists, token_count)
+        }
     }
 
     #[inline]
@@ -65,8 +80,12 @@ impl<'a> TermQuery<'a> {
     pub fn compute_exact_bound(&self, searcher: &TextSearcher, source_index: usize) -> Option<f32> {
         let mut bound = 0.0;
         for term in &self.terms {
-            let Some(postings) = self.get_postings(term, source_index) else { continue };
-            let scale = postings.has_single_occurrences().then_some(searcher.views[source_index].impact_scale)?;
+            let Some(postings) = self.get_postings(term, source_index) else {
+                continue;
+            };
+            let scale = postings
+                .has_single_occurrences()
+                .then_some(searcher.views[source_index].impact_scale)?;
             let norm = scale.find_min_norm(postings.get_max_impact());
             if let Some(weight) = self.phrase_weight {
                 return Some(searcher.bm25.compute_score_from_norm(weight, 1, norm));
@@ -87,8 +106,14 @@ impl<'a> TermQuery<'a> {
         let view = &searcher.views[source_index];
         let norm = view.source.get_norm(ordinal);
         if let Some(weight) = self.phrase_weight {
-            let frequency = self.count_phrases(source_index, ordinal).filter(|&frequency| frequency > 0)?;
-            return Some(searcher.bm25.compute_score_from_norm(weight, frequency, norm));
+            let frequency = self
+                .count_phrases(source_index, ordinal)
+                .filter(|&frequency| frequency > 0)?;
+            return Some(
+                searcher
+                    .bm25
+                    .compute_score_from_norm(weight, frequency, norm),
+            );
         }
         let (mut score, mut match_count) = (0.0, 0);
         for (term_index, term) in self.terms.iter().enumerate() {
@@ -98,7 +123,12 @@ impl<'a> TermQuery<'a> {
                 if term_index < first_term {
                     return None;
                 }
-                score += score_term(searcher, term, postings.get_frequency(index, norm, view.impact_scale), norm);
+                score += score_term(
+                    searcher,
+                    term,
+                    postings.get_frequency(index, norm, view.impact_scale),
+                    norm,
+                );
                 match_count += term.get_multiplicity();
             }
         }
@@ -110,14 +140,28 @@ impl<'a> TermQuery<'a> {
         // A term without postings was removed from `terms`, which leaves no lead.
         self.count_leads().checked_sub(1)?;
         let find_posting = |term| self.get_postings(term, source_index)?.find_posting(ordinal);
-        let posting_indexes = self.terms.iter().map(find_posting).collect::<Option<SmallVec<[usize; 4]>>>()?;
-        let lists = self.terms.iter().filter_map(|term| self.get_postings(term, source_index));
-        Some(PhraseMatcher::new(&self.terms, lists).count_occurrences(|term_index| posting_indexes[term_index]))
+        let posting_indexes = self
+            .terms
+            .iter()
+            .map(find_posting)
+            .collect::<Option<SmallVec<[usize; 4]>>>()?;
+        let lists = self
+            .terms
+            .iter()
+            .filter_map(|term| self.get_postings(term, source_index));
+        Some(
+            PhraseMatcher::new(&self.terms, lists)
+                .count_occurrences(|term_index| posting_indexes[term_index]),
+        )
     }
 }
 
 /// Returns a term's part of a score. The parts are summed in the order of the terms.
 #[inline]
 pub fn score_term(searcher: &TextSearcher, term: &Term, frequency: u32, norm: u8) -> f64 {
-    f64::from(searcher.bm25.compute_score_from_norm(term.weight, frequency, norm)) * f64::from(term.get_multiplicity())
+    f64::from(
+        searcher
+            .bm25
+            .compute_score_from_norm(term.weight, frequency, norm),
+    ) * f64::from(term.get_multiplicity())
 }

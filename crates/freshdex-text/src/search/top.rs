@@ -54,8 +54,19 @@ impl<'a, 'c> TopSearch<'a, 'c> {
         collector: &'a mut Collector<'c>,
         budget: Budget<'a>,
     ) -> Self {
-        let (clauses, pending) = (Vec::with_capacity(query.terms.len()), Vec::with_capacity(256));
-        Self { searcher, query, collector, budget, clauses, pending, assumed_threshold: None }
+        let (clauses, pending) = (
+            Vec::with_capacity(query.terms.len()),
+            Vec::with_capacity(256),
+        );
+        Self {
+            searcher,
+            query,
+            collector,
+            budget,
+            clauses,
+            pending,
+            assumed_threshold: None,
+        }
     }
 
     pub fn run_passes(mut self) -> Result<()> {
@@ -65,7 +76,11 @@ impl<'a, 'c> TopSearch<'a, 'c> {
         if !leads.is_empty() && self.query.phrase_weight.is_none() {
             self.assumed_threshold = Some(self.estimate_threshold());
             self.run_pass(0, &mut batch)?;
-            if self.assumed_threshold.take().is_some_and(|assumed| assumed <= self.collector.get_threshold()) {
+            if self
+                .assumed_threshold
+                .take()
+                .is_some_and(|assumed| assumed <= self.collector.get_threshold())
+            {
                 leads.start = 1;
             } else {
                 self.collector.clear_entries();
@@ -76,7 +91,9 @@ impl<'a, 'c> TopSearch<'a, 'c> {
 
     #[inline]
     fn get_threshold(&self) -> f32 {
-        self.collector.get_threshold().max(self.assumed_threshold.unwrap_or(0.0))
+        self.collector
+            .get_threshold()
+            .max(self.assumed_threshold.unwrap_or(0.0))
     }
 
     /// Returns the number of candidates that are assumed to fill the result.
@@ -91,33 +108,59 @@ impl<'a, 'c> TopSearch<'a, 'c> {
             return 0.0;
         }
         let mut block_counts = [0u32; 256];
-        for postings in (0..self.searcher.views.len()).filter_map(|index| self.query.get_postings(term, index)) {
-            postings.get_block_maxima().iter().for_each(|&impact| block_counts[usize::from(impact)] += 1);
+        for postings in
+            (0..self.searcher.views.len()).filter_map(|index| self.query.get_postings(term, index))
+        {
+            postings
+                .get_block_maxima()
+                .iter()
+                .for_each(|&impact| block_counts[usize::from(impact)] += 1);
         }
         let (mut block_count, needed_count) = (0, self.compute_needed_count());
         let impact = block_counts.iter().rposition(|&count| {
             block_count += count as usize;
             block_count >= needed_count
         });
-        BOUND_TIGHTNESS * term.weight * term.get_multiplicity() as f32 * impact.unwrap_or(0) as f32 / f32::from(u8::MAX)
+        BOUND_TIGHTNESS * term.weight * term.get_multiplicity() as f32 * impact.unwrap_or(0) as f32
+            / f32::from(u8::MAX)
     }
 
     fn run_pass(&mut self, lead: usize, batch: &mut Batch) -> Result<()> {
         for (source_index, view) in self.searcher.views.iter().enumerate() {
-            if !self.query.list_clauses(self.searcher, source_index, lead, &mut self.clauses) {
+            if !self
+                .query
+                .list_clauses(self.searcher, source_index, lead, &mut self.clauses)
+            {
                 continue;
             }
-            let (mut cursor, max_bound) = (Cursor::new(self.clauses[0].postings), self.clauses[0].compute_max_bound());
-            while !cursor.is_exhausted() && max_bound >= self.get_threshold() && !self.can_only_tie(lead, source_index)
+            let (mut cursor, max_bound) = (
+                Cursor::new(self.clauses[0].postings),
+                self.clauses[0].compute_max_bound(),
+            );
+            while !cursor.is_exhausted()
+                && max_bound >= self.get_threshold()
+                && !self.can_only_tie(lead, source_index)
             {
                 let threshold = Some(self.get_threshold());
-                let work =
-                    batch.fill_from_cursor(&mut cursor, self.query, &self.clauses, view.visible_count, threshold);
+                let work = batch.fill_from_cursor(
+                    &mut cursor,
+                    self.query,
+                    &self.clauses,
+                    view.visible_count,
+                    threshold,
+                );
                 self.budget.charge_work(work)?;
                 let mut threshold = self.get_threshold();
                 for (&ordinal, &bound) in batch.get_ordinals().iter().zip(batch.get_bounds()) {
                     if bound >= threshold {
-                        self.add_candidate(Candidate { bound, source_index: source_index as u32, ordinal }, lead)?;
+                        self.add_candidate(
+                            Candidate {
+                                bound,
+                                source_index: source_index as u32,
+                                ordinal,
+                            },
+                            lead,
+                        )?;
                         threshold = self.get_threshold();
                     }
                 }
@@ -159,14 +202,16 @@ impl<'a, 'c> TopSearch<'a, 'c> {
     fn select_best(&mut self, count: usize) -> &[Candidate] {
         let start = self.pending.len().saturating_sub(count);
         if start > 0 {
-            self.pending.select_nth_unstable_by_key(start, |candidate| candidate.bound.to_bits());
+            self.pending
+                .select_nth_unstable_by_key(start, |candidate| candidate.bound.to_bits());
         }
         &self.pending[start..]
     }
 
     fn discard_uncompetitive(&mut self) {
         let threshold = self.get_threshold();
-        self.pending.retain(|candidate| candidate.bound >= threshold);
+        self.pending
+            .retain(|candidate| candidate.bound >= threshold);
     }
 
     /// Empties `pending`, best bounds first, so that the rising threshold discards most candidates unread.
@@ -178,11 +223,22 @@ impl<'a, 'c> TopSearch<'a, 'c> {
             let length = self.select_best(round_length).len();
             let round = self.pending.drain(self.pending.len() - length..);
             for candidate in round.as_slice() {
-                searcher.views[candidate.source_index as usize].source.prefetch_entry(candidate.ordinal);
+                searcher.views[candidate.source_index as usize]
+                    .source
+                    .prefetch_entry(candidate.ordinal);
             }
-            for Candidate { source_index, ordinal, .. } in round {
-                if let Some(score) = query.score_ordinal(searcher, source_index as usize, ordinal, lead) {
-                    let entry = searcher.views[source_index as usize].source.get_entry(ordinal);
+            for Candidate {
+                source_index,
+                ordinal,
+                ..
+            } in round
+            {
+                if let Some(score) =
+                    query.score_ordinal(searcher, source_index as usize, ordinal, lead)
+                {
+                    let entry = searcher.views[source_index as usize]
+                        .source
+                        .get_entry(ordinal);
                     self.collector.add_candidate(ScoredEntry { score, entry });
                 }
                 self.budget.charge_work(VERIFICATION_WORK)?;

@@ -35,7 +35,10 @@ pub struct Transcoder {
 
 impl Transcoder {
     pub fn new(usage: ListUsage) -> Self {
-        Self { usage, ..Self::default() }
+        Self {
+            usage,
+            ..Self::default()
+        }
     }
 
     /// Passes the index, the document frequency and the list of each of `terms` that `memtable` has to `sink`.
@@ -47,9 +50,13 @@ impl Transcoder {
         mut sink: impl FnMut(usize, usize, Option<Postings<'static>>),
     ) {
         let term_count = terms.len();
-        let mut lists: SmallVec<[_; 4]> =
-            terms.enumerate().filter_map(|(index, term)| Some((index, memtable.find_list(term)?))).collect();
-        lists.iter().for_each(|&(_, list)| memtable.prefetch_chunk(list, 0));
+        let mut lists: SmallVec<[_; 4]> = terms
+            .enumerate()
+            .filter_map(|(index, term)| Some((index, memtable.find_list(term)?)))
+            .collect();
+        lists
+            .iter()
+            .for_each(|&(_, list)| memtable.prefetch_chunk(list, 0));
         lists.sort_by_key(|(_, list)| list.get_size_class());
         self.common_ordinals.clear();
         self.is_filtered = self.usage.requires_all_terms && lists.len() < term_count;
@@ -59,7 +66,8 @@ impl Transcoder {
                 .flatten()
                 .unwrap_or_else(|| self.add_postings_with_positions(memtable, list, view));
             if self.usage.requires_all_terms && term_count > 1 {
-                self.common_ordinals.clone_from(self.encoder.get_buffers().0);
+                self.common_ordinals
+                    .clone_from(self.encoder.get_buffers().0);
                 self.is_filtered = true;
             }
             sink(index, document_frequency, self.finish_list(view));
@@ -77,16 +85,27 @@ impl Transcoder {
     }
 
     /// Returns the document frequency.
-    fn add_postings_with_positions(&mut self, memtable: &TextMemtable, list: ListState, view: &SourceView) -> usize {
+    fn add_postings_with_positions(
+        &mut self,
+        memtable: &TextMemtable,
+        list: ListState,
+        view: &SourceView,
+    ) -> usize {
         self.encoder.clear_postings();
         memtable.read_occurrences(list, view.visible_count, &mut self.occurrences);
-        let (mut document_frequency, mut common_ordinals) = (0, self.common_ordinals.iter().peekable());
+        let (mut document_frequency, mut common_ordinals) =
+            (0, self.common_ordinals.iter().peekable());
         for posting in group_by_entry(&self.occurrences) {
             let ordinal = posting[0].ordinal;
             document_frequency += 1;
-            while common_ordinals.next_if(|&&common| common < ordinal).is_some() {}
+            while common_ordinals
+                .next_if(|&&common| common < ordinal)
+                .is_some()
+            {}
             if !self.is_filtered || common_ordinals.peek() == Some(&&ordinal) {
-                let impact = view.impact_scale.encode_impact(posting.len() as u32, memtable.get_norm(ordinal));
+                let impact = view
+                    .impact_scale
+                    .encode_impact(posting.len() as u32, memtable.get_norm(ordinal));
                 let positions = posting.iter().map(|occurrence| occurrence.position);
                 write_positions(self.encoder.add_posting(ordinal, impact), positions);
             }
@@ -122,11 +141,17 @@ impl Transcoder {
         let (mut max_frequency, mut min_norm, mut max_norm) = (0, u8::MAX, 0);
         for (&ordinal, impact) in ordinals.iter().zip(impacts) {
             let (frequency, norm) = (u32::from(*impact), memtable.get_norm(ordinal));
-            (max_frequency, min_norm, max_norm) =
-                (max_frequency.max(frequency), min_norm.min(norm), max_norm.max(norm));
+            (max_frequency, min_norm, max_norm) = (
+                max_frequency.max(frequency),
+                min_norm.min(norm),
+                max_norm.max(norm),
+            );
             *impact = view.impact_scale.encode_impact(frequency, norm);
         }
-        (max_frequency == 0 || view.impact_scale.is_unambiguous(max_frequency, min_norm..=max_norm))
-            .then_some(document_frequency)
+        (max_frequency == 0
+            || view
+                .impact_scale
+                .is_unambiguous(max_frequency, min_norm..=max_norm))
+        .then_some(document_frequency)
     }
 }

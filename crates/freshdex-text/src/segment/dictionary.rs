@@ -16,7 +16,8 @@ fn compute_slot_count(term_count: usize) -> usize {
 }
 
 pub fn compute_dictionary_size_bytes(term_count: usize) -> usize {
-    compute_slot_count(term_count) * SLOT_BYTES + term_count.div_ceil(SAMPLE_INTERVAL) * size_of::<u64>()
+    compute_slot_count(term_count) * SLOT_BYTES
+        + term_count.div_ceil(SAMPLE_INTERVAL) * size_of::<u64>()
 }
 
 #[inline]
@@ -30,12 +31,21 @@ pub fn write_dictionary(records: &[(u64, u64)], output: &mut Vec<u8>) {
     for &(hash, offset) in records {
         let mut index = compute_first_index(hash, slots.len());
         while slots[index] != [0; SLOT_BYTES] {
-            index = if index + 1 == slots.len() { 0 } else { index + 1 };
+            index = if index + 1 == slots.len() {
+                0
+            } else {
+                index + 1
+            };
         }
         slots[index].copy_from_slice(&(hash << OFFSET_BITS | offset).to_le_bytes()[..SLOT_BYTES]);
     }
     output.extend_from_slice(slots.as_flattened());
-    output.extend(records.iter().step_by(SAMPLE_INTERVAL).flat_map(|(_, offset)| offset.to_le_bytes()));
+    output.extend(
+        records
+            .iter()
+            .step_by(SAMPLE_INTERVAL)
+            .flat_map(|(_, offset)| offset.to_le_bytes()),
+    );
 }
 
 #[derive(Clone, Copy)]
@@ -48,7 +58,14 @@ impl<'a> Dictionary<'a> {
     #[inline]
     pub fn new(bytes: &'a [u8], term_count: usize) -> Self {
         let slots = view_array(bytes, 0, compute_slot_count(term_count));
-        Self { slots, samples: view_array(bytes, size_of_val(slots), term_count.div_ceil(SAMPLE_INTERVAL)) }
+        Self {
+            slots,
+            samples: view_array(
+                bytes,
+                size_of_val(slots),
+                term_count.div_ceil(SAMPLE_INTERVAL),
+            ),
+        }
     }
 
     #[inline]
@@ -61,11 +78,15 @@ impl<'a> Dictionary<'a> {
     /// Yields the offsets of the records that can have a term with this hash.
     #[inline]
     pub fn list_candidates(self, hash: u64) -> impl Iterator<Item = usize> {
-        let (before, after) = self.slots.split_at(compute_first_index(hash, self.slots.len()));
+        let (before, after) = self
+            .slots
+            .split_at(compute_first_index(hash, self.slots.len()));
         after
             .iter()
             .chain(before)
-            .map(|&[a, b, c, d, e, tag]| (u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]) as usize, tag))
+            .map(|&[a, b, c, d, e, tag]| {
+                (u64::from_le_bytes([a, b, c, d, e, 0, 0, 0]) as usize, tag)
+            })
             .take_while(|&(offset, _)| offset != 0)
             .filter_map(move |(offset, tag)| (tag == hash as u8).then_some(offset))
     }
@@ -73,7 +94,9 @@ impl<'a> Dictionary<'a> {
     /// Returns the offset of the last sampled record for which `is_before` holds.
     pub fn find_sample(self, is_before: impl Fn(usize) -> bool) -> Option<usize> {
         let decode_offset = |sample: &[u8; 8]| u64::from_le_bytes(*sample) as usize;
-        let count = self.samples.partition_point(|sample| is_before(decode_offset(sample)));
+        let count = self
+            .samples
+            .partition_point(|sample| is_before(decode_offset(sample)));
         self.samples[..count].last().map(decode_offset)
     }
 }

@@ -9,7 +9,10 @@ use crate::postings::{ImpactScale, PADDING_BYTES};
 const MAGIC: [u8; 4] = *b"FDXT";
 const FORMAT_VERSION: u32 = 1;
 pub const FOOTER_BYTES: usize = 64;
-const _: () = assert!(FOOTER_BYTES >= PADDING_BYTES, "the footer is the padding of the last posting list");
+const _: () = assert!(
+    FOOTER_BYTES >= PADDING_BYTES,
+    "the footer is the padding of the last posting list"
+);
 
 pub struct Footer {
     pub entry_count: u32,
@@ -35,8 +38,14 @@ impl Footer {
     }
 
     pub fn read_from(segment: &[u8]) -> Result<Self> {
-        let Some(bytes) = segment.last_chunk::<FOOTER_BYTES>().filter(|bytes| bytes.ends_with(&MAGIC)) else {
-            return Err(Error::internal(format!("text segment of {} bytes does not end with a footer", segment.len())));
+        let Some(bytes) = segment
+            .last_chunk::<FOOTER_BYTES>()
+            .filter(|bytes| bytes.ends_with(&MAGIC))
+        else {
+            return Err(Error::internal(format!(
+                "text segment of {} bytes does not end with a footer",
+                segment.len()
+            )));
         };
         let read_u32 = |offset| u32::from_le_bytes(read_array(bytes, offset));
         let read_u64 = |offset| u64::from_le_bytes(read_array(bytes, offset));
@@ -48,8 +57,13 @@ impl Footer {
         }
         Ok(Self {
             entry_count: read_u32(0),
-            impact_scale: ImpactScale { saturation_per_token: read_u32(4) },
-            statistics: FieldStatistics { document_count: read_u64(8), token_count: read_u64(16) },
+            impact_scale: ImpactScale {
+                saturation_per_token: read_u32(4),
+            },
+            statistics: FieldStatistics {
+                document_count: read_u64(8),
+                token_count: read_u64(16),
+            },
             term_count: read_u64(24),
             terms_end: read_u64(32),
         })

@@ -34,11 +34,19 @@ impl TextSegment {
     /// Opens a segment without copying it. `bytes` may have any alignment.
     pub fn open(bytes: Bytes) -> Result<Self> {
         let footer = Footer::read_from(&bytes)?;
-        let Footer { entry_count, term_count, terms_end, .. } = footer;
+        let Footer {
+            entry_count,
+            term_count,
+            terms_end,
+            ..
+        } = footer;
         let size_bytes = bytes.len() as u64;
         let is_consistent = term_count <= size_bytes
             && (u64::from(entry_count) * ENTRY_BYTES as u64..=size_bytes).contains(&terms_end)
-            && terms_end as usize + compute_dictionary_size_bytes(term_count as usize) + FOOTER_BYTES == bytes.len();
+            && terms_end as usize
+                + compute_dictionary_size_bytes(term_count as usize)
+                + FOOTER_BYTES
+                == bytes.len();
         if !is_consistent {
             return Err(Error::internal(format!(
                 "text segment of {size_bytes} bytes does not match its footer: entry_count {entry_count}, \
@@ -71,7 +79,11 @@ impl TextSegment {
 
     pub(crate) fn read_entries(&self, ordinals: &[u32], entries: &mut Vec<EntryId>) {
         let records = self.bytes.as_chunks().0;
-        entries.extend(ordinals.iter().map(move |&ordinal| decode_entry(&records[ordinal as usize])));
+        entries.extend(
+            ordinals
+                .iter()
+                .map(move |&ordinal| decode_entry(&records[ordinal as usize])),
+        );
     }
 
     #[inline]
@@ -82,12 +94,18 @@ impl TextSegment {
     #[inline]
     pub(crate) fn prefetch_entry(&self, ordinal: u32) {
         prefetch_element(&self.bytes, ordinal as usize * ENTRY_BYTES);
-        prefetch_element(&self.bytes, ordinal as usize * ENTRY_BYTES + ENTRY_BYTES - 1);
+        prefetch_element(
+            &self.bytes,
+            ordinal as usize * ENTRY_BYTES + ENTRY_BYTES - 1,
+        );
     }
 
     #[inline]
     fn get_dictionary(&self) -> Dictionary<'_> {
-        Dictionary::new(&self.bytes[self.footer.terms_end as usize..], self.footer.term_count as usize)
+        Dictionary::new(
+            &self.bytes[self.footer.terms_end as usize..],
+            self.footer.term_count as usize,
+        )
     }
 
     /// The first stage of a lookup.
@@ -104,10 +122,12 @@ impl TextSegment {
     }
 
     pub(crate) fn find_postings(&self, term: &[u8], hash: u64) -> Option<Postings<'_>> {
-        self.get_dictionary().list_candidates(hash).find_map(|offset| {
-            let (stored_term, postings_offset) = self.read_term(offset);
-            (stored_term == term).then(|| self.read_postings(postings_offset))
-        })
+        self.get_dictionary()
+            .list_candidates(hash)
+            .find_map(|offset| {
+                let (stored_term, postings_offset) = self.read_term(offset);
+                (stored_term == term).then(|| self.read_postings(postings_offset))
+            })
     }
 
     /// Yields all terms in ascending order, with their postings.
@@ -117,9 +137,12 @@ impl TextSegment {
 
     /// Yields the postings of the terms that start with `prefix`.
     pub(crate) fn find_prefix_postings(&self, prefix: &[u8]) -> impl Iterator<Item = Postings<'_>> {
-        self.list_records(self.get_dictionary().find_sample(|offset| self.read_term(offset).0 < prefix))
-            .skip_while(move |(term, _)| *term < prefix)
-            .map_while(move |(term, postings)| term.starts_with(prefix).then_some(postings))
+        self.list_records(
+            self.get_dictionary()
+                .find_sample(|offset| self.read_term(offset).0 < prefix),
+        )
+        .skip_while(move |(term, _)| *term < prefix)
+        .map_while(move |(term, postings)| term.starts_with(prefix).then_some(postings))
     }
 
     /// Yields the records from offset `start`, or from the first one.
@@ -144,11 +167,17 @@ impl TextSegment {
 
     #[inline]
     fn read_postings(&self, offset: usize) -> Postings<'_> {
-        Postings::new(Cow::Borrowed(&self.bytes[offset..]), self.footer.entry_count)
+        Postings::new(
+            Cow::Borrowed(&self.bytes[offset..]),
+            self.footer.entry_count,
+        )
     }
 }
 
 #[inline(always)]
 fn decode_entry(record: &[u8; ENTRY_BYTES]) -> EntryId {
-    EntryId { version: u64::from_le_bytes(read_array(record, 0)), row_id: u32::from_le_bytes(read_array(record, 8)) }
+    EntryId {
+        version: u64::from_le_bytes(read_array(record, 0)),
+        row_id: u32::from_le_bytes(read_array(record, 8)),
+    }
 }

@@ -15,14 +15,24 @@ pub struct Renumbering {
 impl Renumbering {
     /// Numbers the set bits of `kept_bitmap` below `entry_count` consecutively from `first_output_ordinal`.
     pub fn new(kept_bitmap: &[u64], entry_count: u32, mut first_output_ordinal: u32) -> Self {
-        let masks = kept_bitmap.iter().flat_map(|&word| [word as u32, (word >> 32) as u32]).chain(std::iter::repeat(0));
-        let groups = masks.zip((0..entry_count).step_by(32)).map(|(mask, start)| {
-            let kept_mask = mask & u32::MAX >> 32u32.saturating_sub(entry_count - start);
-            let group = Group { kept_mask, first_output_ordinal };
-            first_output_ordinal += kept_mask.count_ones();
-            group
-        });
-        Self { groups: groups.collect() }
+        let masks = kept_bitmap
+            .iter()
+            .flat_map(|&word| [word as u32, (word >> 32) as u32])
+            .chain(std::iter::repeat(0));
+        let groups = masks
+            .zip((0..entry_count).step_by(32))
+            .map(|(mask, start)| {
+                let kept_mask = mask & u32::MAX >> 32u32.saturating_sub(entry_count - start);
+                let group = Group {
+                    kept_mask,
+                    first_output_ordinal,
+                };
+                first_output_ordinal += kept_mask.count_ones();
+                group
+            });
+        Self {
+            groups: groups.collect(),
+        }
     }
 
     /// Replaces each ordinal by its output ordinal or by [`DROPPED_ORDINAL`]. The loop has no branch to mispredict,
@@ -53,6 +63,9 @@ impl Renumbering {
     pub fn map_ordinal(&self, ordinal: u32) -> (bool, u32) {
         let group = &self.groups[ordinal as usize / 32];
         let bit = 1 << (ordinal % 32);
-        (group.kept_mask & bit != 0, group.first_output_ordinal + (group.kept_mask & (bit - 1)).count_ones())
+        (
+            group.kept_mask & bit != 0,
+            group.first_output_ordinal + (group.kept_mask & (bit - 1)).count_ones(),
+        )
     }
 }

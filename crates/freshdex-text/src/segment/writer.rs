@@ -20,16 +20,33 @@ const WRITE_SIZE_BYTES: usize = 256 << 10;
 ///
 /// The inputs must be in ascending order of version. A bitmap may be shorter or longer than its source.
 pub fn write_segment(inputs: &[(TextSource, &[u64])], out: &mut dyn io::Write) -> io::Result<()> {
-    let entry_counts: Vec<u32> = inputs.iter().map(|(source, _)| source.get_entry_count()).collect();
-    let input_statistics: FieldStatistics =
-        inputs.iter().zip(&entry_counts).map(|((source, _), &count)| source.get_statistics(count)).sum();
-    let mut writer = SegmentWriter::new(ImpactScale::new(input_statistics.compute_average_length()), out);
+    let entry_counts: Vec<u32> = inputs
+        .iter()
+        .map(|(source, _)| source.get_entry_count())
+        .collect();
+    let input_statistics: FieldStatistics = inputs
+        .iter()
+        .zip(&entry_counts)
+        .map(|((source, _), &count)| source.get_statistics(count))
+        .sum();
+    let mut writer = SegmentWriter::new(
+        ImpactScale::new(input_statistics.compute_average_length()),
+        out,
+    );
     let mut streams = Vec::new();
     for ((source, kept_bitmap), &entry_count) in inputs.iter().zip(&entry_counts) {
         let renumbering = writer.write_entries(source, entry_count, kept_bitmap)?;
-        streams.push((renumbering, list_sorted_terms(source, entry_count).peekable()));
+        streams.push((
+            renumbering,
+            list_sorted_terms(source, entry_count).peekable(),
+        ));
     }
-    while let Some(term) = streams.iter_mut().filter_map(|(_, terms)| Some(&terms.peek()?.0)).min().cloned() {
+    while let Some(term) = streams
+        .iter_mut()
+        .filter_map(|(_, terms)| Some(&terms.peek()?.0))
+        .min()
+        .cloned()
+    {
         for (renumbering, terms) in &mut streams {
             if let Some((_, list)) = terms.next_if(|(next_term, _)| *next_term == term) {
                 writer.add_list(list, renumbering);
@@ -42,11 +59,21 @@ pub fn write_segment(inputs: &[(TextSource, &[u64])], out: &mut dyn io::Write) -
 
 /// The postings of one term in one input.
 enum InputList<'a> {
-    Memtable { memtable: &'a TextMemtable, list: ListState, entry_count: u32 },
-    Segment { postings: Postings<'a>, impact_scale: ImpactScale },
+    Memtable {
+        memtable: &'a TextMemtable,
+        list: ListState,
+        entry_count: u32,
+    },
+    Segment {
+        postings: Postings<'a>,
+        impact_scale: ImpactScale,
+    },
 }
 
-fn list_sorted_terms(source: &TextSource, entry_count: u32) -> Box<dyn Iterator<Item = (Term, InputList<'_>)> + '_> {
+fn list_sorted_terms(
+    source: &TextSource,
+    entry_count: u32,
+) -> Box<dyn Iterator<Item = (Term, InputList<'_>)> + '_> {
     match source {
         TextSource::Memtable(memtable) => {
             let mut terms = memtable.list_terms(&[]);
@@ -59,11 +86,26 @@ fn list_sorted_terms(source: &TextSource, entry_count: u32) -> Box<dyn Iterator<
                         memtable.prefetch_chunk(list, skipped_count);
                     }
                 }
-                terms.next().map(|(term, list)| (term, InputList::Memtable { memtable, list, entry_count }))
+                terms.next().map(|(term, list)| {
+                    (
+                        term,
+                        InputList::Memtable {
+                            memtable,
+                            list,
+                            entry_count,
+                        },
+                    )
+                })
             }))
         }
         TextSource::Segment(segment) => Box::new(segment.list_terms().map(|(term, postings)| {
-            (Term::new(term), InputList::Segment { postings, impact_scale: segment.get_impact_scale() })
+            (
+                Term::new(term),
+                InputList::Segment {
+                    postings,
+                    impact_scale: segment.get_impact_scale(),
+                },
+            )
         })),
     }
 }
@@ -110,7 +152,12 @@ impl<'a> SegmentWriter<'a> {
         Ok(())
     }
 
-    fn write_entries(&mut self, source: &TextSource, entry_count: u32, kept_bitmap: &[u64]) -> io::Result<Renumbering> {
+    fn write_entries(
+        &mut self,
+        source: &TextSource,
+        entry_count: u32,
+        kept_bitmap: &[u64],
+    ) -> io::Result<Renumbering> {
         let renumbering = Renumbering::new(kept_bitmap, entry_count, self.norms.len() as u32);
         for ordinal in (0..entry_count).filter(|&ordinal| renumbering.map_ordinal(ordinal).0) {
             let (entry, norm) = (source.get_entry(ordinal), source.get_norm(ordinal));
@@ -126,24 +173,34 @@ impl<'a> SegmentWriter<'a> {
 
     fn add_list(&mut self, list: InputList<'_>, renumbering: &Renumbering) {
         match list {
-            InputList::Memtable { memtable, list, entry_count } => {
+            InputList::Memtable {
+                memtable,
+                list,
+                entry_count,
+            } => {
                 memtable.read_occurrences(list, entry_count, &mut self.occurrences);
                 for posting in group_by_entry(&self.occurrences) {
                     if let (true, ordinal) = renumbering.map_ordinal(posting[0].ordinal) {
-                        let impact =
-                            self.impact_scale.encode_impact(posting.len() as u32, self.norms[ordinal as usize]);
+                        let impact = self
+                            .impact_scale
+                            .encode_impact(posting.len() as u32, self.norms[ordinal as usize]);
                         let positions = posting.iter().map(|occurrence| occurrence.position);
                         write_positions(self.encoder.add_posting(ordinal, impact), positions);
                         self.statistics.token_count += posting.len() as u64;
                     }
                 }
             }
-            InputList::Segment { postings, impact_scale } => {
+            InputList::Segment {
+                postings,
+                impact_scale,
+            } => {
                 let start = self.encoder.get_posting_count();
-                self.statistics.token_count +=
-                    self.encoder.copy_postings(&postings, |ordinals| renumbering.map_ordinals(ordinals));
+                self.statistics.token_count += self
+                    .encoder
+                    .copy_postings(&postings, |ordinals| renumbering.map_ordinals(ordinals));
                 if impact_scale != self.impact_scale {
-                    self.encoder.rescale_impacts(start, self.impact_scale, &self.norms);
+                    self.encoder
+                        .rescale_impacts(start, self.impact_scale, &self.norms);
                 }
             }
         }
@@ -155,12 +212,15 @@ impl<'a> SegmentWriter<'a> {
         }
         if self.encoder.has_overflowed() {
             let term = String::from_utf8_lossy(term);
-            return Err(io::Error::other(format!("the positions of term [{term}] exceed 4 GiB in one text segment")));
+            return Err(io::Error::other(format!(
+                "the positions of term [{term}] exceed 4 GiB in one text segment"
+            )));
         }
         self.records.push((hash_term(term), self.get_offset()));
         write_varint(&mut self.buffer, term.len());
         self.buffer.extend_from_slice(term);
-        self.encoder.finish_list(self.norms.len() as u32, &mut self.buffer);
+        self.encoder
+            .finish_list(self.norms.len() as u32, &mut self.buffer);
         self.write_buffer_if_full()
     }
 

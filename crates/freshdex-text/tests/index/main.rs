@@ -28,8 +28,15 @@ impl Index {
     ) {
         let mut writer = TextMemtableWriter::new(Analyzer::Standard);
         let documents = (0..entry_count).map(|ordinal| {
-            self.last_version += if rng.random_bool(0.001) { 1 << 33 } else { rng.random_range(1..4) };
-            let entry = EntryId { row_id: rng.random(), version: self.last_version };
+            self.last_version += if rng.random_bool(0.001) {
+                1 << 33
+            } else {
+                rng.random_range(1..4)
+            };
+            let entry = EntryId {
+                row_id: rng.random(),
+                version: self.last_version,
+            };
             let values = generate(rng, ordinal);
             let values: Vec<&str> = values.iter().map(String::as_str).collect();
             writer.append_entry(entry, &values);
@@ -41,7 +48,12 @@ impl Index {
     }
 
     /// Replaces the sources in `range` with one segment that keeps each entry with `keep_probability`.
-    fn merge_range(&mut self, rng: &mut StdRng, range: std::ops::Range<usize>, keep_probability: f64) {
+    fn merge_range(
+        &mut self,
+        rng: &mut StdRng,
+        range: std::ops::Range<usize>,
+        keep_probability: f64,
+    ) {
         let (mut bitmaps, mut kept) = (Vec::new(), Vec::new());
         for documents in self.documents.drain(range.clone()) {
             let mut bitmap = vec![u64::MAX; documents.len() / 64 + 2];
@@ -54,18 +66,33 @@ impl Index {
             }
             bitmaps.push(bitmap);
         }
-        let inputs: Vec<_> = self.sources.drain(range.clone()).zip(bitmaps.iter().map(Vec::as_slice)).collect();
+        let inputs: Vec<_> = self
+            .sources
+            .drain(range.clone())
+            .zip(bitmaps.iter().map(Vec::as_slice))
+            .collect();
         self.sources.insert(range.start, merge_sources(&inputs));
         self.documents.insert(range.start, kept);
     }
 
-    fn check_queries(&self, rng: &mut StdRng, visible_version: Version, vocabulary_size: u32, query_count: usize) {
+    fn check_queries(
+        &self,
+        rng: &mut StdRng,
+        visible_version: Version,
+        vocabulary_size: u32,
+        query_count: usize,
+    ) {
         // A segment with a visible entry contributes all its entries to the statistics.
         let mut counted = Vec::new();
         for (source, documents) in self.sources.iter().zip(&self.documents) {
-            let visible_count = documents.partition_point(|document| document.entry.version <= visible_version);
+            let visible_count =
+                documents.partition_point(|document| document.entry.version <= visible_version);
             let is_whole = matches!(source, TextSource::Segment(_)) && visible_count > 0;
-            counted.extend_from_slice(if is_whole { documents } else { &documents[..visible_count] });
+            counted.extend_from_slice(if is_whole {
+                documents
+            } else {
+                &documents[..visible_count]
+            });
         }
         let searcher = TextSearcher::new(&self.sources, visible_version);
         for _ in 0..query_count {
@@ -78,7 +105,10 @@ impl Index {
 }
 
 fn generate_text(rng: &mut StdRng, word_count: usize, vocabulary_size: u32) -> String {
-    (0..word_count).map(|_| generate_word(rng, vocabulary_size)).collect::<Vec<_>>().join(" ")
+    (0..word_count)
+        .map(|_| generate_word(rng, vocabulary_size))
+        .collect::<Vec<_>>()
+        .join(" ")
 }
 
 #[test]
@@ -91,10 +121,18 @@ fn queries_match_model_across_flushes_and_merges() {
             let entry_count = *[0, 1, 7, 64, 400].choose(rng).unwrap();
             let max_word_count = *[1, 4, 30].choose(rng).unwrap();
             index.add_memtable(rng, entry_count, |rng, _| {
-                let max_word_count = if rng.random_bool(0.01) { 1500 } else { max_word_count };
-                let word_counts: Vec<_> =
-                    (0..rng.random_range(0..3)).map(|_| rng.random_range(0..=max_word_count)).collect();
-                word_counts.into_iter().map(|word_count| generate_text(rng, word_count, vocabulary_size)).collect()
+                let max_word_count = if rng.random_bool(0.01) {
+                    1500
+                } else {
+                    max_word_count
+                };
+                let word_counts: Vec<_> = (0..rng.random_range(0..3))
+                    .map(|_| rng.random_range(0..=max_word_count))
+                    .collect();
+                word_counts
+                    .into_iter()
+                    .map(|word_count| generate_text(rng, word_count, vocabulary_size))
+                    .collect()
             });
             if rng.random_bool(0.7) {
                 let start = rng.random_range(0..index.sources.len());
@@ -102,7 +140,11 @@ fn queries_match_model_across_flushes_and_merges() {
                 let keep_probability = *[0.0, 0.1, 0.7, 0.7, 1.0, 1.0].choose(rng).unwrap();
                 index.merge_range(rng, start..end, keep_probability);
             }
-            let older_version = index.documents.concat().choose(rng).map_or(0, |document| document.entry.version);
+            let older_version = index
+                .documents
+                .concat()
+                .choose(rng)
+                .map_or(0, |document| document.entry.version);
             index.check_queries(rng, older_version, vocabulary_size, 5);
             index.check_queries(rng, index.last_version, vocabulary_size, 10);
         }
@@ -115,11 +157,21 @@ fn queries_match_model_with_several_windows_and_clustered_terms() {
     let mut index = Index::default();
     index.add_memtable(rng, 140_000, |rng, ordinal| {
         // `w1` fills whole windows, `w2` overflows buckets, and `w4` leaves a window empty.
-        let clusters =
-            [(true, "w1"), (ordinal % 30_000 < 200, "w2"), (ordinal / 65_536 != 1 && ordinal % 99 == 0, "w4")];
-        let mut words: Vec<String> =
-            clusters.iter().filter(|cluster| cluster.0).map(|cluster| cluster.1.into()).collect();
-        words.extend((0..2).map(|_| generate_word(rng, 20_000)).filter(|word| word != "w2" && word != "w4"));
+        let clusters = [
+            (true, "w1"),
+            (ordinal % 30_000 < 200, "w2"),
+            (ordinal / 65_536 != 1 && ordinal % 99 == 0, "w4"),
+        ];
+        let mut words: Vec<String> = clusters
+            .iter()
+            .filter(|cluster| cluster.0)
+            .map(|cluster| cluster.1.into())
+            .collect();
+        words.extend(
+            (0..2)
+                .map(|_| generate_word(rng, 20_000))
+                .filter(|word| word != "w2" && word != "w4"),
+        );
         vec![words.join(" ")]
     });
     index.check_queries(rng, index.last_version, 30, 8);
@@ -134,13 +186,21 @@ fn top_search_returns_oldest_of_equal_scores_without_reading_the_rest() {
     let rng = &mut StdRng::seed_from_u64(1);
     let mut index = Index::default();
     for source_index in 0..2 {
-        index.add_memtable(rng, 20_000, |rng, _| vec![(*["w1 w2", "w1 w2 w4", "w2 w6"].choose(rng).unwrap()).into()]);
+        index.add_memtable(rng, 20_000, |rng, _| {
+            vec![(*["w1 w2", "w1 w2 w4", "w2 w6"].choose(rng).unwrap()).into()]
+        });
         index.merge_range(rng, source_index..source_index + 1, 1.0);
     }
     index.check_queries(rng, index.last_version, 3, 20);
     // The callback is first polled after the work of about 1,000 verified candidates.
     let query = TextSearcher::new(&index.sources, Version::MAX).prepare_match(&["w1"], 1);
-    assert_eq!(query.search_top(10, &mut |_: EntryId, _: f32| true, &|| true).unwrap().len(), 10);
+    assert_eq!(
+        query
+            .search_top(10, &mut |_: EntryId, _: f32| true, &|| true)
+            .unwrap()
+            .len(),
+        10
+    );
 }
 
 #[test]
@@ -149,7 +209,10 @@ fn queries_match_model_with_frequencies_that_share_an_impact() {
     let mut index = Index::default();
     for _ in 0..2 {
         index.add_memtable(rng, 100, |rng, _| {
-            vec!["w1 ".repeat(rng.random_range(0..600)), "w2 ".repeat(rng.random_range(0..40))]
+            vec![
+                "w1 ".repeat(rng.random_range(0..600)),
+                "w2 ".repeat(rng.random_range(0..40)),
+            ]
         });
     }
     index.merge_range(rng, 0..1, 1.0);
@@ -164,8 +227,17 @@ fn reader_sees_every_completed_append_while_writer_runs() {
     std::thread::scope(|scope| {
         let writer_thread = scope.spawn(move || {
             for row_id in 1..=ENTRY_COUNT {
-                let text = format!("group{} unique{row_id} a_term_longer_than_a_slot_{row_id}", row_id % 100);
-                writer.append_entry(EntryId { row_id, version: row_id.into() }, &[&text]);
+                let text = format!(
+                    "group{} unique{row_id} a_term_longer_than_a_slot_{row_id}",
+                    row_id % 100
+                );
+                writer.append_entry(
+                    EntryId {
+                        row_id,
+                        version: row_id.into(),
+                    },
+                    &[&text],
+                );
             }
         });
         let mut is_finished = false;
@@ -174,10 +246,22 @@ fn reader_sees_every_completed_append_while_writer_runs() {
             let count = sources[0].get_entry_count();
             let searcher = TextSearcher::new(&sources, count.into());
             assert_eq!(searcher.get_statistics().token_count, 3 * u64::from(count));
-            assert_eq!(searcher.get_document_frequency("group0"), u64::from(count / 100));
-            let tokens = [format!("unique{count}"), format!("a_term_longer_than_a_slot_{count}")];
-            let expected = Vec::from_iter((count > 0).then_some(EntryId { row_id: count, version: count.into() }));
-            assert_eq!(list_matches(&searcher.prepare_match(&tokens, 2), false).0, expected);
+            assert_eq!(
+                searcher.get_document_frequency("group0"),
+                u64::from(count / 100)
+            );
+            let tokens = [
+                format!("unique{count}"),
+                format!("a_term_longer_than_a_slot_{count}"),
+            ];
+            let expected = Vec::from_iter((count > 0).then_some(EntryId {
+                row_id: count,
+                version: count.into(),
+            }));
+            assert_eq!(
+                list_matches(&searcher.prepare_match(&tokens, 2), false).0,
+                expected
+            );
         }
     });
 }
@@ -189,11 +273,20 @@ fn search_stops_when_cancelled_or_when_sink_breaks() {
     index.add_memtable(rng, 20_000, |_, _| vec!["red shoe".into()]);
     let searcher = TextSearcher::new(&index.sources, Version::MAX);
     let tokens = vec!["red".to_owned(), "shoe".to_owned()];
-    for query in [Query::Match(tokens.clone(), 1), Query::Match(tokens, 2), Query::Prefix("s".into()), Query::All] {
+    for query in [
+        Query::Match(tokens.clone(), 1),
+        Query::Match(tokens, 2),
+        Query::Prefix("s".into()),
+        Query::All,
+    ] {
         let query = prepare_query(&searcher, &query);
-        let error = query.search_top(10, &mut |_: EntryId, _: f32| false, &|| true).unwrap_err();
+        let error = query
+            .search_top(10, &mut |_: EntryId, _: f32| false, &|| true)
+            .unwrap_err();
         assert_eq!(error.kind, ErrorKind::DeadlineExceeded);
-        let error = query.for_each_match(false, &|| true, |_, _| ControlFlow::Continue(())).unwrap_err();
+        let error = query
+            .for_each_match(false, &|| true, |_, _| ControlFlow::Continue(()))
+            .unwrap_err();
         assert_eq!(error.kind, ErrorKind::DeadlineExceeded);
         let mut block_count = 0;
         let sink = |_: &[EntryId], _: &[f32]| {
@@ -223,14 +316,30 @@ fn tokens_that_no_analyzer_produces_match_nothing() {
 #[test]
 fn open_refuses_truncated_segment_and_unknown_format_version() {
     let mut writer = TextMemtableWriter::new(Analyzer::Standard);
-    writer.append_entry(EntryId { row_id: 0, version: 1 }, &["red shoe"]);
+    writer.append_entry(
+        EntryId {
+            row_id: 0,
+            version: 1,
+        },
+        &["red shoe"],
+    );
     let mut bytes = Vec::new();
-    write_segment(&[(TextSource::Memtable(writer.get_reader()), &[1])], &mut bytes).unwrap();
+    write_segment(
+        &[(TextSource::Memtable(writer.get_reader()), &[1])],
+        &mut bytes,
+    )
+    .unwrap();
     for length in 0..bytes.len() {
         assert!(TextSegment::open(Bytes::copy_from_slice(&bytes[..length])).is_err());
         assert!(TextSegment::open(Bytes::copy_from_slice(&bytes[length + 1..])).is_err());
     }
     let version_offset = bytes.len() - 8;
     bytes[version_offset] = 9;
-    assert!(TextSegment::open(bytes.into()).err().unwrap().message.contains("format version 9"));
+    assert!(
+        TextSegment::open(bytes.into())
+            .err()
+            .unwrap()
+            .message
+            .contains("format version 9")
+    );
 }

@@ -30,13 +30,18 @@ impl Document {
         let (mut tokens, mut start) = (Vec::new(), 0);
         for value in values {
             start += 100
-                + analyze(Analyzer::Standard, value, |position, token| tokens.push((start + position, token.into())));
+                + analyze(Analyzer::Standard, value, |position, token| {
+                    tokens.push((start + position, token.into()))
+                });
         }
         Self { entry, tokens }
     }
 
     fn count_token(&self, token: &str) -> u32 {
-        self.tokens.iter().filter(|(_, other)| other == token).count() as u32
+        self.tokens
+            .iter()
+            .filter(|(_, other)| other == token)
+            .count() as u32
     }
 
     fn count_phrase(&self, phrase: &[(u32, String)]) -> u32 {
@@ -45,46 +50,87 @@ impl Document {
                 .binary_search_by_key(&position, |token| token.0)
                 .is_ok_and(|index| self.tokens[index].1 == *token)
         };
-        let is_start = |start: u32| phrase.iter().all(|(offset, token)| has_token(start + offset - phrase[0].0, token));
-        self.tokens.iter().filter(|(start, _)| !phrase.is_empty() && is_start(*start)).count() as u32
+        let is_start = |start: u32| {
+            phrase
+                .iter()
+                .all(|(offset, token)| has_token(start + offset - phrase[0].0, token))
+        };
+        self.tokens
+            .iter()
+            .filter(|(start, _)| !phrase.is_empty() && is_start(*start))
+            .count() as u32
     }
 }
 
 /// Returns all matches among `documents`, which also define the statistics.
 pub fn evaluate_query(documents: &[Document], query: &Query) -> Vec<ScoredEntry> {
     let bm25 = Bm25::new(FieldStatistics {
-        document_count: documents.iter().filter(|document| !document.tokens.is_empty()).count() as u64,
-        token_count: documents.iter().map(|document| document.tokens.len() as u64).sum(),
+        document_count: documents
+            .iter()
+            .filter(|document| !document.tokens.is_empty())
+            .count() as u64,
+        token_count: documents
+            .iter()
+            .map(|document| document.tokens.len() as u64)
+            .sum(),
     });
     let mut weights = HashMap::new();
     let mut get_weight = |token: &String| {
         *weights.entry(token.clone()).or_insert_with(|| {
-            bm25.compute_weight(documents.iter().filter(|document| document.count_token(token) > 0).count() as u64)
+            bm25.compute_weight(
+                documents
+                    .iter()
+                    .filter(|document| document.count_token(token) > 0)
+                    .count() as u64,
+            )
         })
     };
     let score_document = |document: &Document| {
-        let compute_score = |weight, frequency| bm25.compute_score(weight, frequency, document.tokens.len() as u32);
+        let compute_score =
+            |weight, frequency| bm25.compute_score(weight, frequency, document.tokens.len() as u32);
         let score = match query {
             Query::Match(tokens, minimum_match_count) => {
-                let matched = tokens.iter().map(|token| (token, document.count_token(token))).filter(|pair| pair.1 > 0);
-                let scores: Vec<f64> =
-                    matched.map(|(token, count)| compute_score(get_weight(token), count).into()).collect();
-                (scores.len() as u32 >= *minimum_match_count).then(|| scores.iter().sum::<f64>() as f32)
+                let matched = tokens
+                    .iter()
+                    .map(|token| (token, document.count_token(token)))
+                    .filter(|pair| pair.1 > 0);
+                let scores: Vec<f64> = matched
+                    .map(|(token, count)| compute_score(get_weight(token), count).into())
+                    .collect();
+                (scores.len() as u32 >= *minimum_match_count)
+                    .then(|| scores.iter().sum::<f64>() as f32)
             }
-            Query::Phrase(tokens) => Some(document.count_phrase(tokens)).filter(|&count| count > 0).map(|count| {
-                compute_score(tokens.iter().map(|(_, token)| f64::from(get_weight(token))).sum::<f64>() as f32, count)
-            }),
-            Query::Prefix(prefix) => document.tokens.iter().any(|(_, token)| token.starts_with(prefix)).then_some(1.0),
+            Query::Phrase(tokens) => Some(document.count_phrase(tokens))
+                .filter(|&count| count > 0)
+                .map(|count| {
+                    compute_score(
+                        tokens
+                            .iter()
+                            .map(|(_, token)| f64::from(get_weight(token)))
+                            .sum::<f64>() as f32,
+                        count,
+                    )
+                }),
+            Query::Prefix(prefix) => document
+                .tokens
+                .iter()
+                .any(|(_, token)| token.starts_with(prefix))
+                .then_some(1.0),
             Query::All => Some(1.0),
         };
-        Some(ScoredEntry { score: score?, entry: document.entry })
+        Some(ScoredEntry {
+            score: score?,
+            entry: document.entry,
+        })
     };
     documents.iter().filter_map(score_document).collect()
 }
 
 pub fn prepare_query<'a>(searcher: &TextSearcher<'a>, query: &Query) -> TextQuery<'a> {
     match query {
-        Query::Match(tokens, minimum_match_count) => searcher.prepare_match(tokens, *minimum_match_count),
+        Query::Match(tokens, minimum_match_count) => {
+            searcher.prepare_match(tokens, *minimum_match_count)
+        }
         Query::Phrase(tokens) => searcher.prepare_phrase(tokens),
         Query::Prefix(prefix) => searcher.prepare_prefix(prefix),
         Query::All => searcher.prepare_all(),
@@ -111,28 +157,65 @@ pub fn assert_results(
     last_version: Version,
 ) {
     let prepared = prepare_query(searcher, query);
-    let (entries, scores): (Vec<_>, Vec<_>) = expected.iter().map(|scored| (scored.entry, scored.score)).unzip();
-    assert_eq!(list_matches(&prepared, false), (entries.clone(), Vec::new()), "{query:?}");
-    assert_eq!(list_matches(&prepared, true), (entries, scores), "{query:?}");
-    assert!(prepared.estimate_match_count() >= expected.len() as u64, "{query:?}");
-    assert!(prepared.sample_match_count() <= prepared.estimate_match_count(), "{query:?}");
+    let (entries, scores): (Vec<_>, Vec<_>) = expected
+        .iter()
+        .map(|scored| (scored.entry, scored.score))
+        .unzip();
+    assert_eq!(
+        list_matches(&prepared, false),
+        (entries.clone(), Vec::new()),
+        "{query:?}"
+    );
+    assert_eq!(
+        list_matches(&prepared, true),
+        (entries, scores),
+        "{query:?}"
+    );
+    assert!(
+        prepared.estimate_match_count() >= expected.len() as u64,
+        "{query:?}"
+    );
+    assert!(
+        prepared.sample_match_count() <= prepared.estimate_match_count(),
+        "{query:?}"
+    );
 
     for _ in 0..20 {
-        let matching_version = expected.choose(rng).filter(|_| rng.random()).map(|scored| scored.entry.version);
+        let matching_version = expected
+            .choose(rng)
+            .filter(|_| rng.random())
+            .map(|scored| scored.entry.version);
         let version = matching_version.unwrap_or(rng.random_range(0..last_version + 2));
         let index = expected.binary_search_by_key(&version, |scored| scored.entry.version);
-        assert_eq!(prepared.score_entry(version), index.ok().map(|index| expected[index].score), "{query:?}");
+        assert_eq!(
+            prepared.score_entry(version),
+            index.ok().map(|index| expected[index].score),
+            "{query:?}"
+        );
     }
 
     let mut ranked = expected.to_vec();
     ranked.sort_by(|left, right| right.score.total_cmp(&left.score));
     if prepared.count_candidate_passes().is_some() {
-        assert_candidates(&prepared, &ranked, ranked.choose(rng).map_or(0.0, |scored| scored.score));
+        assert_candidates(
+            &prepared,
+            &ranked,
+            ranked.choose(rng).map_or(0.0, |scored| scored.score),
+        );
     }
     for (limit, modulus) in [(0, 1), (1, 1), (10, 2), (3, 50), (300, 1), (usize::MAX, 3)] {
         let mut filter = |entry: EntryId, _: f32| entry.row_id.is_multiple_of(modulus);
-        let top: Vec<_> = ranked.iter().copied().filter(|scored| filter(scored.entry, 0.0)).take(limit).collect();
-        assert_eq!(prepared.search_top(limit, &mut filter, &|| false).unwrap(), top, "{query:?}, limit {limit}");
+        let top: Vec<_> = ranked
+            .iter()
+            .copied()
+            .filter(|scored| filter(scored.entry, 0.0))
+            .take(limit)
+            .collect();
+        assert_eq!(
+            prepared.search_top(limit, &mut filter, &|| false).unwrap(),
+            top,
+            "{query:?}, limit {limit}"
+        );
     }
 }
 
@@ -140,16 +223,33 @@ pub fn assert_results(
 fn assert_candidates(query: &TextQuery, ranked: &[ScoredEntry], threshold: f32) {
     let mut listed = Vec::new();
     let sink = |candidates: &Candidates| {
-        for (index, (&entry, &bound)) in candidates.entries.iter().zip(candidates.bounds).enumerate() {
+        for (index, (&entry, &bound)) in
+            candidates.entries.iter().zip(candidates.bounds).enumerate()
+        {
             let score = candidates.compute_score(index);
-            assert!(score.map_or(query.count_candidate_passes() > Some(1), |score| score <= bound));
-            listed.extend(score.filter(|&score| score >= threshold).map(|score| ScoredEntry { score, entry }));
+            assert!(
+                score.map_or(query.count_candidate_passes() > Some(1), |score| score
+                    <= bound)
+            );
+            listed.extend(
+                score
+                    .filter(|&score| score >= threshold)
+                    .map(|score| ScoredEntry { score, entry }),
+            );
         }
         threshold
     };
     query.for_each_candidate(&|| false, sink).unwrap();
-    listed.sort_by(|left, right| right.score.total_cmp(&left.score).then(left.entry.version.cmp(&right.entry.version)));
-    assert_eq!(listed, ranked[..ranked.partition_point(|scored| scored.score >= threshold)]);
+    listed.sort_by(|left, right| {
+        right
+            .score
+            .total_cmp(&left.score)
+            .then(left.entry.version.cmp(&right.entry.version))
+    });
+    assert_eq!(
+        listed,
+        ranked[..ranked.partition_point(|scored| scored.score >= threshold)]
+    );
 }
 
 /// Returns one of `vocabulary_size` words with a log-uniform distribution. Some are long or not ASCII.
@@ -165,11 +265,23 @@ pub fn generate_word(rng: &mut StdRng, vocabulary_size: u32) -> String {
 pub fn generate_query(rng: &mut StdRng, documents: &[Document], vocabulary_size: u32) -> Query {
     match rng.random_range(0..20) {
         0 => Query::All,
-        1..3 => Query::Prefix(generate_word(rng, vocabulary_size).chars().take(rng.random_range(0..12)).collect()),
+        1..3 => Query::Prefix(
+            generate_word(rng, vocabulary_size)
+                .chars()
+                .take(rng.random_range(0..12))
+                .collect(),
+        ),
         3..7 => {
-            let tokens = documents.choose(rng).map_or(&[][..], |document| &document.tokens);
+            let tokens = documents
+                .choose(rng)
+                .map_or(&[][..], |document| &document.tokens);
             let start = rng.random_range(0..=tokens.len());
-            let mut phrase: Vec<_> = tokens[start..].iter().take(4).filter(|_| rng.random_bool(0.7)).cloned().collect();
+            let mut phrase: Vec<_> = tokens[start..]
+                .iter()
+                .take(4)
+                .filter(|_| rng.random_bool(0.7))
+                .cloned()
+                .collect();
             if let Some(token) = phrase.last_mut().filter(|_| rng.random_bool(0.2)) {
                 token.1 = generate_word(rng, 2 * vocabulary_size);
             }
@@ -177,8 +289,15 @@ pub fn generate_query(rng: &mut StdRng, documents: &[Document], vocabulary_size:
         }
         kind => {
             let token_count = rng.random_range(1..if kind == 7 { 90 } else { 5 });
-            let tokens = (0..token_count).map(|_| generate_word(rng, 2 * vocabulary_size)).collect();
-            Query::Match(tokens, *[1, 1, token_count, rng.random_range(1..=token_count + 1)].choose(rng).unwrap())
+            let tokens = (0..token_count)
+                .map(|_| generate_word(rng, 2 * vocabulary_size))
+                .collect();
+            Query::Match(
+                tokens,
+                *[1, 1, token_count, rng.random_range(1..=token_count + 1)]
+                    .choose(rng)
+                    .unwrap(),
+            )
         }
     }
 }
@@ -187,5 +306,7 @@ pub fn generate_query(rng: &mut StdRng, documents: &[Document], vocabulary_size:
 pub fn merge_sources(inputs: &[(TextSource, &[u64])]) -> TextSource {
     let mut bytes = vec![0];
     write_segment(inputs, &mut bytes).unwrap();
-    TextSource::Segment(Arc::new(TextSegment::open(Bytes::from(bytes).slice(1..)).unwrap()))
+    TextSource::Segment(Arc::new(
+        TextSegment::open(Bytes::from(bytes).slice(1..)).unwrap(),
+    ))
 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use arrow_array::builder::{
-    ArrayBuilder, BooleanBuilder, Float32Builder, Float64Builder, Int32Builder, Int64Builder, StringBuilder,
-    TimestampMillisecondBuilder,
+    ArrayBuilder, BooleanBuilder, Float32Builder, Float64Builder, Int32Builder, Int64Builder,
+    StringBuilder, TimestampMillisecondBuilder,
 };
 use arrow_array::{ArrayRef, ListArray, StructArray};
 use arrow_buffer::{NullBufferBuilder, OffsetBuffer};
@@ -21,8 +21,15 @@ use freshdex_core::value::{FieldValue, coerce_text};
 /// Collects the values of one member, or of one object or leaf within a member.
 pub enum ColumnBuilder {
     Scalar(ScalarBuilder),
-    List { elements: ScalarBuilder, lengths: Vec<usize>, nulls: NullBufferBuilder },
-    Struct { members: Vec<(String, ColumnBuilder)>, nulls: NullBufferBuilder },
+    List {
+        elements: ScalarBuilder,
+        lengths: Vec<usize>,
+        nulls: NullBufferBuilder,
+    },
+    Struct {
+        members: Vec<(String, ColumnBuilder)>,
+        nulls: NullBufferBuilder,
+    },
 }
 
 impl ColumnBuilder {
@@ -31,11 +38,19 @@ impl ColumnBuilder {
         let mut members = Vec::new();
         for member in &schema.members {
             for input in &member.inputs {
-                let path: Vec<&str> = [&member.name].into_iter().chain(&input.path).map(String::as_str).collect();
+                let path: Vec<&str> = [&member.name]
+                    .into_iter()
+                    .chain(&input.path)
+                    .map(String::as_str)
+                    .collect();
                 let field = schema.get_field(input.field_id);
                 // The other inputs are multi-fields and `copy_to` targets.
                 if field.name == path.join(".") {
-                    insert_leaf(&mut members, &path, Self::new_leaf(field, list_fields.contains(&field.name)));
+                    insert_leaf(
+                        &mut members,
+                        &path,
+                        Self::new_leaf(field, list_fields.contains(&field.name)),
+                    );
                 }
             }
         }
@@ -45,19 +60,35 @@ impl ColumnBuilder {
     fn new_leaf(field: &Field, is_multi_valued: bool) -> Self {
         let elements = ScalarBuilder::new(field);
         if is_multi_valued || matches!(field.kind, FieldKind::Vector { .. }) {
-            return Self::List { elements, lengths: Vec::new(), nulls: NullBufferBuilder::new(0) };
+            return Self::List {
+                elements,
+                lengths: Vec::new(),
+                nulls: NullBufferBuilder::new(0),
+            };
         }
         Self::Scalar(elements)
     }
 
     /// Appends a row from the next value of `reader`. Returns whether the column certainly restores that value.
     pub fn read_row(&mut self, reader: &mut JsonReader<'_>) -> Result<bool> {
-        if let Self::List { elements: ScalarBuilder { field, values: Values::Float(floats) }, lengths, nulls } = self
+        if let Self::List {
+            elements:
+                ScalarBuilder {
+                    field,
+                    values: Values::Float(floats),
+                },
+            lengths,
+            nulls,
+        } = self
             && matches!(field.kind, FieldKind::Vector { .. })
             && reader.peek_byte() == Some(b'[')
         {
             let start_length = floats.len();
-            reader.read_array(|reader| reader.read_f32().map(|component| floats.append_value(component)))?;
+            reader.read_array(|reader| {
+                reader
+                    .read_f32()
+                    .map(|component| floats.append_value(component))
+            })?;
             lengths.push(floats.len() - start_length);
             nulls.append_non_null();
             return Ok(true);
@@ -69,19 +100,33 @@ impl ColumnBuilder {
     /// Appends a row with all of `values`, which may be arrays or none.
     pub fn append_row(&mut self, values: &[&JsonValue<'_>]) {
         let mut elements = Vec::new();
-        values.iter().for_each(|value| flatten_value(value, &mut elements));
+        values
+            .iter()
+            .for_each(|value| flatten_value(value, &mut elements));
         let is_present = values.iter().any(|value| **value != JsonValue::Null);
         match self {
-            Self::Scalar(scalars) => scalars.append_value(elements.first().copied().unwrap_or(&JsonValue::Null)),
-            Self::List { elements: scalars, lengths, nulls } => {
-                elements.iter().for_each(|element| scalars.append_value(element));
+            Self::Scalar(scalars) => {
+                scalars.append_value(elements.first().copied().unwrap_or(&JsonValue::Null))
+            }
+            Self::List {
+                elements: scalars,
+                lengths,
+                nulls,
+            } => {
+                elements
+                    .iter()
+                    .for_each(|element| scalars.append_value(element));
                 lengths.push(elements.len());
                 nulls.append(is_present);
             }
             Self::Struct { members, nulls } => {
                 for (name, member) in members {
-                    member
-                        .append_row(&elements.iter().filter_map(|object| object.find_member(name)).collect::<Vec<_>>());
+                    member.append_row(
+                        &elements
+                            .iter()
+                            .filter_map(|object| object.find_member(name))
+                            .collect::<Vec<_>>(),
+                    );
                 }
                 nulls.append(is_present);
             }
@@ -91,10 +136,23 @@ impl ColumnBuilder {
     pub fn finish_array(self) -> Result<ArrayRef> {
         Ok(match self {
             Self::Scalar(scalars) => scalars.finish_array(),
-            Self::List { elements, lengths, mut nulls } => {
+            Self::List {
+                elements,
+                lengths,
+                mut nulls,
+            } => {
                 let elements = elements.finish_array();
-                let field = Arc::new(ArrowField::new("element", elements.data_type().clone(), true));
-                Arc::new(ListArray::try_new(field, OffsetBuffer::from_lengths(lengths), elements, nulls.finish())?)
+                let field = Arc::new(ArrowField::new(
+                    "element",
+                    elements.data_type().clone(),
+                    true,
+                ));
+                Arc::new(ListArray::try_new(
+                    field,
+                    OffsetBuffer::from_lengths(lengths),
+                    elements,
+                    nulls.finish(),
+                )?)
             }
             Self::Struct { members, mut nulls } => {
                 let (mut fields, mut arrays) = (Vec::new(), Vec::new());
@@ -114,11 +172,17 @@ fn insert_leaf(members: &mut Vec<(String, ColumnBuilder)>, path: &[&str], leaf: 
     if remainder.is_empty() {
         return members.push((name.to_string(), leaf));
     }
-    let index = members.iter().position(|(known, _)| known == name).unwrap_or_else(|| {
-        let object = ColumnBuilder::Struct { members: Vec::new(), nulls: NullBufferBuilder::new(0) };
-        members.push((name.to_string(), object));
-        members.len() - 1
-    });
+    let index = members
+        .iter()
+        .position(|(known, _)| known == name)
+        .unwrap_or_else(|| {
+            let object = ColumnBuilder::Struct {
+                members: Vec::new(),
+                nulls: NullBufferBuilder::new(0),
+            };
+            members.push((name.to_string(), object));
+            members.len() - 1
+        });
     if let ColumnBuilder::Struct { members, .. } = &mut members[index].1 {
         insert_leaf(members, remainder, leaf);
     }
@@ -127,7 +191,9 @@ fn insert_leaf(members: &mut Vec<(String, ColumnBuilder)>, path: &[&str], leaf: 
 fn flatten_value<'v, 'a>(value: &'v JsonValue<'a>, elements: &mut Vec<&'v JsonValue<'a>>) {
     match value {
         JsonValue::Null => {}
-        JsonValue::Array(values) => values.iter().for_each(|value| flatten_value(value, elements)),
+        JsonValue::Array(values) => values
+            .iter()
+            .for_each(|value| flatten_value(value, elements)),
         _ => elements.push(value),
     }
 }
@@ -151,37 +217,74 @@ enum Values {
 impl ScalarBuilder {
     fn new(field: &Field) -> Self {
         let values = match field.kind {
-            FieldKind::Keyword { .. } | FieldKind::Text { .. } => Values::String(StringBuilder::new()),
+            FieldKind::Keyword { .. } | FieldKind::Text { .. } => {
+                Values::String(StringBuilder::new())
+            }
             FieldKind::Integer => Values::Integer(Int32Builder::new()),
             FieldKind::Long => Values::Long(Int64Builder::new()),
             FieldKind::Float | FieldKind::Vector { .. } => Values::Float(Float32Builder::new()),
-            FieldKind::Double | FieldKind::ScaledFloat { .. } => Values::Double(Float64Builder::new()),
+            FieldKind::Double | FieldKind::ScaledFloat { .. } => {
+                Values::Double(Float64Builder::new())
+            }
             FieldKind::Boolean => Values::Boolean(BooleanBuilder::new()),
-            FieldKind::Date => Values::Date(TimestampMillisecondBuilder::new().with_timezone("UTC")),
+            FieldKind::Date => {
+                Values::Date(TimestampMillisecondBuilder::new().with_timezone("UTC"))
+            }
         };
-        let kind = if matches!(field.kind, FieldKind::ScaledFloat { .. }) { FieldKind::Double } else { field.kind };
-        Self { field: Field { kind, ..field.clone() }, values }
+        let kind = if matches!(field.kind, FieldKind::ScaledFloat { .. }) {
+            FieldKind::Double
+        } else {
+            field.kind
+        };
+        Self {
+            field: Field {
+                kind,
+                ..field.clone()
+            },
+            values,
+        }
     }
 
     fn append_value(&mut self, value: &JsonValue<'_>) {
         let text = value.get_scalar_text();
         let coerce_value = || match (value, self.field.kind) {
             // The number 2026 is milliseconds, and the string is a year.
-            (JsonValue::Number(number), FieldKind::Date) => {
-                coerce_text(&Field { kind: FieldKind::Long, name: String::new(), ..self.field }, (*number).into())
-                    .ok()?
-            }
+            (JsonValue::Number(number), FieldKind::Date) => coerce_text(
+                &Field {
+                    kind: FieldKind::Long,
+                    name: String::new(),
+                    ..self.field
+                },
+                (*number).into(),
+            )
+            .ok()?,
             _ => coerce_text(&self.field, text?.into()).ok()?,
         };
-        let get_integer = || if let FieldValue::Integer(integer) = coerce_value()? { Some(integer) } else { None };
-        let get_float = || if let FieldValue::Float(float) = coerce_value()? { Some(float) } else { None };
+        let get_integer = || {
+            if let FieldValue::Integer(integer) = coerce_value()? {
+                Some(integer)
+            } else {
+                None
+            }
+        };
+        let get_float = || {
+            if let FieldValue::Float(float) = coerce_value()? {
+                Some(float)
+            } else {
+                None
+            }
+        };
         match &mut self.values {
             Values::String(builder) => builder.append_option(text),
-            Values::Integer(builder) => builder.append_option(get_integer().map(|integer| integer as i32)),
+            Values::Integer(builder) => {
+                builder.append_option(get_integer().map(|integer| integer as i32))
+            }
             Values::Long(builder) => builder.append_option(get_integer()),
             Values::Float(builder) => builder.append_option(get_float().map(|float| float as f32)),
             Values::Double(builder) => builder.append_option(get_float()),
-            Values::Boolean(builder) => builder.append_option(get_integer().map(|integer| integer != 0)),
+            Values::Boolean(builder) => {
+                builder.append_option(get_integer().map(|integer| integer != 0))
+            }
             Values::Date(builder) => builder.append_option(get_integer()),
         }
     }

@@ -58,12 +58,24 @@ struct OpenExport {
 
 /// Runs `freshdex export`.
 pub async fn run_export(args: ExportArgs) -> Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let (client, index_name) = (Arc::new(Client::new(&args.connection)?), &args.connection.index);
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
+    let (client, index_name) = (
+        Arc::new(Client::new(&args.connection)?),
+        &args.connection.index,
+    );
     let (progress_bar, mut export_id) = (create_progress_bar("exporting", 0), None);
     let export_index = async {
         let output_file = OutputFile::create(&args.output_path)?;
-        let response = client.send_request(Method::POST, &format!("{EXPORT_PATH}/{index_name}"), Bytes::new()).await?;
+        let response = client
+            .send_request(
+                Method::POST,
+                &format!("{EXPORT_PATH}/{index_name}"),
+                Bytes::new(),
+            )
+            .await?;
         let export: OpenExport = serde_json::from_slice(&response.check_status()?.body)?;
         export_id = Some(export.id.clone());
         write_export(&client, index_name, export, output_file, &progress_bar).await
@@ -76,11 +88,19 @@ pub async fn run_export(args: ExportArgs) -> Result<()> {
     if let Some(export_id) = export_id {
         // If this fails, the nodes release the export at its idle timeout.
         let path = format!("{EXPORT_PATH}/{export_id}");
-        _ = tokio::time::timeout(CLOSE_TIMEOUT, client.send_request(Method::DELETE, &path, Bytes::new())).await;
+        _ = tokio::time::timeout(
+            CLOSE_TIMEOUT,
+            client.send_request(Method::DELETE, &path, Bytes::new()),
+        )
+        .await;
     }
     progress_bar.finish_and_clear();
     let row_count = result.with_context(|| format!("cannot export index [{index_name}]"))?;
-    println!("exported {} to {}", format_row_rate(&progress_bar, row_count), args.output_path.display());
+    println!(
+        "exported {} to {}",
+        format_row_rate(&progress_bar, row_count),
+        args.output_path.display()
+    );
     Ok(())
 }
 
@@ -92,27 +112,48 @@ async fn write_export(
     output_file: OutputFile,
     progress_bar: &ProgressBar,
 ) -> Result<u64> {
-    let OpenExport { row_count, cursors, multi_valued_fields, mut settings, mappings, .. } = export;
+    let OpenExport {
+        row_count,
+        cursors,
+        multi_valued_fields,
+        mut settings,
+        mappings,
+        ..
+    } = export;
     if let Some(settings) = settings.get_mut("index").and_then(Value::as_object_mut) {
         settings.retain(|name, _| !["provided_name", "uuid"].contains(&name.as_str()));
     }
-    let index = IndexBody { settings: to_raw_value(&settings)?, mappings };
+    let index = IndexBody {
+        settings: to_raw_value(&settings)?,
+        mappings,
+    };
     let schema = parse_index_definition(index_name, &serde_json::to_vec(&index)?)?.schema;
-    let converter = Arc::new(PageConverter { schema, multi_valued_fields });
+    let converter = Arc::new(PageConverter {
+        schema,
+        multi_valued_fields,
+    });
     let writer = output_file.open_writer(&converter, &index)?;
     progress_bar.set_length(row_count);
 
     let (sender, mut receiver) = mpsc::channel(1);
-    let writer = spawn_blocking(move || write_batches(writer, std::iter::from_fn(|| receiver.blocking_recv())));
+    let writer = spawn_blocking(move || {
+        write_batches(writer, std::iter::from_fn(|| receiver.blocking_recv()))
+    });
     fetch_batches(client, cursors, &converter, sender, progress_bar).await?;
     let written_count = writer.await?.context("cannot write the file")?;
-    ensure!(written_count == row_count, "received {written_count} rows, but the snapshot has {row_count}");
+    ensure!(
+        written_count == row_count,
+        "received {written_count} rows, but the snapshot has {row_count}"
+    );
     output_file.commit_file()?;
     Ok(row_count)
 }
 
 enum Step {
-    Fetched { page: Bytes, next_cursor: Option<String> },
+    Fetched {
+        page: Bytes,
+        next_cursor: Option<String>,
+    },
     Converted(RecordBatch),
 }
 
@@ -131,7 +172,9 @@ async fn fetch_batches(
         {
             steps.spawn(fetch_page(client.clone(), cursor));
         }
-        let Some(step) = steps.join_next().await else { return Ok(()) };
+        let Some(step) = steps.join_next().await else {
+            return Ok(());
+        };
         match step?? {
             Step::Fetched { page, next_cursor } => {
                 let converter = converter.clone();
@@ -150,8 +193,21 @@ async fn fetch_batches(
 }
 
 async fn fetch_page(client: Arc<Client>, cursor: String) -> Result<Step> {
-    let response = client.send_request(Method::GET, &format!("{EXPORT_PATH}/{cursor}"), Bytes::new()).await?;
+    let response = client
+        .send_request(
+            Method::GET,
+            &format!("{EXPORT_PATH}/{cursor}"),
+            Bytes::new(),
+        )
+        .await?;
     let response = response.check_status()?;
-    let next_cursor = response.headers.get(NEXT_CURSOR_HEADER).map(|value| value.to_str()).transpose()?;
-    Ok(Step::Fetched { next_cursor: next_cursor.map(str::to_owned), page: response.body })
+    let next_cursor = response
+        .headers
+        .get(NEXT_CURSOR_HEADER)
+        .map(|value| value.to_str())
+        .transpose()?;
+    Ok(Step::Fetched {
+        next_cursor: next_cursor.map(str::to_owned),
+        page: response.body,
+    })
 }

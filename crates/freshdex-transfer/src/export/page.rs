@@ -33,39 +33,71 @@ impl PageConverter {
     /// `page` is a `_bulk` body. The batches of all pages have one schema.
     pub fn convert_page(&self, page: &[u8]) -> Result<RecordBatch> {
         let mut columns = ColumnBuilder::list_members(&self.schema, &self.multi_valued_fields);
-        let (mut keys, mut versions, mut rows) = (StringBuilder::new(), Int64Builder::new(), Vec::new());
+        let (mut keys, mut versions, mut rows) =
+            (StringBuilder::new(), Int64Builder::new(), Vec::new());
         let mut lines = decode_text(page)?.lines();
         while let Some(action_line) = lines.next() {
             let action = JsonValue::parse_text(action_line)?;
-            let find_parameter = |name| action.find_member("index").and_then(|index| index.find_member(name));
-            let key = find_parameter("_id").context("a row has no [_id]")?.expect_text("_id")?;
+            let find_parameter = |name| {
+                action
+                    .find_member("index")
+                    .and_then(|index| index.find_member(name))
+            };
+            let key = find_parameter("_id")
+                .context("a row has no [_id]")?
+                .expect_text("_id")?;
             keys.append_value(key);
             let version = find_parameter("version").context("a row has no [version]")?;
             // A version can be incremented beyond the largest external one.
-            versions.append_value(version.expect_integer("version", 0..=u64::MAX)?.try_into().unwrap_or(i64::MAX));
+            versions.append_value(
+                version
+                    .expect_integer("version", 0..=u64::MAX)?
+                    .try_into()
+                    .unwrap_or(i64::MAX),
+            );
             let source = lines.next().context("a row has no source")?;
             rows.push(append_source(&mut columns, source).with_context(|| format!("row [{key}]"))?);
         }
-        let finish_column = |(name, builder): (String, ColumnBuilder)| Ok((name, builder.finish_array()?, true));
-        let columns = columns.into_iter().map(finish_column).collect::<Result<Vec<_>>>()?;
-        let encoders = columns.iter().map(|(_, array, _)| JsonEncoder::new(array)).collect::<Result<Vec<_>>>()?;
+        let finish_column =
+            |(name, builder): (String, ColumnBuilder)| Ok((name, builder.finish_array()?, true));
+        let columns = columns
+            .into_iter()
+            .map(finish_column)
+            .collect::<Result<Vec<_>>>()?;
+        let encoders = columns
+            .iter()
+            .map(|(_, array, _)| JsonEncoder::new(array))
+            .collect::<Result<Vec<_>>>()?;
         let sources = collect_unrestored_members(&encoders, &rows)?;
         drop(encoders);
         let identity_columns: [(_, ArrayRef, _); 2] = [
             (KEY_COLUMN.to_owned(), Arc::new(keys.finish()), false),
-            (VERSION_COLUMN.to_owned(), Arc::new(versions.finish()), false),
+            (
+                VERSION_COLUMN.to_owned(),
+                Arc::new(versions.finish()),
+                false,
+            ),
         ];
-        let columns = identity_columns.into_iter().chain(columns).chain([(SOURCE_COLUMN.to_owned(), sources, true)]);
+        let columns = identity_columns.into_iter().chain(columns).chain([(
+            SOURCE_COLUMN.to_owned(),
+            sources,
+            true,
+        )]);
         Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
     }
 }
 
 /// Appends one row to every column.
-fn append_source<'a>(columns: &mut [(String, ColumnBuilder)], source: &'a str) -> Result<Vec<UncheckedMember<'a>>> {
+fn append_source<'a>(
+    columns: &mut [(String, ColumnBuilder)],
+    source: &'a str,
+) -> Result<Vec<UncheckedMember<'a>>> {
     let (mut unchecked_members, mut has_value) = (Vec::new(), vec![false; columns.len()]);
     JsonReader::new(source).read_object(|reader, name| -> Result<()> {
         let start = reader.clone();
-        let column_index = columns.iter().position(|(column_name, _)| *column_name == name);
+        let column_index = columns
+            .iter()
+            .position(|(column_name, _)| *column_name == name);
         let is_restored = match column_index {
             Some(index) => {
                 has_value[index] = true;
@@ -74,18 +106,29 @@ fn append_source<'a>(columns: &mut [(String, ColumnBuilder)], source: &'a str) -
             None => JsonValue::read_value(reader).map(|_| false)?,
         };
         if !is_restored {
-            unchecked_members.push(UncheckedMember { name, json: reader.get_text_since(&start), column_index });
+            unchecked_members.push(UncheckedMember {
+                name,
+                json: reader.get_text_since(&start),
+                column_index,
+            });
         }
         Ok(())
     })?;
-    let absent_columns = columns.iter_mut().zip(has_value).filter(|(_, has_value)| !has_value);
+    let absent_columns = columns
+        .iter_mut()
+        .zip(has_value)
+        .filter(|(_, has_value)| !has_value);
     absent_columns.for_each(|((_, builder), _)| builder.append_row(&[]));
     Ok(unchecked_members)
 }
 
 /// Returns the `_source` column.
-fn collect_unrestored_members(encoders: &[JsonEncoder<'_>], rows: &[Vec<UncheckedMember<'_>>]) -> Result<ArrayRef> {
-    let (mut sources, mut source, mut restored_json) = (StringBuilder::new(), Vec::new(), Vec::new());
+fn collect_unrestored_members(
+    encoders: &[JsonEncoder<'_>],
+    rows: &[Vec<UncheckedMember<'_>>],
+) -> Result<ArrayRef> {
+    let (mut sources, mut source, mut restored_json) =
+        (StringBuilder::new(), Vec::new(), Vec::new());
     for (row_index, members) in rows.iter().enumerate() {
         source.clear();
         source.push(b'{');

@@ -54,13 +54,26 @@ pub struct BulkOptions {
     pub restores_versions: bool,
 }
 
-pub fn encode_chunk(chunk: &Chunk, id_field: Option<&str>, options: BulkOptions) -> Result<EncodedChunk> {
-    let create_part = || BulkPart { file: chunk.file.clone(), body: Vec::new(), row_numbers: Vec::new() };
-    let mut open_parts: Vec<_> = (0..options.partition_count).map(|_| create_part()).collect();
+pub fn encode_chunk(
+    chunk: &Chunk,
+    id_field: Option<&str>,
+    options: BulkOptions,
+) -> Result<EncodedChunk> {
+    let create_part = || BulkPart {
+        file: chunk.file.clone(),
+        body: Vec::new(),
+        row_numbers: Vec::new(),
+    };
+    let mut open_parts: Vec<_> = (0..options.partition_count)
+        .map(|_| create_part())
+        .collect();
     let (mut parts, mut row_errors) = (Vec::new(), Vec::new());
     decode_chunk(chunk, id_field, |row_number, row| match row {
         Ok(row) => {
-            let hash = row.key.as_ref().map_or(row_number, |key| xxhash_rust::xxh3::xxh3_64(key.as_bytes()));
+            let hash = row
+                .key
+                .as_ref()
+                .map_or(row_number, |key| xxhash_rust::xxh3::xxh3_64(key.as_bytes()));
             let partition = (hash % options.partition_count as u64) as usize;
             let part = &mut open_parts[partition];
             write_item(&mut part.body, &row, options.restores_versions);
@@ -71,8 +84,17 @@ pub fn encode_chunk(chunk: &Chunk, id_field: Option<&str>, options: BulkOptions)
         }
         Err(error) => row_errors.push(error.context(chunk.file.describe_row(row_number))),
     })?;
-    parts.extend(open_parts.into_iter().enumerate().filter(|(_, part)| !part.body.is_empty()));
-    Ok(EncodedChunk { parts, row_errors, input_bytes: chunk.input_bytes })
+    parts.extend(
+        open_parts
+            .into_iter()
+            .enumerate()
+            .filter(|(_, part)| !part.body.is_empty()),
+    );
+    Ok(EncodedChunk {
+        parts,
+        row_errors,
+        input_bytes: chunk.input_bytes,
+    })
 }
 
 fn write_item(body: &mut Vec<u8>, row: &Row<'_>, restores_version: bool) {
@@ -131,7 +153,10 @@ impl BulkSender {
     }
 
     /// Sends the parts of one partition until its queue closes.
-    pub async fn send_partition(self: Arc<Self>, mut queue: mpsc::UnboundedReceiver<QueuedPart>) -> Result<()> {
+    pub async fn send_partition(
+        self: Arc<Self>,
+        mut queue: mpsc::UnboundedReceiver<QueuedPart>,
+    ) -> Result<()> {
         while let Some(first) = queue.recv().await {
             let (mut size_bytes, mut row_count) = (first.0.body.len(), first.0.row_numbers.len());
             let mut parts = vec![first];
@@ -139,11 +164,16 @@ impl BulkSender {
                 && row_count < REQUEST_ROW_COUNT
                 && let Ok(next) = queue.try_recv()
             {
-                (size_bytes, row_count) = (size_bytes + next.0.body.len(), row_count + next.0.row_numbers.len());
+                (size_bytes, row_count) = (
+                    size_bytes + next.0.body.len(),
+                    row_count + next.0.row_numbers.len(),
+                );
                 parts.push(next);
             }
             let mut body = Vec::with_capacity(size_bytes);
-            parts.iter_mut().for_each(|(part, _)| body.extend(std::mem::take(&mut part.body)));
+            parts
+                .iter_mut()
+                .for_each(|(part, _)| body.extend(std::mem::take(&mut part.body)));
             self.send_bulk(body, &parts, row_count).await?;
         }
         Ok(())
@@ -155,21 +185,46 @@ impl BulkSender {
             let first_row = first_part.file.describe_row(first_part.row_numbers[0]);
             format!("the request that starts at {first_row} failed")
         };
-        let response = self.client.send_request(Method::POST, &self.bulk_path, body.into()).await;
-        let body = response.and_then(|response| response.check_status()).with_context(describe_request)?.body;
+        let response = self
+            .client
+            .send_request(Method::POST, &self.bulk_path, body.into())
+            .await;
+        let body = response
+            .and_then(|response| response.check_status())
+            .with_context(describe_request)?
+            .body;
         let mut errors = Vec::new();
         // The flag precedes the items, so the response to a request without errors needs no parse.
         if memchr::memmem::find(&body[..body.len().min(64)], br#""errors":false"#).is_none() {
-            let BulkResponse { items } = serde_json::from_slice(&body).with_context(describe_request)?;
-            ensure!(items.len() == row_count, "{}: the response has {} items", describe_request(), items.len());
-            let rows = parts.iter().flat_map(|(part, _)| part.row_numbers.iter().map(|&number| (&part.file, number)));
-            errors.extend(items.into_iter().zip(rows).filter_map(|(item, (file, row_number))| {
-                Some(anyhow!(item.index.error?.reason).context(file.describe_row(row_number)))
-            }));
+            let BulkResponse { items } =
+                serde_json::from_slice(&body).with_context(describe_request)?;
+            ensure!(
+                items.len() == row_count,
+                "{}: the response has {} items",
+                describe_request(),
+                items.len()
+            );
+            let rows = parts
+                .iter()
+                .flat_map(|(part, _)| part.row_numbers.iter().map(|&number| (&part.file, number)));
+            errors.extend(
+                items
+                    .into_iter()
+                    .zip(rows)
+                    .filter_map(|(item, (file, row_number))| {
+                        Some(
+                            anyhow!(item.index.error?.reason)
+                                .context(file.describe_row(row_number)),
+                        )
+                    }),
+            );
         }
         let added_count = (row_count - errors.len()) as u64;
         let total_count = self.imported_row_count.fetch_add(added_count, Relaxed) + added_count;
-        self.progress_bar.set_message(format_row_rate(&self.progress_bar, total_count));
-        errors.into_iter().try_for_each(|error| self.skip_row(error))
+        self.progress_bar
+            .set_message(format_row_rate(&self.progress_bar, total_count));
+        errors
+            .into_iter()
+            .try_for_each(|error| self.skip_row(error))
     }
 }

@@ -47,8 +47,12 @@ pub struct Shape {
 
 impl Shape {
     pub fn observe_columns(&mut self, fields: &Fields) {
-        for field in fields.iter().filter(|field| !METADATA_MEMBERS.contains(&field.name().as_str())) {
-            self.get_member(field.name()).observe_type(field.data_type());
+        for field in fields
+            .iter()
+            .filter(|field| !METADATA_MEMBERS.contains(&field.name().as_str()))
+        {
+            self.get_member(field.name())
+                .observe_type(field.data_type());
         }
     }
 
@@ -56,16 +60,20 @@ impl Shape {
         self.kinds |= match data_type {
             DataType::List(element) => return self.observe_type(element.data_type()),
             DataType::Struct(fields) => {
-                fields.iter().for_each(|field| self.get_member(field.name()).observe_type(field.data_type()));
+                fields.iter().for_each(|field| {
+                    self.get_member(field.name())
+                        .observe_type(field.data_type())
+                });
                 OBJECT
             }
             DataType::Null => 0,
             DataType::Boolean => BOOLEAN,
             DataType::Date32 | DataType::Timestamp(..) => DATE,
             DataType::Decimal128(_, 0) | DataType::Decimal256(_, 0) => INTEGER,
-            DataType::Utf8 | DataType::Time32(_) | DataType::Time64(_) | DataType::FixedSizeBinary(16) => {
-                DECLARED_STRING
-            }
+            DataType::Utf8
+            | DataType::Time32(_)
+            | DataType::Time64(_)
+            | DataType::FixedSizeBinary(16) => DECLARED_STRING,
             _ if data_type.is_integer() => INTEGER,
             _ if data_type.is_numeric() => FRACTION,
             _ => OPAQUE,
@@ -101,13 +109,20 @@ impl Shape {
             JsonValue::String(text) => {
                 let kind = classify_string(text);
                 if kind & (KEYWORD | TEXT | LOCALIZED_DATE) != 0 {
-                    self.first_string.get_or_insert_with(|| format!("{text:.40}"));
+                    self.first_string
+                        .get_or_insert_with(|| format!("{text:.40}"));
                 }
                 kind
             }
-            JsonValue::Array(elements) => return elements.iter().for_each(|element| self.observe_value(element)),
+            JsonValue::Array(elements) => {
+                return elements
+                    .iter()
+                    .for_each(|element| self.observe_value(element));
+            }
             JsonValue::Object(members) => {
-                members.iter().for_each(|(name, value)| self.observe_member(name, value));
+                members
+                    .iter()
+                    .for_each(|(name, value)| self.observe_member(name, value));
                 OBJECT
             }
         };
@@ -115,7 +130,11 @@ impl Shape {
 
     fn get_member(&mut self, name: &str) -> &mut Shape {
         let index = self.members.get_index_of(name);
-        let index = index.unwrap_or_else(|| self.members.insert_full(name.to_owned(), Shape::default()).0);
+        let index = index.unwrap_or_else(|| {
+            self.members
+                .insert_full(name.to_owned(), Shape::default())
+                .0
+        });
         &mut self.members[index]
     }
 
@@ -137,7 +156,11 @@ impl Shape {
     fn merge_unchecked(&mut self, later: Shape) {
         self.kinds |= later.kinds;
         self.first_string = self.first_string.take().or(later.first_string);
-        later.length_range.into_iter().flat_map(<[usize; 2]>::from).for_each(|length| self.extend_length_range(length));
+        later
+            .length_range
+            .into_iter()
+            .flat_map(<[usize; 2]>::from)
+            .for_each(|length| self.extend_length_range(length));
         for (name, member) in later.members {
             self.get_member(&name).merge_unchecked(member);
         }
@@ -147,7 +170,10 @@ impl Shape {
     }
 
     fn count_fields(&self) -> usize {
-        self.members.values().map(|member| member.count_fields().max(1)).sum()
+        self.members
+            .values()
+            .map(|member| member.count_fields().max(1))
+            .sum()
     }
 
     /// Describes each field whose proposed type may not be the intended one. `prefix` is the path of this object.
@@ -156,12 +182,14 @@ impl Shape {
         for (name, member) in &self.members {
             let has_any = |kinds: Kinds| member.kinds & kinds != 0;
             let problem = match &member.first_string {
-                _ if has_any(OBJECT) && has_any(!(OBJECT | OPAQUE)) => {
-                    Some("mixes objects with other values, so it is stored and not indexed".to_owned())
+                _ if has_any(OBJECT) && has_any(!(OBJECT | OPAQUE)) => Some(
+                    "mixes objects with other values, so it is stored and not indexed".to_owned(),
+                ),
+                Some(text) if has_any(BARE_NUMBER | DATE) || !has_any(KEYWORD | TEXT) => {
+                    Some(format!(
+                        "has numbers or dates, but is indexed as a string: {text:?} is not a number or an ISO 8601 date"
+                    ))
                 }
-                Some(text) if has_any(BARE_NUMBER | DATE) || !has_any(KEYWORD | TEXT) => Some(format!(
-                    "has numbers or dates, but is indexed as a string: {text:?} is not a number or an ISO 8601 date"
-                )),
                 _ => None,
             };
             warnings.extend(problem.map(|problem| format!("field [{prefix}{name}] {problem}")));
@@ -176,17 +204,29 @@ impl Shape {
 
     /// Returns the body of `PUT /{index}`, with one line per top-level field.
     pub fn propose_index(&self) -> String {
-        let lines: Vec<_> = self.list_properties(true).map(|property| format!("\n  {property}")).collect();
-        format!("{{\"mappings\": {{\"properties\": {{{}\n}}}}}}", lines.join(","))
+        let lines: Vec<_> = self
+            .list_properties(true)
+            .map(|property| format!("\n  {property}"))
+            .collect();
+        format!(
+            "{{\"mappings\": {{\"properties\": {{{}\n}}}}}}",
+            lines.join(",")
+        )
     }
 
     fn list_properties(&self, is_top_level: bool) -> impl Iterator<Item = String> {
-        let members = self.members.iter().filter(|(name, _)| !name.split('.').any(str::is_empty));
+        let members = self
+            .members
+            .iter()
+            .filter(|(name, _)| !name.split('.').any(str::is_empty));
         members.filter_map(move |(name, member)| {
             let mut quoted_name = Vec::new();
             write_string(&mut quoted_name, name);
             let mapping = member.propose_field(is_top_level && !name.contains('.'))?;
-            Some(format!("{}: {mapping}", String::from_utf8_lossy(&quoted_name)))
+            Some(format!(
+                "{}: {mapping}",
+                String::from_utf8_lossy(&quoted_name)
+            ))
         })
     }
 
@@ -194,23 +234,32 @@ impl Shape {
     fn propose_field(&self, can_be_vector: bool) -> Option<String> {
         let has_only = |kinds: Kinds| self.kinds & !(kinds | BARE_NUMBER) == 0;
         let vector_dimension = self.length_range.filter(|&(shortest, longest)| {
-            shortest == longest && (MIN_VECTOR_DIMENSION..=MAX_VECTOR_DIMENSION as usize).contains(&longest)
+            shortest == longest
+                && (MIN_VECTOR_DIMENSION..=MAX_VECTOR_DIMENSION as usize).contains(&longest)
         });
         let type_name = match self.kinds & !BARE_NUMBER {
             OBJECT => {
                 let properties: Vec<_> = self.list_properties(false).collect();
-                return (!properties.is_empty()).then(|| format!(r#"{{"properties": {{{}}}}}"#, properties.join(", ")));
+                return (!properties.is_empty())
+                    .then(|| format!(r#"{{"properties": {{{}}}}}"#, properties.join(", ")));
             }
             kinds if kinds == 0 || kinds & (OBJECT | OPAQUE) != 0 => return None,
             BOOLEAN => "boolean",
             INTEGER => "long",
             _ if has_only(INTEGER | FRACTION) => match vector_dimension.filter(|_| can_be_vector) {
                 Some((dimension, _)) => {
-                    return Some(format!(r#"{{"type": "knn_vector", "dimension": {dimension}, "space_type": "l2"}}"#));
+                    return Some(format!(
+                        r#"{{"type": "knn_vector", "dimension": {dimension}, "space_type": "l2"}}"#
+                    ));
                 }
                 None => "double",
             },
-            kinds if kinds & DATE != 0 && (has_only(DATE | INTEGER) || has_only(DATE | DECLARED_STRING)) => "date",
+            kinds
+                if kinds & DATE != 0
+                    && (has_only(DATE | INTEGER) || has_only(DATE | DECLARED_STRING)) =>
+            {
+                "date"
+            }
             kinds if kinds & TEXT != 0 => {
                 return Some(
                     r#"{"type": "text", "fields": {"keyword": {"type": "keyword", "ignore_above": 256}}}"#.into(),
@@ -223,21 +272,35 @@ impl Shape {
 }
 
 fn classify_number(text: &str) -> Kinds {
-    if text.parse::<i64>().is_ok() { INTEGER } else { FRACTION }
+    if text.parse::<i64>().is_ok() {
+        INTEGER
+    } else {
+        FRACTION
+    }
 }
 
 /// A quoted value has the kind of the unquoted one. A numeric field reads the empty string as missing.
 fn classify_string(text: &str) -> Kinds {
     let is_too_long = text.len() > MAX_KEYWORD_BYTES;
     let text = text.trim_ascii();
-    let is_number = || JsonReader::new(text).read_number().is_ok_and(|(number, _)| number.len() == text.len());
+    let is_number = || {
+        JsonReader::new(text)
+            .read_number()
+            .is_ok_and(|(number, _)| number.len() == text.len())
+    };
     match text.as_bytes() {
         _ if is_too_long => TEXT,
         [] => 0,
         _ if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") => BOOLEAN,
-        [_, _, _, _, b'-' | b'/', _, _, b'-' | b'/', ..] if parse_date(text, Rounding::Down).is_some() => DATE,
+        [_, _, _, _, b'-' | b'/', _, _, b'-' | b'/', ..]
+            if parse_date(text, Rounding::Down).is_some() =>
+        {
+            DATE
+        }
         // A hash can look like a number with an exponent, and a long code like an integer that does not fit.
-        [b'-' | b'0'..=b'9', ..] if is_number() && (text.contains('.') || classify_number(text) == INTEGER) => {
+        [b'-' | b'0'..=b'9', ..]
+            if is_number() && (text.contains('.') || classify_number(text) == INTEGER) =>
+        {
             classify_number(text)
         }
         _ if is_localized_date(text) => LOCALIZED_DATE,
@@ -260,8 +323,20 @@ fn is_localized_date(text: &str) -> bool {
         "%b %d, %Y",
         "%B %d, %Y",
     ];
-    let ends_with_year = matches!(text.as_bytes(), [.., b'/' | b'.' | b'-' | b' ', b'1' | b'2', b'0' | b'9', _, _]);
+    let ends_with_year = matches!(
+        text.as_bytes(),
+        [
+            ..,
+            b'/' | b'.' | b'-' | b' ',
+            b'1' | b'2',
+            b'0' | b'9',
+            _,
+            _
+        ]
+    );
     ends_with_year
         && text.len() <= MAX_DATE_BYTES
-        && FORMATS.iter().any(|format| jiff::civil::Date::strptime(format, text).is_ok())
+        && FORMATS
+            .iter()
+            .any(|format| jiff::civil::Date::strptime(format, text).is_ok())
 }

@@ -55,11 +55,21 @@ pub struct ImportArgs {
     print_mapping: bool,
 
     /// Invalid rows to report and skip before the import stops
-    #[arg(long, value_name = "COUNT", env = "FRESHDEX_MAX_ERRORS", default_value_t = 0)]
+    #[arg(
+        long,
+        value_name = "COUNT",
+        env = "FRESHDEX_MAX_ERRORS",
+        default_value_t = 0
+    )]
     max_errors: u64,
 
     /// Concurrent bulk requests; each adds up to 4 MiB of pending rows
-    #[arg(long, value_name = "COUNT", env = "FRESHDEX_IMPORT_CONNECTIONS", default_value_t = 32)]
+    #[arg(
+        long,
+        value_name = "COUNT",
+        env = "FRESHDEX_IMPORT_CONNECTIONS",
+        default_value_t = 32
+    )]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=512))]
     connections: u16,
 }
@@ -75,9 +85,16 @@ struct Source {
 pub async fn run_import(args: ImportArgs) -> Result<()> {
     let open_source = |path: &PathBuf| {
         let file = InputFile::open(path)?;
-        Ok(Source { id_field: choose_id_field(&file, args.id_field.as_deref())?.map(Arc::from), file })
+        Ok(Source {
+            id_field: choose_id_field(&file, args.id_field.as_deref())?.map(Arc::from),
+            file,
+        })
     };
-    let sources = args.files.iter().map(open_source).collect::<Result<Vec<_>>>()?;
+    let sources = args
+        .files
+        .iter()
+        .map(open_source)
+        .collect::<Result<Vec<_>>>()?;
     if args.print_mapping {
         println!("{}", choose_index_body(&args, &sources).await?);
         return Ok(());
@@ -86,16 +103,24 @@ pub async fn run_import(args: ImportArgs) -> Result<()> {
     let is_created = create_index_if_absent(&client, &args, &sources).await?;
     for source in sources.iter().filter(|source| source.id_field.is_none()) {
         let path = source.file.path.display();
-        eprintln!("{path} has no field [_id] or [id], so its rows get generated ids; --id-field names another field");
+        eprintln!(
+            "{path} has no field [_id] or [id], so its rows get generated ids; --id-field names another field"
+        );
     }
     // In any other case, a version from the file could conflict with that of an existing row.
     let is_restore = matches!(&sources[..], [source] if source.file.exported_index.is_some());
     let restores_versions = is_created && is_restore && args.id_field.is_none();
-    let options = BulkOptions { partition_count: args.connections.into(), restores_versions };
+    let options = BulkOptions {
+        partition_count: args.connections.into(),
+        restores_versions,
+    };
     let sender = Arc::new(BulkSender {
         client,
         bulk_path: format!("/{}/_bulk", args.connection.index),
-        progress_bar: create_progress_bar("importing", sources.iter().map(|source| source.file.size_bytes).sum()),
+        progress_bar: create_progress_bar(
+            "importing",
+            sources.iter().map(|source| source.file.size_bytes).sum(),
+        ),
         max_error_count: args.max_errors,
         error_count: 0.into(),
         imported_row_count: 0.into(),
@@ -111,14 +136,27 @@ pub async fn run_import(args: ImportArgs) -> Result<()> {
         0 => String::new(),
         error_count => format!("; skipped {error_count}"),
     };
-    println!("imported {} into [{}]{skipped}", format_row_rate(&sender.progress_bar, row_count), args.connection.index);
+    println!(
+        "imported {} into [{}]{skipped}",
+        format_row_rate(&sender.progress_bar, row_count),
+        args.connection.index
+    );
     Ok(())
 }
 
 /// Returns whether the index was absent.
-async fn create_index_if_absent(client: &Client, args: &ImportArgs, sources: &[Source]) -> Result<bool> {
-    let (name, path) = (&args.connection.index, format!("/{}", args.connection.index));
-    let response = client.send_request(Method::GET, &path, Bytes::new()).await?;
+async fn create_index_if_absent(
+    client: &Client,
+    args: &ImportArgs,
+    sources: &[Source],
+) -> Result<bool> {
+    let (name, path) = (
+        &args.connection.index,
+        format!("/{}", args.connection.index),
+    );
+    let response = client
+        .send_request(Method::GET, &path, Bytes::new())
+        .await?;
     if response.status != StatusCode::NOT_FOUND {
         response.check_status()?;
         if args.mapping.is_some() {
@@ -129,7 +167,9 @@ async fn create_index_if_absent(client: &Client, args: &ImportArgs, sources: &[S
     let body = choose_index_body(args, sources).await?;
     println!("creating index [{name}] with\n{body}");
     let response = client.send_request(Method::PUT, &path, body.into()).await?;
-    response.check_status().with_context(|| format!("cannot create index [{name}]"))?;
+    response
+        .check_status()
+        .with_context(|| format!("cannot create index [{name}]"))?;
     Ok(true)
 }
 
@@ -138,7 +178,10 @@ async fn choose_index_body(args: &ImportArgs, sources: &[Source]) -> Result<Stri
     if let Some(path) = &args.mapping {
         return read_mapping_file(path).with_context(|| format!("--mapping {}", path.display()));
     }
-    match sources.iter().find_map(|source| source.file.exported_index.clone()) {
+    match sources
+        .iter()
+        .find_map(|source| source.file.exported_index.clone())
+    {
         Some(body) => Ok(body),
         None => propose_index(sources, args.max_errors).await,
     }
@@ -148,15 +191,24 @@ async fn choose_index_body(args: &ImportArgs, sources: &[Source]) -> Result<Stri
 fn read_mapping_file(path: &Path) -> Result<String> {
     let content = std::fs::read(path)?;
     let text = decode_text(&content)?.trim();
-    let has_only_mappings = JsonValue::parse_text(text)?.find_member("properties").is_some();
-    Ok(if has_only_mappings { format!(r#"{{"mappings": {text}}}"#) } else { text.to_owned() })
+    let has_only_mappings = JsonValue::parse_text(text)?
+        .find_member("properties")
+        .is_some();
+    Ok(if has_only_mappings {
+        format!(r#"{{"mappings": {text}}}"#)
+    } else {
+        text.to_owned()
+    })
 }
 
 async fn propose_index(sources: &[Source], max_error_count: u64) -> Result<String> {
     let mut shape = Shape::default();
-    sources.iter().filter_map(|source| source.file.get_arrow_schema()).for_each(|schema| {
-        shape.observe_columns(schema.fields());
-    });
+    sources
+        .iter()
+        .filter_map(|source| source.file.get_arrow_schema())
+        .for_each(|schema| {
+            shape.observe_columns(schema.fields());
+        });
     let observe_chunk = |chunk: &Chunk, id_field: Option<&str>| {
         let (mut shape, mut errors) = (Shape::default(), Vec::new());
         decode_chunk(chunk, id_field, |row_number, row| match row {
@@ -165,19 +217,31 @@ async fn propose_index(sources: &[Source], max_error_count: u64) -> Result<Strin
         })?;
         Ok((shape, errors, chunk.input_bytes))
     };
-    let progress_bar = create_progress_bar("scanning", sources.iter().map(|source| source.file.size_bytes).sum());
+    let progress_bar = create_progress_bar(
+        "scanning",
+        sources.iter().map(|source| source.file.size_bytes).sum(),
+    );
     let mut observations = map_chunks(sources.to_vec(), PARQUET_SAMPLE_CHUNK_COUNT, observe_chunk);
     let mut remaining_error_count = usize::try_from(max_error_count).unwrap_or(usize::MAX);
     while let Some((chunk_shape, errors, input_bytes)) = observations.try_next().await? {
         let error_count = errors.len();
-        errors.into_iter().nth(remaining_error_count).map_or(Ok(()), Err)?;
+        errors
+            .into_iter()
+            .nth(remaining_error_count)
+            .map_or(Ok(()), Err)?;
         remaining_error_count -= error_count;
         shape.merge_shape(chunk_shape)?;
         progress_bar.inc(input_bytes);
     }
     progress_bar.finish_and_clear();
-    ensure!(shape.has_fields(), "the input has no fields to propose a mapping from; pass --mapping");
-    shape.list_warnings("").iter().for_each(|warning| eprintln!("warning: {warning}"));
+    ensure!(
+        shape.has_fields(),
+        "the input has no fields to propose a mapping from; pass --mapping"
+    );
+    shape
+        .list_warnings("")
+        .iter()
+        .for_each(|warning| eprintln!("warning: {warning}"));
     Ok(shape.propose_index())
 }
 
@@ -187,11 +251,17 @@ fn map_chunks<T: Send + 'static>(
     max_parquet_chunk_count: usize,
     map_chunk: impl Fn(&Chunk, Option<&str>) -> Result<T> + Copy + Send + 'static,
 ) -> impl Stream<Item = Result<T>> + Unpin {
-    let decoder_count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_DECODER_COUNT);
+    let decoder_count = std::thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(MAX_DECODER_COUNT);
     let (sender, mut receiver) = mpsc::channel(decoder_count);
     spawn_blocking(move || {
         for Source { file, id_field } in sources {
-            let chunk_count = if file.get_arrow_schema().is_some() { max_parquet_chunk_count } else { usize::MAX };
+            let chunk_count = if file.get_arrow_schema().is_some() {
+                max_parquet_chunk_count
+            } else {
+                usize::MAX
+            };
             for chunk in file.read_chunks().take(chunk_count) {
                 let (id_field, is_error) = (id_field.clone(), chunk.is_err());
                 let job = spawn_blocking(move || map_chunk(&chunk?, id_field.as_deref()));
@@ -201,10 +271,16 @@ fn map_chunks<T: Send + 'static>(
             }
         }
     });
-    stream::poll_fn(move |context| receiver.poll_recv(context)).then(async |job| job.await?).boxed()
+    stream::poll_fn(move |context| receiver.poll_recv(context))
+        .then(async |job| job.await?)
+        .boxed()
 }
 
-async fn send_sources(sender: &Arc<BulkSender>, sources: Vec<Source>, options: BulkOptions) -> Result<()> {
+async fn send_sources(
+    sender: &Arc<BulkSender>,
+    sources: Vec<Source>,
+    options: BulkOptions,
+) -> Result<()> {
     let mut partitions = JoinSet::new();
     let start_partition = |_| {
         let (queue, receiver) = mpsc::unbounded_channel();
@@ -218,7 +294,11 @@ async fn send_sources(sender: &Arc<BulkSender>, sources: Vec<Source>, options: B
         }
         Ok(())
     };
-    tokio::try_join!(join_partitions, fill_queues(sender, sources, options, queues)).map(drop)
+    tokio::try_join!(
+        join_partitions,
+        fill_queues(sender, sources, options, queues)
+    )
+    .map(drop)
 }
 
 async fn fill_queues(
@@ -229,10 +309,15 @@ async fn fill_queues(
 ) -> Result<()> {
     let limit_bytes = PENDING_BYTES_PER_CONNECTION * queues.len();
     let pending_bytes = Arc::new(Semaphore::new(limit_bytes));
-    let mut chunks = map_chunks(sources, usize::MAX, move |chunk, id_field| encode_chunk(chunk, id_field, options));
+    let mut chunks = map_chunks(sources, usize::MAX, move |chunk, id_field| {
+        encode_chunk(chunk, id_field, options)
+    });
     while let Some(chunk) = chunks.try_next().await? {
         let size_bytes = chunk.get_size_bytes().min(limit_bytes) as u32;
-        chunk.row_errors.into_iter().try_for_each(|error| sender.skip_row(error))?;
+        chunk
+            .row_errors
+            .into_iter()
+            .try_for_each(|error| sender.skip_row(error))?;
         let permit = Arc::new(pending_bytes.clone().acquire_many_owned(size_bytes).await?);
         for (partition, part) in chunk.parts {
             // A queue closes only if its partition has failed, which ends the import with that error.

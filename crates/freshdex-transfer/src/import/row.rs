@@ -13,8 +13,15 @@ use crate::export_format::{KEY_COLUMN, SOURCE_COLUMN, VERSION_COLUMN};
 const DEFAULT_ID_FIELDS: [&str; 2] = [KEY_COLUMN, "id"];
 
 /// Members of a dumped search hit that are not part of its document.
-pub const METADATA_MEMBERS: [&str; 7] =
-    [KEY_COLUMN, SOURCE_COLUMN, VERSION_COLUMN, "_index", "_seq_no", "_primary_term", "_routing"];
+pub const METADATA_MEMBERS: [&str; 7] = [
+    KEY_COLUMN,
+    SOURCE_COLUMN,
+    VERSION_COLUMN,
+    "_index",
+    "_seq_no",
+    "_primary_term",
+    "_routing",
+];
 
 pub struct Row<'a> {
     /// `None` if the file has no id field.
@@ -39,41 +46,70 @@ impl Row<'_> {
 
 /// Returns the field that holds the keys of `file`: `requested`, or else the first default that its schema or its
 /// first line has.
-pub fn choose_id_field(file: &std::sync::Arc<InputFile>, requested: Option<&str>) -> Result<Option<String>> {
+pub fn choose_id_field(
+    file: &std::sync::Arc<InputFile>,
+    requested: Option<&str>,
+) -> Result<Option<String>> {
     let names: Vec<String> = match file.get_arrow_schema() {
-        Some(schema) => schema.fields().iter().map(|field| field.name().clone()).collect(),
+        Some(schema) => schema
+            .fields()
+            .iter()
+            .map(|field| field.name().clone())
+            .collect(),
         None if requested.is_some() => return Ok(requested.map(str::to_owned)),
         None => list_first_names(file)?,
     };
     let has_field = |name: &&str| names.iter().any(|known| known == name);
     if let Some(name) = requested.filter(|name| !has_field(name)) {
-        bail!("{}: --id-field [{name}] is not one of the columns [{}]", file.path.display(), names.join(", "));
+        bail!(
+            "{}: --id-field [{name}] is not one of the columns [{}]",
+            file.path.display(),
+            names.join(", ")
+        );
     }
-    Ok(requested.or(DEFAULT_ID_FIELDS.into_iter().find(has_field)).map(str::to_owned))
+    Ok(requested
+        .or(DEFAULT_ID_FIELDS.into_iter().find(has_field))
+        .map(str::to_owned))
 }
 
 /// Returns the member names of the first line that is an object.
 fn list_first_names(file: &std::sync::Arc<InputFile>) -> Result<Vec<String>> {
     for chunk in file.read_chunks() {
-        let Rows::Lines(lines) = chunk?.rows else { break };
-        if let Some(members) = split_lines(&lines).find_map(|(_, line)| parse_members(decode_text(line).ok()?).ok()) {
-            return Ok(members.into_iter().map(|(name, _)| name.into_owned()).collect());
+        let Rows::Lines(lines) = chunk?.rows else {
+            break;
+        };
+        if let Some(members) =
+            split_lines(&lines).find_map(|(_, line)| parse_members(decode_text(line).ok()?).ok())
+        {
+            return Ok(members
+                .into_iter()
+                .map(|(name, _)| name.into_owned())
+                .collect());
         }
     }
     Ok(Vec::new())
 }
 
 /// Passes the number of each row of `chunk` to `visit`, with the row or with the reason why it is invalid.
-pub fn decode_chunk(chunk: &Chunk, id_field: Option<&str>, mut visit: impl FnMut(u64, Result<Row<'_>>)) -> Result<()> {
+pub fn decode_chunk(
+    chunk: &Chunk,
+    id_field: Option<&str>,
+    mut visit: impl FnMut(u64, Result<Row<'_>>),
+) -> Result<()> {
     match &chunk.rows {
         Rows::Lines(lines) => {
             for (line_index, line) in split_lines(lines) {
-                visit(chunk.first_row_number + line_index as u64, decode_line(line, id_field));
+                visit(
+                    chunk.first_row_number + line_index as u64,
+                    decode_line(line, id_field),
+                );
             }
             Ok(())
         }
-        Rows::Batch(batch) => decode_batch(batch, id_field, |index, row| visit(chunk.first_row_number + index, row))
-            .with_context(|| chunk.file.path.display().to_string()),
+        Rows::Batch(batch) => decode_batch(batch, id_field, |index, row| {
+            visit(chunk.first_row_number + index, row)
+        })
+        .with_context(|| chunk.file.path.display().to_string()),
     }
 }
 
@@ -81,7 +117,8 @@ pub fn decode_chunk(chunk: &Chunk, id_field: Option<&str>, mut visit: impl FnMut
 fn split_lines(lines: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
     let mut start_offset = 0;
     let end_offsets = memchr::memchr_iter(b'\n', lines).chain([lines.len()]);
-    let lines = end_offsets.map(move |end| lines[std::mem::replace(&mut start_offset, end + 1)..end].trim_ascii());
+    let lines = end_offsets
+        .map(move |end| lines[std::mem::replace(&mut start_offset, end + 1)..end].trim_ascii());
     lines.enumerate().filter(|(_, line)| !line.is_empty())
 }
 
@@ -101,8 +138,13 @@ fn parse_members(json: &str) -> Result<Vec<(Cow<'_, str>, &str)>> {
     let get_excerpt = || format!("{:.20}", reader.get_remainder());
     match (result, failed_name) {
         (Ok(()), _) => Ok(members),
-        (Err(error), Some((name, _))) => bail!("field [{name:.100}]: {error}, found {:?}", get_excerpt()),
-        (Err(error), None) => bail!("{error}, found {:?}; expected one JSON object per line", get_excerpt()),
+        (Err(error), Some((name, _))) => {
+            bail!("field [{name:.100}]: {error}, found {:?}", get_excerpt())
+        }
+        (Err(error), None) => bail!(
+            "{error}, found {:?}; expected one JSON object per line",
+            get_excerpt()
+        ),
     }
 }
 
@@ -119,13 +161,19 @@ fn skip_value(reader: &mut JsonReader<'_>) -> freshdex_core::Result<()> {
 fn decode_line<'a>(line: &'a [u8], id_field: Option<&str>) -> Result<Row<'a>> {
     let members = parse_members(decode_text(line)?)?;
     if let [(name, json)] = &members[..] {
-        let is_action = ["index", "create", "update", "delete"].contains(&name.as_ref()) && json.starts_with('{');
-        ensure!(!is_action, "[{name}] is the action of a _bulk body; send such a file to POST /{{index}}/_bulk");
+        let is_action = ["index", "create", "update", "delete"].contains(&name.as_ref())
+            && json.starts_with('{');
+        ensure!(
+            !is_action,
+            "[{name}] is the action of a _bulk body; send such a file to POST /{{index}}/_bulk"
+        );
     }
     match find_member(&members, SOURCE_COLUMN) {
         Some(source) => {
             let source_members = parse_members(source).context("field [_source]")?;
-            let metadata = members.into_iter().filter(|(name, _)| METADATA_MEMBERS.contains(&name.as_ref()));
+            let metadata = members
+                .into_iter()
+                .filter(|(name, _)| METADATA_MEMBERS.contains(&name.as_ref()));
             create_row(metadata.chain(source_members).collect(), id_field)
         }
         None => create_row(members, id_field),
@@ -140,23 +188,38 @@ fn decode_batch(
     let mut columns = Vec::new();
     for (field, array) in batch.schema_ref().fields().iter().zip(batch.columns()) {
         let name = field.name().as_str();
-        columns.push((name, JsonEncoder::new(array).with_context(|| format!("column [{name}]"))?));
+        columns.push((
+            name,
+            JsonEncoder::new(array).with_context(|| format!("column [{name}]"))?,
+        ));
     }
     let (mut buffer, mut ranges) = (Vec::new(), Vec::new());
     for index in 0..batch.num_rows() {
         buffer.clear();
-        for (name, encoder) in columns.iter().filter(|(_, encoder)| !encoder.is_null(index)) {
+        for (name, encoder) in columns
+            .iter()
+            .filter(|(_, encoder)| !encoder.is_null(index))
+        {
             let start_offset = buffer.len();
             encoder.write_value(&mut buffer, index);
             ranges.push((*name, start_offset..buffer.len()));
         }
         let text = decode_text(&buffer)?;
-        let members: Vec<_> = ranges.drain(..).map(|(name, range)| (Cow::Borrowed(name), &text[range])).collect();
-        match find_member(&members, SOURCE_COLUMN).map(read_source_column).transpose() {
+        let members: Vec<_> = ranges
+            .drain(..)
+            .map(|(name, range)| (Cow::Borrowed(name), &text[range]))
+            .collect();
+        match find_member(&members, SOURCE_COLUMN)
+            .map(read_source_column)
+            .transpose()
+        {
             Ok(None) => visit(index as u64, create_row(members, id_field)),
             Ok(Some(source)) => {
                 let members = override_members(members, &source);
-                visit(index as u64, members.and_then(|members| create_row(members, id_field)));
+                visit(
+                    index as u64,
+                    members.and_then(|members| create_row(members, id_field)),
+                );
             }
             Err(error) => visit(index as u64, Err(error)),
         }
@@ -166,8 +229,16 @@ fn decode_batch(
 
 /// Returns the object that a `_source` column holds as a string or as a struct, on one line.
 fn read_source_column(json: &str) -> Result<Cow<'_, str>> {
-    let source = if json.starts_with('"') { JsonReader::new(json).read_string()? } else { json.into() };
-    Ok(if source.contains('\n') { source.replace('\n', "\r").into() } else { source })
+    let source = if json.starts_with('"') {
+        JsonReader::new(json).read_string()?
+    } else {
+        json.into()
+    };
+    Ok(if source.contains('\n') {
+        source.replace('\n', "\r").into()
+    } else {
+        source
+    })
 }
 
 fn override_members<'a>(
@@ -181,20 +252,39 @@ fn override_members<'a>(
 }
 
 fn find_member<'a>(members: &[(Cow<'a, str>, &'a str)], name: &str) -> Option<&'a str> {
-    members.iter().find(|member| member.0 == name).map(|member| member.1)
+    members
+        .iter()
+        .find(|member| member.0 == name)
+        .map(|member| member.1)
 }
 
-fn create_row<'a>(mut members: Vec<(Cow<'a, str>, &'a str)>, id_field: Option<&str>) -> Result<Row<'a>> {
+fn create_row<'a>(
+    mut members: Vec<(Cow<'a, str>, &'a str)>,
+    id_field: Option<&str>,
+) -> Result<Row<'a>> {
     let key = match id_field {
-        Some(name) => Some(parse_key(name, find_member(&members, name).unwrap_or("null"))?),
-        None => match DEFAULT_ID_FIELDS.into_iter().find(|name| find_member(&members, name).is_some()) {
-            Some(name) => bail!("field [{name}] is missing in the first line, so the rows cannot use it as their id"),
+        Some(name) => Some(parse_key(
+            name,
+            find_member(&members, name).unwrap_or("null"),
+        )?),
+        None => match DEFAULT_ID_FIELDS
+            .into_iter()
+            .find(|name| find_member(&members, name).is_some())
+        {
+            Some(name) => bail!(
+                "field [{name}] is missing in the first line, so the rows cannot use it as their id"
+            ),
             None => None,
         },
     };
     let version = find_member(&members, VERSION_COLUMN);
-    members.retain(|(name, _)| !(name.starts_with('_') && METADATA_MEMBERS.contains(&name.as_ref())));
-    Ok(Row { key, version, members })
+    members
+        .retain(|(name, _)| !(name.starts_with('_') && METADATA_MEMBERS.contains(&name.as_ref())));
+    Ok(Row {
+        key,
+        version,
+        members,
+    })
 }
 
 fn parse_key<'a>(id_field: &str, json: &'a str) -> Result<Cow<'a, str>> {
@@ -202,10 +292,14 @@ fn parse_key<'a>(id_field: &str, json: &'a str) -> Result<Cow<'a, str>> {
         JsonValue::String(key) => Ok(key),
         // Data frame libraries turn a column of integers into floats, and 7.0 names the same row as 7.
         JsonValue::Number(text) => Ok(match text.split_once('.') {
-            Some((integer, fraction)) if fraction.bytes().all(|digit| digit == b'0') => integer.into(),
+            Some((integer, fraction)) if fraction.bytes().all(|digit| digit == b'0') => {
+                integer.into()
+            }
             _ => text.into(),
         }),
         JsonValue::Null => Err(anyhow!("id field [{id_field}] is missing or null")),
-        _ => Err(anyhow!("id field [{id_field}] must be a string or a number, found [{json:.100}]")),
+        _ => Err(anyhow!(
+            "id field [{id_field}] must be a string or a number, found [{json:.100}]"
+        )),
     }
 }

@@ -17,14 +17,19 @@ use tempfile::NamedTempFile;
 use super::*;
 use crate::export::page::PageConverter;
 
-const CLEAN_LINES: &str =
-    "{\"id\":1,\"title\":\"Café \\\"au\\\" lait\",\"tags\":[\"a\",null]}\n{\"id\":\"b\",\"size\":{\"w\":1.50}}\n";
+const CLEAN_LINES: &str = "{\"id\":1,\"title\":\"Café \\\"au\\\" lait\",\"tags\":[\"a\",null]}\n{\"id\":\"b\",\"size\":{\"w\":1.50}}\n";
 
 fn open_content(content: &[u8]) -> Result<(NamedTempFile, Source)> {
     let mut temporary_file = NamedTempFile::new()?;
     temporary_file.write_all(content)?;
     let file = InputFile::open(temporary_file.path())?;
-    Ok((temporary_file, Source { id_field: choose_id_field(&file, None)?.map(Arc::from), file }))
+    Ok((
+        temporary_file,
+        Source {
+            id_field: choose_id_field(&file, None)?.map(Arc::from),
+            file,
+        },
+    ))
 }
 
 /// Returns the key and the document of each row, or the first error.
@@ -33,11 +38,17 @@ fn decode_content(content: &[u8]) -> Result<Vec<(String, String)>> {
     let mut rows = Vec::new();
     for chunk in source.file.read_chunks() {
         decode_chunk(&chunk?, source.id_field.as_deref(), |row_number, row| {
-            rows.push(row.with_context(|| source.file.describe_row(row_number)).map(|row| {
-                let mut document = Vec::new();
-                row.write_document(&mut document);
-                (row.key.unwrap_or_default().into_owned(), String::from_utf8(document).unwrap())
-            }));
+            rows.push(
+                row.with_context(|| source.file.describe_row(row_number))
+                    .map(|row| {
+                        let mut document = Vec::new();
+                        row.write_document(&mut document);
+                        (
+                            row.key.unwrap_or_default().into_owned(),
+                            String::from_utf8(document).unwrap(),
+                        )
+                    }),
+            );
         })?;
     }
     rows.into_iter().collect()
@@ -57,7 +68,9 @@ fn compress_with_gzip(content: &[u8]) -> Vec<u8> {
 }
 
 fn write_parquet(batch: &RecordBatch, compression: Compression) -> Vec<u8> {
-    let properties = WriterProperties::builder().set_compression(compression).build();
+    let properties = WriterProperties::builder()
+        .set_compression(compression)
+        .build();
     let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
     writer.write(batch).unwrap();
     writer.into_inner().unwrap()
@@ -72,20 +85,48 @@ fn create_typed_batch() -> RecordBatch {
     map.append(false).unwrap();
     let width: ArrayRef = Arc::new(Float64Array::from(vec![Some(0.5), None]));
     let vectors = [Some([Some(0.25); 8]), None];
-    let prices = Decimal128Array::from(vec![Some(-5), None]).with_precision_and_scale(9, 2).unwrap();
-    let instants = TimestampMicrosecondArray::from(vec![Some(1_500_001), None]).with_timezone("+02:00");
+    let prices = Decimal128Array::from(vec![Some(-5), None])
+        .with_precision_and_scale(9, 2)
+        .unwrap();
+    let instants =
+        TimestampMicrosecondArray::from(vec![Some(1_500_001), None]).with_timezone("+02:00");
     let columns: [(_, ArrayRef); 11] = [
         ("id", Arc::new(Float64Array::from(vec![1.0, 2.0]))),
-        ("brand", Arc::new([Some("123"), None].into_iter().collect::<DictionaryArray<Int8Type>>())),
-        ("title", Arc::new(StringViewArray::from(vec![Some("a \"b\"\n"), None]))),
+        (
+            "brand",
+            Arc::new(
+                [Some("123"), None]
+                    .into_iter()
+                    .collect::<DictionaryArray<Int8Type>>(),
+            ),
+        ),
+        (
+            "title",
+            Arc::new(StringViewArray::from(vec![Some("a \"b\"\n"), None])),
+        ),
         ("price", Arc::new(prices)),
         ("updated", Arc::new(instants)),
         ("day", Arc::new(Date32Array::from(vec![Some(-1), None]))),
-        ("sizes", Arc::new(LargeListArray::from_iter_primitive::<Int32Type, _, _>([Some([Some(1), None]), None]))),
-        ("vector", Arc::new(FixedSizeListArray::from_iter_primitive::<Float32Type, _, _>(vectors, 8))),
-        ("size", Arc::new(StructArray::try_from(vec![("width", width)]).unwrap())),
+        (
+            "sizes",
+            Arc::new(LargeListArray::from_iter_primitive::<Int32Type, _, _>([
+                Some([Some(1), None]),
+                None,
+            ])),
+        ),
+        (
+            "vector",
+            Arc::new(FixedSizeListArray::from_iter_primitive::<Float32Type, _, _>(vectors, 8)),
+        ),
+        (
+            "size",
+            Arc::new(StructArray::try_from(vec![("width", width)]).unwrap()),
+        ),
         ("names", Arc::new(map.finish())),
-        ("image", Arc::new(BinaryArray::from(vec![Some(&b"\xff\x00"[..]), None]))),
+        (
+            "image",
+            Arc::new(BinaryArray::from(vec![Some(&b"\xff\x00"[..]), None])),
+        ),
     ];
     RecordBatch::try_from_iter(columns).unwrap()
 }
@@ -93,13 +134,25 @@ fn create_typed_batch() -> RecordBatch {
 #[test]
 fn json_lines_give_the_same_rows_in_every_encoding() {
     let expected = decode_content(CLEAN_LINES.as_bytes()).unwrap();
-    assert_eq!(expected[1], ("b".to_owned(), r#"{"id":"b","size":{"w":1.50}}"#.to_owned()));
+    assert_eq!(
+        expected[1],
+        ("b".to_owned(), r#"{"id":"b","size":{"w":1.50}}"#.to_owned())
+    );
     let (first_line, second_line) = CLEAN_LINES.split_at(CLEAN_LINES.find('\n').unwrap() + 1);
     for content in [
-        format!("\u{feff}\r\n{}  \r\n", CLEAN_LINES.replace('\n', " \r\n\r\n")).into_bytes(),
+        format!(
+            "\u{feff}\r\n{}  \r\n",
+            CLEAN_LINES.replace('\n', " \r\n\r\n")
+        )
+        .into_bytes(),
         CLEAN_LINES.trim_end().into(),
-        format!("\u{feff}{CLEAN_LINES}").encode_utf16().flat_map(u16::to_le_bytes).collect(),
-        [first_line, second_line].map(|line| compress_with_gzip(line.as_bytes())).concat(),
+        format!("\u{feff}{CLEAN_LINES}")
+            .encode_utf16()
+            .flat_map(u16::to_le_bytes)
+            .collect(),
+        [first_line, second_line]
+            .map(|line| compress_with_gzip(line.as_bytes()))
+            .concat(),
     ] {
         assert_eq!(decode_content(&content).unwrap(), expected);
     }
@@ -107,7 +160,9 @@ fn json_lines_give_the_same_rows_in_every_encoding() {
 
 #[test]
 fn search_hit_gives_its_source() {
-    let rows = decode_content(br#"{"_index":"a","_id":"k","_score":1,"_source":{"id":2,"b":null}}"#).unwrap();
+    let rows =
+        decode_content(br#"{"_index":"a","_id":"k","_score":1,"_source":{"id":2,"b":null}}"#)
+            .unwrap();
     assert_eq!(rows, [("k".to_owned(), r#"{"id":2,"b":null}"#.to_owned())]);
 }
 
@@ -116,16 +171,37 @@ fn invalid_input_names_the_line_and_the_field() {
     let many_lines = CLEAN_LINES.repeat(30_000);
     let gzip = compress_with_gzip(CLEAN_LINES.as_bytes());
     for (content, expected_message) in [
-        (format!("{many_lines}\n{{\"id\":3,\"price\":1.}}").as_bytes(), "line 60002: field [price]: invalid JSON"),
-        (b"{\"id\":1}\n{\"id\":null}", "line 2: id field [id] is missing or null"),
-        (b"{\"id\":[1]}", "line 1: id field [id] must be a string or a number"),
-        (b"{\"a\":1}\n{\"id\":2}", "line 2: field [id] is missing in the first line"),
-        (b"{\"price\":NaN}", "line 1: field [price]: invalid JSON at byte offset 9: expected a value, found \"NaN}"),
+        (
+            format!("{many_lines}\n{{\"id\":3,\"price\":1.}}").as_bytes(),
+            "line 60002: field [price]: invalid JSON",
+        ),
+        (
+            b"{\"id\":1}\n{\"id\":null}",
+            "line 2: id field [id] is missing or null",
+        ),
+        (
+            b"{\"id\":[1]}",
+            "line 1: id field [id] must be a string or a number",
+        ),
+        (
+            b"{\"a\":1}\n{\"id\":2}",
+            "line 2: field [id] is missing in the first line",
+        ),
+        (
+            b"{\"price\":NaN}",
+            "line 1: field [price]: invalid JSON at byte offset 9: expected a value, found \"NaN}",
+        ),
         (b"[{\"id\":1}]", "expected one JSON object per line"),
-        (b"{\"index\":{\"_id\":1}}\n{}", "line 1: [index] is the action of a _bulk body"),
+        (
+            b"{\"index\":{\"_id\":1}}\n{}",
+            "line 1: [index] is the action of a _bulk body",
+        ),
         (b"{\"id\":\"caf\xe9\"}", "UTF-8"),
         (&vec![b' '; 10 << 20], "line 1 exceeds the limit"),
-        (&gzip[..gzip.len() - 6], "line 1 or a later one cannot be read"),
+        (
+            &gzip[..gzip.len() - 6],
+            "line 1 or a later one cannot be read",
+        ),
         (b"PAR1 without a footer", "Parquet"),
     ] {
         let message = format!("{:#}", decode_content(content).unwrap_err());
@@ -140,8 +216,17 @@ fn parquet_gives_the_same_rows_with_every_compression() {
         r#""day":"1969-12-31","sizes":[1,null],"vector":[0.25,0.25,0.25,0.25,0.25,0.25,0.25,0.25],"#,
         r#""size":{"width":0.5},"names":{"7":"seven"},"image":"/wA="}"#
     );
-    let expected = [("1", first_document), ("2", r#"{"id":2.0,"size":{}}"#)].map(|row| (row.0.into(), row.1.into()));
-    for compression in ["uncompressed", "snappy", "gzip(6)", "zstd(3)", "brotli(1)", "lz4", "lz4_raw"] {
+    let expected = [("1", first_document), ("2", r#"{"id":2.0,"size":{}}"#)]
+        .map(|row| (row.0.into(), row.1.into()));
+    for compression in [
+        "uncompressed",
+        "snappy",
+        "gzip(6)",
+        "zstd(3)",
+        "brotli(1)",
+        "lz4",
+        "lz4_raw",
+    ] {
         let content = write_parquet(&create_typed_batch(), compression.parse().unwrap());
         assert_eq!(decode_content(&content).unwrap(), expected, "{compression}");
     }
@@ -149,38 +234,56 @@ fn parquet_gives_the_same_rows_with_every_compression() {
 
 #[tokio::test]
 async fn proposal_follows_parquet_types() {
-    let text = json!({"type": "text", "fields": {"keyword": {"type": "keyword", "ignore_above": 256}}});
+    let text =
+        json!({"type": "text", "fields": {"keyword": {"type": "keyword", "ignore_above": 256}}});
     let expected = json!({
         "id": {"type": "double"}, "brand": {"type": "keyword"}, "title": text, "price": {"type": "double"},
         "updated": {"type": "date"}, "day": {"type": "date"}, "sizes": {"type": "long"},
         "vector": {"type": "knn_vector", "dimension": 8, "space_type": "l2"},
         "size": {"properties": {"width": {"type": "double"}}},
     });
-    assert_eq!(propose_properties(&write_parquet(&create_typed_batch(), Compression::SNAPPY)).await, expected);
+    assert_eq!(
+        propose_properties(&write_parquet(&create_typed_batch(), Compression::SNAPPY)).await,
+        expected
+    );
 }
 
 #[tokio::test]
 async fn proposal_covers_the_last_line_of_a_long_file() {
     let line = r#"{"_id":1,"price":10,"stock":"3","code":"123","day":"2026-01-02","mixed":1,"empty":null}"#;
-    let last_line = r#"{"_id":2,"price":10.5,"stock":4,"code":"0123","day":0,"mixed":{"a":1},"is_new":true}"#;
+    let last_line =
+        r#"{"_id":2,"price":10.5,"stock":4,"code":"0123","day":0,"mixed":{"a":1},"is_new":true}"#;
     let expected = json!({
         "price": {"type": "double"}, "stock": {"type": "long"}, "code": {"type": "keyword"}, "day": {"type": "date"},
         "is_new": {"type": "boolean"},
     });
-    assert_eq!(propose_properties((format!("{line}\n").repeat(30_000) + last_line).as_bytes()).await, expected);
+    assert_eq!(
+        propose_properties((format!("{line}\n").repeat(30_000) + last_line).as_bytes()).await,
+        expected
+    );
 }
 
 #[test]
 fn proposal_warns_about_fields_that_lose_their_type() {
-    let lines = br#"{"price":1,"day":"2026-03-04","due":"3/4/2026","size":{"a":1},"code":"1","stock":1}
+    let lines =
+        br#"{"price":1,"day":"2026-03-04","due":"3/4/2026","size":{"a":1},"code":"1","stock":1}
         {"price":"n/a","day":"4 March","due":"March 4, 2026","size":1,"code":"a","stock":" 2 "}"#;
     let (_temporary_file, source) = open_content(lines).unwrap();
-    let (chunk, mut shape) = (source.file.read_chunks().next().unwrap().unwrap(), Shape::default());
+    let (chunk, mut shape) = (
+        source.file.read_chunks().next().unwrap().unwrap(),
+        Shape::default(),
+    );
     decode_chunk(&chunk, None, |_, row| shape.observe_row(&row.unwrap())).unwrap();
     let warnings = shape.list_warnings("");
-    let names: Vec<_> = warnings.iter().filter_map(|warning| warning.split(['[', ']']).nth(1)).collect();
+    let names: Vec<_> = warnings
+        .iter()
+        .filter_map(|warning| warning.split(['[', ']']).nth(1))
+        .collect();
     assert_eq!(names, ["price", "day", "due", "size"]);
-    assert!(warnings[0].contains(r#""n/a" is not a number"#), "{warnings:?}");
+    assert!(
+        warnings[0].contains(r#""n/a" is not a number"#),
+        "{warnings:?}"
+    );
 }
 
 #[test]
@@ -190,8 +293,13 @@ fn exported_page_restores_the_text_of_every_member() {
         "e": {"type": "keyword", "ignore_above": 1}, "f": {"type": "scaled_float", "scaling_factor": 10},
         "g": {"properties": {"x": {"type": "long"}, "y": {"type": "text", "copy_to": "e"}}},
     }}});
-    let schema = parse_index_definition("test", mapping.to_string().as_bytes()).unwrap().schema;
-    let converter = PageConverter { schema, multi_valued_fields: vec!["e".into(), "g.x".into()] };
+    let schema = parse_index_definition("test", mapping.to_string().as_bytes())
+        .unwrap()
+        .schema;
+    let converter = PageConverter {
+        schema,
+        multi_valued_fields: vec!["e".into(), "g.x".into()],
+    };
     let values = [
         "null",
         "7",
@@ -214,14 +322,22 @@ fn exported_page_restores_the_text_of_every_member() {
         r#"[{"x":1},{"x":2,"z":3}]"#,
     ];
     let names = ["a", "b", "c", "d", "e", "f", "g", "unmapped"];
-    let sources = names.iter().flat_map(|name| values.map(|value| format!(r#"{{"{name}":{value}}}"#)));
-    let expected: Vec<_> = sources.chain(["{}".to_owned()]).map(|source| ("k".to_owned(), source)).collect();
+    let sources = names
+        .iter()
+        .flat_map(|name| values.map(|value| format!(r#"{{"{name}":{value}}}"#)));
+    let expected: Vec<_> = sources
+        .chain(["{}".to_owned()])
+        .map(|source| ("k".to_owned(), source))
+        .collect();
     let page: String = expected
         .iter()
         .map(|(_, source)| format!("{{\"index\":{{\"_id\":\"k\",\"version\":1}}}}\n{source}\n"))
         .collect();
     let batch = converter.convert_page(page.as_bytes()).unwrap();
-    assert_eq!(decode_content(&write_parquet(&batch, Compression::SNAPPY)).unwrap(), expected);
+    assert_eq!(
+        decode_content(&write_parquet(&batch, Compression::SNAPPY)).unwrap(),
+        expected
+    );
 }
 
 fn mutate_content(content: &[u8], random: &mut StdRng) -> Vec<u8> {
@@ -242,16 +358,23 @@ fn mutate_content(content: &[u8], random: &mut StdRng) -> Vec<u8> {
 fn fuzz_decoder(content: &[u8], seed_count: u64) {
     let mut error_count = 0;
     for seed in 0..seed_count {
-        let Ok(rows) = decode_content(&mutate_content(content, &mut StdRng::seed_from_u64(seed))) else {
+        let Ok(rows) = decode_content(&mutate_content(content, &mut StdRng::seed_from_u64(seed)))
+        else {
             error_count += 1;
             continue;
         };
         for (_, document) in rows {
             let is_valid = serde_json::from_str::<serde::de::IgnoredAny>(&document).is_ok();
-            assert!(is_valid && !document.contains('\n'), "seed {seed}: {document}");
+            assert!(
+                is_valid && !document.contains('\n'),
+                "seed {seed}: {document}"
+            );
         }
     }
-    assert!((1..seed_count).contains(&error_count), "{error_count} errors");
+    assert!(
+        (1..seed_count).contains(&error_count),
+        "{error_count} errors"
+    );
 }
 
 #[test]
@@ -262,6 +385,12 @@ fn mutated_json_lines_give_an_error_or_valid_documents() {
 
 #[test]
 fn mutated_parquet_gives_an_error_or_valid_documents() {
-    fuzz_decoder(&write_parquet(&create_typed_batch(), Compression::UNCOMPRESSED), 8000);
-    fuzz_decoder(&write_parquet(&create_typed_batch(), Compression::SNAPPY), 2000);
+    fuzz_decoder(
+        &write_parquet(&create_typed_batch(), Compression::UNCOMPRESSED),
+        8000,
+    );
+    fuzz_decoder(
+        &write_parquet(&create_typed_batch(), Compression::SNAPPY),
+        2000,
+    );
 }

@@ -5,18 +5,32 @@ use super::{Lanes, define_kernel};
 
 const LANES_BYTES: usize = size_of::<Lanes>();
 
-const _: () = assert!(cfg!(target_endian = "little"), "stored vectors and codes are read without byte swapping");
+const _: () = assert!(
+    cfg!(target_endian = "little"),
+    "stored vectors and codes are read without byte swapping"
+);
 
 #[inline(always)]
-fn compute_term<R: Register, const IS_DISTANCE: bool>(left: [u8; LANES_BYTES], right: [u8; LANES_BYTES]) -> R {
-    let (left, right) = (R::load(bytemuck::cast(left)), R::load(bytemuck::cast(right)));
-    if IS_DISTANCE { (left - right) * (left - right) } else { left * right }
+fn compute_term<R: Register, const IS_DISTANCE: bool>(
+    left: [u8; LANES_BYTES],
+    right: [u8; LANES_BYTES],
+) -> R {
+    let (left, right) = (
+        R::load(bytemuck::cast(left)),
+        R::load(bytemuck::cast(right)),
+    );
+    if IS_DISTANCE {
+        (left - right) * (left - right)
+    } else {
+        left * right
+    }
 }
 
 #[inline(always)]
 fn sum_terms<R: Register, const IS_DISTANCE: bool>(left: &[u8], right: &[u8]) -> f32 {
     debug_assert_eq!(left.len(), right.len());
-    let ((left_chunks, left_tail), (right_chunks, right_tail)) = (left.as_chunks(), right.as_chunks());
+    let ((left_chunks, left_tail), (right_chunks, right_tail)) =
+        (left.as_chunks(), right.as_chunks());
     let mut sum = R::splat(0.0);
     if !left_tail.is_empty() {
         sum = compute_term::<R, IS_DISTANCE>(pad_with_zeros(left_tail), pad_with_zeros(right_tail));
@@ -24,7 +38,10 @@ fn sum_terms<R: Register, const IS_DISTANCE: bool>(left: &[u8], right: &[u8]) ->
     // The two sums alternate, which halves the dependency chain.
     let mut other_sum = R::splat(0.0);
     for (left, right) in left_chunks.iter().zip(right_chunks) {
-        (sum, other_sum) = (other_sum, sum + compute_term::<R, IS_DISTANCE>(*left, *right));
+        (sum, other_sum) = (
+            other_sum,
+            sum + compute_term::<R, IS_DISTANCE>(*left, *right),
+        );
     }
     (sum + other_sum).reduce_sum()
 }
@@ -66,12 +83,26 @@ mod tests {
         for dimension in (0..70).chain([128, 1000]) {
             let (left, right) = (generate_values(1, dimension), generate_values(2, dimension));
             let (distance, product) = run_on_all_instruction_sets(|| {
-                let distance = compute_squared_distance(bytemuck::cast_slice(&left), bytemuck::cast_slice(&right));
+                let distance = compute_squared_distance(
+                    bytemuck::cast_slice(&left),
+                    bytemuck::cast_slice(&right),
+                );
                 (distance, compute_dot(&left, &right))
             });
-            let expected_distance: f32 = left.iter().zip(&right).map(|(left, right)| (left - right).powi(2)).sum();
-            let expected_product: f32 = left.iter().zip(&right).map(|(left, right)| left * right).sum();
-            assert!((distance - expected_distance).abs() < 1e-2 && (product - expected_product).abs() < 1e-3);
+            let expected_distance: f32 = left
+                .iter()
+                .zip(&right)
+                .map(|(left, right)| (left - right).powi(2))
+                .sum();
+            let expected_product: f32 = left
+                .iter()
+                .zip(&right)
+                .map(|(left, right)| left * right)
+                .sum();
+            assert!(
+                (distance - expected_distance).abs() < 1e-2
+                    && (product - expected_product).abs() < 1e-3
+            );
         }
     }
 }

@@ -31,7 +31,10 @@ pub fn unpack_scale(word: u32) -> f32 {
 /// Returns the scales and the offsets of 16 words.
 #[inline(always)]
 pub fn unpack_factors<R: Register>(words: [u32; LANE_COUNT]) -> (R, R) {
-    (R::extract_bits(words, SCALE_MASK, SCALE_SHIFT), R::load(bytemuck::cast(words)))
+    (
+        R::extract_bits(words, SCALE_MASK, SCALE_SHIFT),
+        R::load(bytemuck::cast(words)),
+    )
 }
 
 #[cfg(test)]
@@ -41,7 +44,11 @@ mod tests {
 
     #[test]
     fn packing_preserves_the_rounded_scale_and_rounds_the_offset_down() {
-        for (scale, offset) in generate_values(1, 1000).into_iter().map(f32::abs).zip(generate_values(2, 1000)) {
+        for (scale, offset) in generate_values(1, 1000)
+            .into_iter()
+            .map(f32::abs)
+            .zip(generate_values(2, 1000))
+        {
             let word = pack_factors(round_scale(scale), offset);
             assert_eq!(unpack_scale(word), round_scale(scale));
             assert!((round_scale(scale) - scale).abs() <= 0.008 * scale);

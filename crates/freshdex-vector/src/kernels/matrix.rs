@@ -58,13 +58,23 @@ impl TileColumn for [i8; LANE_COUNT] {
 }
 
 #[inline(always)]
-fn accumulate_tiles<R: Register, C: TileColumn>(tiles: &[C], vector: &[f32], products: &mut [Lanes]) {
+fn accumulate_tiles<R: Register, C: TileColumn>(
+    tiles: &[C],
+    vector: &[f32],
+    products: &mut [Lanes],
+) {
     let (factor_groups, _) = vector.as_chunks::<COLUMN_MULTIPLE>();
     for (tile, product) in tiles.chunks_exact(vector.len()).zip(products) {
         let mut sums = [R::splat(0.0); COLUMN_MULTIPLE];
-        for (columns, factors) in tile.as_chunks::<COLUMN_MULTIPLE>().0.iter().zip(factor_groups) {
+        for (columns, factors) in tile
+            .as_chunks::<COLUMN_MULTIPLE>()
+            .0
+            .iter()
+            .zip(factor_groups)
+        {
             for index in 0..COLUMN_MULTIPLE {
-                sums[index] = sums[index] + columns[index].load_register::<R>() * R::splat(factors[index]);
+                sums[index] =
+                    sums[index] + columns[index].load_register::<R>() * R::splat(factors[index]);
             }
         }
         *product = ((sums[0] + sums[1]) + (sums[2] + sums[3])).store();
@@ -79,7 +89,11 @@ pub struct Matrix<C = Lanes> {
 }
 
 impl<C: TileColumn> Matrix<C> {
-    pub fn from_fn(row_count: usize, column_count: usize, get_element: impl Fn(usize, usize) -> C::Element) -> Self {
+    pub fn from_fn(
+        row_count: usize,
+        column_count: usize,
+        get_element: impl Fn(usize, usize) -> C::Element,
+    ) -> Self {
         assert!(column_count > 0 && column_count.is_multiple_of(COLUMN_MULTIPLE));
         let mut tiles = vec![C::zeroed(); row_count.div_ceil(LANE_COUNT) * column_count];
         for row in 0..row_count {
@@ -88,12 +102,19 @@ impl<C: TileColumn> Matrix<C> {
                 elements.get_elements()[row % LANE_COUNT] = get_element(row, column);
             }
         }
-        Self { tiles, column_count }
+        Self {
+            tiles,
+            column_count,
+        }
     }
 
     /// Converts a matrix in row order.
     pub fn from_rows(elements: &[C::Element], column_count: usize) -> Self {
-        Self::from_fn(elements.len() / column_count, column_count, |row, column| elements[row * column_count + column])
+        Self::from_fn(
+            elements.len() / column_count,
+            column_count,
+            |row, column| elements[row * column_count + column],
+        )
     }
 
     pub fn get_tile_count(&self) -> usize {
@@ -107,7 +128,9 @@ impl<C: TileColumn> Matrix<C> {
 
     pub fn get_row(&self, row: usize) -> impl Iterator<Item = C::Element> {
         let tile = &self.tiles[row / LANE_COUNT * self.column_count..][..self.column_count];
-        tile.iter().copied().map(move |mut column| column.get_elements()[row % LANE_COUNT])
+        tile.iter()
+            .copied()
+            .map(move |mut column| column.get_elements()[row % LANE_COUNT])
     }
 
     pub fn prefetch_tiles(&self) {
@@ -134,14 +157,18 @@ mod tests {
     #[test]
     fn products_match_row_wise_inner_products() {
         let (row_count, column_count) = (21, 12);
-        let integers: Vec<i8> =
-            generate_values(1, row_count * column_count).iter().map(|value| (value * 127.0) as i8).collect();
+        let integers: Vec<i8> = generate_values(1, row_count * column_count)
+            .iter()
+            .map(|value| (value * 127.0) as i8)
+            .collect();
         let floats: Vec<f32> = integers.iter().copied().map(f32::from).collect();
         let vector = generate_values(2, column_count);
         let products = run_on_all_instruction_sets(|| {
             let mut products = [[Lanes::ZERO; 2]; 2];
-            Matrix::<Lanes>::from_rows(&floats, column_count).multiply_vector(&vector, &mut products[0]);
-            Matrix::<[i8; 16]>::from_rows(&integers, column_count).multiply_vector(&vector, &mut products[1]);
+            Matrix::<Lanes>::from_rows(&floats, column_count)
+                .multiply_vector(&vector, &mut products[0]);
+            Matrix::<[i8; 16]>::from_rows(&integers, column_count)
+                .multiply_vector(&vector, &mut products[1]);
             products
         });
         assert_eq!(products[0], products[1]);

@@ -58,7 +58,10 @@ pub enum InstructionSet {
 #[inline]
 pub fn detect_instruction_set() -> InstructionSet {
     #[cfg(target_arch = "x86_64")]
-    let supported = match (is_x86_feature_detected!("avx512f"), is_x86_feature_detected!("avx2")) {
+    let supported = match (
+        is_x86_feature_detected!("avx512f"),
+        is_x86_feature_detected!("avx2"),
+    ) {
         (true, true) => InstructionSet::Avx512,
         (false, true) => InstructionSet::Avx2,
         (_, false) => InstructionSet::Portable,
@@ -116,7 +119,10 @@ pub fn prefetch_bytes(bytes: &[u8]) {
 #[inline(always)]
 pub fn prefetch_slice<T>(elements: &[T]) {
     let addresses = elements.as_ptr_range();
-    let mut address = addresses.start.cast::<i8>().map_addr(|address| address & !(CACHE_LINE_BYTES - 1));
+    let mut address = addresses
+        .start
+        .cast::<i8>()
+        .map_addr(|address| address & !(CACHE_LINE_BYTES - 1));
     while address < addresses.end.cast() {
         prefetch_line(address);
         address = address.wrapping_add(CACHE_LINE_BYTES);
@@ -139,11 +145,15 @@ pub mod testing {
 
     /// Runs `compute` on each supported instruction set, asserts that the results are equal and returns one.
     pub fn run_on_all_instruction_sets<T: PartialEq + Debug>(compute: impl Fn() -> T) -> T {
-        let [portable, avx2, avx512] =
-            [InstructionSet::Portable, InstructionSet::Avx2, InstructionSet::Avx512].map(|limit| {
-                INSTRUCTION_SET_LIMIT.set(limit);
-                compute()
-            });
+        let [portable, avx2, avx512] = [
+            InstructionSet::Portable,
+            InstructionSet::Avx2,
+            InstructionSet::Avx512,
+        ]
+        .map(|limit| {
+            INSTRUCTION_SET_LIMIT.set(limit);
+            compute()
+        });
         assert_eq!(portable, avx2);
         assert_eq!(portable, avx512);
         portable

@@ -73,9 +73,15 @@ macro_rules! implement_operator {
     };
 }
 
-implement_operator!(Lanes, Add, add, |left, right| Self::from_fn(|lane| left.0[lane] + right.0[lane]));
-implement_operator!(Lanes, Sub, sub, |left, right| Self::from_fn(|lane| left.0[lane] - right.0[lane]));
-implement_operator!(Lanes, Mul, mul, |left, right| Self::from_fn(|lane| left.0[lane] * right.0[lane]));
+implement_operator!(Lanes, Add, add, |left, right| Self::from_fn(|lane| left.0
+    [lane]
+    + right.0[lane]));
+implement_operator!(Lanes, Sub, sub, |left, right| Self::from_fn(|lane| left.0
+    [lane]
+    - right.0[lane]));
+implement_operator!(Lanes, Mul, mul, |left, right| Self::from_fn(|lane| left.0
+    [lane]
+    * right.0[lane]));
 
 impl Register for Lanes {
     #[inline(always)]
@@ -100,22 +106,42 @@ impl Register for Lanes {
 
     #[inline(always)]
     fn min(self, other: Self) -> Self {
-        Self::from_fn(|lane| if self.0[lane] < other.0[lane] { self.0[lane] } else { other.0[lane] })
+        Self::from_fn(|lane| {
+            if self.0[lane] < other.0[lane] {
+                self.0[lane]
+            } else {
+                other.0[lane]
+            }
+        })
     }
 
     #[inline(always)]
     fn max(self, other: Self) -> Self {
-        Self::from_fn(|lane| if self.0[lane] > other.0[lane] { self.0[lane] } else { other.0[lane] })
+        Self::from_fn(|lane| {
+            if self.0[lane] > other.0[lane] {
+                self.0[lane]
+            } else {
+                other.0[lane]
+            }
+        })
     }
 
     #[inline(always)]
     fn compare_at_most(self, other: Self) -> u16 {
-        (0..LANE_COUNT).fold(0, |mask, lane| mask | u16::from(self.0[lane] <= other.0[lane]) << lane)
+        (0..LANE_COUNT).fold(0, |mask, lane| {
+            mask | u16::from(self.0[lane] <= other.0[lane]) << lane
+        })
     }
 
     #[inline(always)]
     fn select(self, mask: u16, other: Self) -> Self {
-        Self::from_fn(|lane| if mask >> lane & 1 == 1 { self.0[lane] } else { other.0[lane] })
+        Self::from_fn(|lane| {
+            if mask >> lane & 1 == 1 {
+                self.0[lane]
+            } else {
+                other.0[lane]
+            }
+        })
     }
 
     #[inline(always)]
@@ -144,9 +170,15 @@ pub mod x86 {
     #[derive(Clone, Copy)]
     pub struct Avx512(__m512);
 
-    implement_operator!(Avx512, Add, add, |left, right| Self(call_intrinsics!(_mm512_add_ps(left.0, right.0))));
-    implement_operator!(Avx512, Sub, sub, |left, right| Self(call_intrinsics!(_mm512_sub_ps(left.0, right.0))));
-    implement_operator!(Avx512, Mul, mul, |left, right| Self(call_intrinsics!(_mm512_mul_ps(left.0, right.0))));
+    implement_operator!(Avx512, Add, add, |left, right| Self(call_intrinsics!(
+        _mm512_add_ps(left.0, right.0)
+    )));
+    implement_operator!(Avx512, Sub, sub, |left, right| Self(call_intrinsics!(
+        _mm512_sub_ps(left.0, right.0)
+    )));
+    implement_operator!(Avx512, Mul, mul, |left, right| Self(call_intrinsics!(
+        _mm512_mul_ps(left.0, right.0)
+    )));
 
     impl Register for Avx512 {
         #[inline(always)]
@@ -161,13 +193,21 @@ pub mod x86 {
 
         #[inline(always)]
         fn convert_integers(integers: [i8; LANE_COUNT]) -> Self {
-            Self(call_intrinsics!(_mm512_cvtepi32_ps(_mm512_cvtepi8_epi32(cast(integers)))))
+            Self(call_intrinsics!(_mm512_cvtepi32_ps(_mm512_cvtepi8_epi32(
+                cast(integers)
+            ))))
         }
 
         #[inline(always)]
         fn extract_bits(words: [u32; LANE_COUNT], mask: u32, shift: u32) -> Self {
-            let bits = call_intrinsics!(_mm512_and_si512(cast(words), _mm512_set1_epi32(mask as i32)));
-            Self(cast(call_intrinsics!(_mm512_sllv_epi32(bits, _mm512_set1_epi32(shift as i32)))))
+            let bits = call_intrinsics!(_mm512_and_si512(
+                cast(words),
+                _mm512_set1_epi32(mask as i32)
+            ));
+            Self(cast(call_intrinsics!(_mm512_sllv_epi32(
+                bits,
+                _mm512_set1_epi32(shift as i32)
+            ))))
         }
 
         #[inline(always)]
@@ -187,12 +227,17 @@ pub mod x86 {
 
         #[inline(always)]
         fn select(self, mask: u16, other: Self) -> Self {
-            Self(call_intrinsics!(_mm512_mask_blend_ps(mask, other.0, self.0)))
+            Self(call_intrinsics!(_mm512_mask_blend_ps(
+                mask, other.0, self.0
+            )))
         }
 
         #[inline(always)]
         fn look_up(self, indexes: [u32; LANE_COUNT], shift: u32) -> Self {
-            let indexes = call_intrinsics!(_mm512_srlv_epi32(cast(indexes), _mm512_set1_epi32(shift as i32)));
+            let indexes = call_intrinsics!(_mm512_srlv_epi32(
+                cast(indexes),
+                _mm512_set1_epi32(shift as i32)
+            ));
             Self(call_intrinsics!(_mm512_permutexvar_ps(indexes, self.0)))
         }
     }
@@ -203,19 +248,37 @@ pub mod x86 {
     /// Applies a binary intrinsic to both halves.
     macro_rules! zip_halves {
         ($intrinsic:expr, $left:expr, $right:expr) => {
-            Avx2(call_intrinsics!([$intrinsic($left.0[0], $right.0[0]), $intrinsic($left.0[1], $right.0[1])]))
+            Avx2(call_intrinsics!([
+                $intrinsic($left.0[0], $right.0[0]),
+                $intrinsic($left.0[1], $right.0[1])
+            ]))
         };
     }
 
-    implement_operator!(Avx2, Add, add, |left, right| zip_halves!(_mm256_add_ps, left, right));
-    implement_operator!(Avx2, Sub, sub, |left, right| zip_halves!(_mm256_sub_ps, left, right));
-    implement_operator!(Avx2, Mul, mul, |left, right| zip_halves!(_mm256_mul_ps, left, right));
+    implement_operator!(Avx2, Add, add, |left, right| zip_halves!(
+        _mm256_add_ps,
+        left,
+        right
+    ));
+    implement_operator!(Avx2, Sub, sub, |left, right| zip_halves!(
+        _mm256_sub_ps,
+        left,
+        right
+    ));
+    implement_operator!(Avx2, Mul, mul, |left, right| zip_halves!(
+        _mm256_mul_ps,
+        left,
+        right
+    ));
 
     impl Avx2 {
         #[inline(always)]
         fn select_half(selected: __m256, mask: u16, other: __m256) -> __m256 {
             let shifts = cast([31, 30, 29, 28, 27, 26, 25, 24]);
-            let signs = call_intrinsics!(_mm256_sllv_epi32(_mm256_set1_epi32(i32::from(mask)), shifts));
+            let signs = call_intrinsics!(_mm256_sllv_epi32(
+                _mm256_set1_epi32(i32::from(mask)),
+                shifts
+            ));
             call_intrinsics!(_mm256_blendv_ps(other, selected, cast(signs)))
         }
 
@@ -225,7 +288,11 @@ pub mod x86 {
                 let indexes = _mm256_srlv_epi32(indexes, _mm256_set1_epi32(shift as i32));
                 let low_lanes = _mm256_permutevar8x32_ps(self.0[0], indexes);
                 let high_lanes = _mm256_permutevar8x32_ps(self.0[1], indexes);
-                _mm256_blendv_ps(low_lanes, high_lanes, cast(_mm256_slli_epi32::<28>(indexes)))
+                _mm256_blendv_ps(
+                    low_lanes,
+                    high_lanes,
+                    cast(_mm256_slli_epi32::<28>(indexes)),
+                )
             })
         }
     }
@@ -244,8 +311,15 @@ pub mod x86 {
         #[inline(always)]
         fn convert_integers(integers: [i8; LANE_COUNT]) -> Self {
             let [low, high]: [i64; 2] = cast(integers);
-            let low_lanes = call_intrinsics!(_mm256_cvtepi32_ps(_mm256_cvtepi8_epi32(_mm_cvtsi64_si128(low))));
-            Self([low_lanes, call_intrinsics!(_mm256_cvtepi32_ps(_mm256_cvtepi8_epi32(_mm_cvtsi64_si128(high))))])
+            let low_lanes = call_intrinsics!(_mm256_cvtepi32_ps(_mm256_cvtepi8_epi32(
+                _mm_cvtsi64_si128(low)
+            )));
+            Self([
+                low_lanes,
+                call_intrinsics!(_mm256_cvtepi32_ps(_mm256_cvtepi8_epi32(_mm_cvtsi64_si128(
+                    high
+                )))),
+            ])
         }
 
         #[inline(always)]
@@ -276,13 +350,19 @@ pub mod x86 {
 
         #[inline(always)]
         fn select(self, mask: u16, other: Self) -> Self {
-            Self([Self::select_half(self.0[0], mask, other.0[0]), Self::select_half(self.0[1], mask >> 8, other.0[1])])
+            Self([
+                Self::select_half(self.0[0], mask, other.0[0]),
+                Self::select_half(self.0[1], mask >> 8, other.0[1]),
+            ])
         }
 
         #[inline(always)]
         fn look_up(self, indexes: [u32; LANE_COUNT], shift: u32) -> Self {
             let [low, high]: [__m256i; 2] = cast(indexes);
-            Self([self.look_up_half(low, shift), self.look_up_half(high, shift)])
+            Self([
+                self.look_up_half(low, shift),
+                self.look_up_half(high, shift),
+            ])
         }
     }
 }

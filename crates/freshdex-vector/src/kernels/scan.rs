@@ -68,9 +68,15 @@ impl Prefetcher<'_> {
     #[inline(always)]
     fn prefetch_block(&mut self, word_count: usize) {
         if self.lines.is_empty() {
-            self.lines = self.later_ranges.next().map_or(&[], |range| range.blocks.as_chunks().0);
+            self.lines = self
+                .later_ranges
+                .next()
+                .map_or(&[], |range| range.blocks.as_chunks().0);
         }
-        self.lines.split_off(..word_count).into_iter().for_each(prefetch_slice);
+        self.lines
+            .split_off(..word_count)
+            .into_iter()
+            .for_each(prefetch_slice);
     }
 }
 
@@ -81,7 +87,8 @@ fn sum_word<R: Register>(tables: &WordTables, words: WordLanes) -> R {
     for index in 0..TABLES_PER_WORD {
         entries[index] = R::load(tables[index]).look_up(words, 4 * index as u32);
     }
-    ((entries[0] + entries[1]) + (entries[2] + entries[3])) + ((entries[4] + entries[5]) + (entries[6] + entries[7]))
+    ((entries[0] + entries[1]) + (entries[2] + entries[3]))
+        + ((entries[4] + entries[5]) + (entries[6] + entries[7]))
 }
 
 define_kernel! {
@@ -125,7 +132,12 @@ mod tests {
         for value in &mut block[word_count * LANE_COUNT..] {
             *value = f32::from_bits(pack_factors(round_scale(value.abs()), *value));
         }
-        let scan = RangeScan { blocks: bytemuck::cast_slice(&block), base: 3.0, margin: 0.5, padding: [1, 1] };
+        let scan = RangeScan {
+            blocks: bytemuck::cast_slice(&block),
+            base: 3.0,
+            margin: 0.5,
+            padding: [1, 1],
+        };
         let keys = run_on_all_instruction_sets(|| {
             let mut keys = Vec::new();
             LookupTables::new(&query).scan_ranges(&[scan], &mut keys);
@@ -135,7 +147,9 @@ mod tests {
         for lane in 1..15 {
             let get_word = |word_index: usize| block[word_index * LANE_COUNT + lane];
             let is_set = |bit: usize| get_word(bit / 32).to_bits() >> (bit % 32) & 1 == 1;
-            let product: f32 = (0..query.len()).map(|bit| if is_set(bit) { query[bit] } else { -query[bit] }).sum();
+            let product: f32 = (0..query.len())
+                .map(|bit| if is_set(bit) { query[bit] } else { -query[bit] })
+                .sum();
             let scale = unpack_scale(get_word(word_count).to_bits());
             let expected = 3.0 + get_word(word_count) - scale * (2.0 * product + 0.5);
             assert!((keys.0[lane] - expected).abs() < 1e-3);

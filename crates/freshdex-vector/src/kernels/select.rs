@@ -46,14 +46,18 @@ define_kernel! {
 #[inline(always)]
 pub fn locate_minimum<R: Register>(keys: &[Lanes]) -> usize {
     // The indexes are those of whole registers, and exact in `f32`.
-    let (mut minimums, mut minimum_indexes, mut indexes) = (R::splat(EXCLUDED), R::splat(0.0), R::splat(0.0));
+    let (mut minimums, mut minimum_indexes, mut indexes) =
+        (R::splat(EXCLUDED), R::splat(0.0), R::splat(0.0));
     for lanes in keys {
         let keys = R::load(*lanes);
         minimum_indexes = indexes.select(keys.compare_at_most(minimums), minimum_indexes);
         minimums = keys.min(minimums);
         indexes = indexes + R::splat(1.0);
     }
-    let lane = minimums.compare_at_most(R::splat(minimums.reduce_min())).trailing_zeros() as usize % LANE_COUNT;
+    let lane = minimums
+        .compare_at_most(R::splat(minimums.reduce_min()))
+        .trailing_zeros() as usize
+        % LANE_COUNT;
     minimum_indexes.store().0[lane] as usize * LANE_COUNT + lane
 }
 
@@ -96,7 +100,11 @@ fn find_threshold(keys: &[Lanes], count: usize, limit: f32) -> Option<f32> {
     for _ in 0..MAX_BISECTION_STEPS {
         let middle = lower * 0.5 + upper * 0.5;
         let middle_count = count_at_most(keys, middle);
-        *(if middle_count < count { &mut lower } else { &mut upper }) = middle;
+        *(if middle_count < count {
+            &mut lower
+        } else {
+            &mut upper
+        }) = middle;
         if (count..=max_count).contains(&middle_count) {
             break;
         }
@@ -109,17 +117,30 @@ fn find_threshold(keys: &[Lanes], count: usize, limit: f32) -> Option<f32> {
 pub fn take_smallest(keys: &mut [Lanes], count: usize, limit: f32, taken: &mut Vec<(f32, u32)>) {
     let limit = clamp_key(limit);
     taken.clear();
-    take_at_most(keys, find_threshold(keys, count, limit).unwrap_or(limit), taken);
+    take_at_most(
+        keys,
+        find_threshold(keys, count, limit).unwrap_or(limit),
+        taken,
+    );
     taken.sort_unstable_by_key(|(key, index)| convert_order(*key) << 32 | i64::from(*index));
 }
 
 /// Like [`take_smallest`], but `taken` is in the order of the indexes, and a large `count` is met only approximately,
 /// from a sample. Returns false if no key at or below `limit` remains.
-pub fn take_small_keys(keys: &mut [Lanes], count: usize, limit: f32, taken: &mut Vec<(f32, u32)>) -> bool {
+pub fn take_small_keys(
+    keys: &mut [Lanes],
+    count: usize,
+    limit: f32,
+    taken: &mut Vec<(f32, u32)>,
+) -> bool {
     let limit = clamp_key(limit);
     let threshold = match count / SAMPLED_KEY_COUNT {
         0 | 1 => find_threshold(keys, count, limit),
-        stride => find_threshold(&Vec::from_iter(keys.iter().copied().step_by(stride)), SAMPLED_KEY_COUNT, limit),
+        stride => find_threshold(
+            &Vec::from_iter(keys.iter().copied().step_by(stride)),
+            SAMPLED_KEY_COUNT,
+            limit,
+        ),
     };
     taken.clear();
     take_at_most(keys, threshold.unwrap_or(limit), taken);
@@ -150,7 +171,12 @@ mod tests {
                 selected.extend_from_slice(&taken);
             }
         });
-        let mut expected: Vec<(f32, u32)> = values.iter().copied().zip(0..).filter(|(key, _)| *key <= 0.5).collect();
+        let mut expected: Vec<(f32, u32)> = values
+            .iter()
+            .copied()
+            .zip(0..)
+            .filter(|(key, _)| *key <= 0.5)
+            .collect();
         expected.sort_by(|left, right| left.0.total_cmp(&right.0));
         assert_eq!(selected, expected);
     }
@@ -167,7 +193,12 @@ mod tests {
             taken.sort_by(|left, right| left.0.total_cmp(&right.0));
             selected.extend_from_slice(&taken);
         }
-        let mut expected: Vec<(f32, u32)> = values.iter().copied().zip(0..).filter(|(key, _)| *key <= 0.5).collect();
+        let mut expected: Vec<(f32, u32)> = values
+            .iter()
+            .copied()
+            .zip(0..)
+            .filter(|(key, _)| *key <= 0.5)
+            .collect();
         expected.sort_by(|left, right| left.0.total_cmp(&right.0));
         assert_eq!(selected, expected);
     }

@@ -38,12 +38,19 @@ pub struct Calibration {
 
 impl Calibration {
     /// Probes every cell.
-    pub const EXHAUSTIVE: Self = Self { neighbor_share: 1.0, threshold: f32::INFINITY, exponent: 0.0 };
+    pub const EXHAUSTIVE: Self = Self {
+        neighbor_share: 1.0,
+        threshold: f32::INFINITY,
+        exponent: 0.0,
+    };
 
     pub fn compute_threshold(&self, neighbor_share: f32) -> f32 {
         let ratio = neighbor_share / self.neighbor_share;
-        let exponent =
-            if ratio < 1.0 { self.exponent.clamp(0.0, TYPICAL_EXPONENT) } else { self.exponent.max(TYPICAL_EXPONENT) };
+        let exponent = if ratio < 1.0 {
+            self.exponent.clamp(0.0, TYPICAL_EXPONENT)
+        } else {
+            self.exponent.max(TYPICAL_EXPONENT)
+        };
         self.threshold * ratio.powf(exponent)
     }
 }
@@ -60,13 +67,27 @@ pub fn calibrate_probes(
     points: &[EntryId],
     vectors: &dyn VectorStore,
 ) -> Calibration {
-    let points = &points[..points.len().min(get_max_point_count(quantizer.get_code_dimension()))];
+    let points = &points[..points
+        .len()
+        .min(get_max_point_count(quantizer.get_code_dimension()))];
     let mut queries = Vec::new();
-    visit_vectors(vectors, quantizer.get_dimension(), &holdout[..holdout.len().min(QUERY_COUNT)], |_, vector| {
-        queries.push(TransformedQuery::new(quantizer, &decode_components(vector).collect::<Vec<_>>()));
-    });
+    visit_vectors(
+        vectors,
+        quantizer.get_dimension(),
+        &holdout[..holdout.len().min(QUERY_COUNT)],
+        |_, vector| {
+            queries.push(TransformedQuery::new(
+                quantizer,
+                &decode_components(vector).collect::<Vec<_>>(),
+            ));
+        },
+    );
     let neighbor_lists = find_neighbors(quantizer, &queries, points, vectors);
-    if queries.is_empty() || neighbor_lists.iter().any(|neighbors| neighbors.len() < NEIGHBOR_COUNTS[1]) {
+    if queries.is_empty()
+        || neighbor_lists
+            .iter()
+            .any(|neighbors| neighbors.len() < NEIGHBOR_COUNTS[1])
+    {
         return Calibration::EXHAUSTIVE;
     }
 
@@ -80,7 +101,8 @@ pub fn calibrate_probes(
         });
         let key_offset = query.key_offset;
         let mut sequence = ProbeSequence::new(quantizer, query);
-        let (probes, neighbor_ranks) = probe_until_found(&mut sequence, &cells, quantizer.get_copy_count());
+        let (probes, neighbor_ranks) =
+            probe_until_found(&mut sequence, &cells, quantizer.get_copy_count());
         for (relative_gaps, neighbor_count) in relative_gaps.iter_mut().zip(NEIGHBOR_COUNTS) {
             let neighbor_key = neighbors[neighbor_count - 1].0 + key_offset;
             // A search stops at the first gap above its threshold, and gaps do not quite ascend.
@@ -90,17 +112,25 @@ pub fn calibrate_probes(
                 max_gap
             };
             let max_gaps: Vec<f32> = probes.iter().map(update_max_gap).collect();
-            relative_gaps.extend(neighbor_ranks.iter().take(neighbor_count).map(|rank| max_gaps[*rank]));
+            relative_gaps.extend(
+                neighbor_ranks
+                    .iter()
+                    .take(neighbor_count)
+                    .map(|rank| max_gaps[*rank]),
+            );
         }
     }
     let [threshold, wide_threshold] = relative_gaps.map(|mut gaps| {
         let index = (gaps.len() as f32 * TARGET_RECALL) as usize;
-        gaps.select_nth_unstable_by(index, f32::total_cmp).1.clamp(MIN_THRESHOLD, f32::MAX)
+        gaps.select_nth_unstable_by(index, f32::total_cmp)
+            .1
+            .clamp(MIN_THRESHOLD, f32::MAX)
     });
     Calibration {
         neighbor_share: NEIGHBOR_COUNTS[0] as f32 / points.len() as f32,
         threshold,
-        exponent: (wide_threshold / threshold).log((NEIGHBOR_COUNTS[1] / NEIGHBOR_COUNTS[0]) as f32),
+        exponent: (wide_threshold / threshold)
+            .log((NEIGHBOR_COUNTS[1] / NEIGHBOR_COUNTS[0]) as f32),
     }
 }
 
@@ -112,46 +142,74 @@ fn find_neighbors(
     points: &[EntryId],
     vectors: &dyn VectorStore,
 ) -> Vec<Vec<(f32, EntryId)>> {
-    let query_rows: Vec<f32> = queries.iter().flat_map(|query| flatten_lanes(&query.vector)).copied().collect();
+    let query_rows: Vec<f32> = queries
+        .iter()
+        .flat_map(|query| flatten_lanes(&query.vector))
+        .copied()
+        .collect();
     let query_set: PointSet = PointSet::new(&query_rows, 1.0, quantizer.get_code_dimension());
     let mut neighbor_lists = vec![Vec::new(); queries.len()];
     let mut limits = vec![f32::INFINITY; queries.len()];
     let (mut transformed, mut distances) = (quantizer.allocate_vector(), Vec::<Lanes>::new());
     let is_inner_product = quantizer.get_space() == VectorSpace::InnerProduct;
-    visit_vectors(vectors, quantizer.get_dimension(), points, |point_index, vector| {
-        quantizer.transform_vector(vector, &mut transformed);
-        distances.clear();
-        query_set.append_distances(flatten_lanes(&transformed), &mut distances);
-        let squared_norm = if is_inner_product { compute_inner_product(vector, vector) } else { 0.0 };
-        for (chunk_index, (lanes, limits)) in distances.iter().zip(limits.chunks_mut(LANE_COUNT)).enumerate() {
-            // Almost no point is a neighbor, so a branch-free test of 16 queries comes first.
-            if lanes
-                .0
+    visit_vectors(
+        vectors,
+        quantizer.get_dimension(),
+        points,
+        |point_index, vector| {
+            quantizer.transform_vector(vector, &mut transformed);
+            distances.clear();
+            query_set.append_distances(flatten_lanes(&transformed), &mut distances);
+            let squared_norm = if is_inner_product {
+                compute_inner_product(vector, vector)
+            } else {
+                0.0
+            };
+            for (chunk_index, (lanes, limits)) in distances
                 .iter()
-                .zip(&*limits)
-                .fold(true, |is_far, (distance, limit)| is_far & (distance - squared_norm >= *limit))
+                .zip(limits.chunks_mut(LANE_COUNT))
+                .enumerate()
             {
-                continue;
-            }
-            for ((distance, limit), neighbors) in
-                lanes.0.iter().zip(limits).zip(&mut neighbor_lists[chunk_index * LANE_COUNT..])
-            {
-                let distance = distance - squared_norm;
-                if distance < *limit {
-                    let index = neighbors.partition_point(|(other, _)| *other <= distance);
-                    neighbors.insert(index, (distance, points[point_index]));
-                    neighbors.truncate(NEIGHBOR_COUNTS[1]);
-                    *limit = neighbors.get(NEIGHBOR_COUNTS[1] - 1).map_or(f32::INFINITY, |(distance, _)| *distance);
+                // Almost no point is a neighbor, so a branch-free test of 16 queries comes first.
+                if lanes
+                    .0
+                    .iter()
+                    .zip(&*limits)
+                    .fold(true, |is_far, (distance, limit)| {
+                        is_far & (distance - squared_norm >= *limit)
+                    })
+                {
+                    continue;
+                }
+                for ((distance, limit), neighbors) in lanes
+                    .0
+                    .iter()
+                    .zip(limits)
+                    .zip(&mut neighbor_lists[chunk_index * LANE_COUNT..])
+                {
+                    let distance = distance - squared_norm;
+                    if distance < *limit {
+                        let index = neighbors.partition_point(|(other, _)| *other <= distance);
+                        neighbors.insert(index, (distance, points[point_index]));
+                        neighbors.truncate(NEIGHBOR_COUNTS[1]);
+                        *limit = neighbors
+                            .get(NEIGHBOR_COUNTS[1] - 1)
+                            .map_or(f32::INFINITY, |(distance, _)| *distance);
+                    }
                 }
             }
-        }
-    });
+        },
+    );
     neighbor_lists
 }
 
 /// Returns the probes of `sequence` until it has reached each vector, which has `copy_count` of `cells`, and the rank
 /// at which it first did.
-fn probe_until_found(sequence: &mut ProbeSequence, cells: &[usize], copy_count: usize) -> (Vec<CellProbe>, Vec<usize>) {
+fn probe_until_found(
+    sequence: &mut ProbeSequence,
+    cells: &[usize],
+    copy_count: usize,
+) -> (Vec<CellProbe>, Vec<usize>) {
     let mut ranks = vec![None; cells.len() / copy_count];
     let (mut probes, mut round) = (Vec::new(), Vec::new());
     while ranks.contains(&None) {

@@ -9,7 +9,9 @@ use crate::kernels::distance::compute_squared_norm;
 use crate::kernels::matrix::{Matrix, TileColumn};
 use crate::kernels::register::Register;
 use crate::kernels::select::{EXCLUDED, clamp_key, find_minimum_index};
-use crate::kernels::{LANE_COUNT, Lanes, define_kernel, flatten_lanes, flatten_lanes_mut, prefetch_slice};
+use crate::kernels::{
+    LANE_COUNT, Lanes, define_kernel, flatten_lanes, flatten_lanes_mut, prefetch_slice,
+};
 
 /// The weight of the component of a second residual that is parallel to the first, in addition to its length.
 const PARALLEL_RESIDUAL_WEIGHT: f32 = 2.0;
@@ -30,11 +32,23 @@ impl<C: TileColumn<Element: Into<f32>>> PointSet<C> {
     pub fn new(elements: &[C::Element], scale: f32, dimension: usize) -> Self {
         let matrix = Matrix::from_rows(elements, dimension);
         let mut squared_norms = vec![Lanes::splat(EXCLUDED); matrix.get_tile_count()];
-        for (squared_norm, row) in flatten_lanes_mut(&mut squared_norms).iter_mut().zip(elements.chunks(dimension)) {
-            *squared_norm =
-                clamp_key(row.iter().map(|element| scale * (*element).into()).map(|value| value * value).sum());
+        for (squared_norm, row) in flatten_lanes_mut(&mut squared_norms)
+            .iter_mut()
+            .zip(elements.chunks(dimension))
+        {
+            *squared_norm = clamp_key(
+                row.iter()
+                    .map(|element| scale * (*element).into())
+                    .map(|value| value * value)
+                    .sum(),
+            );
         }
-        Self { matrix, scale, squared_norms, point_count: elements.len() / dimension }
+        Self {
+            matrix,
+            scale,
+            squared_norms,
+            point_count: elements.len() / dimension,
+        }
     }
 
     /// Appends the squared distance from `query` to each point, padded with [`EXCLUDED`].
@@ -42,14 +56,22 @@ impl<C: TileColumn<Element: Into<f32>>> PointSet<C> {
         let start = distances.len();
         distances.resize(start + self.squared_norms.len(), Lanes::ZERO);
         self.matrix.multiply_vector(query, &mut distances[start..]);
-        convert_products(&mut distances[start..], &self.squared_norms, -2.0 * self.scale, compute_squared_norm(query));
+        convert_products(
+            &mut distances[start..],
+            &self.squared_norms,
+            -2.0 * self.scale,
+            compute_squared_norm(query),
+        );
     }
 }
 
 /// Returns `values` as keys, excluded in the lanes that `padded` excludes.
 #[inline(always)]
 fn convert_to_keys<R: Register>(values: R, padded: R) -> Lanes {
-    values.clamp_keys().select(padded.compare_at_most(R::splat(f32::MAX)), padded).store()
+    values
+        .clamp_keys()
+        .select(padded.compare_at_most(R::splat(f32::MAX)), padded)
+        .store()
 }
 
 define_kernel! {
@@ -74,16 +96,26 @@ pub struct StoredGroup {
 impl StoredGroup {
     /// Returns a group whose only cell has the origin as its centroid.
     pub fn new_at_origin(dimension: usize) -> Self {
-        Self { centroid: vec![0.0; dimension], scale: 0.0, cell_offsets: vec![0; dimension] }
+        Self {
+            centroid: vec![0.0; dimension],
+            scale: 0.0,
+            cell_offsets: vec![0; dimension],
+        }
     }
 
     /// Quantizes cell centroids that are given relative to `centroid`.
     pub fn new(centroid: Vec<f32>, cell_offsets: &[f32]) -> Self {
-        let scale = cell_offsets.iter().fold(0.0f32, |maximum, offset| maximum.max(offset.abs())) / 127.0;
+        let scale = cell_offsets
+            .iter()
+            .fold(0.0f32, |maximum, offset| maximum.max(offset.abs()))
+            / 127.0;
         Self {
             centroid,
             scale,
-            cell_offsets: cell_offsets.iter().map(|offset| (offset / scale).round() as i8).collect(),
+            cell_offsets: cell_offsets
+                .iter()
+                .map(|offset| (offset / scale).round() as i8)
+                .collect(),
         }
     }
 }
@@ -117,16 +149,28 @@ impl Centroids {
     /// Requires at least one group, and at least one cell in each.
     pub fn new(stored_groups: &[StoredGroup]) -> Self {
         let dimension = stored_groups[0].centroid.len();
-        let group_rows: Vec<f32> = stored_groups.iter().flat_map(|group| &group.centroid).copied().collect();
+        let group_rows: Vec<f32> = stored_groups
+            .iter()
+            .flat_map(|group| &group.centroid)
+            .copied()
+            .collect();
         let mut cell_count = 0;
         let mut groups = Vec::with_capacity(stored_groups.len());
         for group in stored_groups {
             let cells = PointSet::new(&group.cell_offsets, group.scale, dimension);
             let first_cell = cell_count as u32;
             cell_count += cells.point_count;
-            groups.push(Group { first_cell, centroid: group.centroid.clone(), cells });
+            groups.push(Group {
+                first_cell,
+                centroid: group.centroid.clone(),
+                cells,
+            });
         }
-        Self { group_points: PointSet::new(&group_rows, 1.0, dimension), groups, cell_count }
+        Self {
+            group_points: PointSet::new(&group_rows, 1.0, dimension),
+            groups,
+            cell_count,
+        }
     }
 
     pub fn get_dimension(&self) -> usize {
@@ -172,12 +216,20 @@ impl Centroids {
     ) {
         let group = &self.groups[group_index];
         relative_point.clear();
-        relative_point.extend(point.iter().zip(&group.centroid).map(|(component, center)| component - center));
+        relative_point.extend(
+            point
+                .iter()
+                .zip(&group.centroid)
+                .map(|(component, center)| component - center),
+        );
         group.cells.append_distances(relative_point, distances);
     }
 
     pub fn read_centroid(&self, cell: usize, centroid: &mut [f32]) {
-        let group = &self.groups[self.groups.partition_point(|group| group.first_cell as usize <= cell) - 1];
+        let group = &self.groups[self
+            .groups
+            .partition_point(|group| group.first_cell as usize <= cell)
+            - 1];
         let offsets = group.cells.matrix.get_row(cell - group.first_cell as usize);
         for ((component, center), offset) in centroid.iter_mut().zip(&group.centroid).zip(offsets) {
             *component = center + group.cells.scale * f32::from(offset);
@@ -186,7 +238,13 @@ impl Centroids {
 
     /// Returns the nearest cell within the groups nearest to `point`.
     pub fn find_nearest_cell(&self, point: &[f32], scratch: &mut CentroidScratch) -> usize {
-        let CentroidScratch { group_distances, cell_distances, relative_point, searched_groups, .. } = scratch;
+        let CentroidScratch {
+            group_distances,
+            cell_distances,
+            relative_point,
+            searched_groups,
+            ..
+        } = scratch;
         group_distances.clear();
         self.append_group_distances(point, group_distances);
         searched_groups.clear();
@@ -208,12 +266,23 @@ impl Centroids {
     /// orthogonal to the first, so that few queries miss both cells.
     pub fn find_second_cell(&self, scratch: &mut CentroidScratch) -> usize {
         let nearest_cell = self.get_searched_cell(scratch, scratch.nearest_index);
-        let CentroidScratch { cell_distances, relative_point, nearest_centroid, centroid_distances, .. } = scratch;
+        let CentroidScratch {
+            cell_distances,
+            relative_point,
+            nearest_centroid,
+            centroid_distances,
+            ..
+        } = scratch;
         nearest_centroid.resize(self.get_dimension(), 0.0);
         self.read_centroid(nearest_cell, nearest_centroid);
         centroid_distances.clear();
         for (group_index, _) in &scratch.searched_groups {
-            self.append_cell_distances(*group_index, nearest_centroid, relative_point, centroid_distances);
+            self.append_cell_distances(
+                *group_index,
+                nearest_centroid,
+                relative_point,
+                centroid_distances,
+            );
         }
         let nearest_distance = flatten_lanes(cell_distances)[scratch.nearest_index];
         add_parallel_penalties(cell_distances, centroid_distances, nearest_distance);
@@ -224,7 +293,8 @@ impl Centroids {
 
     fn get_searched_cell(&self, scratch: &CentroidScratch, index: usize) -> usize {
         let searched_groups = &scratch.searched_groups;
-        let (group_index, start) = searched_groups[searched_groups.partition_point(|(_, start)| *start <= index) - 1];
+        let (group_index, start) =
+            searched_groups[searched_groups.partition_point(|(_, start)| *start <= index) - 1];
         self.groups[group_index].first_cell as usize + index - start
     }
 }

@@ -22,11 +22,19 @@ struct ClusterSums {
 
 impl ClusterSums {
     fn new(cluster_count: usize, dimension: usize) -> Self {
-        Self { dimension, sums: vec![0.0; cluster_count * dimension], counts: vec![0; cluster_count] }
+        Self {
+            dimension,
+            sums: vec![0.0; cluster_count * dimension],
+            counts: vec![0; cluster_count],
+        }
     }
 
     fn add_point(&mut self, cluster: usize, point: &[f32]) {
-        add_scaled(&mut self.sums[cluster * self.dimension..][..self.dimension], point, 1.0);
+        add_scaled(
+            &mut self.sums[cluster * self.dimension..][..self.dimension],
+            point,
+            1.0,
+        );
         self.counts[cluster] += 1;
     }
 
@@ -34,9 +42,14 @@ impl ClusterSums {
     fn compute_means(&self, range: std::ops::Range<usize>) -> Vec<f32> {
         let compute_mean = |cluster: usize| {
             let count = self.counts[cluster] as f32;
-            self.sums[cluster * self.dimension..][..self.dimension].iter().map(move |sum| sum / count)
+            self.sums[cluster * self.dimension..][..self.dimension]
+                .iter()
+                .map(move |sum| sum / count)
         };
-        range.filter(|cluster| self.counts[*cluster] > 0).flat_map(compute_mean).collect()
+        range
+            .filter(|cluster| self.counts[*cluster] > 0)
+            .flat_map(compute_mean)
+            .collect()
     }
 }
 
@@ -47,7 +60,12 @@ fn find_nearest(centroids: &PointSet, point: &[f32], distances: &mut Vec<Lanes>)
 }
 
 /// Runs Lloyd's algorithm on `points`, which are in random order. Returns at most `cluster_count` centroids.
-fn run_lloyd(points: &[f32], dimension: usize, cluster_count: usize, iteration_count: usize) -> Vec<f32> {
+fn run_lloyd(
+    points: &[f32],
+    dimension: usize,
+    cluster_count: usize,
+    iteration_count: usize,
+) -> Vec<f32> {
     let mut centroids = points[..points.len().min(cluster_count * dimension)].to_vec();
     let mut distances = Vec::new();
     for _ in 0..iteration_count {
@@ -62,14 +80,17 @@ fn run_lloyd(points: &[f32], dimension: usize, cluster_count: usize, iteration_c
 }
 
 fn subtract_centroid(points: &mut [f32], centroid: &[f32]) {
-    points.chunks_exact_mut(centroid.len()).for_each(|point| add_scaled(point, centroid, -1.0));
+    points
+        .chunks_exact_mut(centroid.len())
+        .for_each(|point| add_scaled(point, centroid, -1.0));
 }
 
 /// Clusters at least one point, in random order, into about `cell_count` cells.
 pub fn train_groups(points: &[f32], dimension: usize, cell_count: usize) -> Vec<StoredGroup> {
     let point_count = points.len() / dimension;
-    let group_count =
-        (GROUP_COUNT_FACTOR * cell_count.isqrt()).next_multiple_of(LANE_COUNT).min(cell_count.div_ceil(LANE_COUNT));
+    let group_count = (GROUP_COUNT_FACTOR * cell_count.isqrt())
+        .next_multiple_of(LANE_COUNT)
+        .min(cell_count.div_ceil(LANE_COUNT));
     let group_points = &points[..point_count.min(group_count * POINTS_PER_GROUP) * dimension];
     let group_centroids = run_lloyd(group_points, dimension, group_count, GROUP_ITERATION_COUNT);
 
@@ -86,7 +107,8 @@ pub fn train_groups(points: &[f32], dimension: usize, cell_count: usize) -> Vec<
             let mut offsets = members.concat();
             subtract_centroid(&mut offsets, centroid);
             let group_cell_count = (cell_count * members.len()).div_ceil(point_count);
-            let cell_offsets = run_lloyd(&offsets, dimension, group_cell_count, CELL_ITERATION_COUNT);
+            let cell_offsets =
+                run_lloyd(&offsets, dimension, group_cell_count, CELL_ITERATION_COUNT);
             groups.push(StoredGroup::new(centroid.to_vec(), &cell_offsets));
         }
     }
@@ -97,7 +119,10 @@ pub fn train_groups(points: &[f32], dimension: usize, cell_count: usize) -> Vec<
 }
 
 /// Runs one iteration of Lloyd's algorithm in which points may move to the cells of neighboring groups.
-fn refine_cells<'a>(groups: Vec<StoredGroup>, points: impl Iterator<Item = &'a [f32]>) -> Vec<StoredGroup> {
+fn refine_cells<'a>(
+    groups: Vec<StoredGroup>,
+    points: impl Iterator<Item = &'a [f32]>,
+) -> Vec<StoredGroup> {
     let centroids = Centroids::new(&groups);
     let mut sums = ClusterSums::new(centroids.get_cell_count(), centroids.get_dimension());
     let mut scratch = CentroidScratch::default();
@@ -109,12 +134,19 @@ fn refine_cells<'a>(groups: Vec<StoredGroup>, points: impl Iterator<Item = &'a [
         subtract_centroid(&mut cell_offsets, &group.centroid);
         (!cell_offsets.is_empty()).then(|| StoredGroup::new(group.centroid, &cell_offsets))
     };
-    groups.into_iter().enumerate().filter_map(refine_group).collect()
+    groups
+        .into_iter()
+        .enumerate()
+        .filter_map(refine_group)
+        .collect()
 }
 
 /// A Fisher-Yates shuffle whose result does not depend on a library's version.
 pub fn shuffle_elements<T>(elements: &mut [T], seed: u64) {
     for index in 1..elements.len() {
-        elements.swap(index, (generate_random(seed, index) % (index as u64 + 1)) as usize);
+        elements.swap(
+            index,
+            (generate_random(seed, index) % (index as u64 + 1)) as usize,
+        );
     }
 }

@@ -51,16 +51,25 @@ impl Encoder {
     }
 
     /// Returns the cells of `vector`, given as little-endian `f32`: as many as the quantizer's copy count.
-    pub fn assign_cells(&mut self, quantizer: &Quantizer, vector: &[u8]) -> impl Iterator<Item = usize> + use<> {
+    pub fn assign_cells(
+        &mut self,
+        quantizer: &Quantizer,
+        vector: &[u8],
+    ) -> impl Iterator<Item = usize> + use<> {
         quantizer.transform_vector(vector, &mut self.vector);
         if quantizer.get_space() == VectorSpace::InnerProduct {
             self.norm_offset = -compute_inner_product(vector, vector);
         }
         let mut coordinates = Coordinates::default();
         let point = quantizer.project_vector(&self.vector, &mut coordinates);
-        let mut cells = [quantizer.centroids.find_nearest_cell(point, &mut self.centroid_scratch); MAX_COPY_COUNT];
+        let mut cells = [quantizer
+            .centroids
+            .find_nearest_cell(point, &mut self.centroid_scratch);
+            MAX_COPY_COUNT];
         if quantizer.get_copy_count() > 1 {
-            cells[1] = quantizer.centroids.find_second_cell(&mut self.centroid_scratch);
+            cells[1] = quantizer
+                .centroids
+                .find_second_cell(&mut self.centroid_scratch);
         }
         cells.into_iter().take(quantizer.get_copy_count())
     }
@@ -69,21 +78,42 @@ impl Encoder {
     pub fn encode_record(&mut self, quantizer: &Quantizer, cell: usize) -> &[u32] {
         if let Some(subspace) = &quantizer.subspace {
             let mut coordinates = Coordinates::default();
-            quantizer.centroids.read_centroid(cell, flatten_lanes_mut(&mut coordinates));
+            quantizer
+                .centroids
+                .read_centroid(cell, flatten_lanes_mut(&mut coordinates));
             subspace.expand_coordinates(flatten_lanes(&coordinates), &mut self.centroid);
         } else {
-            quantizer.centroids.read_centroid(cell, flatten_lanes_mut(&mut self.centroid));
+            quantizer
+                .centroids
+                .read_centroid(cell, flatten_lanes_mut(&mut self.centroid));
         }
         self.residual.copy_from_slice(&self.vector);
-        add_scaled(flatten_lanes_mut(&mut self.residual), flatten_lanes(&self.centroid), -1.0);
+        add_scaled(
+            flatten_lanes_mut(&mut self.residual),
+            flatten_lanes(&self.centroid),
+            -1.0,
+        );
         let squared_norm = compute_squared_norm(flatten_lanes(&self.residual));
-        compute_signs(flatten_lanes(&self.residual), flatten_lanes_mut(&mut self.signs));
+        compute_signs(
+            flatten_lanes(&self.residual),
+            flatten_lanes_mut(&mut self.signs),
+        );
         if let (Some(subspace), Some(shaper)) = (&quantizer.subspace, &quantizer.shaper) {
-            shaper.shape_signs(subspace, &self.residual, self.compute_scale(squared_norm), &mut self.signs);
+            shaper.shape_signs(
+                subspace,
+                &self.residual,
+                self.compute_scale(squared_norm),
+                &mut self.signs,
+            );
         }
 
-        let (scale, signs) = (round_scale(self.compute_scale(squared_norm)), flatten_lanes(&self.signs));
-        let offset = self.norm_offset + squared_norm + 2.0 * scale * compute_dot(flatten_lanes(&self.centroid), signs);
+        let (scale, signs) = (
+            round_scale(self.compute_scale(squared_norm)),
+            flatten_lanes(&self.signs),
+        );
+        let offset = self.norm_offset
+            + squared_norm
+            + 2.0 * scale * compute_dot(flatten_lanes(&self.centroid), signs);
         let (code, factors) = self.record.split_at_mut(signs.len() / 32);
         pack_signs(&self.signs, code);
         factors[0] = pack_factors(scale, offset);
@@ -93,7 +123,11 @@ impl Encoder {
     /// Returns the scale at which the error of `signs` is orthogonal to the residual.
     fn compute_scale(&self, squared_norm: f32) -> f32 {
         let product = compute_dot(flatten_lanes(&self.residual), flatten_lanes(&self.signs));
-        if product > 0.0 { squared_norm / product } else { 0.0 }
+        if product > 0.0 {
+            squared_norm / product
+        } else {
+            0.0
+        }
     }
 
     /// Returns the residual of the last record.
@@ -104,7 +138,11 @@ impl Encoder {
     /// Returns `residual - scale * signs` of the last record.
     pub(super) fn compute_error(&self) -> Vec<Lanes> {
         let mut error = self.residual.clone();
-        add_scaled(flatten_lanes_mut(&mut error), flatten_lanes(&self.signs), -get_record_scale(&self.record));
+        add_scaled(
+            flatten_lanes_mut(&mut error),
+            flatten_lanes(&self.signs),
+            -get_record_scale(&self.record),
+        );
         error
     }
 }

@@ -91,15 +91,26 @@ impl Parameters {
     fn has_consistent_lengths(&self) -> bool {
         let code_dimension = get_code_dimension(self.dimension);
         let basis_row_count = self.basis.len() / code_dimension;
-        let centroid_dimension = if self.basis.is_empty() { code_dimension } else { basis_row_count };
+        let centroid_dimension = if self.basis.is_empty() {
+            code_dimension
+        } else {
+            basis_row_count
+        };
         let is_group_valid = |group: &StoredGroup| {
             group.centroid.len() == centroid_dimension
                 && !group.cell_offsets.is_empty()
                 && group.cell_offsets.len().is_multiple_of(centroid_dimension)
         };
-        let offset_count: usize = self.groups.iter().map(|group| group.cell_offsets.len()).sum();
+        let offset_count: usize = self
+            .groups
+            .iter()
+            .map(|group| group.cell_offsets.len())
+            .sum();
         [0, self.dimension as usize].contains(&self.mean.len())
-            && self.basis.len().is_multiple_of(code_dimension * COLUMN_MULTIPLE)
+            && self
+                .basis
+                .len()
+                .is_multiple_of(code_dimension * COLUMN_MULTIPLE)
             && basis_row_count <= MAX_SUBSPACE_DIMENSION
             && !self.groups.is_empty()
             && self.groups.iter().all(is_group_valid)
@@ -108,13 +119,16 @@ impl Parameters {
 
     fn to_bytes(&self) -> Vec<u8> {
         let header = [MAGIC, FORMAT_VERSION.to_le_bytes()].concat();
-        postcard::to_extend(self, header).expect("serializing sequences of known length to memory cannot fail")
+        postcard::to_extend(self, header)
+            .expect("serializing sequences of known length to memory cannot fail")
     }
 }
 
 /// Returns the number of bits in a code.
 fn get_code_dimension(dimension: u32) -> usize {
-    (dimension as usize).next_multiple_of(32).max(MIN_CODE_DIMENSION)
+    (dimension as usize)
+        .next_multiple_of(32)
+        .max(MIN_CODE_DIMENSION)
 }
 
 /// The centroids and the transforms of one vector field on one shard.
@@ -137,8 +151,13 @@ impl Quantizer {
 
     /// Reads the result of [`Quantizer::to_bytes`].
     pub fn open(bytes: &[u8]) -> Result<Self> {
-        let Some((version, body)) = bytes.strip_prefix(&MAGIC).and_then(|rest| rest.split_first_chunk()) else {
-            return Err(Error::internal("vector quantizer does not start with the magic bytes FDVQ"));
+        let Some((version, body)) = bytes
+            .strip_prefix(&MAGIC)
+            .and_then(|rest| rest.split_first_chunk())
+        else {
+            return Err(Error::internal(
+                "vector quantizer does not start with the magic bytes FDVQ",
+            ));
         };
         let version = u32::from_le_bytes(*version);
         if version != FORMAT_VERSION {
@@ -149,7 +168,9 @@ impl Quantizer {
         let parameters: Parameters = postcard::from_bytes(body)
             .map_err(|error| Error::internal(format!("vector quantizer is corrupt: {error}")))?;
         if !parameters.has_consistent_lengths() {
-            return Err(Error::internal("vector quantizer is corrupt: its array lengths are inconsistent"));
+            return Err(Error::internal(
+                "vector quantizer is corrupt: its array lengths are inconsistent",
+            ));
         }
         Ok(Self::from_parameters(parameters))
     }
@@ -158,13 +179,22 @@ impl Quantizer {
         let code_dimension = get_code_dimension(parameters.dimension);
         let centroids = Centroids::new(&parameters.groups);
         let group_squared_norms = (0..centroids.get_group_count())
-            .filter_map(|group_index| parameters.cell_squared_norms.get(centroids.get_cell_range(group_index)))
+            .filter_map(|group_index| {
+                parameters
+                    .cell_squared_norms
+                    .get(centroids.get_cell_range(group_index))
+            })
             .map(|squared_norms| squared_norms.iter().sum::<f32>() / squared_norms.len() as f32)
             .collect();
-        let subspace = (!parameters.basis.is_empty()).then(|| Subspace::new(&parameters.basis, code_dimension));
+        let subspace = (!parameters.basis.is_empty())
+            .then(|| Subspace::new(&parameters.basis, code_dimension));
         let shaper = (subspace.as_ref())
-            .filter(|_| parameters.outside_error_weight < 1.0 && code_dimension <= MAX_SHAPED_CODE_DIMENSION)
-            .map(|subspace| NoiseShaper::new(subspace, code_dimension, parameters.outside_error_weight));
+            .filter(|_| {
+                parameters.outside_error_weight < 1.0 && code_dimension <= MAX_SHAPED_CODE_DIMENSION
+            })
+            .map(|subspace| {
+                NoiseShaper::new(subspace, code_dimension, parameters.outside_error_weight)
+            });
         Self {
             id: xxhash_rust::xxh3::xxh3_64(&parameters.to_bytes()),
             rotation: Rotation::new(code_dimension),
@@ -189,10 +219,15 @@ impl Quantizer {
     /// Returns the approximate heap size.
     pub fn get_size_bytes(&self) -> usize {
         // Centroids and the basis are held both in their stored form and in tiles.
-        let (dimension, code_dimension) = (self.centroids.get_dimension(), self.get_code_dimension());
-        let centroid_bytes =
-            (2 * dimension + 8) * self.get_cell_count() + 12 * dimension * self.centroids.get_group_count();
-        let shaper_bytes = if self.shaper.is_some() { 4 * code_dimension * code_dimension } else { 0 };
+        let (dimension, code_dimension) =
+            (self.centroids.get_dimension(), self.get_code_dimension());
+        let centroid_bytes = (2 * dimension + 8) * self.get_cell_count()
+            + 12 * dimension * self.centroids.get_group_count();
+        let shaper_bytes = if self.shaper.is_some() {
+            4 * code_dimension * code_dimension
+        } else {
+            0
+        };
         centroid_bytes + shaper_bytes + 12 * (self.parameters.basis.len() + code_dimension)
     }
 
@@ -220,7 +255,9 @@ impl Quantizer {
 
     /// Returns the largest relative gap that is worth probing for the nearest `neighbor_share` of all entries.
     pub(crate) fn compute_gap_limit(&self, neighbor_share: f32) -> f32 {
-        self.parameters.calibration.compute_threshold(neighbor_share)
+        self.parameters
+            .calibration
+            .compute_threshold(neighbor_share)
     }
 
     /// Returns the highest version that training saw.
@@ -245,7 +282,11 @@ impl Quantizer {
 
     /// Copies `vector` with zero padding, normalized for cosine similarity.
     fn load_vector(&self, vector: &[u8], output: &mut [Lanes]) {
-        assert_eq!(vector.len(), 4 * self.get_dimension(), "vector length in bytes does not match the dimension");
+        assert_eq!(
+            vector.len(),
+            4 * self.get_dimension(),
+            "vector length in bytes does not match the dimension"
+        );
         let (components, padding) = flatten_lanes_mut(output).split_at_mut(self.get_dimension());
         bytemuck::cast_slice_mut(components).copy_from_slice(vector);
         padding.fill(0.0);
@@ -256,7 +297,9 @@ impl Quantizer {
 
     /// Returns the coordinates of a vector of code space in the space of the centroids.
     fn project_vector<'a>(&self, vector: &'a [Lanes], buffer: &'a mut Coordinates) -> &'a [f32] {
-        let Some(subspace) = &self.subspace else { return flatten_lanes(vector) };
+        let Some(subspace) = &self.subspace else {
+            return flatten_lanes(vector);
+        };
         subspace.project_vector(flatten_lanes(vector), buffer);
         &flatten_lanes(buffer)[..subspace.dimension]
     }

@@ -37,7 +37,11 @@ impl TransformedQuery {
         let mut vector = quantizer.allocate_vector();
         if quantizer.get_space() != VectorSpace::InnerProduct {
             quantizer.transform_vector(bytemuck::cast_slice(query), &mut vector);
-            return Self { vector, distance_factor: 1.0, key_offset: 0.0 };
+            return Self {
+                vector,
+                distance_factor: 1.0,
+                key_offset: 0.0,
+            };
         }
         // -2 <q, x> = |q - x|^2 - |x|^2 - |q|^2. Scaling q to the norm of the data preserves the ranking, and brings it
         // near the centroids, where estimates are most accurate.
@@ -47,7 +51,11 @@ impl TransformedQuery {
         let factor = factor.filter(|factor| factor.is_normal()).unwrap_or(1.0);
         let scaled_query: Vec<f32> = query.iter().map(|component| component * factor).collect();
         quantizer.transform_vector(bytemuck::cast_slice(&scaled_query), &mut vector);
-        Self { vector, distance_factor: 2.0 * factor, key_offset: -compute_squared_norm(&scaled_query) }
+        Self {
+            vector,
+            distance_factor: 2.0 * factor,
+            key_offset: -compute_squared_norm(&scaled_query),
+        }
     }
 }
 
@@ -86,12 +94,21 @@ pub struct ProbeSequence<'a> {
 
 impl<'a> ProbeSequence<'a> {
     pub fn new(quantizer: &'a Quantizer, query: TransformedQuery) -> Self {
-        let TransformedQuery { vector: transformed, key_offset, .. } = query;
-        let point = quantizer.project_vector(&transformed, &mut Coordinates::default()).to_vec();
-        let outside_energy =
-            (compute_squared_norm(flatten_lanes(&transformed)) - compute_squared_norm(&point)).max(0.0);
+        let TransformedQuery {
+            vector: transformed,
+            key_offset,
+            ..
+        } = query;
+        let point = quantizer
+            .project_vector(&transformed, &mut Coordinates::default())
+            .to_vec();
+        let outside_energy = (compute_squared_norm(flatten_lanes(&transformed))
+            - compute_squared_norm(&point))
+        .max(0.0);
         let mut group_keys = Vec::new();
-        quantizer.centroids.append_group_distances(&point, &mut group_keys);
+        quantizer
+            .centroids
+            .append_group_distances(&point, &mut group_keys);
         subtract_squared_norms(&mut group_keys, &quantizer.group_squared_norms);
         Self {
             quantizer,
@@ -113,14 +130,21 @@ impl<'a> ProbeSequence<'a> {
 
     /// Makes the first rounds `factor` times as large.
     pub fn with_round_factor(self, factor: f32) -> Self {
-        Self { min_round_cell_count: (FIRST_ROUND_CELL_COUNT as f32 * factor.max(1.0)) as usize, ..self }
+        Self {
+            min_round_cell_count: (FIRST_ROUND_CELL_COUNT as f32 * factor.max(1.0)) as usize,
+            ..self
+        }
     }
 
     /// Replaces `probes` with the cells of the next round, half as many as before it, or with none at the end.
     pub fn take_cells(&mut self, probes: &mut Vec<CellProbe>) {
         let first_rank = self.probed_cell_count;
         let count = (first_rank / 2).max(self.min_round_cell_count);
-        let factor = if self.quantizer.subspace.is_some() { SUBSPACE_EXPANSION_FACTOR } else { EXPANSION_FACTOR };
+        let factor = if self.quantizer.subspace.is_some() {
+            SUBSPACE_EXPANSION_FACTOR
+        } else {
+            EXPANSION_FACTOR
+        };
         self.expand_groups((first_rank + count) * factor);
         take_smallest(&mut self.cell_keys, count, f32::MAX, &mut self.taken);
         self.probed_cell_count += self.taken.len();
@@ -128,12 +152,17 @@ impl<'a> ProbeSequence<'a> {
         let [inside_variance, outside_variance] = parameters.error_variances;
         probes.clear();
         for (rank, &(key, index)) in (first_rank..).zip(&self.taken) {
-            let cell = self.first_cells[index as usize / LANE_COUNT] as usize + index as usize % LANE_COUNT;
-            let squared_distance = (key + parameters.cell_squared_norms.get(cell).unwrap_or(&0.0)).max(0.0);
-            let error_variance = inside_variance * squared_distance + outside_variance * self.outside_energy;
+            let cell = self.first_cells[index as usize / LANE_COUNT] as usize
+                + index as usize % LANE_COUNT;
+            let squared_distance =
+                (key + parameters.cell_squared_norms.get(cell).unwrap_or(&0.0)).max(0.0);
+            let error_variance =
+                inside_variance * squared_distance + outside_variance * self.outside_energy;
             if rank <= REFERENCE_RANK {
-                (self.reference_key, self.reference_squared_distance) =
-                    (key + self.key_offset, squared_distance + self.outside_energy);
+                (self.reference_key, self.reference_squared_distance) = (
+                    key + self.key_offset,
+                    squared_distance + self.outside_energy,
+                );
             }
             probes.push(CellProbe {
                 cell,
@@ -166,23 +195,41 @@ impl<'a> ProbeSequence<'a> {
         }
         // An inner product is not a length.
         let is_inner_product = self.quantizer.get_space() == VectorSpace::InnerProduct;
-        let unit = if is_inner_product { self.reference_squared_distance } else { neighbor_key };
+        let unit = if is_inner_product {
+            self.reference_squared_distance
+        } else {
+            neighbor_key
+        };
         ((probe.rank as f32).sqrt() * (probe.key - start_key) / unit).max(0.0)
     }
 
     /// Computes cell keys for further groups until `cell_count` cells, or all of them, have one.
     fn expand_groups(&mut self, cell_count: usize) {
         let centroids = &self.quantizer.centroids;
-        let mean_group_size = centroids.get_cell_count().div_ceil(centroids.get_group_count());
-        let cell_count = cell_count.max(MIN_EXPANDED_GROUP_COUNT * mean_group_size).min(centroids.get_cell_count());
+        let mean_group_size = centroids
+            .get_cell_count()
+            .div_ceil(centroids.get_group_count());
+        let cell_count = cell_count
+            .max(MIN_EXPANDED_GROUP_COUNT * mean_group_size)
+            .min(centroids.get_cell_count());
         while self.expanded_cell_count < cell_count {
             let group_count = (cell_count - self.expanded_cell_count).div_ceil(mean_group_size);
             take_smallest(&mut self.group_keys, group_count, f32::MAX, &mut self.taken);
-            self.taken.iter().for_each(|&(_, group_index)| centroids.prefetch_group_header(group_index as usize));
-            let mut later_groups = self.taken.iter().map(|&(_, group_index)| group_index as usize);
-            later_groups.by_ref().take(PREFETCHED_GROUP_COUNT).for_each(|later| centroids.prefetch_group(later));
+            self.taken.iter().for_each(|&(_, group_index)| {
+                centroids.prefetch_group_header(group_index as usize)
+            });
+            let mut later_groups = self
+                .taken
+                .iter()
+                .map(|&(_, group_index)| group_index as usize);
+            later_groups
+                .by_ref()
+                .take(PREFETCHED_GROUP_COUNT)
+                .for_each(|later| centroids.prefetch_group(later));
             for &(_, group_index) in &self.taken {
-                later_groups.next().inspect(|&later| centroids.prefetch_group(later));
+                later_groups
+                    .next()
+                    .inspect(|&later| centroids.prefetch_group(later));
                 let (group_index, start) = (group_index as usize, self.cell_keys.len());
                 let cells = centroids.get_cell_range(group_index);
                 centroids.append_cell_distances(
@@ -191,10 +238,18 @@ impl<'a> ProbeSequence<'a> {
                     &mut self.relative_point,
                     &mut self.cell_keys,
                 );
-                let squared_norms = self.quantizer.parameters.cell_squared_norms.get(cells.clone());
-                subtract_squared_norms(&mut self.cell_keys[start..], squared_norms.unwrap_or_default());
+                let squared_norms = self
+                    .quantizer
+                    .parameters
+                    .cell_squared_norms
+                    .get(cells.clone());
+                subtract_squared_norms(
+                    &mut self.cell_keys[start..],
+                    squared_norms.unwrap_or_default(),
+                );
                 self.expanded_cell_count += cells.len();
-                self.first_cells.extend(cells.step_by(LANE_COUNT).map(|cell| cell as u32));
+                self.first_cells
+                    .extend(cells.step_by(LANE_COUNT).map(|cell| cell as u32));
             }
         }
     }

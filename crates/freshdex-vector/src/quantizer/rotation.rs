@@ -19,7 +19,11 @@ pub fn generate_random(seed: u64, index: usize) -> u64 {
 }
 
 pub fn generate_sign(seed: u64, index: usize) -> f32 {
-    if generate_random(seed, index) & 1 == 1 { 1.0 } else { -1.0 }
+    if generate_random(seed, index) & 1 == 1 {
+        1.0
+    } else {
+        -1.0
+    }
 }
 
 pub struct Rotation {
@@ -29,8 +33,13 @@ pub struct Rotation {
 impl Rotation {
     /// `dimension` is a multiple of 16.
     pub fn new(dimension: usize) -> Self {
-        let generate_lanes = |index| Lanes::from_fn(|lane| generate_sign(0, index * LANE_COUNT + lane));
-        Self { signs: (0..ROUND_COUNT * dimension / LANE_COUNT).map(generate_lanes).collect() }
+        let generate_lanes =
+            |index| Lanes::from_fn(|lane| generate_sign(0, index * LANE_COUNT + lane));
+        Self {
+            signs: (0..ROUND_COUNT * dimension / LANE_COUNT)
+                .map(generate_lanes)
+                .collect(),
+        }
     }
 
     pub fn rotate_vector(&self, vector: &mut [Lanes]) {
@@ -89,8 +98,12 @@ mod tests {
                 });
                 assert!((compute_squared_norm(&rotated) - 1.0).abs() < 1e-4);
                 // The cosine with the sign code is 0.80 for a uniformly random direction.
-                let cosine = rotated.iter().map(|component| component.abs()).sum::<f32>() / (dimension as f32).sqrt();
-                assert!(cosine > 0.72, "cosine {cosine} for axis {axis} of dimension {dimension}");
+                let cosine = rotated.iter().map(|component| component.abs()).sum::<f32>()
+                    / (dimension as f32).sqrt();
+                assert!(
+                    cosine > 0.72,
+                    "cosine {cosine} for axis {axis} of dimension {dimension}"
+                );
             }
         }
     }

@@ -25,25 +25,49 @@ pub struct NoiseShaper {
 impl NoiseShaper {
     pub fn new(subspace: &Subspace, code_dimension: usize, outside_weight: f32) -> Self {
         let lanes_count = code_dimension / LANE_COUNT;
-        let (mut projector, mut diagonal) =
-            (vec![Lanes::ZERO; code_dimension * lanes_count], vec![Lanes::ZERO; lanes_count]);
+        let (mut projector, mut diagonal) = (
+            vec![Lanes::ZERO; code_dimension * lanes_count],
+            vec![Lanes::ZERO; lanes_count],
+        );
         for (axis, row) in projector.chunks_exact_mut(lanes_count).enumerate() {
             flatten_lanes_mut(row)[axis] = 1.0;
             project_in_place(subspace, row);
             flatten_lanes_mut(&mut diagonal)[axis] = flatten_lanes(row)[axis];
         }
-        Self { projector, diagonal, outside_weight }
+        Self {
+            projector,
+            diagonal,
+            outside_weight,
+        }
     }
 
     /// Flips the best of `signs` until no flip improves `scale * signs` as an approximation of `residual`.
-    pub fn shape_signs(&self, subspace: &Subspace, residual: &[Lanes], scale: f32, signs: &mut [Lanes]) {
+    pub fn shape_signs(
+        &self,
+        subspace: &Subspace,
+        residual: &[Lanes],
+        scale: f32,
+        signs: &mut [Lanes],
+    ) {
         let inside_weight = 1.0 - self.outside_weight;
         // Half the objective's gradient with respect to the error, without the term that is a multiple of `signs`.
         let gradient = &mut [Lanes::ZERO; MAX_LANES_COUNT][..signs.len()];
-        add_scaled(flatten_lanes_mut(gradient), flatten_lanes(signs), inside_weight * scale);
-        add_scaled(flatten_lanes_mut(gradient), flatten_lanes(residual), -inside_weight);
+        add_scaled(
+            flatten_lanes_mut(gradient),
+            flatten_lanes(signs),
+            inside_weight * scale,
+        );
+        add_scaled(
+            flatten_lanes_mut(gradient),
+            flatten_lanes(residual),
+            -inside_weight,
+        );
         project_in_place(subspace, gradient);
-        add_scaled(flatten_lanes_mut(gradient), flatten_lanes(residual), -self.outside_weight);
+        add_scaled(
+            flatten_lanes_mut(gradient),
+            flatten_lanes(residual),
+            -self.outside_weight,
+        );
         flip_signs(self, inside_weight * scale, gradient, signs);
     }
 }

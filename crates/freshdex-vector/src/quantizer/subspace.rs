@@ -48,33 +48,52 @@ impl Subspace {
 
 /// Returns the basis rows of the principal subspace of the centered `points`, or no rows if it is not worth using.
 pub fn train_basis(points: &[f32], code_dimension: usize, seed: u64) -> Vec<f32> {
-    let mut basis: Vec<f32> =
-        (0..MAX_SUBSPACE_DIMENSION * code_dimension).map(|index| generate_sign(seed, index)).collect();
+    let mut basis: Vec<f32> = (0..MAX_SUBSPACE_DIMENSION * code_dimension)
+        .map(|index| generate_sign(seed, index))
+        .collect();
     for _ in 0..POWER_ITERATION_COUNT {
         basis = multiply_by_covariance(&basis, points, code_dimension).0;
         orthonormalize_rows(&mut basis, code_dimension);
     }
     let variances = multiply_by_covariance(&basis, points, code_dimension).1;
-    let total_variance: f32 = points.chunks_exact(code_dimension).map(compute_squared_norm).sum();
+    let total_variance: f32 = points
+        .chunks_exact(code_dimension)
+        .map(compute_squared_norm)
+        .sum();
     let outside_variance = total_variance - variances.iter().sum::<f32>();
-    let noise_floor = NOISE_FLOOR_FACTOR * outside_variance / (code_dimension - MAX_SUBSPACE_DIMENSION) as f32;
+    let noise_floor =
+        NOISE_FLOOR_FACTOR * outside_variance / (code_dimension - MAX_SUBSPACE_DIMENSION) as f32;
     let threshold = noise_floor.max(MIN_COMPONENT_SHARE * total_variance);
-    let significant_count = variances.iter().rposition(|variance| *variance > threshold).map_or(0, |index| index + 1);
+    let significant_count = variances
+        .iter()
+        .rposition(|variance| *variance > threshold)
+        .map_or(0, |index| index + 1);
     let dimension = significant_count.next_multiple_of(COLUMN_MULTIPLE);
-    let is_useful = variances[..dimension].iter().sum::<f32>() >= MIN_VARIANCE_SHARE * total_variance;
-    basis.truncate(if is_useful { dimension * code_dimension } else { 0 });
+    let is_useful =
+        variances[..dimension].iter().sum::<f32>() >= MIN_VARIANCE_SHARE * total_variance;
+    basis.truncate(if is_useful {
+        dimension * code_dimension
+    } else {
+        0
+    });
     basis
 }
 
 /// Returns the product of each basis row with the scatter matrix of `points`, and the energy along each row.
-fn multiply_by_covariance(basis: &[f32], points: &[f32], code_dimension: usize) -> (Vec<f32>, Vec<f32>) {
+fn multiply_by_covariance(
+    basis: &[f32],
+    points: &[f32],
+    code_dimension: usize,
+) -> (Vec<f32>, Vec<f32>) {
     let matrix: Matrix = Matrix::from_rows(basis, code_dimension);
     let mut products = vec![0.0; basis.len()];
     let mut variances = vec![0.0; MAX_SUBSPACE_DIMENSION];
     let mut coordinates = [Lanes::ZERO; MAX_SUBSPACE_DIMENSION / LANE_COUNT];
     for point in points.chunks_exact(code_dimension) {
         matrix.multiply_vector(point, &mut coordinates);
-        let rows = products.chunks_exact_mut(code_dimension).zip(&mut variances);
+        let rows = products
+            .chunks_exact_mut(code_dimension)
+            .zip(&mut variances);
         for ((product, variance), coordinate) in rows.zip(flatten_lanes(&coordinates)) {
             add_scaled(product, point, *coordinate);
             *variance += coordinate * coordinate;
@@ -110,12 +129,19 @@ mod tests {
     fn training_finds_the_rank_of_low_rank_points_and_rejects_isotropic_points() {
         let mut points = generate_values(1, 1000 * 128);
         assert!(train_basis(&points, 128, 1).is_empty());
-        points.chunks_exact_mut(128).for_each(|point| point[10..].fill(0.0));
+        points
+            .chunks_exact_mut(128)
+            .for_each(|point| point[10..].fill(0.0));
         let subspace = Subspace::new(&train_basis(&points, 128, 1), 128);
         assert_eq!(subspace.dimension, 12);
         let (mut coordinates, mut restored) = ([Lanes::ZERO], [Lanes::ZERO; 8]);
         subspace.project_vector(&points, &mut coordinates);
         subspace.expand_coordinates(flatten_lanes(&coordinates), &mut restored);
-        assert!(flatten_lanes(&restored).iter().zip(&points).all(|(left, right)| (left - right).abs() < 1e-4));
+        assert!(
+            flatten_lanes(&restored)
+                .iter()
+                .zip(&points)
+                .all(|(left, right)| (left - right).abs() < 1e-4)
+        );
     }
 }

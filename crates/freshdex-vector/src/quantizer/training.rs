@@ -9,7 +9,9 @@ use super::calibration::{calibrate_probes, get_max_point_count};
 use super::centroids::StoredGroup;
 use super::clustering::{shuffle_elements, train_groups};
 use super::subspace::train_basis;
-use super::{Baseline, Coordinates, Encoder, Parameters, Quantizer, get_code_dimension, get_record_scale};
+use super::{
+    Baseline, Coordinates, Encoder, Parameters, Quantizer, get_code_dimension, get_record_scale,
+};
 use crate::VectorSource;
 use crate::kernels::distance::{compute_inner_product, compute_squared_norm};
 use crate::kernels::matrix::add_scaled;
@@ -41,7 +43,9 @@ const MAX_COLLISION_DRIFT: f64 = 2.0;
 /// Returns `row_count^(2/3)`, within bounds. Smaller cells save little scanning and cost more cache misses.
 fn get_target_cell_count(row_count: u64) -> usize {
     let cell_count = (row_count as f64).cbrt().powi(2) as u64;
-    cell_count.min(row_count / MIN_MEAN_CELL_SIZE).clamp(1, MAX_CELL_COUNT) as usize
+    cell_count
+        .min(row_count / MIN_MEAN_CELL_SIZE)
+        .clamp(1, MAX_CELL_COUNT) as usize
 }
 
 fn get_clustering_size(row_count: u64) -> usize {
@@ -51,7 +55,8 @@ fn get_clustering_size(row_count: u64) -> usize {
 /// Returns the probability that two distinct records share a cell.
 fn compute_collision_probability(cell_sizes: &[u64]) -> f64 {
     let count_pairs = |size: u64| size as f64 * (size as f64 - 1.0);
-    cell_sizes.iter().copied().map(count_pairs).sum::<f64>() / count_pairs(cell_sizes.iter().sum()).max(1.0)
+    cell_sizes.iter().copied().map(count_pairs).sum::<f64>()
+        / count_pairs(cell_sizes.iter().sum()).max(1.0)
 }
 
 /// Sums over vectors that training did not use.
@@ -86,9 +91,10 @@ impl Quantizer {
         shuffle_elements(&mut sample, seed);
         let (holdout, points) = sample.split_at(MAX_HOLDOUT_SIZE.min(sample.len() / 8));
         // A third of a small sample is reserved for calibration.
-        let max_clustering_size =
-            points.len() - (points.len() / 3).min(get_max_point_count(get_code_dimension(dimension)));
-        let (points, calibration_points) = points.split_at(get_clustering_size(row_count).min(max_clustering_size));
+        let max_clustering_size = points.len()
+            - (points.len() / 3).min(get_max_point_count(get_code_dimension(dimension)));
+        let (points, calibration_points) =
+            points.split_at(get_clustering_size(row_count).min(max_clustering_size));
         let subspace_points = &points[..points.len().min(SUBSPACE_SAMPLE_SIZE)];
 
         let mut quantizer = Self::new_untrained(space, dimension);
@@ -100,16 +106,24 @@ impl Quantizer {
         if let Some(subspace) = &quantizer.subspace {
             let residual_energy @ [inside_energy, outside_energy] =
                 quantizer.measure_holdout(holdout, vectors).residual_energy;
-            if outside_energy > MAX_OUTSIDE_ENERGY_RATIO * inside_energy && subspace.dimension < dimension as usize {
+            if outside_energy > MAX_OUTSIDE_ENERGY_RATIO * inside_energy
+                && subspace.dimension < dimension as usize
+            {
                 quantizer = quantizer.train_cells(Vec::new(), points, vectors, row_count);
             } else {
-                let [inside_variance, outside_variance] = quantizer.divide_by_dimensions(residual_energy);
-                let outside_error_weight = (outside_variance / inside_variance).max(MIN_OUTSIDE_ERROR_WEIGHT);
-                quantizer = Self::from_parameters(Parameters { outside_error_weight, ..quantizer.parameters });
+                let [inside_variance, outside_variance] =
+                    quantizer.divide_by_dimensions(residual_energy);
+                let outside_error_weight =
+                    (outside_variance / inside_variance).max(MIN_OUTSIDE_ERROR_WEIGHT);
+                quantizer = Self::from_parameters(Parameters {
+                    outside_error_weight,
+                    ..quantizer.parameters
+                });
             }
         }
         let mut quantizer = quantizer.measure_statistics(&sample, holdout, vectors, row_count);
-        quantizer.parameters.calibration = calibrate_probes(&quantizer, holdout, calibration_points, vectors);
+        quantizer.parameters.calibration =
+            calibrate_probes(&quantizer, holdout, calibration_points, vectors);
         Self::from_parameters(quantizer.parameters)
     }
 
@@ -123,8 +137,9 @@ impl Quantizer {
     ) -> Self {
         let sums = self.measure_holdout(holdout, vectors);
         if self.shaper.is_some() && sums.squared_scale.is_normal() {
-            self.parameters.error_variances =
-                self.divide_by_dimensions(sums.error_energy).map(|variance| variance / sums.squared_scale);
+            self.parameters.error_variances = self
+                .divide_by_dimensions(sums.error_energy)
+                .map(|variance| variance / sums.squared_scale);
         }
         let cell_sizes = self.measure_cells(sample, vectors);
         let baseline = Baseline {
@@ -133,14 +148,21 @@ impl Quantizer {
             mean_scale: sums.scale / sums.record_count.max(1.0),
             collision_probability: compute_collision_probability(&cell_sizes) as f32,
         };
-        Self::from_parameters(Parameters { baseline, ..self.parameters })
+        Self::from_parameters(Parameters {
+            baseline,
+            ..self.parameters
+        })
     }
 
     fn compute_mean(&self, entries: &[EntryId], vectors: &dyn VectorStore) -> Vec<f32> {
         let (mut mean, mut loaded) = (vec![0.0; self.get_dimension()], self.allocate_vector());
         visit_vectors(vectors, self.get_dimension(), entries, |_, vector| {
             self.load_vector(vector, &mut loaded);
-            add_scaled(&mut mean, flatten_lanes(&loaded), 1.0 / entries.len() as f32);
+            add_scaled(
+                &mut mean,
+                flatten_lanes(&loaded),
+                1.0 / entries.len() as f32,
+            );
         });
         mean
     }
@@ -157,25 +179,48 @@ impl Quantizer {
     }
 
     /// Returns a quantizer with this one's mean, the subspace `basis`, and cells trained on `entries`.
-    fn train_cells(self, basis: Vec<f32>, entries: &[EntryId], vectors: &dyn VectorStore, row_count: u64) -> Self {
-        let point_dimension =
-            if basis.is_empty() { self.get_code_dimension() } else { basis.len() / self.get_code_dimension() };
+    fn train_cells(
+        self,
+        basis: Vec<f32>,
+        entries: &[EntryId],
+        vectors: &dyn VectorStore,
+        row_count: u64,
+    ) -> Self {
+        let point_dimension = if basis.is_empty() {
+            self.get_code_dimension()
+        } else {
+            basis.len() / self.get_code_dimension()
+        };
         let groups = vec![StoredGroup::new_at_origin(point_dimension)];
-        let quantizer = Self::from_parameters(Parameters { basis, groups, ..self.parameters });
-        let entries = &entries[..entries.len().min(MAX_POINT_COMPONENT_COUNT / point_dimension)];
+        let quantizer = Self::from_parameters(Parameters {
+            basis,
+            groups,
+            ..self.parameters
+        });
+        let entries = &entries[..entries
+            .len()
+            .min(MAX_POINT_COMPONENT_COUNT / point_dimension)];
         let points = quantizer.collect_points(entries, vectors);
         if points.is_empty() {
             return quantizer;
         }
         let max_cell_count = (points.len() / point_dimension).div_ceil(MIN_SAMPLE_SIZE_PER_CELL);
-        let groups = train_groups(&points, point_dimension, get_target_cell_count(row_count).min(max_cell_count));
-        Self::from_parameters(Parameters { groups, ..quantizer.parameters })
+        let groups = train_groups(
+            &points,
+            point_dimension,
+            get_target_cell_count(row_count).min(max_cell_count),
+        );
+        Self::from_parameters(Parameters {
+            groups,
+            ..quantizer.parameters
+        })
     }
 
     fn measure_holdout(&self, holdout: &[EntryId], vectors: &dyn VectorStore) -> HoldoutSums {
         let (mut sums, mut encoder) = (HoldoutSums::default(), Encoder::new(self));
         let add_energy = |energy: &mut [f32; 2], vector: &[Lanes]| {
-            let inside_energy = compute_squared_norm(self.project_vector(vector, &mut Coordinates::default()));
+            let inside_energy =
+                compute_squared_norm(self.project_vector(vector, &mut Coordinates::default()));
             energy[0] += inside_energy;
             energy[1] += (compute_squared_norm(flatten_lanes(vector)) - inside_energy).max(0.0);
         };
@@ -205,14 +250,19 @@ impl Quantizer {
     fn measure_cells(&mut self, sample: &[EntryId], vectors: &dyn VectorStore) -> Vec<u64> {
         let is_inner_product = self.get_space() == VectorSpace::InnerProduct;
         let cell_count = self.get_cell_count();
-        let sample = if is_inner_product { sample } else { &sample[..sample.len().min(cell_count + MAX_HOLDOUT_SIZE)] };
+        let sample = if is_inner_product {
+            sample
+        } else {
+            &sample[..sample.len().min(cell_count + MAX_HOLDOUT_SIZE)]
+        };
         let (mut cell_sizes, mut squared_norms) = (vec![0; cell_count], vec![0.0; cell_count]);
         let mut encoder = Encoder::new(self);
         visit_vectors(vectors, self.get_dimension(), sample, |_, vector| {
             let squared_norm = compute_inner_product(vector, vector);
             for cell in encoder.assign_cells(self, vector) {
                 cell_sizes[cell] += 1;
-                squared_norms[cell] += (squared_norm - squared_norms[cell]) / cell_sizes[cell] as f32;
+                squared_norms[cell] +=
+                    (squared_norm - squared_norms[cell]) / cell_sizes[cell] as f32;
             }
         });
         if is_inner_product {
@@ -227,7 +277,9 @@ impl Quantizer {
     /// longer than at training time, or their entries concentrate in fewer cells.
     pub fn needs_retraining(&self, sources: &[VectorSource], row_count: u64) -> bool {
         let baseline = &self.parameters.baseline;
-        if row_count < baseline.row_count / MAX_SHRINK_FACTOR && baseline.row_count >= MIN_TRAINING_ROW_COUNT {
+        if row_count < baseline.row_count / MAX_SHRINK_FACTOR
+            && baseline.row_count >= MIN_TRAINING_ROW_COUNT
+        {
             return true;
         }
         if row_count < MIN_TRAINING_ROW_COUNT {
@@ -237,21 +289,31 @@ impl Quantizer {
             return true;
         }
         let segments = sources.iter().filter_map(|source| match source {
-            VectorSource::Segment(segment) if segment.get_quantizer().id == self.id => Some(segment),
+            VectorSource::Segment(segment) if segment.get_quantizer().id == self.id => {
+                Some(segment)
+            }
             _ => None,
         });
         let (recent_count, recent_scale_sum) = segments
             .clone()
             .map(|segment| segment.get_recent_statistics())
-            .fold((0.0, 0.0), |sums, (count, scale_sum)| (sums.0 + f64::from(count), sums.1 + scale_sum));
+            .fold((0.0, 0.0), |sums, (count, scale_sum)| {
+                (sums.0 + f64::from(count), sums.1 + scale_sum)
+            });
         if recent_count < MIN_RECENT_SHARE * row_count as f64 * self.get_copy_count() as f64 {
             return false;
         }
         if recent_scale_sum / recent_count > MAX_SCALE_DRIFT * f64::from(baseline.mean_scale) {
             return true;
         }
-        let count_entries = |cell| segments.clone().map(|segment| segment.get_cell_range(cell).len() as u64).sum();
+        let count_entries = |cell| {
+            segments
+                .clone()
+                .map(|segment| segment.get_cell_range(cell).len() as u64)
+                .sum()
+        };
         let cell_sizes: Vec<u64> = (0..self.get_cell_count()).map(count_entries).collect();
-        compute_collision_probability(&cell_sizes) > MAX_COLLISION_DRIFT * f64::from(baseline.collision_probability)
+        compute_collision_probability(&cell_sizes)
+            > MAX_COLLISION_DRIFT * f64::from(baseline.collision_probability)
     }
 }

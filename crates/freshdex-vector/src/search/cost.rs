@@ -18,7 +18,11 @@ const EXACT_NS_PER_COMPONENT: f64 = 0.4;
 const CANDIDATES_PER_NEIGHBOR: f64 = 3.0;
 
 /// Estimates [`search`](super::search) with a filter that accepts the fraction `selectivity` of the entries.
-pub fn estimate_search_cost_ns(sources: &[VectorSource], neighbor_count: usize, selectivity: f64) -> f64 {
+pub fn estimate_search_cost_ns(
+    sources: &[VectorSource],
+    neighbor_count: usize,
+    selectivity: f64,
+) -> f64 {
     // The k-th accepted entry has this rank among all entries.
     let neighbor_rank = neighbor_count as f64 / selectivity.clamp(1e-12, 1.0);
     let estimate_group = |group: &Vec<&VectorSource>| {
@@ -27,14 +31,19 @@ pub fn estimate_search_cost_ns(sources: &[VectorSource], neighbor_count: usize, 
         let scanned_count = match quantizer.get_cell_count() {
             1 => record_count,
             _ => record_count.min(
-                SCANNED_RECORD_FACTOR * entry_count.sqrt() * (neighbor_rank / 10.0).max(0.5).powf(SCAN_GROWTH_EXPONENT),
+                SCANNED_RECORD_FACTOR
+                    * entry_count.sqrt()
+                    * (neighbor_rank / 10.0).max(0.5).powf(SCAN_GROWTH_EXPONENT),
             ),
         };
         let tested_count = entry_count.min(CANDIDATES_PER_NEIGHBOR * neighbor_rank);
         SEARCH_SETUP_NS
             + scanned_count * quantizer.get_record_word_count() as f64 * SCAN_NS_PER_WORD
             + tested_count * FILTER_NS_PER_ENTRY
-            + estimate_exact_cost_ns(quantizer.get_dimension() as u32, (tested_count * selectivity) as u64)
+            + estimate_exact_cost_ns(
+                quantizer.get_dimension() as u32,
+                (tested_count * selectivity) as u64,
+            )
     };
     group_by_quantizer(sources).iter().map(estimate_group).sum()
 }

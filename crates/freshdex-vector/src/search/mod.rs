@@ -81,7 +81,9 @@ pub fn search(
     vectors: &dyn VectorStore,
     check_budget: &dyn Fn() -> Result<()>,
 ) -> Result<Vec<Neighbor>> {
-    let Some(quantizer) = sources.first().map(VectorSource::get_quantizer) else { return Ok(Vec::new()) };
+    let Some(quantizer) = sources.first().map(VectorSource::get_quantizer) else {
+        return Ok(Vec::new());
+    };
     if query.vector.len() != quantizer.get_dimension() {
         return Err(Error::invalid_request(format!(
             "query vector has dimension {}, but the field has dimension {}",
@@ -93,7 +95,12 @@ pub fn search(
     let mut search = Search {
         query,
         entry_count: groups.iter().map(|group| count_entries(group)).sum(),
-        reranker: Reranker::new(ExactScorer::new(quantizer.get_space(), query.vector), query, filter, vectors),
+        reranker: Reranker::new(
+            ExactScorer::new(quantizer.get_space(), query.vector),
+            query,
+            filter,
+            vectors,
+        ),
         check_budget,
         probed_cell_count: 0,
         taken: Vec::with_capacity(64),
@@ -107,14 +114,20 @@ pub fn search(
 }
 
 fn count_entries(sources: &[&VectorSource]) -> usize {
-    sources.iter().map(|source| source.get_entry_count() as usize).sum()
+    sources
+        .iter()
+        .map(|source| source.get_entry_count() as usize)
+        .sum()
 }
 
 /// Groups the sources that are not empty. The largest group is first, because it gives the tightest distance limit.
 fn group_by_quantizer(sources: &[VectorSource]) -> Vec<Vec<&VectorSource>> {
     let mut groups: Vec<Vec<&VectorSource>> = Vec::new();
     for source in sources.iter().filter(|source| source.get_entry_count() > 0) {
-        match groups.iter_mut().find(|group| group[0].get_quantizer().get_id() == source.get_quantizer().get_id()) {
+        match groups
+            .iter_mut()
+            .find(|group| group[0].get_quantizer().get_id() == source.get_quantizer().get_id())
+        {
             Some(group) => group.push(source),
             None => groups.push(vec![source]),
         }
@@ -148,7 +161,8 @@ impl<F: EntryFilter> Search<'_, F> {
     /// Searches sources that share a quantizer.
     fn search_group(&mut self, sources: &[&VectorSource]) -> Result<()> {
         let quantizer = sources[0].get_quantizer();
-        let max_probe_count = (MAX_SCAN_ENTRY_COUNT * quantizer.get_cell_count()).div_ceil(count_entries(sources));
+        let max_probe_count =
+            (MAX_SCAN_ENTRY_COUNT * quantizer.get_cell_count()).div_ceil(count_entries(sources));
         let query = TransformedQuery::new(quantizer, self.query.vector);
         let distance_factor = query.distance_factor;
         let lookup_tables = LookupTables::new(flatten_lanes(&query.vector));
@@ -164,8 +178,12 @@ impl<F: EntryFilter> Search<'_, F> {
             }
             let neighbor_key = self.get_key_limit(distance_factor);
             let gap_limit = self.compute_gap_limit(quantizer, first_rank);
-            let is_beyond_limit = |probe: &CellProbe| !sequence.is_worth_probing(probe, neighbor_key, gap_limit);
-            let probe_count = pending_probes.iter().position(is_beyond_limit).unwrap_or(pending_probes.len());
+            let is_beyond_limit =
+                |probe: &CellProbe| !sequence.is_worth_probing(probe, neighbor_key, gap_limit);
+            let probe_count = pending_probes
+                .iter()
+                .position(is_beyond_limit)
+                .unwrap_or(pending_probes.len());
             let probe_count = probe_count.min(max_probe_count);
             let probes = &mut pending_probes[..probe_count];
             if probes.is_empty() {
@@ -175,26 +193,37 @@ impl<F: EntryFilter> Search<'_, F> {
             probes.sort_unstable_by_key(|probe| probe.cell);
             scanner.scan_cells(probes);
             self.probed_cell_count += probes.len() as u32;
-            self.rerank_keys(&mut scanner, distance_factor, |probe_index| first_rank + probes[probe_index].rank)?;
+            self.rerank_keys(&mut scanner, distance_factor, |probe_index| {
+                first_rank + probes[probe_index].rank
+            })?;
             pending_probes.drain(..probe_count);
         }
     }
 
     /// Returns the largest key that can belong to a neighbor.
     fn get_key_limit(&self, distance_factor: f32) -> f32 {
-        self.reranker.get_distance_limit().map_or(f32::MAX, |distance| clamp_key(distance * distance_factor))
+        self.reranker
+            .get_distance_limit()
+            .map_or(f32::MAX, |distance| clamp_key(distance * distance_factor))
     }
 
     /// Returns the largest relative gap to probe in the group whose probes start at `first_rank`.
     fn compute_gap_limit(&self, quantizer: &Quantizer, first_rank: u32) -> f32 {
-        let VectorQuery { neighbor_count, expected_result_count, .. } = *self.query;
-        let late_count = self.reranker.count_neighbors_from(first_rank.midpoint(self.probed_cell_count));
-        let max_late_count = MAX_LATE_NEIGHBOR_SHARE * neighbor_count.max(MIN_LATE_SAMPLE_SIZE) as f32;
+        let VectorQuery {
+            neighbor_count,
+            expected_result_count,
+            ..
+        } = *self.query;
+        let late_count = self
+            .reranker
+            .count_neighbors_from(first_rank.midpoint(self.probed_cell_count));
+        let max_late_count =
+            MAX_LATE_NEIGHBOR_SHARE * neighbor_count.max(MIN_LATE_SAMPLE_SIZE) as f32;
         if self.reranker.get_distance_limit().is_none() || late_count as f32 > max_late_count {
             return f32::INFINITY;
         }
-        let neighbor_rank =
-            expected_result_count.clamp(1, neighbor_count) as f32 * self.reranker.get_rejection_factor();
+        let neighbor_rank = expected_result_count.clamp(1, neighbor_count) as f32
+            * self.reranker.get_rejection_factor();
         quantizer.compute_gap_limit(neighbor_rank / self.entry_count as f32)
     }
 
@@ -208,7 +237,8 @@ impl<F: EntryFilter> Search<'_, F> {
         let mut take_count = self.estimate_candidate_count();
         loop {
             let key_limit = self.get_key_limit(distance_factor);
-            let has_more = take_small_keys(&mut scanner.keys, take_count, key_limit, &mut self.taken);
+            let has_more =
+                take_small_keys(&mut scanner.keys, take_count, key_limit, &mut self.taken);
             (self.check_budget)()?;
             self.accepted.clear();
             for keys in self.taken.chunks(MAX_BATCH_SIZE) {
@@ -226,18 +256,21 @@ impl<F: EntryFilter> Search<'_, F> {
 
     /// Returns how many entries probably yield a batch of accepted ones.
     fn estimate_candidate_count(&self) -> usize {
-        let count = (self.reranker.get_batch_size() as f32 * self.reranker.get_rejection_factor()) as usize;
+        let count =
+            (self.reranker.get_batch_size() as f32 * self.reranker.get_rejection_factor()) as usize;
         (count + count / 2).clamp(MIN_CANDIDATE_COUNT, MAX_SCAN_ENTRY_COUNT)
     }
 
     /// Scores the accepted entries in key order. Returns false if it stopped at a key above the k-th distance.
     fn score_accepted(&mut self, distance_factor: f32) -> Result<bool> {
-        self.accepted.sort_unstable_by(|left, right| left.key.total_cmp(&right.key));
+        self.accepted
+            .sort_unstable_by(|left, right| left.key.total_cmp(&right.key));
         let mut pending = &self.accepted[..];
         loop {
             let key_limit = self.get_key_limit(distance_factor);
             let competitive_count = pending.partition_point(|candidate| candidate.key <= key_limit);
-            let (batch, remainder) = pending.split_at(competitive_count.min(self.reranker.get_batch_size()));
+            let (batch, remainder) =
+                pending.split_at(competitive_count.min(self.reranker.get_batch_size()));
             if batch.is_empty() {
                 return Ok(remainder.is_empty());
             }

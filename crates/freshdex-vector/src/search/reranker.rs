@@ -19,7 +19,9 @@ struct RankedEntry {
 
 impl Ord for RankedEntry {
     fn cmp(&self, other: &Self) -> Ordering {
-        self.distance.total_cmp(&other.distance).then(self.entry.row_id.cmp(&other.entry.row_id))
+        self.distance
+            .total_cmp(&other.distance)
+            .then(self.entry.row_id.cmp(&other.entry.row_id))
     }
 }
 
@@ -45,7 +47,10 @@ struct TopEntries {
 
 impl TopEntries {
     fn new(capacity: usize) -> Self {
-        Self { capacity, heap: BinaryHeap::with_capacity(capacity.min(MAX_BATCH_SIZE)) }
+        Self {
+            capacity,
+            heap: BinaryHeap::with_capacity(capacity.min(MAX_BATCH_SIZE)),
+        }
     }
 
     fn insert_entry(&mut self, ranked: RankedEntry) {
@@ -80,7 +85,12 @@ pub struct Reranker<'a, F> {
 }
 
 impl<'a, F: EntryFilter> Reranker<'a, F> {
-    pub fn new(scorer: ExactScorer, query: &VectorQuery, filter: F, vectors: &'a dyn VectorStore) -> Self {
+    pub fn new(
+        scorer: ExactScorer,
+        query: &VectorQuery,
+        filter: F,
+        vectors: &'a dyn VectorStore,
+    ) -> Self {
         Self {
             scorer,
             dimension: query.vector.len(),
@@ -89,7 +99,11 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
             vectors,
             neighbors: TopEntries::new(query.neighbor_count),
             leading_neighbors: TopEntries::new(
-                query.expected_result_count.max(1).saturating_mul(RESULT_COUNT_FACTOR).min(query.neighbor_count),
+                query
+                    .expected_result_count
+                    .max(1)
+                    .saturating_mul(RESULT_COUNT_FACTOR)
+                    .min(query.neighbor_count),
             ),
             // One accepted entry at the estimated selectivity, until the filter shows its own.
             tested_count: query.selectivity.clamp(MIN_SELECTIVITY, 1.0).recip() as usize,
@@ -102,7 +116,11 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
     /// Returns the distance beyond which entries do not matter, once there are k neighbors.
     pub fn get_distance_limit(&self) -> Option<f32> {
         let is_full = self.neighbors.heap.len() == self.neighbors.capacity;
-        self.leading_neighbors.heap.peek().filter(|_| is_full).map(|worst| worst.distance)
+        self.leading_neighbors
+            .heap
+            .peek()
+            .filter(|_| is_full)
+            .map(|worst| worst.distance)
     }
 
     /// Returns how many accepted candidates to score before the distance limit is read again.
@@ -117,7 +135,11 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
 
     /// Returns the number of current neighbors whose probe rank is at least `min_rank`.
     pub fn count_neighbors_from(&self, min_rank: u32) -> usize {
-        self.neighbors.heap.iter().filter(|neighbor| neighbor.probe_rank >= min_rank).count()
+        self.neighbors
+            .heap
+            .iter()
+            .filter(|neighbor| neighbor.probe_rank >= min_rank)
+            .count()
     }
 
     /// Removes the rejected ones from `candidates`.
@@ -128,12 +150,15 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
         candidates.retain(|candidate| candidate.entry.version <= self.max_version);
         if is_screened {
             self.screened_rows.clear();
-            self.screened_rows.extend(candidates.iter().map(|candidate| candidate.entry.row_id));
+            self.screened_rows
+                .extend(candidates.iter().map(|candidate| candidate.entry.row_id));
             self.filter.screen_rows(&mut self.screened_rows);
             let mut row_ids = self.screened_rows.iter().peekable();
             candidates.retain(|candidate| row_ids.next_if_eq(&&candidate.entry.row_id).is_some());
         }
-        candidates.iter().for_each(|candidate| self.filter.prefetch_candidate(candidate.entry));
+        candidates
+            .iter()
+            .for_each(|candidate| self.filter.prefetch_candidate(candidate.entry));
         candidates.retain(|candidate| self.filter.accept_candidate(candidate.entry));
         self.accepted_count += candidates.len();
     }
@@ -141,16 +166,28 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
     /// Scores `candidates`, which the filter has accepted.
     pub fn score_candidates(&mut self, candidates: &[Candidate]) -> Result<()> {
         self.accepted_entries.clear();
-        self.accepted_entries.extend(candidates.iter().map(|candidate| candidate.entry));
+        self.accepted_entries
+            .extend(candidates.iter().map(|candidate| candidate.entry));
 
         let mut scored_count = 0;
-        visit_vectors(self.vectors, self.dimension, &self.accepted_entries, |index, vector| {
-            scored_count += 1;
-            let Candidate { entry, probe_rank, .. } = candidates[index];
-            let ranked = RankedEntry { distance: self.scorer.compute_distance(vector), entry, probe_rank };
-            self.neighbors.insert_entry(ranked);
-            self.leading_neighbors.insert_entry(ranked);
-        });
+        visit_vectors(
+            self.vectors,
+            self.dimension,
+            &self.accepted_entries,
+            |index, vector| {
+                scored_count += 1;
+                let Candidate {
+                    entry, probe_rank, ..
+                } = candidates[index];
+                let ranked = RankedEntry {
+                    distance: self.scorer.compute_distance(vector),
+                    entry,
+                    probe_rank,
+                };
+                self.neighbors.insert_entry(ranked);
+                self.leading_neighbors.insert_entry(ranked);
+            },
+        );
         if scored_count < candidates.len() {
             return Err(Error::internal(format!(
                 "a live entry among {:?} has no stored vector of dimension {}",
@@ -163,10 +200,17 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
     /// Returns the neighbors by descending score, then by row id.
     pub fn into_neighbors(self) -> Vec<Neighbor> {
         let mut neighbors: Vec<Neighbor> = (self.neighbors.heap.iter())
-            .map(|ranked| Neighbor { entry: ranked.entry, score: self.scorer.convert_to_score(ranked.distance) })
+            .map(|ranked| Neighbor {
+                entry: ranked.entry,
+                score: self.scorer.convert_to_score(ranked.distance),
+            })
             .collect();
-        neighbors
-            .sort_by(|left, right| right.score.total_cmp(&left.score).then(left.entry.row_id.cmp(&right.entry.row_id)));
+        neighbors.sort_by(|left, right| {
+            right
+                .score
+                .total_cmp(&left.score)
+                .then(left.entry.row_id.cmp(&right.entry.row_id))
+        });
         neighbors
     }
 }

@@ -47,7 +47,11 @@ pub struct Scanner<'a> {
 
 impl<'a> Scanner<'a> {
     /// `sources` share one quantizer.
-    pub fn new(sources: &'a [&'a VectorSource], lookup_tables: LookupTables, expected_candidate_count: usize) -> Self {
+    pub fn new(
+        sources: &'a [&'a VectorSource],
+        lookup_tables: LookupTables,
+        expected_candidate_count: usize,
+    ) -> Self {
         Self {
             sources,
             lookup_tables,
@@ -58,7 +62,10 @@ impl<'a> Scanner<'a> {
             record_origins: Vec::with_capacity(256),
             gathered_blocks: Vec::new(),
             candidate_origins: Vec::with_capacity(32),
-            resolved_entries: HashSet::with_capacity_and_hasher(expected_candidate_count, FixedState::default()),
+            resolved_entries: HashSet::with_capacity_and_hasher(
+                expected_candidate_count,
+                FixedState::default(),
+            ),
         }
     }
 
@@ -69,18 +76,32 @@ impl<'a> Scanner<'a> {
         self.lookup_tables.scan_ranges(&self.ranges, &mut self.keys);
         let word_count = self.sources[0].get_quantizer().get_record_word_count();
         self.gather_records(word_count);
-        let padding = [0, (self.record_origins.len().wrapping_neg() % LANE_COUNT) as u8];
-        let gathered_range =
-            RangeScan { blocks: bytemuck::cast_slice(&self.gathered_blocks), base: 0.0, margin: 0.0, padding };
-        self.lookup_tables.scan_ranges(&[gathered_range], &mut self.keys);
+        let padding = [
+            0,
+            (self.record_origins.len().wrapping_neg() % LANE_COUNT) as u8,
+        ];
+        let gathered_range = RangeScan {
+            blocks: bytemuck::cast_slice(&self.gathered_blocks),
+            base: 0.0,
+            margin: 0.0,
+            padding,
+        };
+        self.lookup_tables
+            .scan_ranges(&[gathered_range], &mut self.keys);
 
         // The lanes of a gathered block come from different cells, so the terms of a cell are added per key.
         let gathered_keys = self.keys[self.block_key_count as usize / LANE_COUNT..].iter_mut();
-        let blocks = self.gathered_blocks.chunks_exact(word_count).zip(self.record_origins.chunks(LANE_COUNT));
+        let blocks = self
+            .gathered_blocks
+            .chunks_exact(word_count)
+            .zip(self.record_origins.chunks(LANE_COUNT));
         for (keys, (block, origins)) in gathered_keys.zip(blocks) {
-            for ((key, factors), origin) in keys.0.iter_mut().zip(&block[word_count - 1].0).zip(origins) {
+            for ((key, factors), origin) in
+                keys.0.iter_mut().zip(&block[word_count - 1].0).zip(origins)
+            {
                 let probe = &probes[origin.probe_index as usize];
-                *key = clamp_key(*key + (probe.base - unpack_scale(factors.to_bits()) * probe.margin));
+                *key =
+                    clamp_key(*key + (probe.base - unpack_scale(factors.to_bits()) * probe.margin));
             }
         }
     }
@@ -96,13 +117,16 @@ impl<'a> Scanner<'a> {
         self.locate_keys(keys);
         let get_source = |origin: &Origin| self.sources[origin.source_index as usize];
         let origins = &mut self.candidate_origins;
-        origins.iter().for_each(|(_, origin)| get_source(origin).prefetch_ordinal(origin.position));
+        origins
+            .iter()
+            .for_each(|(_, origin)| get_source(origin).prefetch_ordinal(origin.position));
         self.resolved_entries.reserve(origins.len());
         origins.retain_mut(|(_, origin)| {
             // The position holds the ordinal from here on.
             origin.position = get_source(origin).get_ordinal(origin.position);
             get_source(origin).prefetch_entry(origin.position);
-            self.resolved_entries.insert(u64::from(origin.source_index) << 32 | u64::from(origin.position))
+            self.resolved_entries
+                .insert(u64::from(origin.source_index) << 32 | u64::from(origin.position))
         });
         candidates.clear();
         candidates.extend(origins.iter().map(|(key, origin)| Candidate {
@@ -115,18 +139,31 @@ impl<'a> Scanner<'a> {
     /// Replaces `candidate_origins` with those of `keys`, which ascend by index.
     fn locate_keys(&mut self, keys: &[(f32, u32)]) {
         let first_index = keys.first().map_or(0, |(_, key_index)| *key_index);
-        let mut range_count = self.range_origins.partition_point(|(start, _)| *start <= first_index);
+        let mut range_count = self
+            .range_origins
+            .partition_point(|(start, _)| *start <= first_index);
         self.candidate_origins.clear();
-        self.candidate_origins.extend(keys.iter().map(|&(key, key_index)| {
-            if let Some(record_index) = key_index.checked_sub(self.block_key_count) {
-                return (key, self.record_origins[record_index as usize]);
-            }
-            while self.range_origins.get(range_count).is_some_and(|(start, _)| *start <= key_index) {
-                range_count += 1;
-            }
-            let (start, origin) = self.range_origins[range_count - 1];
-            (key, Origin { position: origin.position + key_index - start, ..origin })
-        }));
+        self.candidate_origins
+            .extend(keys.iter().map(|&(key, key_index)| {
+                if let Some(record_index) = key_index.checked_sub(self.block_key_count) {
+                    return (key, self.record_origins[record_index as usize]);
+                }
+                while self
+                    .range_origins
+                    .get(range_count)
+                    .is_some_and(|(start, _)| *start <= key_index)
+                {
+                    range_count += 1;
+                }
+                let (start, origin) = self.range_origins[range_count - 1];
+                (
+                    key,
+                    Origin {
+                        position: origin.position + key_index - start,
+                        ..origin
+                    },
+                )
+            }));
     }
 
     fn locate_records(&mut self, probes: &[CellProbe]) {
@@ -136,13 +173,21 @@ impl<'a> Scanner<'a> {
         self.record_origins.clear();
         for source in self.sources {
             match source {
-                VectorSource::Memtable(memtable) => probes.iter().for_each(|probe| memtable.prefetch_cell(probe.cell)),
-                VectorSource::Segment(segment) => probes.iter().for_each(|probe| segment.prefetch_cell(probe.cell)),
+                VectorSource::Memtable(memtable) => probes
+                    .iter()
+                    .for_each(|probe| memtable.prefetch_cell(probe.cell)),
+                VectorSource::Segment(segment) => probes
+                    .iter()
+                    .for_each(|probe| segment.prefetch_cell(probe.cell)),
             }
         }
         for (source_index, source) in (0..).zip(self.sources) {
             for (probe_index, probe) in (0..).zip(probes) {
-                let create_origin = |position| Origin { source_index, position, probe_index };
+                let create_origin = |position| Origin {
+                    source_index,
+                    position,
+                    probe_index,
+                };
                 match source {
                     VectorSource::Memtable(memtable) => {
                         if let Some(position) = memtable.get_first_position(probe.cell) {
@@ -174,7 +219,10 @@ impl<'a> Scanner<'a> {
         create_origin: impl Fn(u32) -> Origin,
     ) {
         const WIDTH: u32 = LANE_COUNT as u32;
-        let (start, end) = (positions.start / WIDTH * WIDTH, positions.end.next_multiple_of(WIDTH));
+        let (start, end) = (
+            positions.start / WIDTH * WIDTH,
+            positions.end.next_multiple_of(WIDTH),
+        );
         let padding = [(positions.start - start) as u8, (end - positions.end) as u8];
         self.ranges.push(RangeScan {
             blocks: segment.get_record_bytes(start..end),
@@ -182,7 +230,8 @@ impl<'a> Scanner<'a> {
             margin: probe.margin,
             padding,
         });
-        self.range_origins.push((self.block_key_count, create_origin(start)));
+        self.range_origins
+            .push((self.block_key_count, create_origin(start)));
         self.block_key_count += end - start;
     }
 
@@ -194,7 +243,8 @@ impl<'a> Scanner<'a> {
         while let Some(&origin) = self.record_origins.get(index) {
             let (block_start, lane) = (index / LANE_COUNT * word_count, index % LANE_COUNT);
             if lane == 0 {
-                self.gathered_blocks.resize(block_start + word_count, Lanes::ZERO);
+                self.gathered_blocks
+                    .resize(block_start + word_count, Lanes::ZERO);
             }
             let block = &mut self.gathered_blocks[block_start..];
             match self.sources[origin.source_index as usize] {
@@ -206,7 +256,11 @@ impl<'a> Scanner<'a> {
                     write_lane(block, lane, memtable.read_record(origin.position));
                 }
                 VectorSource::Segment(segment) => {
-                    write_lane(block, lane, read_words(segment.get_record_bytes(origin.position..origin.position + 1)));
+                    write_lane(
+                        block,
+                        lane,
+                        read_words(segment.get_record_bytes(origin.position..origin.position + 1)),
+                    );
                 }
             }
             index += 1;
@@ -215,5 +269,8 @@ impl<'a> Scanner<'a> {
 }
 
 fn write_lane(block: &mut [Lanes], lane: usize, record: impl Iterator<Item = u32>) {
-    block.iter_mut().zip(record).for_each(|(lanes, word)| lanes.0[lane] = f32::from_bits(word));
+    block
+        .iter_mut()
+        .zip(record)
+        .for_each(|(lanes, word)| lanes.0[lane] = f32::from_bits(word));
 }

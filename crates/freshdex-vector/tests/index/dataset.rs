@@ -6,7 +6,8 @@ use std::sync::Arc;
 use freshdex_core::EntryId;
 use freshdex_core::schema::VectorSpace;
 use freshdex_vector::{
-    ExactScorer, Neighbor, Quantizer, VectorMemtableWriter, VectorSegment, VectorSource, VectorStore, write_segment,
+    ExactScorer, Neighbor, Quantizer, VectorMemtableWriter, VectorSegment, VectorSource,
+    VectorStore, write_segment,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -45,20 +46,30 @@ impl Distribution {
         };
         let basis = sample_normals(&mut random, self.latent_dimension * self.dimension);
         let centers = sample_normals(&mut random, self.cluster_count * self.latent_dimension);
-        let scale = ((1.0 + self.cluster_deviation.powi(2)) * basis.len() as f32).sqrt().recip();
+        let scale = ((1.0 + self.cluster_deviation.powi(2)) * basis.len() as f32)
+            .sqrt()
+            .recip();
         let clusters = rand_distr::Zipf::new(self.cluster_count as f64, 1.0).unwrap();
         let mut vectors = vec![0.0; count * self.dimension];
         for vector in vectors.chunks_exact_mut(self.dimension) {
             let center = &centers[(random.sample(clusters) as usize - 1) * self.latent_dimension..];
-            let factor = scale * (self.log_norm_deviation * random.sample::<f32, _>(StandardNormal)).exp();
+            let factor =
+                scale * (self.log_norm_deviation * random.sample::<f32, _>(StandardNormal)).exp();
             for (basis_row, center) in basis.chunks_exact(self.dimension).zip(center) {
-                let coordinate = factor * (center + self.cluster_deviation * random.sample::<f32, _>(StandardNormal));
-                vector.iter_mut().zip(basis_row).for_each(|(component, element)| *component += coordinate * element);
+                let coordinate = factor
+                    * (center + self.cluster_deviation * random.sample::<f32, _>(StandardNormal));
+                vector
+                    .iter_mut()
+                    .zip(basis_row)
+                    .for_each(|(component, element)| *component += coordinate * element);
             }
             if self.noise_norm > 0.0 {
                 let deviation = self.noise_norm / (self.dimension as f32).sqrt();
                 let noise = sample_normals(&mut random, self.dimension);
-                vector.iter_mut().zip(noise).for_each(|(component, noise)| *component += deviation * noise);
+                vector
+                    .iter_mut()
+                    .zip(noise)
+                    .for_each(|(component, noise)| *component += deviation * noise);
             }
         }
         vectors
@@ -73,12 +84,19 @@ pub struct Dataset {
 }
 
 pub fn create_entry(row: usize) -> EntryId {
-    EntryId { row_id: row as u32, version: row as u64 + 1 }
+    EntryId {
+        row_id: row as u32,
+        version: row as u64 + 1,
+    }
 }
 
 impl VectorStore for Dataset {
     fn get_vectors<'a>(&'a self, entries: &[EntryId], vectors: &mut Vec<Option<&'a [u8]>>) {
-        vectors.extend(entries.iter().map(|entry| Some(bytemuck::cast_slice(self.get_vector(entry.row_id as usize)))));
+        vectors.extend(
+            entries
+                .iter()
+                .map(|entry| Some(bytemuck::cast_slice(self.get_vector(entry.row_id as usize)))),
+        );
     }
 }
 
@@ -90,8 +108,9 @@ impl Dataset {
     pub fn train_quantizer(&self, rows: Range<usize>) -> Arc<Quantizer> {
         let (dimension, row_count) = (self.dimension as u32, rows.len());
         let sample_size = Quantizer::get_sample_size(dimension, row_count as u64);
-        let sample: Vec<EntryId> =
-            (0..sample_size).map(|index| create_entry(rows.start + index * row_count / sample_size)).collect();
+        let sample: Vec<EntryId> = (0..sample_size)
+            .map(|index| create_entry(rows.start + index * row_count / sample_size))
+            .collect();
         let quantizer = Quantizer::train(self.space, dimension, &sample, self, row_count as u64, 7);
         Arc::new(Quantizer::open(&quantizer.to_bytes()).unwrap())
     }
@@ -104,9 +123,16 @@ impl Dataset {
 
     /// Returns the bytes of a segment with every entry of `sources`.
     pub fn encode_segment(&self, quantizer: &Quantizer, sources: &[VectorSource]) -> Vec<u8> {
-        let max_entry_count = sources.iter().map(VectorSource::get_entry_count).max().unwrap_or(0);
+        let max_entry_count = sources
+            .iter()
+            .map(VectorSource::get_entry_count)
+            .max()
+            .unwrap_or(0);
         let bitmap = vec![u64::MAX; max_entry_count.div_ceil(64) as usize];
-        let inputs: Vec<_> = sources.iter().map(|source| (source.clone(), &bitmap[..])).collect();
+        let inputs: Vec<_> = sources
+            .iter()
+            .map(|source| (source.clone(), &bitmap[..]))
+            .collect();
         let mut bytes = Vec::new();
         write_segment(&inputs, quantizer, self, &mut bytes).unwrap();
         bytes
@@ -125,7 +151,13 @@ impl Dataset {
             let score = scorer.compute_score(bytemuck::cast_slice(self.get_vector(row)));
             if neighbors.len() < neighbor_count || score > neighbors[neighbor_count - 1].score {
                 let index = neighbors.partition_point(|neighbor| neighbor.score >= score);
-                neighbors.insert(index, Neighbor { entry: create_entry(row), score });
+                neighbors.insert(
+                    index,
+                    Neighbor {
+                        entry: create_entry(row),
+                        score,
+                    },
+                );
                 neighbors.truncate(neighbor_count);
             }
         }
@@ -134,12 +166,20 @@ impl Dataset {
 }
 
 pub fn open_segment(bytes: impl Into<bytes::Bytes>, quantizer: &Arc<Quantizer>) -> VectorSource {
-    VectorSource::Segment(Arc::new(VectorSegment::open(bytes.into(), Arc::clone(quantizer)).unwrap()))
+    VectorSource::Segment(Arc::new(
+        VectorSegment::open(bytes.into(), Arc::clone(quantizer)).unwrap(),
+    ))
 }
 
 /// Returns the share of `expected` that `actual` holds, counting ties with the last expected score as hits.
 pub fn compute_recall(actual: &[Neighbor], expected: &[Neighbor]) -> f64 {
-    let Some(last) = expected.last() else { return 1.0 };
-    actual.iter().take(expected.len()).filter(|neighbor| neighbor.score >= last.score).count() as f64
+    let Some(last) = expected.last() else {
+        return 1.0;
+    };
+    actual
+        .iter()
+        .take(expected.len())
+        .filter(|neighbor| neighbor.score >= last.score)
+        .count() as f64
         / expected.len() as f64
 }

@@ -13,22 +13,44 @@ use freshdex_vector::{Neighbor, Quantizer, VectorQuery, VectorSource, search};
 
 use crate::dataset::{Dataset, Distribution, open_segment};
 
-const ALL_SPACES: [VectorSpace; 3] = [VectorSpace::L2, VectorSpace::Cosine, VectorSpace::InnerProduct];
+const ALL_SPACES: [VectorSpace; 3] = [
+    VectorSpace::L2,
+    VectorSpace::Cosine,
+    VectorSpace::InnerProduct,
+];
 
 fn generate_dataset(space: VectorSpace, distribution: Distribution, row_count: usize) -> Dataset {
-    Dataset { space, dimension: distribution.dimension, vectors: distribution.generate_vectors(row_count, 1) }
+    Dataset {
+        space,
+        dimension: distribution.dimension,
+        vectors: distribution.generate_vectors(row_count, 1),
+    }
 }
 
 fn create_untrained_quantizer(dataset: &Dataset) -> Arc<Quantizer> {
-    Arc::new(Quantizer::new_untrained(dataset.space, dataset.dimension as u32))
+    Arc::new(Quantizer::new_untrained(
+        dataset.space,
+        dataset.dimension as u32,
+    ))
 }
 
-fn build_segment(dataset: &Dataset, quantizer: &Arc<Quantizer>, rows: Range<usize>) -> VectorSource {
-    open_segment(dataset.encode_segment(quantizer, &[dataset.build_memtable(quantizer, rows)]), quantizer)
+fn build_segment(
+    dataset: &Dataset,
+    quantizer: &Arc<Quantizer>,
+    rows: Range<usize>,
+) -> VectorSource {
+    open_segment(
+        dataset.encode_segment(quantizer, &[dataset.build_memtable(quantizer, rows)]),
+        quantizer,
+    )
 }
 
 /// Returns a base file, a run and a memtable.
-fn build_tiers(dataset: &Dataset, quantizer: &Arc<Quantizer>, row_count: usize) -> Vec<VectorSource> {
+fn build_tiers(
+    dataset: &Dataset,
+    quantizer: &Arc<Quantizer>,
+    row_count: usize,
+) -> Vec<VectorSource> {
     let (base_end, run_end) = (row_count * 8 / 10, row_count * 9 / 10);
     vec![
         build_segment(dataset, quantizer, 0..base_end),
@@ -53,5 +75,12 @@ fn search_rows(
     query: &VectorQuery,
     accept_row: impl Fn(usize) -> bool,
 ) -> Vec<Neighbor> {
-    search(sources, query, |entry: EntryId| accept_row(entry.row_id as usize), dataset, &|| Ok(())).unwrap()
+    search(
+        sources,
+        query,
+        |entry: EntryId| accept_row(entry.row_id as usize),
+        dataset,
+        &|| Ok(()),
+    )
+    .unwrap()
 }

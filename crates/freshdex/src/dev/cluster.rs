@@ -38,11 +38,21 @@ pub struct ClusterArgs {
     nodes: u16,
 
     /// Latency of each write to the store
-    #[arg(long, env = "FRESHDEX_PUT_LATENCY", value_name = "MIN..MAX", default_value = "20ms..80ms")]
+    #[arg(
+        long,
+        env = "FRESHDEX_PUT_LATENCY",
+        value_name = "MIN..MAX",
+        default_value = "20ms..80ms"
+    )]
     put_latency: DurationRange,
 
     /// Latency of each read from the store
-    #[arg(long, env = "FRESHDEX_GET_LATENCY", value_name = "MIN..MAX", default_value = "10ms..30ms")]
+    #[arg(
+        long,
+        env = "FRESHDEX_GET_LATENCY",
+        value_name = "MIN..MAX",
+        default_value = "10ms..30ms"
+    )]
     get_latency: DurationRange,
 
     /// API key for requests to the nodes, if their environment makes them require one
@@ -62,8 +72,15 @@ struct Member {
 impl Member {
     fn spawn(name: String, address: SocketAddr, command: &mut Command) -> anyhow::Result<Self> {
         command.args(["--listen", &address.to_string()]);
-        let mut child = command.spawn().with_context(|| format!("cannot start {name}"))?;
-        Ok(Self { name, url: format!("http://{address}"), _stdin: child.stdin.take(), child })
+        let mut child = command
+            .spawn()
+            .with_context(|| format!("cannot start {name}"))?;
+        Ok(Self {
+            name,
+            url: format!("http://{address}"),
+            _stdin: child.stdin.take(),
+            child,
+        })
     }
 
     async fn wait_for_exit(&mut self) -> anyhow::Error {
@@ -77,7 +94,10 @@ impl Member {
         if let Some(pid) = self.child.id().and_then(|id| Pid::from_raw(id as i32)) {
             let _ = kill_process(pid, Signal::TERM);
         }
-        if tokio::time::timeout(STOP_TIMEOUT, self.child.wait()).await.is_err() {
+        if tokio::time::timeout(STOP_TIMEOUT, self.child.wait())
+            .await
+            .is_err()
+        {
             let _ = self.child.kill().await;
         }
     }
@@ -109,30 +129,66 @@ impl Cluster {
         let executable = std::env::current_exe()?;
         let create_command = |subcommand: &str| {
             let mut command = Command::new(&executable);
-            command.args([subcommand, "--exit-with-parent"]).args(logging.format_child_flags());
+            command
+                .args([subcommand, "--exit-with-parent"])
+                .args(logging.format_child_flags());
             command.env("AWS_ACCESS_KEY_ID", &settings.access_key_id);
-            command.env("AWS_SECRET_ACCESS_KEY", &settings.secret_access_key).env_remove("AWS_SESSION_TOKEN");
-            command.stdin(Stdio::piped()).process_group(0).kill_on_drop(true);
+            command
+                .env("AWS_SECRET_ACCESS_KEY", &settings.secret_access_key)
+                .env_remove("AWS_SESSION_TOKEN");
+            command
+                .stdin(Stdio::piped())
+                .process_group(0)
+                .kill_on_drop(true);
             command
         };
 
         let mut command = create_command("store");
-        command.arg("--data-dir").arg(data_directory.join("store")).args(["--bucket", DEFAULT_BUCKET]);
-        command.args(["--put-latency", &args.put_latency.to_string(), "--get-latency", &args.get_latency.to_string()]);
+        command
+            .arg("--data-dir")
+            .arg(data_directory.join("store"))
+            .args(["--bucket", DEFAULT_BUCKET]);
+        command.args([
+            "--put-latency",
+            &args.put_latency.to_string(),
+            "--get-latency",
+            &args.get_latency.to_string(),
+        ]);
         let store = Member::spawn("store".into(), addresses.store, &mut command)?;
-        let _ = tokio::time::timeout(STORE_START_TIMEOUT, wait_until_listening(addresses.store)).await;
+        let _ =
+            tokio::time::timeout(STORE_START_TIMEOUT, wait_until_listening(addresses.store)).await;
 
         let mut nodes = Vec::new();
-        for (index, (http_address, peer_address)) in addresses.http.into_iter().zip(addresses.peer).enumerate() {
+        for (index, (http_address, peer_address)) in
+            addresses.http.into_iter().zip(addresses.peer).enumerate()
+        {
             let node_id = format!("node-{index}");
             let mut command = create_command("node");
-            command.args(["--node-id", &node_id, "--peer-listen", &peer_address.to_string()]);
-            command.args(["--store", &format!("s3://{DEFAULT_BUCKET}/dev"), "--store-endpoint", &store.url]);
-            command.arg("--cache-dir").arg(data_directory.join("cache").join(&node_id));
+            command.args([
+                "--node-id",
+                &node_id,
+                "--peer-listen",
+                &peer_address.to_string(),
+            ]);
+            command.args([
+                "--store",
+                &format!("s3://{DEFAULT_BUCKET}/dev"),
+                "--store-endpoint",
+                &store.url,
+            ]);
+            command
+                .arg("--cache-dir")
+                .arg(data_directory.join("cache").join(&node_id));
             nodes.push(Member::spawn(node_id, http_address, &mut command)?);
         }
         let (data_directory, api_key) = (data_directory.to_owned(), args.api_key.clone());
-        Ok(Self { store, nodes, data_directory, api_key, _lock_file: lock_file })
+        Ok(Self {
+            store,
+            nodes,
+            data_directory,
+            api_key,
+            _lock_file: lock_file,
+        })
     }
 
     pub fn list_node_urls(&self) -> Vec<String> {
@@ -142,9 +198,19 @@ impl Cluster {
     /// Returns one line for each process, and the data directory.
     pub fn format_summary(&self) -> String {
         let format_member = |member: &Member| {
-            format!("{:<8} {}  (pid {})\n", member.name, member.url, member.child.id().unwrap_or_default())
+            format!(
+                "{:<8} {}  (pid {})\n",
+                member.name,
+                member.url,
+                member.child.id().unwrap_or_default()
+            )
         };
-        let lines: String = self.nodes.iter().chain([&self.store]).map(format_member).collect();
+        let lines: String = self
+            .nodes
+            .iter()
+            .chain([&self.store])
+            .map(format_member)
+            .collect();
         format!("{lines}{:<8} {}", "data", self.data_directory.display())
     }
 
@@ -157,7 +223,11 @@ impl Cluster {
             }
             Ok(())
         };
-        let exits = self.nodes.iter_mut().chain([&mut self.store]).map(|member| Box::pin(member.wait_for_exit()));
+        let exits = self
+            .nodes
+            .iter_mut()
+            .chain([&mut self.store])
+            .map(|member| Box::pin(member.wait_for_exit()));
         tokio::select! {
             result = wait_for_nodes => result,
             (error, ..) = select_all(exits) => Err(error.context("the cluster did not start")),
@@ -184,7 +254,13 @@ impl Cluster {
 
     /// Ends every process at once, for a cluster whose data is about to be deleted.
     pub async fn kill(mut self) {
-        join_all(self.nodes.iter_mut().chain([&mut self.store]).map(|member| member.child.kill())).await;
+        join_all(
+            self.nodes
+                .iter_mut()
+                .chain([&mut self.store])
+                .map(|member| member.child.kill()),
+        )
+        .await;
     }
 }
 
@@ -194,13 +270,20 @@ async fn wait_until_listening(address: SocketAddr) {
     }
 }
 
-async fn wait_for_node(url: &str, api_key: Option<String>, node_count: usize) -> anyhow::Result<()> {
+async fn wait_for_node(
+    url: &str,
+    api_key: Option<String>,
+    node_count: usize,
+) -> anyhow::Result<()> {
     let client = NodeClient::new(url, api_key)?;
     let mut report_time = tokio::time::Instant::now() + SLOW_START_INTERVAL;
     loop {
         let reason = match client.get_health().await {
             Ok(health) if health.number_of_nodes < node_count => {
-                format!("{} of {node_count} nodes have joined", health.number_of_nodes)
+                format!(
+                    "{} of {node_count} nodes have joined",
+                    health.number_of_nodes
+                )
             }
             Ok(health) if health.status == Health::Red => "a shard has no owner".to_owned(),
             Ok(_) => return Ok(()),
@@ -218,9 +301,12 @@ fn lock_directory(data_directory: &Path) -> anyhow::Result<File> {
     let lock_file = fs::create_dir_all(data_directory)
         .and_then(|()| File::create(data_directory.join("dev.lock")))
         .with_context(|| format!("cannot write to --data-dir {}", data_directory.display()))?;
-    lock_file
-        .try_lock()
-        .with_context(|| format!("another cluster is using --data-dir {}", data_directory.display()))?;
+    lock_file.try_lock().with_context(|| {
+        format!(
+            "another cluster is using --data-dir {}",
+            data_directory.display()
+        )
+    })?;
     Ok(lock_file)
 }
 
@@ -231,7 +317,11 @@ struct Addresses {
 }
 
 /// Chooses distinct free loopback addresses. The store keeps `previous_store_port` if that is still free.
-fn choose_addresses(node_count: u16, first_port: u16, previous_store_port: u16) -> anyhow::Result<Addresses> {
+fn choose_addresses(
+    node_count: u16,
+    first_port: u16,
+    previous_store_port: u16,
+) -> anyhow::Result<Addresses> {
     // The listeners stay open until every port is chosen.
     let mut listeners = Vec::new();
     let mut reserve_port = |port: u16| {
@@ -245,10 +335,13 @@ fn choose_addresses(node_count: u16, first_port: u16, previous_store_port: u16) 
         let Some(port) = first_port.checked_add(if first_port == 0 { 0 } else { index }) else {
             bail!("--port {first_port} leaves too few ports for {node_count} nodes");
         };
-        let describe_failure = || format!("node-{index} cannot listen on port {port}; choose another --port");
+        let describe_failure =
+            || format!("node-{index} cannot listen on port {port}; choose another --port");
         http.push(reserve_port(port).with_context(describe_failure)?);
     }
     let store = reserve_port(previous_store_port).or_else(|_| reserve_port(0))?;
-    let peer = (0..node_count).map(|_| reserve_port(0)).collect::<Result<_, _>>()?;
+    let peer = (0..node_count)
+        .map(|_| reserve_port(0))
+        .collect::<Result<_, _>>()?;
     Ok(Addresses { store, http, peer })
 }

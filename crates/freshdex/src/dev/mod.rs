@@ -17,7 +17,12 @@ pub struct DevArgs {
     port: u16,
 
     /// Directory for the store's objects, the nodes' caches and the generated keys
-    #[arg(long, env = "FRESHDEX_DATA_DIR", value_name = "DIR", default_value = "freshdex-data")]
+    #[arg(
+        long,
+        env = "FRESHDEX_DATA_DIR",
+        value_name = "DIR",
+        default_value = "freshdex-data"
+    )]
     data_dir: PathBuf,
 
     #[command(flatten)]
@@ -29,7 +34,10 @@ pub async fn run(args: DevArgs, logging: &LogArgs) -> anyhow::Result<()> {
     let mut cluster = Cluster::spawn(&args.cluster, args.port, &args.data_dir, logging).await?;
     let supervise = async {
         cluster.wait_until_ready().await?;
-        println!("{}\nThe cluster is ready. Press Ctrl-C to stop it.", cluster.format_summary());
+        println!(
+            "{}\nThe cluster is ready. Press Ctrl-C to stop it.",
+            cluster.format_summary()
+        );
         Err(cluster.wait_for_failure().await)
     };
     let result = tokio::select! {

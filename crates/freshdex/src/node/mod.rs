@@ -11,7 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
 use freshdex_api::ApiArgs;
-use freshdex_cluster::{ClusterIdentity, DiskCache, Member, Node, NodeConfig, NodeId, NodeResources, TcpNetwork};
+use freshdex_cluster::{
+    ClusterIdentity, DiskCache, Member, Node, NodeConfig, NodeId, NodeResources, TcpNetwork,
+};
 use freshdex_runtime::{Executor, Threads};
 use freshdex_wal::Store;
 use tokio::net::{TcpListener, TcpSocket};
@@ -33,15 +35,30 @@ pub struct NodeArgs {
 
     /// An S3-compatible server to use instead of AWS. Repeat it, in the same order on every node, to spread the
     /// objects over several servers
-    #[arg(long, env = "FRESHDEX_STORE_ENDPOINTS", value_name = "URL", value_delimiter = ',')]
+    #[arg(
+        long,
+        env = "FRESHDEX_STORE_ENDPOINTS",
+        value_name = "URL",
+        value_delimiter = ','
+    )]
     store_endpoint: Vec<String>,
 
     /// The address for HTTP clients
-    #[arg(long, env = "FRESHDEX_LISTEN", value_name = "ADDR", default_value = "127.0.0.1:9200")]
+    #[arg(
+        long,
+        env = "FRESHDEX_LISTEN",
+        value_name = "ADDR",
+        default_value = "127.0.0.1:9200"
+    )]
     listen: SocketAddr,
 
     /// The address for other nodes
-    #[arg(long, env = "FRESHDEX_PEER_LISTEN", value_name = "ADDR", default_value = "127.0.0.1:9300")]
+    #[arg(
+        long,
+        env = "FRESHDEX_PEER_LISTEN",
+        value_name = "ADDR",
+        default_value = "127.0.0.1:9300"
+    )]
     peer_listen: SocketAddr,
 
     /// Where other nodes reach --peer-listen, if not at that address
@@ -96,7 +113,8 @@ pub struct NodeArgs {
 
 impl NodeArgs {
     fn validate_options(&self) -> anyhow::Result<()> {
-        let is_valid_character = |character: char| character.is_ascii_alphanumeric() || "._-".contains(character);
+        let is_valid_character =
+            |character: char| character.is_ascii_alphanumeric() || "._-".contains(character);
         ensure!(
             (1..=128).contains(&self.node_id.len()) && self.node_id.chars().all(is_valid_character),
             "--node-id {:?} must be 1 to 128 letters, digits, dots, underscores or hyphens",
@@ -108,11 +126,19 @@ impl NodeArgs {
             self.peer_listen
         );
         if let Some(advertise) = &self.advertise {
-            let has_port = advertise.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+            let has_port = advertise
+                .rsplit_once(':')
+                .is_some_and(|(_, port)| port.parse::<u16>().is_ok());
             ensure!(has_port, "--advertise {advertise:?} must be HOST:PORT");
         }
-        ensure!(self.wal_interval <= Some(Duration::from_millis(250)), "--wal-interval must be at most 250ms");
-        for (option, duration) in [("--flush-interval", self.flush_interval), ("--query-timeout", self.query_timeout)] {
+        ensure!(
+            self.wal_interval <= Some(Duration::from_millis(250)),
+            "--wal-interval must be at most 250ms"
+        );
+        for (option, duration) in [
+            ("--flush-interval", self.flush_interval),
+            ("--query-timeout", self.query_timeout),
+        ] {
             ensure!(
                 !duration.is_zero() && duration <= Duration::from_hours(1),
                 "{option} must be above 0 and at most 1h"
@@ -137,12 +163,21 @@ impl NodeArgs {
 /// Runs the node until SIGTERM or SIGINT, then drains it. A second signal skips the drain.
 pub fn run(args: NodeArgs, available_core_count: usize) -> anyhow::Result<()> {
     args.validate_options()?;
-    let core_count = args.cores.or(NonZeroUsize::new(available_core_count)).unwrap_or(NonZeroUsize::MIN);
+    let core_count = args
+        .cores
+        .or(NonZeroUsize::new(available_core_count))
+        .unwrap_or(NonZeroUsize::MIN);
     let threads = Threads::start(core_count.get())?;
-    threads.get_handle(Executor::Request).block_on(run_node(args, &threads, core_count))
+    threads
+        .get_handle(Executor::Request)
+        .block_on(run_node(args, &threads, core_count))
 }
 
-async fn run_node(args: NodeArgs, threads: &Threads, core_count: NonZeroUsize) -> anyhow::Result<()> {
+async fn run_node(
+    args: NodeArgs,
+    threads: &Threads,
+    core_count: NonZeroUsize,
+) -> anyhow::Result<()> {
     let (runtime, control) = (threads.get_runtime(), threads.get_handle(Executor::Control));
     let counters = Arc::default();
     let create_store = || {
@@ -170,8 +205,15 @@ async fn run_node(args: NodeArgs, threads: &Threads, core_count: NonZeroUsize) -
     };
     let cache = DiskCache::open(&args.cache_dir, identity.cluster_id)
         .with_context(|| format!("cannot use --cache-dir {}", args.cache_dir.display()))?;
-    let address = args.advertise.clone().unwrap_or(peer_listener.local_addr()?.to_string());
-    let member = Member { id: NodeId(runtime.generate_random()), name: args.node_id.clone(), address };
+    let address = args
+        .advertise
+        .clone()
+        .unwrap_or(peer_listener.local_addr()?.to_string());
+    let member = Member {
+        id: NodeId(runtime.generate_random()),
+        name: args.node_id.clone(),
+        address,
+    };
     tracing::info!(node = member.name, http = %http_listener.local_addr()?, peer = member.address, "node started");
 
     let network = TcpNetwork::new(member.clone(), &identity, threads);
@@ -199,11 +241,23 @@ async fn run_node(args: NodeArgs, threads: &Threads, core_count: NonZeroUsize) -
             Err(_) => tracing::warn!("stopping before the drain has finished"),
         }
     };
-    freshdex_api::serve(http_listener, node.clone(), &args.api, core_count, stop_signal, handover).await
+    freshdex_api::serve(
+        http_listener,
+        node.clone(),
+        &args.api,
+        core_count,
+        stop_signal,
+        handover,
+    )
+    .await
 }
 
 fn bind_listener(option: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
     socket.set_reuseaddr(true)?;
     socket
         .bind(address)

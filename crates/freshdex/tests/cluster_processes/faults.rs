@@ -25,7 +25,11 @@ async fn gateway_decisions_have_no_violation_under_every_kind_of_fault() -> Resu
 
 async fn check_every_fault_kind(shard_count: u32) -> Result<()> {
     let (_directory, options) = create_options(3, &["--flush-interval=1s", "--memtable-mib=1"])?;
-    let mut cluster = Cluster::start(ClusterOptions { has_proxies: true, ..options }).await?;
+    let mut cluster = Cluster::start(ClusterOptions {
+        has_proxies: true,
+        ..options
+    })
+    .await?;
     let workload = start_workload_with_shards(&cluster, cluster.get_clients(), shard_count).await?;
     let mut kinds = FaultKind::value_variants().to_vec();
     if get_minio_binary().is_some() {
@@ -40,7 +44,8 @@ async fn check_every_fault_kind(shard_count: u32) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn acknowledged_batches_survive_sigkill_of_all_nodes_and_loss_of_their_caches() -> Result<()> {
+async fn acknowledged_batches_survive_sigkill_of_all_nodes_and_loss_of_their_caches() -> Result<()>
+{
     let (_directory, options) = create_options(3, &["--flush-interval=1s"])?;
     let mut cluster = Cluster::start(options).await?;
     let workload = start_workload(&cluster, cluster.get_clients()).await?;
@@ -61,7 +66,10 @@ async fn history_has_no_violation_while_a_slow_node_loses_its_roles() -> Result<
     let workload = start_workload_with_shards(&cluster, cluster.get_clients(), 16).await?;
     cluster.start_throttling(cluster.get_coordinator().await?)?;
     wait_until(TIMEOUT, async || {
-        ensure!(cluster.count_logged_stragglers()? > 0, "no coordinator has logged a straggler");
+        ensure!(
+            cluster.count_logged_stragglers()? > 0,
+            "no coordinator has logged a straggler"
+        );
         Ok(())
     })
     .await?;
@@ -77,7 +85,14 @@ async fn check_command_passes_on_a_running_cluster_that_loses_a_node() -> Result
     let (_directory, options) = create_options(3, &[])?;
     let mut cluster = Cluster::start(options).await?;
     let mut check = Command::new(&cluster.options.binary)
-        .args(["check", "--duration=6s", "--groups=8", "--shards=3", "--clients=1", "--url"])
+        .args([
+            "check",
+            "--duration=6s",
+            "--groups=8",
+            "--shards=3",
+            "--clients=1",
+            "--url",
+        ])
         .args(cluster.get_clients().iter().map(|client| client.get_url()))
         .env_clear()
         .stdout(Stdio::piped())
@@ -91,7 +106,15 @@ async fn check_command_passes_on_a_running_cluster_that_loses_a_node() -> Result
 
     stdout.read_to_string(&mut output).await?;
     assert!(check.wait().await?.success(), "{output}");
-    assert!(output.contains("longest delay while up") && output.contains(" 0 violations"), "{output}");
-    assert_eq!(cluster.get_clients()[0].get_json("/_cat/indices?format=json").await?, serde_json::json!([]));
+    assert!(
+        output.contains("longest delay while up") && output.contains(" 0 violations"),
+        "{output}"
+    );
+    assert_eq!(
+        cluster.get_clients()[0]
+            .get_json("/_cat/indices?format=json")
+            .await?,
+        serde_json::json!([])
+    );
     Ok(())
 }

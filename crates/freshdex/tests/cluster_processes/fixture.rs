@@ -33,18 +33,29 @@ pub struct TestDirectory(TempDir);
 
 impl Drop for TestDirectory {
     fn drop(&mut self) {
-        for entry in std::fs::read_dir(self.0.path()).into_iter().flatten().flatten() {
+        for entry in std::fs::read_dir(self.0.path())
+            .into_iter()
+            .flatten()
+            .flatten()
+        {
             if let Ok(log) = std::fs::read_to_string(entry.path()) {
                 let lines: Vec<_> = log.lines().collect();
                 let last_lines = &lines[lines.len().saturating_sub(PRINTED_LOG_LINE_COUNT)..];
-                println!("--- {}\n{}", entry.file_name().display(), last_lines.join("\n"));
+                println!(
+                    "--- {}\n{}",
+                    entry.file_name().display(),
+                    last_lines.join("\n")
+                );
             }
         }
     }
 }
 
 /// Returns options for one store without proxies.
-pub fn create_options(node_count: usize, node_flags: &[&str]) -> Result<(TestDirectory, ClusterOptions)> {
+pub fn create_options(
+    node_count: usize,
+    node_flags: &[&str],
+) -> Result<(TestDirectory, ClusterOptions)> {
     let directory = TempDir::new()?;
     let options = ClusterOptions {
         binary: env!("CARGO_BIN_EXE_freshdex").into(),
@@ -53,7 +64,11 @@ pub fn create_options(node_count: usize, node_flags: &[&str]) -> Result<(TestDir
         store_count: 1,
         minio_binary: get_minio_binary(),
         has_proxies: false,
-        node_flags: ["--cores=2"].iter().chain(node_flags).map(ToString::to_string).collect(),
+        node_flags: ["--cores=2"]
+            .iter()
+            .chain(node_flags)
+            .map(ToString::to_string)
+            .collect(),
         request_timeout: Duration::from_secs(60),
     };
     Ok((TestDirectory(directory), options))
@@ -78,7 +93,11 @@ pub async fn start_workload(cluster: &Cluster, clients: &[Client]) -> Result<Wor
     start_workload_with_shards(cluster, clients, 3).await
 }
 
-pub async fn start_workload_with_shards(cluster: &Cluster, clients: &[Client], shard_count: u32) -> Result<Workload> {
+pub async fn start_workload_with_shards(
+    cluster: &Cluster,
+    clients: &[Client],
+    shard_count: u32,
+) -> Result<Workload> {
     let options = WorkloadOptions {
         seed: 1,
         index: None,
@@ -95,11 +114,16 @@ pub async fn start_workload_with_shards(cluster: &Cluster, clients: &[Client], s
 
 /// Waits until `batch_count` further batches have been acknowledged.
 pub async fn wait_for_batches(workload: &Workload, batch_count: u64) -> Result<()> {
-    let count_batches =
-        || workload.read_report(|report| report.sum_counts(RequestClass::Write, |counts| counts.succeeded));
+    let count_batches = || {
+        workload
+            .read_report(|report| report.sum_counts(RequestClass::Write, |counts| counts.succeeded))
+    };
     let expected_count = count_batches() + batch_count;
     wait_until(TIMEOUT, async || {
-        ensure!(count_batches() >= expected_count, "fewer than {expected_count} batches were acknowledged");
+        ensure!(
+            count_batches() >= expected_count,
+            "fewer than {expected_count} batches were acknowledged"
+        );
         Ok(())
     })
     .await
@@ -120,19 +144,30 @@ pub async fn create_index(client: &Client) -> Result<()> {
 }
 
 /// Writes one bulk to `items`. Each document has the field `round`.
-pub async fn write_documents(client: &Client, ids: Range<usize>, round: usize) -> Result<(), Failure> {
+pub async fn write_documents(
+    client: &Client,
+    ids: Range<usize>,
+    round: usize,
+) -> Result<(), Failure> {
     let mut random = StdRng::seed_from_u64(round as u64);
     let format_item = |id: usize| {
         let source = json!({"round": round, "payload": Alphanumeric.sample_string(&mut random, PAYLOAD_BYTES)});
         format!("{}\n{source}\n", json!({"index": {"_id": id.to_string()}}))
     };
-    let response = client.post_json("/items/_bulk", ids.map(format_item).collect::<String>()).await?;
+    let response = client
+        .post_json("/items/_bulk", ids.map(format_item).collect::<String>())
+        .await?;
     assert_eq!(response["errors"], false, "{response}");
     Ok(())
 }
 
 /// Counts the documents in `items` that were last written in `round`.
 pub async fn count_documents(client: &Client, round: usize) -> Result<usize> {
-    let response = client.post_json("/items/_count", json!({"query": {"term": {"round": round}}})).await?;
+    let response = client
+        .post_json(
+            "/items/_count",
+            json!({"query": {"term": {"round": round}}}),
+        )
+        .await?;
     Ok(serde_json::from_value(response["count"].clone())?)
 }

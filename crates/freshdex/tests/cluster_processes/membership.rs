@@ -16,7 +16,12 @@ fn count_failures(workload: &Workload) -> Vec<u64> {
     workload.read_report(|report| {
         let nodes = report.counts.iter();
         nodes
-            .map(|classes| classes.iter().map(|counts| counts.refused + counts.unknown + counts.not_sent).sum())
+            .map(|classes| {
+                classes
+                    .iter()
+                    .map(|counts| counts.refused + counts.unknown + counts.not_sent)
+                    .sum()
+            })
             .collect()
     })
 }
@@ -40,7 +45,10 @@ async fn node_joins_gets_a_shard_and_drains_without_a_failed_request() -> Result
     wait_until(TIMEOUT, async || {
         let status = cluster.get_shards().await?;
         let mut shards = status["shards"].as_array().into_iter().flatten();
-        ensure!(shards.any(|shard| shard["owner"] == "node-2"), "node-2 owns no shard: {status}");
+        ensure!(
+            shards.any(|shard| shard["owner"] == "node-2"),
+            "node-2 owns no shard: {status}"
+        );
         Ok(())
     })
     .await?;
@@ -50,7 +58,12 @@ async fn node_joins_gets_a_shard_and_drains_without_a_failed_request() -> Result
     cluster.wait_until_green(TIMEOUT).await?;
     workload.wait_for_progress().await?;
 
-    assert_eq!(count_failures(&workload), [0, 0], "{}", workload.read_report(ToString::to_string));
+    assert_eq!(
+        count_failures(&workload),
+        [0, 0],
+        "{}",
+        workload.read_report(ToString::to_string)
+    );
     check_history(workload).await
 }
 
@@ -67,15 +80,26 @@ async fn rolling_restart_fails_no_request_through_the_other_nodes() -> Result<()
         workload.wait_for_progress().await?;
         let failure_counts = count_failures(&workload);
         expected_counts[node] = failure_counts[node];
-        assert_eq!(failure_counts, expected_counts, "node {node}: {}", workload.read_report(ToString::to_string));
+        assert_eq!(
+            failure_counts,
+            expected_counts,
+            "node {node}: {}",
+            workload.read_report(ToString::to_string)
+        );
     }
     check_history(workload).await
 }
 
 /// Sends a write on `socket`, and returns what arrives until the node closes the connection.
 async fn send_last_write(socket: &mut TcpStream, id: usize) -> Result<String> {
-    let (headers, body) = ("Host: localhost\r\nContent-Type: application/json", r#"{"round":1}"#);
-    let request = format!("PUT /items/_doc/{id} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    let (headers, body) = (
+        "Host: localhost\r\nContent-Type: application/json",
+        r#"{"round":1}"#,
+    );
+    let request = format!(
+        "PUT /items/_doc/{id} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
     socket.write_all(request.as_bytes()).await?;
     let mut response = String::new();
     socket.read_to_string(&mut response).await?;
@@ -93,7 +117,8 @@ async fn stopping_node_answers_request_on_every_pooled_connection() -> Result<()
     create_index(&other_client).await?;
     cluster.wait_until_green(TIMEOUT).await?;
     let address = stopping_client.get_url().trim_start_matches("http://");
-    let mut pool = futures::future::try_join_all((0..POOL_SIZE).map(|_| TcpStream::connect(address))).await?;
+    let mut pool =
+        futures::future::try_join_all((0..POOL_SIZE).map(|_| TcpStream::connect(address))).await?;
     let mut unused_socket = TcpStream::connect(address).await?;
 
     cluster.signal_node(0, Signal::TERM)?;
@@ -103,7 +128,10 @@ async fn stopping_node_answers_request_on_every_pooled_connection() -> Result<()
     for (id, socket) in pool.iter_mut().enumerate() {
         tokio::time::sleep(REQUEST_INTERVAL).await;
         let response = send_last_write(socket, id).await?;
-        assert!(response.starts_with("HTTP/1.1 201"), "request {id}: {response:?}");
+        assert!(
+            response.starts_with("HTTP/1.1 201"),
+            "request {id}: {response:?}"
+        );
     }
     unused_socket.readable().await?;
     let response = send_last_write(&mut unused_socket, POOL_SIZE).await?;

@@ -14,12 +14,15 @@ const MAX_ROUND_COUNT: usize = 20 * (2 << 20) / (BULK_SIZE * PAYLOAD_BYTES);
 
 #[tokio::test]
 async fn merge_backlog_causes_429_without_effect_and_writes_resume_with_merges() -> Result<()> {
-    let (_directory, options) = create_options(2, &["--max-merge-backlog-mib=2", "--memtable-mib=1"])?;
+    let (_directory, options) =
+        create_options(2, &["--max-merge-backlog-mib=2", "--memtable-mib=1"])?;
     let mut cluster = Cluster::start(options).await?;
     let client = &cluster.get_clients()[0].clone();
     create_index(client).await?;
     client.post_json("/_freshdex/merges/pause", "").await?;
-    let write_round = async |round| write_documents(client, round * BULK_SIZE..(round + 1) * BULK_SIZE, round).await;
+    let write_round = async |round| {
+        write_documents(client, round * BULK_SIZE..(round + 1) * BULK_SIZE, round).await
+    };
 
     let mut refused_round = None;
     for round in 0..MAX_ROUND_COUNT {
@@ -45,7 +48,11 @@ async fn merge_backlog_causes_429_without_effect_and_writes_resume_with_merges()
     cluster.wait_until_green(TIMEOUT).await?;
     for round in 0..=refused_round + 1 {
         let expected_count = if round == refused_round { 0 } else { BULK_SIZE };
-        assert_eq!(count_documents(client, round).await?, expected_count, "round {round}");
+        assert_eq!(
+            count_documents(client, round).await?,
+            expected_count,
+            "round {round}"
+        );
     }
     Ok(())
 }

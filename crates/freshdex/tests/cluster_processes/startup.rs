@@ -19,7 +19,9 @@ use crate::fixture::*;
 /// Runs a node that must exit with an error, and returns its output.
 async fn run_failing_node(cluster: &Cluster, command: Command) -> Result<String> {
     let log_path = cluster.get_log_path(&format!("failing-node-{}", rand::random::<u32>()));
-    let status = Process::spawn(command, &log_path)?.wait_for_exit(TIMEOUT).await?;
+    let status = Process::spawn(command, &log_path)?
+        .wait_for_exit(TIMEOUT)
+        .await?;
     assert_eq!(status.code(), Some(1));
     Ok(std::fs::read_to_string(log_path)?)
 }
@@ -32,7 +34,10 @@ async fn serve_unconditionally(
     request: Request<Incoming>,
 ) -> Result<Response<Full<Bytes>>, Infallible> {
     let (head, body) = request.into_parts();
-    let (key, body) = (head.uri.path().to_owned(), body.collect().await.unwrap().to_bytes());
+    let (key, body) = (
+        head.uri.path().to_owned(),
+        body.collect().await.unwrap().to_bytes(),
+    );
     let mut objects = objects.lock().unwrap();
     let response_body = match head.method {
         Method::PUT => {
@@ -43,10 +48,16 @@ async fn serve_unconditionally(
         _ => objects.get(&key).cloned(),
     };
     let response = Response::builder()
-        .status(if response_body.is_some() { StatusCode::OK } else { StatusCode::NOT_FOUND })
+        .status(if response_body.is_some() {
+            StatusCode::OK
+        } else {
+            StatusCode::NOT_FOUND
+        })
         .header("ETag", format!("\"{}\"", rand::random::<u64>()))
         .header("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT");
-    Ok(response.body(response_body.unwrap_or_default().into()).unwrap())
+    Ok(response
+        .body(response_body.unwrap_or_default().into())
+        .unwrap())
 }
 
 #[tokio::test]
@@ -57,12 +68,21 @@ async fn node_refuses_store_that_ignores_conditional_put() -> Result<()> {
         let objects = Objects::default();
         while let Ok((stream, _)) = listener.accept().await {
             let objects = objects.clone();
-            let service = hyper::service::service_fn(move |request| serve_unconditionally(objects.clone(), request));
-            tokio::spawn(hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(stream), service));
+            let service = hyper::service::service_fn(move |request| {
+                serve_unconditionally(objects.clone(), request)
+            });
+            tokio::spawn(
+                hyper::server::conn::http1::Builder::new()
+                    .serve_connection(TokioIo::new(stream), service),
+            );
         }
     });
     let (_directory, options) = create_options(1, &[])?;
-    let cluster = Cluster::start_without_nodes(ClusterOptions { store_count: 0, ..options }).await?;
+    let cluster = Cluster::start_without_nodes(ClusterOptions {
+        store_count: 0,
+        ..options
+    })
+    .await?;
     let output = run_failing_node(&cluster, cluster.build_node_command(0, &[store_url])).await?;
     assert!(output.contains("conditional"), "{output}");
     Ok(())
@@ -71,7 +91,11 @@ async fn node_refuses_store_that_ignores_conditional_put() -> Result<()> {
 #[tokio::test]
 async fn node_refuses_endpoint_list_that_differs_from_the_cluster() -> Result<()> {
     let (_directory, options) = create_options(2, &[])?;
-    let mut cluster = Cluster::start_without_nodes(ClusterOptions { store_count: 3, ..options }).await?;
+    let mut cluster = Cluster::start_without_nodes(ClusterOptions {
+        store_count: 3,
+        ..options
+    })
+    .await?;
     cluster.start_node(0)?;
     cluster.wait_until_green(TIMEOUT).await?;
     let urls = cluster.get_store_urls();
@@ -90,12 +114,21 @@ async fn node_with_store_endpoint_and_no_keys_stops_without_connecting() -> Resu
     listener.set_nonblocking(true)?;
     let url = format!("http://{}", listener.local_addr()?);
     let (_directory, options) = create_options(1, &[])?;
-    let cluster = Cluster::start_without_nodes(ClusterOptions { store_count: 0, ..options }).await?;
+    let cluster = Cluster::start_without_nodes(ClusterOptions {
+        store_count: 0,
+        ..options
+    })
+    .await?;
     let mut command = cluster.build_node_command(0, std::slice::from_ref(&url));
     // If the node did look for instance credentials, these variables would send it to the listener.
-    command.env_clear().envs(["AWS_METADATA_ENDPOINT", "HTTP_PROXY", "HTTPS_PROXY"].map(|name| (name, &url)));
+    command
+        .env_clear()
+        .envs(["AWS_METADATA_ENDPOINT", "HTTP_PROXY", "HTTPS_PROXY"].map(|name| (name, &url)));
     let output = run_failing_node(&cluster, command).await?;
     assert!(output.contains("AWS_ACCESS_KEY_ID"), "{output}");
-    assert_eq!(listener.accept().unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+    assert_eq!(
+        listener.accept().unwrap_err().kind(),
+        std::io::ErrorKind::WouldBlock
+    );
     Ok(())
 }

@@ -29,14 +29,19 @@ impl Loads {
 
     pub(super) fn get_load(&self, index_id: IndexId, node_id: NodeId) -> (i64, i64) {
         (
-            self.by_index.get(&(index_id, node_id)).map_or(0, |load| *load),
+            self.by_index
+                .get(&(index_id, node_id))
+                .map_or(0, |load| *load),
             self.totals.get(&node_id).map_or(0, |load| *load),
         )
     }
 
     /// A move must even out the index, or leave it as even and even out the totals, so moves cannot cycle.
     pub(super) fn is_move_useful(&self, index_id: IndexId, source: NodeId, target: NodeId) -> bool {
-        let (source_load, target_load) = (self.get_load(index_id, source), self.get_load(index_id, target));
+        let (source_load, target_load) = (
+            self.get_load(index_id, source),
+            self.get_load(index_id, target),
+        );
         (source_load.0 - target_load.0, source_load.1 - target_load.1) >= (1, 2)
     }
 
@@ -45,7 +50,9 @@ impl Loads {
     pub(super) fn find_move_chain(&self, index_id: IndexId, moves: &[Move]) -> Vec<Move> {
         let get_source_load = |step: &Move| self.get_load(index_id, step.source);
         let highest_load = moves.iter().map(get_source_load).max();
-        let first_moves = moves.iter().filter(|step| Some(get_source_load(step)) == highest_load);
+        let first_moves = moves
+            .iter()
+            .filter(|step| Some(get_source_load(step)) == highest_load);
         let mut visited: BTreeSet<_> = first_moves.clone().map(|step| step.source).collect();
         let mut chains: VecDeque<_> = first_moves.map(|step| vec![*step]).collect();
         while let Some(chain) = chains.pop_front() {

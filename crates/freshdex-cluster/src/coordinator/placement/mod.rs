@@ -47,7 +47,13 @@ pub(super) struct PlacementInput<'a> {
 
 /// Returns how many replicas, the owner included, each shard of `index` should have.
 pub(super) fn get_desired_replica_count(index: &IndexState, node_count: usize) -> usize {
-    index.index.definition.replica_count.map_or(node_count.clamp(1, 2), |standby_count| standby_count as usize + 1)
+    index
+        .index
+        .definition
+        .replica_count
+        .map_or(node_count.clamp(1, 2), |standby_count| {
+            standby_count as usize + 1
+        })
 }
 
 struct Planner<'a> {
@@ -61,8 +67,16 @@ struct Planner<'a> {
 
 /// Advances every shard's placement by one step, and raises the revision if any changed.
 pub(super) fn update_placement(state: &mut ClusterState, input: &PlacementInput<'_>) {
-    let previous: Vec<_> = state.list_placements().map(|(_, placement)| placement.clone()).collect();
-    let ClusterState { members, draining, indexes, .. } = state;
+    let previous: Vec<_> = state
+        .list_placements()
+        .map(|(_, placement)| placement.clone())
+        .collect();
+    let ClusterState {
+        members,
+        draining,
+        indexes,
+        ..
+    } = state;
     let mut planner = Planner {
         input,
         draining,
@@ -72,15 +86,25 @@ pub(super) fn update_placement(state: &mut ClusterState, input: &PlacementInput<
     };
     for (&index_id, index) in indexes.iter_mut() {
         for (shard_id, placement) in (0..).zip(&mut index.shards) {
-            placement.owner.take_if(|owner| !members.contains_key(owner));
-            placement.leaving.take_if(|leaving| !members.contains_key(leaving));
-            placement.standbys.retain(|standby| members.contains_key(standby));
+            placement
+                .owner
+                .take_if(|owner| !members.contains_key(owner));
+            placement
+                .leaving
+                .take_if(|leaving| !members.contains_key(leaving));
+            placement
+                .standbys
+                .retain(|standby| members.contains_key(standby));
             let condition = (input.get_condition)(ShardKey { index_id, shard_id }, placement);
             planner.count_placement(index_id, &condition, placement, 1);
         }
     }
     // Each step covers all shards before the next, so that new standbys are spread around known owners.
-    for step in [Planner::replace_owner, Planner::adjust_standbys, Planner::balance_shard] {
+    for step in [
+        Planner::replace_owner,
+        Planner::adjust_standbys,
+        Planner::balance_shard,
+    ] {
         for (&index_id, index) in indexes.iter_mut() {
             let node_count = members.len() - planner.draining.len();
             let shape = IndexShape {
@@ -100,8 +124,14 @@ pub(super) fn update_placement(state: &mut ClusterState, input: &PlacementInput<
             }
         }
     }
-    indexes.values_mut().for_each(|index| planner.balance_owner_chain(index));
-    if !state.list_placements().map(|(_, placement)| placement).eq(&previous) {
+    indexes
+        .values_mut()
+        .for_each(|index| planner.balance_owner_chain(index));
+    if !state
+        .list_placements()
+        .map(|(_, placement)| placement)
+        .eq(&previous)
+    {
         state.revision += 1;
     }
 }
@@ -113,14 +143,21 @@ struct IndexShape {
 }
 
 impl Planner<'_> {
-    fn count_placement(&mut self, index_id: IndexId, condition: &ShardCondition, placement: &Placement, amount: i64) {
+    fn count_placement(
+        &mut self,
+        index_id: IndexId,
+        condition: &ShardCondition,
+        placement: &Placement,
+        amount: i64,
+    ) {
         if let Some(owner) = placement.owner {
             self.owner_loads.add_load(index_id, owner, amount);
         }
         for replica in self.list_staying_replicas(placement) {
             self.replica_loads.add_load(index_id, replica, amount);
             if !condition.open_replicas.contains(&replica) {
-                *self.reserved_bytes.entry(replica).or_default() += amount * condition.size_bytes.unwrap_or(0) as i64;
+                *self.reserved_bytes.entry(replica).or_default() +=
+                    amount * condition.size_bytes.unwrap_or(0) as i64;
             }
         }
     }
@@ -128,11 +165,16 @@ impl Planner<'_> {
     /// Returns whether a node's cache fits the shard, and a quarter more for the output of merges. A full cache would
     /// also stop the flushes of the node's other shards.
     fn has_cache_space(&self, condition: &ShardCondition, node_id: NodeId) -> bool {
-        let reserved_bytes = self.reserved_bytes.get(&node_id).map_or(0, |bytes| *bytes as u64);
+        let reserved_bytes = self
+            .reserved_bytes
+            .get(&node_id)
+            .map_or(0, |bytes| *bytes as u64);
         let free_bytes = (self.input.get_free_cache_bytes)(node_id).saturating_sub(reserved_bytes);
         // An owner that cannot open the shard never reports its size, and only a standby can replace that owner.
         let is_size_due = condition.has_been_active && condition.failed_replicas.is_empty();
-        condition.size_bytes.map_or(!is_size_due, |size_bytes| free_bytes >= size_bytes * 5 / 4)
+        condition
+            .size_bytes
+            .map_or(!is_size_due, |size_bytes| free_bytes >= size_bytes * 5 / 4)
     }
 
     fn is_straggler(&self, node_id: NodeId) -> bool {
@@ -144,7 +186,10 @@ impl Planner<'_> {
     }
 
     fn list_staying_replicas(&self, placement: &Placement) -> Vec<NodeId> {
-        placement.list_replicas().filter(|&replica| !self.is_departing(placement, replica)).collect()
+        placement
+            .list_replicas()
+            .filter(|&replica| !self.is_departing(placement, replica))
+            .collect()
     }
 
     /// Returns the usable standby that suits best as the owner: the readiest, then the least loaded.
@@ -154,31 +199,52 @@ impl Planner<'_> {
         condition: &ShardCondition,
         placement: &Placement,
     ) -> Option<NodeId> {
-        let standbys = placement.standbys.iter().copied().filter(|standby| self.input.usable_nodes.contains(standby));
+        let standbys = placement
+            .standbys
+            .iter()
+            .copied()
+            .filter(|standby| self.input.usable_nodes.contains(standby));
         standbys.min_by_key(|&standby| {
             let is_serving = condition.serving_replicas.contains(&standby);
             let is_open = condition.open_replicas.contains(&standby);
-            let readiness = (!is_open, self.is_straggler(standby), !is_serving, self.is_departing(placement, standby));
-            (readiness, self.owner_loads.get_load(shape.index_id, standby))
+            let readiness = (
+                !is_open,
+                self.is_straggler(standby),
+                !is_serving,
+                self.is_departing(placement, standby),
+            );
+            (
+                readiness,
+                self.owner_loads.get_load(shape.index_id, standby),
+            )
         })
     }
 
     /// Returns the least loaded usable node without a replica; among equals, the next one after the owner. Only a shard
     /// without an owner goes to a node that is not known to have the space, which stale files may occupy.
-    fn choose_new_node(&self, shape: &IndexShape, condition: &ShardCondition, placement: &Placement) -> Option<NodeId> {
+    fn choose_new_node(
+        &self,
+        shape: &IndexShape,
+        condition: &ShardCondition,
+        placement: &Placement,
+    ) -> Option<NodeId> {
         if self.input.has_silent_member {
             return None;
         }
-        let ignores_space =
-            placement.owner.is_none() && (self.input.recent_loss_count == 0 || condition.size_bytes.is_none());
+        let ignores_space = placement.owner.is_none()
+            && (self.input.recent_loss_count == 0 || condition.size_bytes.is_none());
         let candidates = self.input.usable_nodes.iter().copied().filter(|&node_id| {
-            !placement.has_replica(node_id) && (ignores_space || self.has_cache_space(condition, node_id))
+            !placement.has_replica(node_id)
+                && (ignores_space || self.has_cache_space(condition, node_id))
         });
         candidates.min_by_key(|&node_id| {
             let (index_load, total_load) = self.replica_loads.get_load(shape.index_id, node_id);
             // An owner that ignored the other indexes' owners would make them move.
-            let owner_load =
-                if placement.owner.is_none() { self.owner_loads.get_load(shape.index_id, node_id).1 } else { 0 };
+            let owner_load = if placement.owner.is_none() {
+                self.owner_loads.get_load(shape.index_id, node_id).1
+            } else {
+                0
+            };
             (
                 !self.has_cache_space(condition, node_id),
                 index_load,
@@ -190,20 +256,32 @@ impl Planner<'_> {
         })
     }
 
-    fn replace_owner(&self, shape: &IndexShape, condition: &ShardCondition, placement: &mut Placement) {
+    fn replace_owner(
+        &self,
+        shape: &IndexShape,
+        condition: &ShardCondition,
+        placement: &mut Placement,
+    ) {
         let successor = self.choose_successor(shape, condition, placement);
         let new_owner = match placement.owner {
-            Some(owner) if !self.input.nodes_without_store.contains(&owner) => successor.filter(|&standby| {
-                let is_open = condition.open_replicas.contains(&standby);
-                let is_handover = self.is_departing(placement, owner)
-                    && !self.is_departing(placement, standby)
-                    && (condition.serving_replicas.contains(&standby) || (is_open && self.is_straggler(standby)));
-                // The owner may be downloading for minutes, or have a full disk.
-                let is_readier = condition.has_been_active && !condition.open_replicas.contains(&owner) && is_open;
-                // A straggler cannot keep its standby caught up, which reads the rest from the WAL instead.
-                let is_faster = self.is_straggler(owner) && !self.is_departing(placement, standby) && is_open;
-                is_handover || is_readier || is_faster
-            }),
+            Some(owner) if !self.input.nodes_without_store.contains(&owner) => {
+                successor.filter(|&standby| {
+                    let is_open = condition.open_replicas.contains(&standby);
+                    let is_handover = self.is_departing(placement, owner)
+                        && !self.is_departing(placement, standby)
+                        && (condition.serving_replicas.contains(&standby)
+                            || (is_open && self.is_straggler(standby)));
+                    // The owner may be downloading for minutes, or have a full disk.
+                    let is_readier = condition.has_been_active
+                        && !condition.open_replicas.contains(&owner)
+                        && is_open;
+                    // A straggler cannot keep its standby caught up, which reads the rest from the WAL instead.
+                    let is_faster = self.is_straggler(owner)
+                        && !self.is_departing(placement, standby)
+                        && is_open;
+                    is_handover || is_readier || is_faster
+                })
+            }
             _ => successor.or_else(|| self.choose_new_node(shape, condition, placement)),
         };
         if let Some(new_owner) = new_owner {
@@ -211,18 +289,27 @@ impl Planner<'_> {
         }
     }
 
-    fn adjust_standbys(&self, shape: &IndexShape, condition: &ShardCondition, placement: &mut Placement) {
+    fn adjust_standbys(
+        &self,
+        shape: &IndexShape,
+        condition: &ShardCondition,
+        placement: &mut Placement,
+    ) {
         let Some(owner) = placement.owner else { return };
         placement.standbys.retain(|standby| {
-            !condition.failed_replicas.contains(standby) || self.has_cache_space(condition, *standby)
+            !condition.failed_replicas.contains(standby)
+                || self.has_cache_space(condition, *standby)
         });
         let node_count = self.input.usable_nodes.len() + self.input.recent_loss_count;
-        let fair_share = (shape.shard_count * shape.replica_count).div_ceil(node_count.max(1)) as i64;
+        let fair_share =
+            (shape.shard_count * shape.replica_count).div_ceil(node_count.max(1)) as i64;
         while let staying_count = self.list_staying_replicas(placement).len()
             && staying_count < shape.replica_count
             && let Some(node_id) = self.choose_new_node(shape, condition, placement)
         {
-            let is_urgent = staying_count == 0 || self.input.recent_loss_count == 0 || !condition.has_been_active;
+            let is_urgent = staying_count == 0
+                || self.input.recent_loss_count == 0
+                || !condition.has_been_active;
             if !is_urgent && self.replica_loads.get_load(shape.index_id, node_id).0 >= fair_share {
                 break;
             }
@@ -232,11 +319,18 @@ impl Planner<'_> {
         if staying.len() < shape.replica_count {
             placement.leaving = None;
         }
-        if !condition.is_owner_active || !staying.contains(&owner) || !condition.serving_replicas.contains(&owner) {
+        if !condition.is_owner_active
+            || !staying.contains(&owner)
+            || !condition.serving_replicas.contains(&owner)
+        {
             return;
         }
-        placement.standbys.retain(|standby| !self.draining.contains(standby));
-        let is_kept = |replica: &NodeId| staying.contains(replica) && condition.serving_replicas.contains(replica);
+        placement
+            .standbys
+            .retain(|standby| !self.draining.contains(standby));
+        let is_kept = |replica: &NodeId| {
+            staying.contains(replica) && condition.serving_replicas.contains(replica)
+        };
         if placement.list_replicas().filter(is_kept).count() >= shape.replica_count {
             placement.leaving = None;
             placement.standbys.retain(is_kept);
@@ -245,13 +339,19 @@ impl Planner<'_> {
     }
 
     /// Returns the owner if it is active, and every replica serves, stays and is no straggler.
-    fn find_stable_owner(&self, condition: &ShardCondition, placement: &Placement) -> Option<NodeId> {
+    fn find_stable_owner(
+        &self,
+        condition: &ShardCondition,
+        placement: &Placement,
+    ) -> Option<NodeId> {
         let is_stable = |replica| {
             condition.serving_replicas.contains(&replica)
                 && !self.is_departing(placement, replica)
                 && !self.is_straggler(replica)
         };
-        placement.owner.filter(|_| condition.is_owner_active && placement.list_replicas().all(is_stable))
+        placement
+            .owner
+            .filter(|_| condition.is_owner_active && placement.list_replicas().all(is_stable))
     }
 
     /// After failovers, the nodes with the most and the fewest owners may share no shard. Ownership then shifts along
@@ -260,23 +360,47 @@ impl Planner<'_> {
         let mut moves = Vec::new();
         for (key, placement) in index.list_placements() {
             let condition = (self.input.get_condition)(key, placement);
-            let Some(source) = self.find_stable_owner(&condition, placement) else { return };
-            let targets = placement.standbys.iter().filter(|standby| self.input.usable_nodes.contains(standby));
-            moves.extend(targets.map(|&target| Move { shard_id: key.shard_id, source, target }));
+            let Some(source) = self.find_stable_owner(&condition, placement) else {
+                return;
+            };
+            let targets = placement
+                .standbys
+                .iter()
+                .filter(|standby| self.input.usable_nodes.contains(standby));
+            moves.extend(targets.map(|&target| Move {
+                shard_id: key.shard_id,
+                source,
+                target,
+            }));
         }
-        for Move { shard_id, source, target } in self.owner_loads.find_move_chain(index.index.id, &moves) {
+        for Move {
+            shard_id,
+            source,
+            target,
+        } in self.owner_loads.find_move_chain(index.index.id, &moves)
+        {
             index.shards[shard_id as usize].assign_owner(target, self.input.clock_micros);
             self.owner_loads.add_load(index.index.id, source, -1);
             self.owner_loads.add_load(index.index.id, target, 1);
         }
     }
 
-    fn balance_shard(&self, shape: &IndexShape, condition: &ShardCondition, placement: &mut Placement) {
-        let Some(owner) = self.find_stable_owner(condition, placement) else { return };
+    fn balance_shard(
+        &self,
+        shape: &IndexShape,
+        condition: &ShardCondition,
+        placement: &mut Placement,
+    ) {
+        let Some(owner) = self.find_stable_owner(condition, placement) else {
+            return;
+        };
         let index_id = shape.index_id;
         // Among equally loaded replicas the last one is chosen, a standby, whose move does not delay writes.
-        let source = placement.list_replicas().max_by_key(|&replica| self.replica_loads.get_load(index_id, replica));
-        if let Some((source, target)) = source.zip(self.choose_new_node(shape, condition, placement))
+        let source = placement
+            .list_replicas()
+            .max_by_key(|&replica| self.replica_loads.get_load(index_id, replica));
+        if let Some((source, target)) =
+            source.zip(self.choose_new_node(shape, condition, placement))
             && self.replica_loads.is_move_useful(index_id, source, target)
         {
             placement.leaving = Some(source);

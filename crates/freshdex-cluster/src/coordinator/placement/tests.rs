@@ -7,9 +7,19 @@ use super::*;
 use crate::state::Member;
 
 fn create_state(shard_count: usize) -> ClusterState {
-    let index = Index { id: 0, definition: Arc::new(parse_index_definition("listings", b"{}").unwrap()) };
-    let index = IndexState { index, creation_token: 0, shards: vec![Placement::default(); shard_count] };
-    ClusterState { indexes: [(0, index)].into(), ..ClusterState::default() }
+    let index = Index {
+        id: 0,
+        definition: Arc::new(parse_index_definition("listings", b"{}").unwrap()),
+    };
+    let index = IndexState {
+        index,
+        creation_token: 0,
+        shards: vec![Placement::default(); shard_count],
+    };
+    ClusterState {
+        indexes: [(0, index)].into(),
+        ..ClusterState::default()
+    }
 }
 
 /// Sets the members, plans until nothing changes, and returns each member's replica count.
@@ -18,7 +28,16 @@ fn converge_placement(
     node_ids: std::ops::Range<u64>,
     recent_loss_count: usize,
 ) -> Vec<usize> {
-    let create_member = |id| (id, Member { id, name: String::new(), address: String::new() });
+    let create_member = |id| {
+        (
+            id,
+            Member {
+                id,
+                name: String::new(),
+                address: String::new(),
+            },
+        )
+    };
     state.members = node_ids.map(NodeId).map(create_member).collect();
     let get_condition = |_, placement: &Placement| ShardCondition {
         is_owner_active: true,
@@ -29,7 +48,12 @@ fn converge_placement(
         failed_replicas: Vec::new(),
     };
     let input = PlacementInput {
-        usable_nodes: state.members.keys().copied().filter(|node_id| !state.draining.contains(node_id)).collect(),
+        usable_nodes: state
+            .members
+            .keys()
+            .copied()
+            .filter(|node_id| !state.draining.contains(node_id))
+            .collect(),
         nodes_without_store: BTreeSet::new(),
         straggler: None,
         has_silent_member: false,
@@ -44,8 +68,12 @@ fn converge_placement(
         state.revision == revision
     });
     assert!(has_converged);
-    let count_replicas =
-        |node_id: &NodeId| state.list_placements().filter(|(_, shard)| shard.has_replica(*node_id)).count();
+    let count_replicas = |node_id: &NodeId| {
+        state
+            .list_placements()
+            .filter(|(_, shard)| shard.has_replica(*node_id))
+            .count()
+    };
     state.members.keys().map(count_replicas).collect()
 }
 
@@ -53,8 +81,15 @@ fn converge_placement(
 fn new_index_is_spread_evenly_without_changing_an_owner() {
     let mut state = create_state(8);
     assert_eq!(converge_placement(&mut state, 0..8, 0), [2; 8]);
-    let owners: BTreeSet<_> = state.list_placements().map(|(_, shard)| (shard.owner, shard.epoch)).collect();
-    assert!(owners.into_iter().eq((0..8).map(|id| (Some(NodeId(id)), 1))));
+    let owners: BTreeSet<_> = state
+        .list_placements()
+        .map(|(_, shard)| (shard.owner, shard.epoch))
+        .collect();
+    assert!(
+        owners
+            .into_iter()
+            .eq((0..8).map(|id| (Some(NodeId(id)), 1)))
+    );
 }
 
 #[test]
@@ -71,7 +106,11 @@ fn lost_standbys_wait_for_a_replacement_node() {
     let mut state = create_state(8);
     converge_placement(&mut state, 0..8, 0);
     assert_eq!(converge_placement(&mut state, 1..8, 1), [2; 7]);
-    assert!(state.list_placements().all(|(_, shard)| shard.owner.is_some()));
+    assert!(
+        state
+            .list_placements()
+            .all(|(_, shard)| shard.owner.is_some())
+    );
     assert_eq!(converge_placement(&mut state, 1..9, 1), [2; 8]);
 }
 
@@ -80,7 +119,14 @@ fn lost_standbys_are_rebuilt_only_where_they_fit() {
     let count_new_replicas = |size_bytes, free_bytes: u64, is_owner_open: bool| {
         let mut state = create_state(2);
         converge_placement(&mut state, 0..1, 0);
-        state.members.insert(NodeId(1), Member { id: NodeId(1), name: String::new(), address: String::new() });
+        state.members.insert(
+            NodeId(1),
+            Member {
+                id: NodeId(1),
+                name: String::new(),
+                address: String::new(),
+            },
+        );
         let input = PlacementInput {
             usable_nodes: vec![NodeId(0), NodeId(1)],
             nodes_without_store: BTreeSet::new(),
@@ -98,9 +144,15 @@ fn lost_standbys_are_rebuilt_only_where_they_fit() {
             },
         };
         (0..3).for_each(|_| update_placement(&mut state, &input));
-        state.list_placements().filter(|(_, shard)| shard.has_replica(NodeId(1))).count()
+        state
+            .list_placements()
+            .filter(|(_, shard)| shard.has_replica(NodeId(1)))
+            .count()
     };
-    assert_eq!([124, 125, 224, 225].map(|free_bytes| count_new_replicas(Some(100), free_bytes, true)), [0, 1, 1, 2]);
+    assert_eq!(
+        [124, 125, 224, 225].map(|free_bytes| count_new_replicas(Some(100), free_bytes, true)),
+        [0, 1, 1, 2]
+    );
     assert_eq!(count_new_replicas(None, u64::MAX, true), 0);
     assert_eq!(count_new_replicas(None, u64::MAX, false), 2);
 }
@@ -110,8 +162,11 @@ fn restart_waits_for_silent_standby_and_then_prefers_the_replica_that_opens_firs
     let mut state = create_state(1);
     converge_placement(&mut state, 0..3, 0);
     let mut plan_owner = |owner, usable_ids: &[u64], open_ids: &[u64]| {
-        state.indexes.get_mut(&0).unwrap().shards[0] =
-            Placement { owner, standbys: vec![NodeId(1)], ..Default::default() };
+        state.indexes.get_mut(&0).unwrap().shards[0] = Placement {
+            owner,
+            standbys: vec![NodeId(1)],
+            ..Default::default()
+        };
         let open_replicas = || open_ids.iter().copied().map(NodeId).collect();
         let input = PlacementInput {
             usable_nodes: usable_ids.iter().copied().map(NodeId).collect(),
@@ -131,8 +186,14 @@ fn restart_waits_for_silent_standby_and_then_prefers_the_replica_that_opens_firs
         state.indexes[&0].shards[0].owner
     };
     assert_eq!(plan_owner(None, &[0, 2], &[]), None);
-    assert_eq!(plan_owner(Some(NodeId(0)), &[0, 1, 2], &[1]), Some(NodeId(1)));
-    assert_eq!(plan_owner(Some(NodeId(0)), &[0, 1, 2], &[0, 1]), Some(NodeId(0)));
+    assert_eq!(
+        plan_owner(Some(NodeId(0)), &[0, 1, 2], &[1]),
+        Some(NodeId(1))
+    );
+    assert_eq!(
+        plan_owner(Some(NodeId(0)), &[0, 1, 2], &[0, 1]),
+        Some(NodeId(0))
+    );
 }
 
 #[test]
@@ -142,10 +203,17 @@ fn owners_are_evened_out_along_a_chain_of_standbys() {
     // Node 4 owns two shards and node 0 none, and no shard has a replica on both.
     for (shard_id, placement) in (0..).zip(&mut state.indexes.get_mut(&0).unwrap().shards) {
         let (first, second) = (NodeId(shard_id), NodeId((shard_id + 1) % 8));
-        let (owner, standby) = if shard_id < 4 { (second, first) } else { (first, second) };
+        let (owner, standby) = if shard_id < 4 {
+            (second, first)
+        } else {
+            (first, second)
+        };
         (placement.owner, placement.standbys) = (Some(owner), vec![standby]);
     }
     assert_eq!(converge_placement(&mut state, 0..8, 0), [2; 8]);
-    let owners: BTreeSet<_> = state.list_placements().map(|(_, shard)| shard.owner).collect();
+    let owners: BTreeSet<_> = state
+        .list_placements()
+        .map(|(_, shard)| shard.owner)
+        .collect();
     assert_eq!(owners.len(), 8);
 }

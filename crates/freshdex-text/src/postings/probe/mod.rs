@@ -22,7 +22,11 @@ pub struct Hits {
 
 impl Hits {
     pub fn new() -> Self {
-        Self { count: 0, probe_indexes: [0; BATCH_CAPACITY], posting_indexes: [0; BATCH_CAPACITY] }
+        Self {
+            count: 0,
+            probe_indexes: [0; BATCH_CAPACITY],
+            posting_indexes: [0; BATCH_CAPACITY],
+        }
     }
 
     /// Returns the index of each hit among the probed ordinals.
@@ -41,7 +45,8 @@ impl Hits {
     fn record_probes(&mut self, ordinals: &[u32], probe: impl Fn(u32, u32) -> (bool, u32)) {
         let mut count = 0;
         for (probe_index, &ordinal) in (0..).zip(ordinals) {
-            let (is_found, posting_index) = probe(self.posting_indexes[probe_index as usize], ordinal);
+            let (is_found, posting_index) =
+                probe(self.posting_indexes[probe_index as usize], ordinal);
             (self.probe_indexes[count], self.posting_indexes[count]) = (probe_index, posting_index);
             count += usize::from(is_found);
         }
@@ -61,17 +66,22 @@ impl Tables<'_> {
     /// Returns the index of the first posting of the bucket of `ordinal`.
     #[inline(always)]
     fn find_bucket(&self, ordinal: u32) -> u32 {
-        let window_start = u32::from_le_bytes(self.window_starts[(ordinal >> WINDOW_BITS) as usize]);
-        let bucket_start = self.bucket_starts.get((ordinal >> self.bucket_bits) as usize);
+        let window_start =
+            u32::from_le_bytes(self.window_starts[(ordinal >> WINDOW_BITS) as usize]);
+        let bucket_start = self
+            .bucket_starts
+            .get((ordinal >> self.bucket_bits) as usize);
         window_start + bucket_start.map_or(0, |&start| u32::from(u16::from_le_bytes(start)))
     }
 
     /// Returns whether the bucket at `start` contains `ordinal`, and if so at which index.
     #[inline(always)]
     fn search_bucket(&self, start: u32, ordinal: u32) -> (bool, u32) {
-        let window_end = u32::from_le_bytes(self.window_starts[(ordinal >> WINDOW_BITS) as usize + 1]);
+        let window_end =
+            u32::from_le_bytes(self.window_starts[(ordinal >> WINDOW_BITS) as usize + 1]);
         // Lanes beyond the bucket hold higher ordinals of the window, or other data, which `remaining_count` excludes.
-        let lanes: &[[u8; 2]; LANE_COUNT] = self.low_ordinals[start as usize..start as usize + LANE_COUNT]
+        let lanes: &[[u8; 2]; LANE_COUNT] = self.low_ordinals
+            [start as usize..start as usize + LANE_COUNT]
             .try_into()
             .expect("the length is LANE_COUNT");
         let low = ordinal as u16;
@@ -83,8 +93,10 @@ impl Tables<'_> {
         if last_lane < u32::from(low) {
             return self.search_long_bucket(start, window_end, low);
         }
-        let is_equal = bytemuck::cast::<_, i16x16>(*lanes).cmp_eq(i16x16::splat(low.to_le() as i16));
-        let lane = (i8x16::from_i16x16_saturate(is_equal).move_mask() as u32 | 1 << LANE_COUNT).trailing_zeros();
+        let is_equal =
+            bytemuck::cast::<_, i16x16>(*lanes).cmp_eq(i16x16::splat(low.to_le() as i16));
+        let lane = (i8x16::from_i16x16_saturate(is_equal).move_mask() as u32 | 1 << LANE_COUNT)
+            .trailing_zeros();
         (lane < remaining_count.min(LANE_COUNT as u32), start + lane)
     }
 
@@ -100,13 +112,16 @@ impl Tables<'_> {
 
     fn find_hits_portably(&self, ordinals: &[u32], hits: &mut Hits) {
         self.find_buckets(ordinals, &mut hits.posting_indexes);
-        hits.record_probes(ordinals, |start, ordinal| self.search_bucket(start, ordinal));
+        hits.record_probes(ordinals, |start, ordinal| {
+            self.search_bucket(start, ordinal)
+        });
     }
 
     #[cold]
     fn search_long_bucket(&self, start: u32, window_end: u32, low: u16) -> (bool, u32) {
         let end = (window_end as usize).min(start as usize + (1 << self.bucket_bits));
-        let result = self.low_ordinals[start as usize..end].binary_search_by_key(&low, |&low| u16::from_le_bytes(low));
+        let result = self.low_ordinals[start as usize..end]
+            .binary_search_by_key(&low, |&low| u16::from_le_bytes(low));
         (result.is_ok(), start + result.unwrap_or(0) as u32)
     }
 }
@@ -116,7 +131,11 @@ impl Postings<'_> {
     fn get_tables(&self) -> Tables<'_> {
         Tables {
             window_starts: self.get_window_starts(),
-            bucket_starts: view_array(&self.bytes, self.layout.bucket_starts, self.layout.bucket_count),
+            bucket_starts: view_array(
+                &self.bytes,
+                self.layout.bucket_starts,
+                self.layout.bucket_count,
+            ),
             bucket_bits: self.layout.bucket_bits,
             low_ordinals: self.get_low_ordinals(),
         }
@@ -126,7 +145,10 @@ impl Postings<'_> {
     #[inline]
     pub fn find_posting(&self, ordinal: u32) -> Option<usize> {
         if self.is_sparse() {
-            return self.get_whole_ordinals().binary_search_by_key(&ordinal, |&whole| u32::from_le_bytes(whole)).ok();
+            return self
+                .get_whole_ordinals()
+                .binary_search_by_key(&ordinal, |&whole| u32::from_le_bytes(whole))
+                .ok();
         }
         let tables = self.get_tables();
         let (is_found, index) = tables.search_bucket(tables.find_bucket(ordinal), ordinal);
@@ -163,31 +185,52 @@ mod tests {
         for _ in 0..60 {
             let entry_count = *[40, 5000, 65_536, 65_537, 300_000].choose(rng).unwrap();
             // Clusters overflow their buckets.
-            let density = *[0.00003, 0.0002, 0.002, 0.05, 0.7, 1.0].choose(rng).unwrap();
+            let density = *[0.00003, 0.0002, 0.002, 0.05, 0.7, 1.0]
+                .choose(rng)
+                .unwrap();
             let cluster_length = *[0, 20, 300].choose(rng).unwrap();
-            let is_member = |&ordinal: &u32| (ordinal + 10) % 32_768 < cluster_length || rng.random_bool(density);
-            let members: Vec<u32> = (0..entry_count - 1).filter(is_member).chain([entry_count - 1]).collect();
+            let is_member = |&ordinal: &u32| {
+                (ordinal + 10) % 32_768 < cluster_length || rng.random_bool(density)
+            };
+            let members: Vec<u32> = (0..entry_count - 1)
+                .filter(is_member)
+                .chain([entry_count - 1])
+                .collect();
             let (mut encoder, mut bytes) = (PostingsEncoder::default(), Vec::new());
-            members.iter().for_each(|&ordinal| encoder.add_posting(ordinal, 1).push(0));
+            members
+                .iter()
+                .for_each(|&ordinal| encoder.add_posting(ordinal, 1).push(0));
             encoder.finish_list(entry_count, &mut bytes);
             bytes.extend([0; PADDING_BYTES]);
             let postings = Postings::new(bytes.into(), entry_count);
             for probe_count in [0, 1, 15, 16, 17, 500, BATCH_CAPACITY] {
                 // A member's neighbors include the ordinals with the same low bits in other windows.
                 let generate_probe = |_| {
-                    let offset = *[0, 0, 1, 1 << WINDOW_BITS, rng.random_range(0..entry_count)].choose(rng).unwrap();
-                    (members.choose(rng).unwrap() + entry_count - offset % entry_count) % entry_count
+                    let offset = *[0, 0, 1, 1 << WINDOW_BITS, rng.random_range(0..entry_count)]
+                        .choose(rng)
+                        .unwrap();
+                    (members.choose(rng).unwrap() + entry_count - offset % entry_count)
+                        % entry_count
                 };
                 let mut ordinals: Vec<u32> = (0..probe_count).map(generate_probe).collect();
                 ordinals.sort_unstable();
-                let find_member = |(index, ordinal)| Some((index, members.binary_search(ordinal).ok()? as u32));
-                let expected: (Vec<u32>, Vec<u32>) = (0..).zip(&ordinals).filter_map(find_member).unzip();
-                let list_hits = |hits: &Hits| (hits.get_probe_indexes().to_vec(), hits.get_posting_indexes().to_vec());
+                let find_member =
+                    |(index, ordinal)| Some((index, members.binary_search(ordinal).ok()? as u32));
+                let expected: (Vec<u32>, Vec<u32>) =
+                    (0..).zip(&ordinals).filter_map(find_member).unzip();
+                let list_hits = |hits: &Hits| {
+                    (
+                        hits.get_probe_indexes().to_vec(),
+                        hits.get_posting_indexes().to_vec(),
+                    )
+                };
                 let mut hits = Hits::new();
                 postings.find_postings(&ordinals, &mut hits);
                 assert_eq!(list_hits(&hits), expected);
                 if !postings.is_sparse() {
-                    postings.get_tables().find_hits_portably(&ordinals, &mut hits);
+                    postings
+                        .get_tables()
+                        .find_hits_portably(&ordinals, &mut hits);
                     assert_eq!(list_hits(&hits), expected);
                 }
             }

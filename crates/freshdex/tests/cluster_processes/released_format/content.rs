@@ -26,7 +26,13 @@ pub enum Stage {
     HalfLogged,
 }
 
-pub const STAGES: [Stage; 5] = [Stage::Base, Stage::Run, Stage::SealedWal, Stage::Undecided, Stage::HalfLogged];
+pub const STAGES: [Stage; 5] = [
+    Stage::Base,
+    Stage::Run,
+    Stage::SealedWal,
+    Stage::Undecided,
+    Stage::HalfLogged,
+];
 
 pub enum Write {
     Index(Value),
@@ -36,7 +42,8 @@ pub enum Write {
 
 /// The index `products` has every field type.
 pub fn get_products_definition() -> Value {
-    let define_vector = |space_type| json!({"type": "knn_vector", "dimension": 2, "space_type": space_type});
+    let define_vector =
+        |space_type| json!({"type": "knn_vector", "dimension": 2, "space_type": space_type});
     json!({
         "settings": {"number_of_shards": 2, "sort.field": ["category", "price"]},
         "mappings": {"properties": {
@@ -106,8 +113,13 @@ pub fn list_writes(stage: Stage) -> Vec<(usize, Write)> {
     }
     let stage_index = stage as usize;
     let select_ids = |first_id: usize| (first_id + stage_index..200).step_by(50);
-    let patches = [json!({"price": stage_index}), json!({"description": format!("repaired {stage:?}")})];
-    let mut writes: Vec<_> = (210 + stage_index * 10..220 + stage_index * 10).map(index_product).collect();
+    let patches = [
+        json!({"price": stage_index}),
+        json!({"description": format!("repaired {stage:?}")}),
+    ];
+    let mut writes: Vec<_> = (210 + stage_index * 10..220 + stage_index * 10)
+        .map(index_product)
+        .collect();
     writes.extend(select_ids(0).map(index_product));
     writes.extend(select_ids(10).map(|id| (id, Write::Update(patches[0].clone()))));
     writes.extend(select_ids(20).map(|id| (id, Write::Update(patches[1].clone()))));
@@ -118,12 +130,19 @@ pub fn list_writes(stage: Stage) -> Vec<(usize, Write)> {
 /// Returns the content of `products` after recovery.
 pub fn get_expected_documents() -> Documents {
     let mut documents = Documents::new();
-    for (id, write) in STAGES.into_iter().filter(|stage| *stage != Stage::HalfLogged).flat_map(list_writes) {
+    for (id, write) in STAGES
+        .into_iter()
+        .filter(|stage| *stage != Stage::HalfLogged)
+        .flat_map(list_writes)
+    {
         let id = id.to_string();
         match write {
             Write::Index(source) => drop(documents.insert(id, source)),
             Write::Update(patch) => {
-                let source = documents.get_mut(&id).and_then(Value::as_object_mut).unwrap();
+                let source = documents
+                    .get_mut(&id)
+                    .and_then(Value::as_object_mut)
+                    .unwrap();
                 source.extend(patch.as_object().unwrap().clone());
             }
             Write::Delete => drop(documents.remove(&id)),

@@ -28,7 +28,12 @@ const PRODUCTS_DIRECTORY: &str = "indexes/0";
 fn create_test_identity() -> Objects {
     let encode_record = |magic: &[u8; 4], record: Value| {
         let object = [&[0; HEADER_BYTES], record.to_string().as_bytes()].concat();
-        Format { magic: *magic, version: 1 }.finish_object(object).to_vec()
+        Format {
+            magic: *magic,
+            version: 1,
+        }
+        .finish_object(object)
+        .to_vec()
     };
     let label = json!({"token": 0, "position": 0, "endpoint_count": 1});
     let identity = json!({"cluster_id": 0, "peer_secret": vec![0; 32], "endpoints": [label]});
@@ -38,12 +43,18 @@ fn create_test_identity() -> Objects {
     ])
 }
 
-async fn send_bulk(client: &Client, index: &str, writes: impl IntoIterator<Item = (usize, Write)>) -> Result<()> {
+async fn send_bulk(
+    client: &Client,
+    index: &str,
+    writes: impl IntoIterator<Item = (usize, Write)>,
+) -> Result<()> {
     let format_item = |(id, write): (usize, Write)| {
         let target = json!({"_id": id.to_string()});
         match write {
             Write::Index(source) => format!("{}\n{source}\n", json!({"index": target})),
-            Write::Update(patch) => format!("{}\n{}\n", json!({"update": target}), json!({"doc": patch})),
+            Write::Update(patch) => {
+                format!("{}\n{}\n", json!({"update": target}), json!({"doc": patch}))
+            }
             Write::Delete => format!("{}\n", json!({"delete": target})),
         }
     };
@@ -57,7 +68,10 @@ async fn download_objects(cluster: &Cluster) -> Result<Objects> {
     let (store, mut objects) = (connect_to_store(cluster, 0)?, Objects::new());
     for object in list_objects(&store).await? {
         let path = object.location.as_ref()[STORE_PREFIX.len() + 1..].to_owned();
-        objects.insert(path, store.get(&object.location).await?.bytes().await?.into());
+        objects.insert(
+            path,
+            store.get(&object.location).await?.bytes().await?.into(),
+        );
     }
     Ok(objects)
 }
@@ -68,10 +82,14 @@ fn contains_text(bytes: &[u8], text: &str) -> bool {
 
 /// Fails while a file that no manifest names awaits garbage collection.
 fn ensure_no_obsolete_file(objects: &Objects) -> Result<()> {
-    for (shard_directory, file_path) in objects.keys().filter_map(|path| path.split_once("/files/")) {
+    for (shard_directory, file_path) in objects.keys().filter_map(|path| path.split_once("/files/"))
+    {
         let file_name = file_path.split('/').next().unwrap_or_default();
         let manifest = &objects[&format!("{shard_directory}/manifest")];
-        ensure!(contains_text(manifest, &format!("\"{file_name}\"")), "{shard_directory}/{file_name} is obsolete");
+        ensure!(
+            contains_text(manifest, &format!("\"{file_name}\"")),
+            "{shard_directory}/{file_name} is obsolete"
+        );
     }
     Ok(())
 }
@@ -82,7 +100,12 @@ fn truncate_wal(objects: &mut Objects, shard: usize, stage: Stage) -> Result<()>
     let has_prepare = |(path, bytes): &(&String, &Vec<u8>)| {
         path.starts_with(&directory) && contains_text(bytes, &format!("{stage:?}"))
     };
-    let last_path = objects.iter().find(has_prepare).with_context(|| format!("{directory} lacks {stage:?}"))?.0.clone();
+    let last_path = objects
+        .iter()
+        .find(has_prepare)
+        .with_context(|| format!("{directory} lacks {stage:?}"))?
+        .0
+        .clone();
     objects.retain(|path, _| !path.starts_with(&directory) || *path <= last_path);
     Ok(())
 }
@@ -90,23 +113,39 @@ fn truncate_wal(objects: &mut Objects, shard: usize, stage: Stage) -> Result<()>
 #[tokio::test]
 #[ignore = "writes to the source tree; run it once for each new format"]
 async fn generate_released_store() -> Result<()> {
-    let directory = get_store_directory(&std::env::var("FRESHDEX_NEW_STORE").context("FRESHDEX_NEW_STORE is not set")?);
-    ensure!(!directory.exists(), "{} exists, and a released store is never regenerated", directory.display());
+    let directory = get_store_directory(
+        &std::env::var("FRESHDEX_NEW_STORE").context("FRESHDEX_NEW_STORE is not set")?,
+    );
+    ensure!(
+        !directory.exists(),
+        "{} exists, and a released store is never regenerated",
+        directory.display()
+    );
     let (_directory, mut cluster) = start_cluster(create_test_identity(), 1, &NODE_FLAGS).await?;
     cluster.wait_until_green(TIMEOUT).await?;
     let client = &cluster.get_clients()[0].clone();
-    client.send_request(Method::PUT, "/products", get_products_definition()).await?;
-    client.send_request(Method::PUT, "/grid", get_grid_definition()).await?;
+    client
+        .send_request(Method::PUT, "/products", get_products_definition())
+        .await?;
+    client
+        .send_request(Method::PUT, "/grid", get_grid_definition())
+        .await?;
 
-    let points = (0..GRID_POINT_COUNT).map(|id| (id, Write::Index(json!({"point": get_grid_point(id)}))));
+    let points =
+        (0..GRID_POINT_COUNT).map(|id| (id, Write::Index(json!({"point": get_grid_point(id)}))));
     send_bulk(client, "grid", points).await?;
     send_bulk(client, "products", list_writes(Stage::Base)).await?;
     for index in ["grid", "products"] {
-        client.post_json(&format!("/{index}/_forcemerge"), "").await?;
+        client
+            .post_json(&format!("/{index}/_forcemerge"), "")
+            .await?;
     }
     wait_until(Duration::from_secs(300), async || {
         let objects = download_objects(&cluster).await?;
-        ensure!(objects.keys().any(|path| path.contains("-quantizer/")), "no quantizer is trained");
+        ensure!(
+            objects.keys().any(|path| path.contains("-quantizer/")),
+            "no quantizer is trained"
+        );
         ensure_no_obsolete_file(&objects)
     })
     .await?;
@@ -125,7 +164,10 @@ async fn generate_released_store() -> Result<()> {
     truncate_wal(&mut objects, 0, Stage::HalfLogged)?;
     truncate_wal(&mut objects, 1, Stage::Undecided)?;
     for tier in ["Base", "Run"] {
-        ensure!(contains_text(&objects[&format!("{PRODUCTS_DIRECTORY}/0/manifest")], tier), "no file is in {tier}");
+        ensure!(
+            contains_text(&objects[&format!("{PRODUCTS_DIRECTORY}/0/manifest")], tier),
+            "no file is in {tier}"
+        );
     }
     for (path, bytes) in objects {
         let path = directory.join(path);

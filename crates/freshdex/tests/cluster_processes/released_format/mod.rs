@@ -24,7 +24,9 @@ use crate::fixture::*;
 type Objects = BTreeMap<String, Vec<u8>>;
 
 fn get_store_directory(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released_stores").join(name)
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/released_stores")
+        .join(name)
 }
 
 fn read_objects(name: &str) -> Result<Objects> {
@@ -32,20 +34,30 @@ fn read_objects(name: &str) -> Result<Objects> {
     for entry in walkdir::WalkDir::new(&directory) {
         let path = entry?.into_path();
         if path.is_file() {
-            objects.insert(path.strip_prefix(&directory)?.display().to_string(), std::fs::read(&path)?);
+            objects.insert(
+                path.strip_prefix(&directory)?.display().to_string(),
+                std::fs::read(&path)?,
+            );
         }
     }
     Ok(objects)
 }
 
 /// Uploads `objects` to a new store, and starts the nodes on it.
-async fn start_cluster(objects: Objects, node_count: usize, node_flags: &[&str]) -> Result<(TestDirectory, Cluster)> {
+async fn start_cluster(
+    objects: Objects,
+    node_count: usize,
+    node_flags: &[&str],
+) -> Result<(TestDirectory, Cluster)> {
     let (directory, options) = create_options(node_count, node_flags)?;
     let mut cluster = Cluster::start_without_nodes(options).await?;
     let store = &connect_to_store(&cluster, 0)?;
     let uploads = objects.into_iter().map(async |(path, bytes)| {
         let location = format!("{STORE_PREFIX}/{path}").into();
-        wait_until(TIMEOUT, async || Ok(store.put(&location, bytes.clone().into()).await?)).await
+        wait_until(TIMEOUT, async || {
+            Ok(store.put(&location, bytes.clone().into()).await?)
+        })
+        .await
     });
     futures::future::try_join_all(uploads).await?;
     cluster.start_missing_nodes()?;
@@ -55,20 +67,33 @@ async fn start_cluster(objects: Objects, node_count: usize, node_flags: &[&str])
 /// Returns the hits in the order of the response. Retries while a shard is unavailable.
 async fn search_index(client: &Client, index: &str, body: Value) -> Result<Vec<Value>> {
     let path = format!("/{index}/_search");
-    let mut response = wait_until(TIMEOUT, async || Ok(client.post_json(&path, &body).await?)).await?;
+    let mut response =
+        wait_until(TIMEOUT, async || Ok(client.post_json(&path, &body).await?)).await?;
     Ok(serde_json::from_value(response["hits"]["hits"].take())?)
 }
 
 fn list_ids(hits: &[Value]) -> Vec<&str> {
-    hits.iter().map(|hit| hit["_id"].as_str().unwrap()).collect()
+    hits.iter()
+        .map(|hit| hit["_id"].as_str().unwrap())
+        .collect()
 }
 
 async fn check_keys(client: &Client, documents: &Documents) -> Result<()> {
-    let ids: Vec<_> = (0..content::PRODUCT_ID_LIMIT).map(|id| id.to_string()).collect();
-    let response = wait_until(TIMEOUT, async || Ok(client.post_json("/products/_mget", json!({"ids": ids})).await?));
+    let ids: Vec<_> = (0..content::PRODUCT_ID_LIMIT)
+        .map(|id| id.to_string())
+        .collect();
+    let response = wait_until(TIMEOUT, async || {
+        Ok(client
+            .post_json("/products/_mget", json!({"ids": ids}))
+            .await?)
+    });
     let response = response.await?;
     for (index, id) in ids.iter().enumerate() {
-        assert_eq!(response["docs"][index].get("_source"), documents.get(id), "id {id}");
+        assert_eq!(
+            response["docs"][index].get("_source"),
+            documents.get(id),
+            "id {id}"
+        );
     }
     Ok(())
 }
@@ -80,42 +105,85 @@ async fn check_filters_and_keywords(client: &Client, documents: &Documents) -> R
     type Predicate = fn(&Value) -> bool;
     let cases: [(Value, Predicate); 14] = [
         (json!({"match_all": {}}), |_| true),
-        (json!({"term": {"category": "shoes"}}), |source| source["category"] == "shoes"),
-        (json!({"term": {"tags": "tag-3"}}), |source| source["tags"].as_array().unwrap().contains(&json!("tag-3"))),
-        (json!({"term": {"seller.name": "seller-2"}}), |source| source["seller"]["name"] == "seller-2"),
-        (json!({"term": {"is_new": true}}), |source| source["is_new"] == true),
-        (json!({"range": {"price": {"lt": 40}}}), |source| source["price"].as_i64().unwrap() < 40),
-        (json!({"range": {"serial": {"lt": 0}}}), |source| source["serial"].as_i64().unwrap() < 0),
-        (json!({"range": {"weight": {"gt": 20}}}), |source| source["weight"].as_f64().unwrap() > 20.0),
-        (json!({"range": {"rating": {"lt": -1}}}), |source| source["rating"].as_f64().unwrap() < -1.0),
-        (json!({"term": {"discount": 0.25}}), |source| source["discount"] == 0.25),
-        (json!({"term": {"listed_at": "2026-01-05"}}), |source| source["listed_at"] == "2026-01-05"),
-        (json!({"prefix": {"title.raw": "red"}}), |source| has_text(&source["title"], "red ")),
-        (json!({"match_phrase": {"text": "blue lamp"}}), |source| has_text(&source["title"], "blue lamp")),
-        (json!({"match": {"description": "repairs"}}), |source| has_text(&source["description"], "repaired")),
+        (json!({"term": {"category": "shoes"}}), |source| {
+            source["category"] == "shoes"
+        }),
+        (json!({"term": {"tags": "tag-3"}}), |source| {
+            source["tags"].as_array().unwrap().contains(&json!("tag-3"))
+        }),
+        (json!({"term": {"seller.name": "seller-2"}}), |source| {
+            source["seller"]["name"] == "seller-2"
+        }),
+        (json!({"term": {"is_new": true}}), |source| {
+            source["is_new"] == true
+        }),
+        (json!({"range": {"price": {"lt": 40}}}), |source| {
+            source["price"].as_i64().unwrap() < 40
+        }),
+        (json!({"range": {"serial": {"lt": 0}}}), |source| {
+            source["serial"].as_i64().unwrap() < 0
+        }),
+        (json!({"range": {"weight": {"gt": 20}}}), |source| {
+            source["weight"].as_f64().unwrap() > 20.0
+        }),
+        (json!({"range": {"rating": {"lt": -1}}}), |source| {
+            source["rating"].as_f64().unwrap() < -1.0
+        }),
+        (json!({"term": {"discount": 0.25}}), |source| {
+            source["discount"] == 0.25
+        }),
+        (json!({"term": {"listed_at": "2026-01-05"}}), |source| {
+            source["listed_at"] == "2026-01-05"
+        }),
+        (json!({"prefix": {"title.raw": "red"}}), |source| {
+            has_text(&source["title"], "red ")
+        }),
+        (json!({"match_phrase": {"text": "blue lamp"}}), |source| {
+            has_text(&source["title"], "blue lamp")
+        }),
+        (json!({"match": {"description": "repairs"}}), |source| {
+            has_text(&source["description"], "repaired")
+        }),
     ];
     for (query, is_match) in cases {
-        let expected_ids = documents.iter().filter(|(_, source)| is_match(source)).map(|(id, _)| id.as_str());
+        let expected_ids = documents
+            .iter()
+            .filter(|(_, source)| is_match(source))
+            .map(|(id, _)| id.as_str());
         let expected_ids: BTreeSet<_> = expected_ids.collect();
         assert!(!expected_ids.is_empty(), "no document tests {query}");
-        let hits = search_index(client, "products", json!({"query": query, "size": 1000, "sort": ["_id"]})).await?;
+        let hits = search_index(
+            client,
+            "products",
+            json!({"query": query, "size": 1000, "sort": ["_id"]}),
+        )
+        .await?;
         assert_eq!(list_ids(&hits), Vec::from_iter(expected_ids), "{query}");
     }
 
     // The composite index serves this query.
-    let shoes = documents.values().filter(|source| source["category"] == "shoes");
+    let shoes = documents
+        .values()
+        .filter(|source| source["category"] == "shoes");
     let mut expected_prices: Vec<_> = shoes.map(|source| source["price"].as_i64()).collect();
     expected_prices.sort();
     let body = json!({"query": {"term": {"category": "shoes"}}, "sort": ["price"], "track_total_hits": false});
     let hits = search_index(client, "products", body).await?;
-    assert_eq!(Vec::from_iter(hits.iter().map(|hit| hit["_source"]["price"].as_i64())), expected_prices[..10]);
+    assert_eq!(
+        Vec::from_iter(hits.iter().map(|hit| hit["_source"]["price"].as_i64())),
+        expected_prices[..10]
+    );
     Ok(())
 }
 
 async fn check_vectors(client: &Client, documents: &Documents) -> Result<()> {
     let check_nearest = async |index: &str, field: &str, vector: &Value, expected_id: &str| {
         let body = json!({"query": {"knn": {field: {"vector": vector, "k": 1}}}, "size": 1});
-        assert_eq!(list_ids(&search_index(client, index, body).await?), [expected_id], "{index}: {field} {vector}");
+        assert_eq!(
+            list_ids(&search_index(client, index, body).await?),
+            [expected_id],
+            "{index}: {field} {vector}"
+        );
         anyhow::Ok(())
     };
     for (id, source) in documents.iter().step_by(7) {
@@ -142,7 +210,10 @@ async fn version_1_store_answers_through_every_index_before_and_after_merge() ->
     let (_directory, mut cluster) = start_cluster(read_objects("version-1")?, 2, &[]).await?;
     check_answers(&cluster).await?;
     let client = &cluster.get_clients()[0];
-    wait_until(TIMEOUT, async || Ok(client.post_json("/products/_forcemerge", "").await?)).await?;
+    wait_until(TIMEOUT, async || {
+        Ok(client.post_json("/products/_forcemerge", "").await?)
+    })
+    .await?;
     cluster.kill_nodes(&[0, 1], CacheFault::Lost).await?;
     cluster.start_missing_nodes()?;
     check_answers(&cluster).await
@@ -151,21 +222,41 @@ async fn version_1_store_answers_through_every_index_before_and_after_merge() ->
 /// Table files and the table manifest have their own versions, whose refusal their crates test.
 #[tokio::test]
 async fn object_with_unknown_format_version_is_refused_by_name() -> Result<()> {
-    for path_part in ["cluster/endpoint", "cluster/identity", "cluster/state", "/manifest", "/wal/"] {
+    for path_part in [
+        "cluster/endpoint",
+        "cluster/identity",
+        "cluster/state",
+        "/manifest",
+        "/wal/",
+    ] {
         let mut objects = read_objects("version-1")?;
-        for (_, bytes) in objects.iter_mut().filter(|(path, _)| path.contains(path_part)) {
+        for (_, bytes) in objects
+            .iter_mut()
+            .filter(|(path, _)| path.contains(path_part))
+        {
             bytes[4..8].copy_from_slice(&99_u32.to_le_bytes());
         }
         let (_directory, cluster) = start_cluster(objects, 1, &["--query-timeout=1s"]).await?;
         wait_until(TIMEOUT, async || {
             let log = std::fs::read_to_string(cluster.get_log_path("node-0"))?;
-            let is_refusal = |line: &str| line.contains("has format version 99, but this release reads version 1");
-            ensure!(log.lines().any(|line| is_refusal(line) && line.contains(path_part)), "{path_part} is not refused");
+            let is_refusal = |line: &str| {
+                line.contains("has format version 99, but this release reads version 1")
+            };
+            ensure!(
+                log.lines()
+                    .any(|line| is_refusal(line) && line.contains(path_part)),
+                "{path_part} is not refused"
+            );
             Ok(())
         })
         .await?;
-        let count = cluster.get_clients()[0].post_json("/products/_count", "").await;
-        assert!(count.is_err(), "a node that cannot read {path_part} answered {count:?}");
+        let count = cluster.get_clients()[0]
+            .post_json("/products/_count", "")
+            .await;
+        assert!(
+            count.is_err(),
+            "a node that cannot read {path_part} answered {count:?}"
+        );
     }
     Ok(())
 }
