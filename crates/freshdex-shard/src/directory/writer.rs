@@ -160,8 +160,8 @@ impl DirectoryWriter {
 
     fn release_keyword(&mut self, attribute_id: AttributeId, id: KeywordId) {
         let dictionary = &self.directory.dictionaries[attribute_id];
-        // SAFETY: `self` is the only writer, and garbage outlives all current readers.
         if let Some(value) =
+            // SAFETY: `self` is the only writer, and garbage outlives all current readers.
             unsafe { self.keyword_references[attribute_id].release_keyword(dictionary, id) }
         {
             self.retire_garbage(Garbage::Bytes(value));
