@@ -4,8 +4,9 @@
 //! in the WAL and in the replication stream. An encoded list is a plain concatenation, so lists can be appended.
 //!
 //! Encoding, with little-endian integers and `bytes` = u32 length + content:
-//! `operation = kind:u8 condition:(tag:u8 [u64]) key:bytes members:bytes`,
+//! `operation = header:u8 condition:(tag:u8 [u64]) key:bytes members:bytes`,
 //! `member = id:u16 [name:bytes if id = 0xFFFF] tag:u8 (i64 | bytes)`.
+//! The header holds the [`OperationKind`] in bits 0-2 and the [`SemanticsVersion`] in bits 4-7.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,24 @@ use crate::schema::MemberId;
 use crate::{Error, Result, Version};
 
 const UNMAPPED_MEMBER_ID: MemberId = MemberId::MAX;
+const KIND_MASK: u8 = 0b111;
+const SEMANTICS_SHIFT: u32 = 4;
+
+/// The rules by which an operation was validated and by which every replica applies it.
+///
+/// The WAL holds requests, and each replay decides them again. A change to the result of any operation, or to the
+/// value that a field takes from a member, therefore needs a new version, and the old versions keep their behavior.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[repr(u8)]
+pub enum SemanticsVersion {
+    V1 = 0,
+    V2 = 1,
+}
+
+impl SemanticsVersion {
+    /// The version of newly encoded operations.
+    pub const CURRENT: Self = Self::V2;
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
@@ -63,6 +82,7 @@ pub enum SourceValue<'a> {
 /// A decoded operation that borrows from its encoding.
 #[derive(Clone, Debug)]
 pub struct Operation<'a> {
+    pub semantics: SemanticsVersion,
     pub kind: OperationKind,
     pub condition: Condition,
     pub key: &'a str,
@@ -91,7 +111,8 @@ pub fn encode_operation<E>(
         Condition::External(operand) => (2, Some(operand)),
         Condition::ExternalOrEqual(operand) => (3, Some(operand)),
     };
-    output.extend_from_slice(&[kind as u8, condition_tag]);
+    let header = kind as u8 | (SemanticsVersion::CURRENT as u8) << SEMANTICS_SHIFT;
+    output.extend_from_slice(&[header, condition_tag]);
     if let Some(operand) = operand {
         output.extend_from_slice(&operand.to_le_bytes());
     }
@@ -107,7 +128,18 @@ pub fn encode_operation<E>(
 
 /// Replaces the kind of the operation that starts at `operation_offset`, for a parser that learns it last.
 pub fn set_operation_kind(encoded: &mut [u8], operation_offset: usize, kind: OperationKind) {
-    encoded[operation_offset] = kind as u8;
+    let header = &mut encoded[operation_offset];
+    *header = *header & !KIND_MASK | kind as u8;
+}
+
+/// Replaces the semantics version of the operation that starts at `operation_offset`, to reproduce an older log.
+pub fn set_semantics_version(
+    encoded: &mut [u8],
+    operation_offset: usize,
+    semantics: SemanticsVersion,
+) {
+    let header = &mut encoded[operation_offset];
+    *header = *header & !(u8::MAX << SEMANTICS_SHIFT) | (semantics as u8) << SEMANTICS_SHIFT;
 }
 
 #[inline]
@@ -206,8 +238,10 @@ impl<'a> OperationDecoder<'a> {
 
     fn read_operation(&mut self) -> Option<Operation<'a>> {
         use OperationKind::{Create, Delete, Index, Update, Upsert};
-        let [kind_tag, condition_tag] = self.0.read_array()?;
-        let kind = *[Index, Create, Update, Upsert, Delete].get(usize::from(kind_tag))?;
+        use SemanticsVersion::{V1, V2};
+        let [header, condition_tag] = self.0.read_array()?;
+        let kind = *[Index, Create, Update, Upsert, Delete].get(usize::from(header & KIND_MASK))?;
+        let semantics = *[V1, V2].get(usize::from(header >> SEMANTICS_SHIFT))?;
         let mut read_operand = || self.0.read_array().map(u64::from_le_bytes);
         let condition = match condition_tag {
             0 => Condition::None,
@@ -217,6 +251,7 @@ impl<'a> OperationDecoder<'a> {
             _ => return None,
         };
         Some(Operation {
+            semantics,
             kind,
             condition,
             key: self.0.read_string()?,
@@ -357,6 +392,34 @@ mod tests {
             operation.members.get_upsert_document().collect::<Vec<_>>(),
             [Ok(DOCUMENT)]
         );
+    }
+
+    #[test]
+    fn each_operation_of_a_list_keeps_its_semantics_version() {
+        // A delete of the key `k`, as the first release encoded it.
+        let mut encoded = vec![4, 0, 1, 0, 0, 0, b'k', 0, 0, 0, 0];
+        let second_offset = encoded.len();
+        encode_upsert(&mut encoded);
+        set_operation_kind(&mut encoded, second_offset, OperationKind::Update);
+        let headers: Vec<_> = OperationDecoder::new(&encoded)
+            .map(Result::unwrap)
+            .map(|operation| (operation.kind, operation.semantics))
+            .collect();
+        assert_eq!(
+            headers,
+            [
+                (OperationKind::Delete, SemanticsVersion::V1),
+                (OperationKind::Update, SemanticsVersion::CURRENT)
+            ]
+        );
+    }
+
+    #[test]
+    fn decoder_reports_error_for_unknown_semantics_version() {
+        let mut encoded = Vec::new();
+        encode_upsert(&mut encoded);
+        encoded[0] += 1 << SEMANTICS_SHIFT;
+        assert!(OperationDecoder::new(&encoded).next().unwrap().is_err());
     }
 
     #[test]
