@@ -149,7 +149,7 @@ fn apply_setting(definition: &mut IndexDefinition, key: &str, value: &JsonValue<
             definition.plain_delete_retention = definition.delete_retention;
         }
         "max_result_window" => {
-            drop(value.expect_integer(key, MAX_RESULT_WINDOW..=MAX_RESULT_WINDOW)?)
+            value.expect_integer(key, MAX_RESULT_WINDOW..=MAX_RESULT_WINDOW)?;
         }
         "sort.field" => {
             let schema = &mut definition.schema;
