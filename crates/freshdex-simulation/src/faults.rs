@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::cluster::Cluster;
+use crate::coverage::{FaultCounts, FaultEffect};
 use crate::model::{Batch, ReadKind, create_definition};
 use crate::network::{LinkFault, MESSAGE_TYPES};
 use crate::random::Random;
@@ -21,8 +22,8 @@ use crate::workload::{Workload, read_keys};
 const MAX_MACHINE_COUNT: usize = 6;
 const TEMPORARY_INDEX_NAME: &str = "temporary";
 
-#[derive(Clone, Copy, Debug, VariantArray)]
-enum FaultKind {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
+pub(crate) enum FaultKind {
     Crash,
     CrashAll,
     Pause,
@@ -48,12 +49,13 @@ enum FaultKind {
 }
 
 /// Starts faults for `duration`, and returns when the last one has ended and every machine runs a node.
-pub(crate) async fn inject_faults(workload: &Workload, duration: Duration) -> Result<()> {
+pub(crate) async fn inject_faults(workload: &Workload, duration: Duration) -> Result<FaultCounts> {
     let (random, end_time) = (&workload.cluster.random, Instant::now() + duration);
     let kinds: Vec<_> = (0..random.draw_value(2..12))
         .map(|_| random.choose_element(FaultKind::VARIANTS))
         .collect();
     let (max_gap_ms, mut faults) = (random.choose_element(&[400, 1200, 2500]), JoinSet::new());
+    let mut effects = Vec::new();
     loop {
         let is_burst = random.draw_bool(0.3);
         sleep(random.draw_duration(0..if is_burst { 100 } else { max_gap_ms })).await;
@@ -68,12 +70,20 @@ pub(crate) async fn inject_faults(workload: &Workload, duration: Duration) -> Re
             cluster: workload.cluster.clone(),
             random: random.clone(),
             duration,
+            effect: FaultEffect::default(),
         };
-        faults.spawn(injector.run_fault(random.choose_element(&kinds), workload.index.clone()));
+        let kind = random.choose_element(&kinds);
+        effects.push((kind, injector.effect.clone()));
+        faults.spawn(injector.run_fault(kind, workload.index.clone()));
     }
     let results = faults.join_all().await;
     workload.cluster.store.clear_rules();
-    results.into_iter().collect()
+    results.into_iter().collect::<Result<()>>()?;
+    let mut counts = FaultCounts::default();
+    for (kind, effect) in effects {
+        counts.add_fault(kind, &effect);
+    }
+    Ok(counts)
 }
 
 /// Runs one fault.
@@ -82,6 +92,8 @@ struct Injector {
     cluster: Arc<Cluster>,
     random: Random,
     duration: Duration,
+    /// Every kind must record here that it has changed something.
+    effect: FaultEffect,
 }
 
 impl Injector {
@@ -103,6 +115,7 @@ impl Injector {
             cluster,
             random,
             duration,
+            ..
         } = &self;
         let (machine, machines, duration) =
             (self.choose_machine(), cluster.list_machines(), *duration);
@@ -116,15 +129,24 @@ impl Injector {
             (FaultKind::CrashAll, _) => return self.restart_nodes(&machines).await,
             (FaultKind::Pause, Some(process)) => {
                 process.pause_process(duration);
+                self.effect.record_effect();
                 self.hide_replacement(machine);
             }
             (FaultKind::MonotonicClockJump, Some(process)) => {
                 process.advance_clock(random.draw_duration(100..4000));
+                self.effect.record_effect();
                 if random.draw_bool(0.7) {
                     self.cut_links(&[machine], &[self.choose_machine()]);
                 }
             }
-            (FaultKind::BlockJobs, Some(process)) => process.block_jobs(duration),
+            (FaultKind::BlockJobs, Some(process)) => {
+                let initial_count = process.count_delayed_jobs();
+                process.block_jobs(duration);
+                sleep_until(end_time).await;
+                if process.count_delayed_jobs() > initial_count {
+                    self.effect.record_effect();
+                }
+            }
             (FaultKind::Pause | FaultKind::BlockJobs | FaultKind::MonotonicClockJump, None) => {}
             (FaultKind::PauseAtStoreRequest, _) => {
                 let matches_request = self.generate_request_filter();
@@ -138,17 +160,18 @@ impl Injector {
                     .await;
             }
             (FaultKind::WallClockJump, _) => {
-                cluster
-                    .list_gateways()
-                    .iter()
-                    .for_each(|handle| handle.process.randomize_wall_clock(random));
+                for handle in cluster.list_gateways() {
+                    handle.process.randomize_wall_clock(random);
+                    self.effect.record_effect();
+                }
             }
             (FaultKind::Drain, _) => {
                 let _ = timeout(Duration::from_secs(3), cluster.drain_node(machine)).await;
                 return self.restart_nodes(&[machine]).await;
             }
             (FaultKind::Join, _) if machines.len() < MAX_MACHINE_COUNT => {
-                cluster.start_node(machines.len())
+                cluster.start_node(machines.len());
+                self.effect.record_effect();
             }
             (FaultKind::Join, _) => {}
             (FaultKind::Isolation, _) => self.cut_links(&[machine], &machines),
@@ -164,9 +187,7 @@ impl Injector {
                 let probability = random.choose_element(&[0.02, 0.1, 0.4]);
                 let delay = LinkFault::Delay(probability, random.choose_element(&[20, 600, 1500]));
                 let fault = random.choose_element(&[LinkFault::Lose(probability), delay, delay]);
-                cluster
-                    .network
-                    .add_fault(&machines, &machines, fault, duration);
+                self.add_network_fault(&machines, &machines, None, fault);
             }
             (FaultKind::BlockedMessageType, _) => {
                 let receivers = if random.draw_bool(0.5) {
@@ -175,13 +196,7 @@ impl Injector {
                     &machines
                 };
                 let message_type = Some(random.choose_element(&MESSAGE_TYPES));
-                cluster.network.add_selective_fault(
-                    &machines,
-                    receivers,
-                    message_type,
-                    self.choose_cut(),
-                    duration,
-                );
+                self.add_network_fault(&machines, receivers, message_type, self.choose_cut());
             }
             (FaultKind::StaleState, _) => {
                 let receivers: Vec<_> = machines
@@ -189,13 +204,7 @@ impl Injector {
                     .copied()
                     .filter(|_| random.draw_bool(0.5))
                     .collect();
-                cluster.network.add_selective_fault(
-                    &machines,
-                    &receivers,
-                    Some("State"),
-                    self.choose_cut(),
-                    duration,
-                );
+                self.add_network_fault(&machines, &receivers, Some("State"), self.choose_cut());
             }
             (FaultKind::UnreliableStore, _) => self.make_store_unreliable(),
             (FaultKind::StoreOutage, _) => {
@@ -244,17 +253,49 @@ impl Injector {
         F: Future<Output = Result<T, Error>> + Send + 'static,
     {
         let gateway = self.cluster.choose_gateway().await;
-        gateway
-            .call_node(|node| timeout(self.duration, create_request(node)))
-            .await?
-            .ok()?
-            .ok()
+        let request = gateway.call_node(|node| timeout(self.duration, create_request(node)));
+        let response = request.await?.ok()?.ok()?;
+        self.effect.record_effect();
+        Some(response)
+    }
+
+    /// Takes effect when a message is lost or delayed.
+    fn add_network_fault(
+        &self,
+        senders: &[usize],
+        receivers: &[usize],
+        message_type: Option<&'static str>,
+        fault: LinkFault,
+    ) {
+        self.cluster.network.add_tracked_fault(
+            senders,
+            receivers,
+            message_type,
+            fault,
+            self.duration,
+            self.effect.clone(),
+        );
+    }
+
+    /// Takes effect when `select_fault` chooses a fault for a request.
+    fn add_store_rule(
+        &self,
+        duration: Duration,
+        mut select_fault: impl FnMut(&StoreRequest) -> Option<StoreFault> + Send + 'static,
+    ) {
+        let effect = self.effect.clone();
+        self.cluster.store.add_rule(duration, move |request| {
+            select_fault(request).inspect(|_| effect.record_effect())
+        });
     }
 
     async fn restart_nodes(&self, machines: &[usize]) -> Result<()> {
-        machines
-            .iter()
-            .for_each(|machine| self.cluster.kill_node(*machine));
+        for &machine in machines {
+            if self.cluster.find_node(machine).is_some() {
+                self.effect.record_effect();
+            }
+            self.cluster.kill_node(machine);
+        }
         sleep(
             self.duration
                 .mul_f64(self.random.choose_element(&[0.02, 0.3, 1.0])),
@@ -298,11 +339,14 @@ impl Injector {
     }
 
     fn cut_links(&self, left: &[usize], right: &[usize]) {
-        let (network, fault) = (&self.cluster.network, self.choose_cut());
+        let fault = self.choose_cut();
         match self.random.draw_value(0..4) {
-            0 => network.add_fault(left, right, fault, self.duration),
-            1 => network.add_fault(right, left, fault, self.duration),
-            _ => network.add_partition(left, right, fault, self.duration),
+            0 => self.add_network_fault(left, right, None, fault),
+            1 => self.add_network_fault(right, left, None, fault),
+            _ => {
+                self.add_network_fault(left, right, None, fault);
+                self.add_network_fault(right, left, None, fault);
+            }
         }
     }
 
@@ -332,7 +376,7 @@ impl Injector {
     ) {
         const ARMED_PERIOD: Duration = Duration::from_secs(2);
         let (mut match_count, injector) = (0, self.clone());
-        self.cluster.store.add_rule(ARMED_PERIOD, move |request| {
+        self.add_store_rule(ARMED_PERIOD, move |request| {
             let is_match = matches_request(request);
             match_count += u32::from(is_match);
             (is_match && match_count == skipped_count + 1).then(|| {
@@ -354,7 +398,7 @@ impl Injector {
             StoreFault::LoseReply,
         ]);
         tracing::info!(?fault, "store fault");
-        self.cluster.store.add_rule(self.duration, move |request| {
+        self.add_store_rule(self.duration, move |request| {
             matches_request(request).then_some(fault)
         });
     }
@@ -364,7 +408,7 @@ impl Injector {
             self.random.clone(),
             self.random.choose_element(&[0.02, 0.2, 0.6]),
         );
-        self.cluster.store.add_rule(self.duration, move |_| {
+        self.add_store_rule(self.duration, move |_| {
             let delay = random
                 .draw_bool(probability)
                 .then(|| random.draw_duration(50..5000))?;

@@ -6,6 +6,7 @@
 
 mod checker;
 pub mod cluster;
+pub mod coverage;
 mod faults;
 pub mod history;
 mod model;

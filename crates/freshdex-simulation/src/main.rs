@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use clap::Parser;
+use freshdex_simulation::coverage::{COVERAGE_SEED_COUNT, FaultCounts};
 use freshdex_simulation::runner::run_in_parallel;
 use freshdex_simulation::scenario::run_seed;
 use parking_lot::Mutex;
@@ -36,6 +37,7 @@ struct Totals {
     seed_count: u64,
     failure_count: u64,
     counters: BTreeMap<&'static str, u64>,
+    fault_counts: FaultCounts,
 }
 
 fn main() -> ExitCode {
@@ -52,6 +54,7 @@ fn main() -> ExitCode {
         totals.seed_count += 1;
         match result {
             Ok(summary) => {
+                totals.fault_counts.add_counts(&summary.fault_counts);
                 summary
                     .counters
                     .iter()
@@ -74,8 +77,16 @@ fn main() -> ExitCode {
         seed_count,
         failure_count,
         counters,
+        fault_counts,
     } = totals.into_inner();
     println!("{seed_count} seeds, {failure_count} failed; totals of the others: {counters:?}");
+    println!("faults that took effect: {fault_counts:?}");
+    if seed_count >= COVERAGE_SEED_COUNT
+        && let Err(error) = fault_counts.check_coverage()
+    {
+        println!("{error}");
+        return ExitCode::FAILURE;
+    }
     if failure_count == 0 {
         ExitCode::SUCCESS
     } else {

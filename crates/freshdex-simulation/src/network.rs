@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
+use crate::coverage::FaultEffect;
 use crate::process::Process;
 use crate::random::Random;
 
@@ -60,6 +61,7 @@ struct LinkRule {
     message_type: Option<&'static str>,
     fault: LinkFault,
     end_time: Instant,
+    effect: FaultEffect,
 }
 
 struct Envelope {
@@ -144,6 +146,20 @@ impl SimulatedNetwork {
         fault: LinkFault,
         duration: Duration,
     ) {
+        let effect = FaultEffect::default();
+        self.add_tracked_fault(senders, receivers, message_type, fault, duration, effect);
+    }
+
+    /// Like [`Self::add_selective_fault`], and records in `effect` that a message was lost or delayed.
+    pub(crate) fn add_tracked_fault(
+        &self,
+        senders: &[usize],
+        receivers: &[usize],
+        message_type: Option<&'static str>,
+        fault: LinkFault,
+        duration: Duration,
+        effect: FaultEffect,
+    ) {
         tracing::info!(
             ?senders,
             ?receivers,
@@ -163,6 +179,7 @@ impl SimulatedNetwork {
             message_type,
             fault,
             end_time,
+            effect,
         });
     }
 
@@ -255,13 +272,17 @@ impl Network for Endpoint {
         };
         for rule in state.rules.iter().filter(is_affected) {
             match rule.fault {
-                LinkFault::Lose(probability) if random.draw_bool(probability) => return,
+                LinkFault::Lose(probability) if random.draw_bool(probability) => {
+                    rule.effect.record_effect();
+                    return;
+                }
                 LinkFault::Delay(probability, limit_ms) if random.draw_bool(probability) => {
                     delivery_time += random.draw_duration(0..limit_ms);
                 }
                 LinkFault::Hold => delivery_time = delivery_time.max(rule.end_time),
-                LinkFault::Lose(_) | LinkFault::Delay(..) => {}
+                LinkFault::Lose(_) | LinkFault::Delay(..) => continue,
             }
+            rule.effect.record_effect();
         }
         state.message_count += 1;
         if state

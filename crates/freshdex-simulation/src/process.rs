@@ -29,6 +29,7 @@ pub struct Process {
     pause_count: Mutex<u32>,
     /// No job starts before this time.
     job_start_time: Mutex<Instant>,
+    delayed_job_count: Mutex<u64>,
     /// The sum of the monotonic clock's jumps, and the time of the last one.
     clock_jumps: Mutex<(Duration, Option<Instant>)>,
 }
@@ -46,6 +47,7 @@ impl Process {
             span,
             pause_count: Mutex::new(0),
             job_start_time: Instant::now().into(),
+            delayed_job_count: Mutex::new(0),
             clock_jumps: Mutex::default(),
         };
         process.randomize_wall_clock(random);
@@ -95,6 +97,11 @@ impl Process {
     /// Blocks the thread pools for `duration`, while the control loop keeps running.
     pub fn block_jobs(&self, duration: Duration) {
         *self.job_start_time.lock() = Instant::now() + duration;
+    }
+
+    /// Returns how many jobs [`Self::block_jobs`] has delayed.
+    pub(crate) fn count_delayed_jobs(&self) -> u64 {
+        *self.delayed_job_count.lock()
     }
 
     pub(crate) fn kill_process(&self) {
@@ -147,6 +154,7 @@ impl Environment for Process {
         if start_time <= Instant::now() {
             return self.environment.spawn_job(pool, job);
         }
+        *self.delayed_job_count.lock() += 1;
         let environment = self.environment.clone();
         self.spawn_task(
             Executor::Control,

@@ -10,6 +10,7 @@ use freshdex_core::service::Service;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, create_node_config};
+use crate::coverage::FaultCounts;
 use crate::faults::inject_faults;
 use crate::random::Random;
 use crate::runner::run_simulation;
@@ -33,6 +34,7 @@ pub struct RunSummary {
     /// A checksum of all messages.
     pub digest: u32,
     pub counters: BTreeMap<&'static str, u64>,
+    pub fault_counts: FaultCounts,
 }
 
 /// Runs the random scenario of `seed`.
@@ -79,7 +81,7 @@ async fn run_scenario(random: Random, duplicates_wal_puts: bool) -> Result<RunSu
         random.draw_value(1..=3),
         random.choose_element(&[60, 250, 250, 800]),
     );
-    inject_faults(&workload, duration).await?;
+    let fault_counts = inject_faults(&workload, duration).await?;
     drop(clients);
     tracing::info!("faults have ended");
     check_liveness(&workload).await?;
@@ -113,6 +115,7 @@ async fn run_scenario(random: Random, duplicates_wal_puts: bool) -> Result<RunSu
     Ok(RunSummary {
         digest: cluster.network.get_digest(),
         counters,
+        fault_counts,
     })
 }
 

@@ -1,8 +1,10 @@
 //! The random scenario, and the properties of the simulator itself.
 
 use anyhow::ensure;
+use freshdex_simulation::coverage::{COVERAGE_SEED_COUNT, FaultCounts};
 use freshdex_simulation::runner::run_simulation;
 use freshdex_simulation::scenario::run_seed;
+use parking_lot::Mutex;
 
 use crate::{SECOND, assert_seeds_pass, count_cores};
 
@@ -14,7 +16,16 @@ fn promises_hold_under_random_faults() {
         Ok(text) => text.parse().expect("FRESHDEX_SIMULATION_SEEDS is a number"),
         Err(_) => SEEDS_PER_CORE * count_cores() as u64,
     };
-    assert_seeds_pass(seed_count, |seed| run_seed(seed).map(drop));
+    // Coverage counts the same seeds on every machine.
+    let fault_counts = Mutex::new(FaultCounts::default());
+    assert_seeds_pass(seed_count.max(COVERAGE_SEED_COUNT), |seed| {
+        let summary = run_seed(seed)?;
+        if seed < COVERAGE_SEED_COUNT {
+            fault_counts.lock().add_counts(&summary.fault_counts);
+        }
+        Ok(())
+    });
+    fault_counts.into_inner().check_coverage().unwrap();
 }
 
 #[test]
