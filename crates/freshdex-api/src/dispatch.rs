@@ -138,6 +138,7 @@ impl Api {
             body,
             start_time,
             class,
+            unconfirmed_index: None,
         };
         let mut response = match (&read_permit, pin!(run_handler(&mut request))) {
             (Some(permit), handler) => permit.measure_read(handler).await?,

@@ -7,6 +7,7 @@ use http::StatusCode;
 use serde_json::{Value, json};
 
 use super::Request;
+use super::cluster::fetch_status_as_member;
 use crate::error::ApiError;
 use crate::limits::{MAX_PATTERN_COUNT, check_limit};
 use crate::response::{Response, create_json_response, create_response};
@@ -57,7 +58,7 @@ pub async fn list_table(request: &mut Request<'_>) -> Result<Response, ApiError>
 
     let indexes = request.list_indexes().await?;
     let service = &request.api.service;
-    let mut status = service.get_cluster_status().await?;
+    let mut status = fetch_status_as_member(request).await?;
     let mut rows = Vec::new();
     for index in &indexes {
         let shards = status

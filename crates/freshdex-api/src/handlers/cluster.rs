@@ -103,7 +103,9 @@ pub async fn get_readiness(request: &Request<'_>) -> Response {
     }
 }
 
-async fn fetch_status_as_member(request: &Request<'_>) -> freshdex_core::Result<ClusterStatus> {
+pub(super) async fn fetch_status_as_member(
+    request: &Request<'_>,
+) -> freshdex_core::Result<ClusterStatus> {
     let status = fetch_status(request).await?;
     if status.nodes.is_empty() {
         return Err(Error::unavailable(

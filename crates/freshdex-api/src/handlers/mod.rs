@@ -36,9 +36,27 @@ pub struct Request<'a> {
     pub start_time: Instant,
     /// The class under which the request is measured. A search refines it once its query is parsed.
     pub class: &'a mut RequestClass,
+    /// A cached index that the handler has used, and that no committed write has shown to be current.
+    pub unconfirmed_index: Option<Index>,
 }
 
+/// Runs the endpoint's handler. An answer that rests only on a cached index definition, such as a validation error
+/// or a bulk whose items are all invalid, is given only once that definition is known to be current.
 pub async fn run_handler(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let result = run_endpoint(request).await;
+    let needs_confirmation = match &result {
+        Ok(_) => !request.route.endpoint.is_read(),
+        Err(error) => {
+            error.status.is_client_error() && error.status != StatusCode::TOO_MANY_REQUESTS
+        }
+    };
+    if needs_confirmation && let Some(index) = &request.unconfirmed_index {
+        request.api.service.confirm_index(index).await?;
+    }
+    result
+}
+
+async fn run_endpoint(request: &mut Request<'_>) -> Result<Response, ApiError> {
     match request.route.endpoint {
         Endpoint::Bulk => write::write_bulk(request).await,
         Endpoint::WriteDocument(action) => write::write_document(request, action).await,
@@ -74,18 +92,23 @@ pub async fn run_handler(request: &mut Request<'_>) -> Result<Response, ApiError
     }
 }
 
+/// Returns the name of the one index that a data request addresses.
+fn parse_index_name(name: Option<&str>) -> Result<&str, ApiError> {
+    let name = name.unwrap_or("_all");
+    if name == "_all" || name.contains(['*', ',']) {
+        return Err(ApiError::illegal_argument(format!(
+            "the request must name exactly one index, not [{name:.300}]"
+        )));
+    }
+    // An invalid name never reaches the service, where it could become part of an object key.
+    validate_index_name(name).map_err(|_| Error::index_not_found(&format!("{name:.300}")))?;
+    Ok(name)
+}
+
 impl Api {
     /// Finds the one index that a data request addresses.
     async fn find_index(&self, name: Option<&str>) -> Result<Index, ApiError> {
-        let name = name.unwrap_or("_all");
-        if name == "_all" || name.contains(['*', ',']) {
-            return Err(ApiError::illegal_argument(format!(
-                "the request must name exactly one index, not [{name:.300}]"
-            )));
-        }
-        // An invalid name never reaches the service, where it could become part of an object key.
-        validate_index_name(name).map_err(|_| Error::index_not_found(&format!("{name:.300}")))?;
-        Ok(self.service.find_index(name).await?)
+        Ok(self.service.find_index(parse_index_name(name)?).await?)
     }
 }
 
@@ -93,6 +116,14 @@ impl Request<'_> {
     /// Finds the one index that the path names.
     async fn find_index(&self) -> Result<Index, ApiError> {
         self.api.find_index(self.route.index_name.as_deref()).await
+    }
+
+    /// Finds the index `name`, or else the path's, without waiting for the cluster. See [`run_handler`].
+    async fn find_cached_index(&mut self, name: Option<&str>) -> Result<Index, ApiError> {
+        let name = parse_index_name(name.or(self.route.index_name.as_deref()))?;
+        let index = self.api.service.find_cached_index(name).await?;
+        self.unconfirmed_index = Some(index.clone());
+        Ok(index)
     }
 
     /// Returns the indexes that the path names, by a comma-separated list with wildcards, or all of them.

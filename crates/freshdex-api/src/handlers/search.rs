@@ -28,7 +28,7 @@ const MULTI_SEARCH_CONCURRENCY: usize = 8;
 const COPY_SPEED_FACTOR: usize = 8;
 
 pub async fn search_index(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    let index = request.find_index().await?;
+    let index = request.find_cached_index(None).await?;
     let (body, parameters) = (
         std::mem::take(&mut request.body),
         std::mem::take(&mut request.parameters),
@@ -47,7 +47,7 @@ pub async fn search_index(request: &mut Request<'_>) -> Result<Response, ApiErro
 }
 
 pub async fn count_documents(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    let index = request.find_index().await?;
+    let index = request.find_cached_index(None).await?;
     let search = parse_body(
         request.api,
         &index,

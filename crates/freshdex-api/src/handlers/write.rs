@@ -9,7 +9,6 @@ use freshdex_core::service::Index;
 use http::StatusCode;
 
 use super::Request;
-use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::response::{JSON_CONTENT_TYPE, Response, create_response};
 use crate::scheduler::defer_completion;
@@ -29,13 +28,13 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
     let body = std::mem::take(&mut request.body);
     let body_bytes = body.len();
     let default_name = request.route.index_name.take().map(Cow::into_owned);
-    let index = api
-        .find_index(Some(&find_bulk_index_name(&body, default_name.as_deref())?))
+    let index = request
+        .find_cached_index(Some(&find_bulk_index_name(&body, default_name.as_deref())?))
         .await?;
     let definition = index.definition.clone();
     let parse = move || parse_bulk(&definition, default_name.as_deref(), &body);
     let mut batch = api.body_reader.run_sized_work(body_bytes, parse).await?;
-    let results = commit_batch(api, &index, &mut batch, body_bytes).await?;
+    let results = commit_batch(request, &index, &mut batch, body_bytes).await?;
     let cost_bytes = batch.get_item_count() * RESPONSE_ITEM_COST_BYTES;
     let write = move || batch.write_bulk_response(&results, format, start_time.elapsed());
     Ok(create_response(
@@ -69,7 +68,7 @@ pub async fn write_document(
     if action != Action::Delete && body_bytes == 0 {
         return Err(ApiError::missing_body());
     }
-    let index = request.find_index().await?;
+    let index = request.find_cached_index(None).await?;
     let mut batch = Batch::new(index.definition.clone(), body_bytes, 1);
     let parse = move || {
         batch
@@ -77,16 +76,17 @@ pub async fn write_document(
             .map(|()| batch)
     };
     let mut batch = api.body_reader.run_sized_work(body_bytes, parse).await?;
-    let results = commit_batch(api, &index, &mut batch, body_bytes).await?;
+    let results = commit_batch(request, &index, &mut batch, body_bytes).await?;
     batch.write_single_response(&results, format)
 }
 
 async fn commit_batch(
-    api: &Api,
+    request: &mut Request<'_>,
     index: &Index,
     batch: &mut Batch,
     body_bytes: usize,
 ) -> Result<Vec<Vec<OperationResult>>, ApiError> {
+    let api = request.api;
     let shards = batch.take_operations();
     let operation_count = shards
         .iter()
@@ -96,6 +96,7 @@ async fn commit_batch(
         return Ok(Vec::new());
     }
     let results = defer_completion(Pin::new(&mut api.service.write_batch(index, shards))).await?;
+    request.unconfirmed_index = None;
     api.metrics.record_batch(operation_count, body_bytes as u64);
     Ok(results)
 }

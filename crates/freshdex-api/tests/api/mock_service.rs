@@ -20,6 +20,8 @@ use tokio::sync::{Notify, RwLock};
 
 #[derive(Default)]
 pub struct State {
+    /// What the cached lookup returns instead of the current index.
+    pub outdated_index: Option<Index>,
     pub indexes: BTreeMap<String, Index>,
     /// The sorted result of [`describe_operations`] for each batch.
     pub batches: Vec<Vec<String>>,
@@ -136,6 +138,14 @@ impl Service for MockService {
             .get(index_name)
             .cloned()
             .ok_or_else(|| Error::index_not_found(index_name))
+    }
+
+    async fn find_cached_index(&self, index_name: &str) -> Result<Index> {
+        let outdated_index = self.state.lock().outdated_index.clone();
+        match outdated_index {
+            Some(index) => Ok(index),
+            None => self.find_index(index_name).await,
+        }
     }
 
     async fn list_indexes(&self) -> Result<Vec<Index>> {

@@ -1,0 +1,66 @@
+//! Requests to a node whose cached index has been deleted or re-created.
+
+use freshdex_core::Error;
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::service::{Index, Service};
+
+use crate::harness::TestServer;
+
+/// Each is valid only where `price` is a keyword, or needs the index's rows.
+const DATA_REQUESTS: [(&str, &str); 8] = [
+    ("PUT /shop/_doc/a", r#"{"price":"low"}"#),
+    ("PUT /shop/_doc/a", r#"{"price":1}"#),
+    ("POST /shop/_update/a", r#"{"doc":{"price":"low"}}"#),
+    ("POST /shop/_bulk", "{\"index\":{}}\n{\"price\":\"low\"}\n"),
+    (
+        "POST /shop/_search",
+        r#"{"query":{"term":{"price":"low"}}}"#,
+    ),
+    ("POST /shop/_search", "{}"),
+    ("POST /shop/_count", r#"{"query":{"term":{"price":"low"}}}"#),
+    ("GET /shop/_doc/a", ""),
+];
+
+async fn start_with_deleted_index() -> TestServer {
+    let server = TestServer::start().await;
+    let index = server.service.find_index("shop").await.unwrap();
+    server.service.delete_index("shop").await.unwrap();
+    server.lock_state().outdated_index = Some(Index { id: 99, ..index });
+    server.lock_state().error = Some(Error::index_not_found("shop"));
+    server
+}
+
+#[tokio::test]
+async fn request_to_deleted_index_is_not_validated_against_its_mapping() {
+    let server = start_with_deleted_index().await;
+    let descriptions = [("GET /shop/_mapping", ""), ("POST /shop/_refresh", "")];
+    for (request_line, body) in DATA_REQUESTS.into_iter().chain(descriptions) {
+        let response = server.send_request(request_line, body).await;
+        response.assert_error(404, "index_not_found_exception");
+    }
+}
+
+#[tokio::test]
+async fn request_to_re_created_index_gets_current_answer_or_503() {
+    let server = start_with_deleted_index().await;
+    let body = br#"{"mappings":{"properties":{"price":{"type":"keyword"}}}}"#;
+    let definition = parse_index_definition("shop", body).unwrap();
+    server.service.create_index(definition).await.unwrap();
+    for (request_line, body) in DATA_REQUESTS {
+        let response = server.send_request(request_line, body).await;
+        response.assert_error(503, "re-created");
+    }
+    let response = server.send_request("GET /shop/_mapping", "").await;
+    let properties = &response.expect_json(200)["shop"]["mappings"]["properties"];
+    assert_eq!(properties["price"]["type"], "keyword");
+}
+
+#[tokio::test]
+async fn cat_reports_no_row_counts_without_a_coordinator() {
+    let server = TestServer::start().await;
+    server.lock_state().is_outside_cluster = true;
+    for request_line in ["GET /_cat/indices", "GET /_cat/shards"] {
+        let response = server.send_request(request_line, "").await;
+        response.assert_error(503, "coordinator");
+    }
+}
