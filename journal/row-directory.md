@@ -113,3 +113,22 @@ Two attempts failed:
 - Only 42% of the allocator's arenas were in huge pages. `MIMALLOC_ALLOW_THP=2`, which purges 2 MiB at a time, did not raise that, and
   CPU per write was the same: 18.7 and 19.4 µs against 19.8, in simultaneous runs.
 - Mapping a posting list's ordinals in a separate loop, without batches, gained nothing.
+
+## Memory safety by construction
+
+Several safe functions could free memory that a reader still used, or follow a wild address, if their caller broke a rule that only a
+comment stated. No caller did.
+
+| Precondition | Now |
+|---|---|
+| A view's commit point belongs to its directory | A commit point owns its directory and creates the view |
+| No commit point precedes the batch passed to `reclaim_garbage` | The writer keeps a clone of each point and finds the oldest itself |
+| A staged change is committed, and to the row that it was staged for | The old value is retired by the store that unlinks it |
+| `stage_bits` names neither the state nor an address column | Asserted in release builds too |
+| Versions ascend, so that an undo chain ends in time | Asserted. A row record above the manifest's flushed version is an error at open; it used to dereference null at the first read |
+| `Column::store_bits`, the writer's view, dictionary readers and table rebuilds | `unsafe fn` with a contract, private to the module |
+
+**Loom, not shuttle,** because shuttle treats every atomic access as sequentially consistent. A Cargo feature selects it instead of
+`--cfg loom`, which would rebuild every dependency. The 13 models run the real structures in 0.5 s. Of ten orderings that were weakened to
+`Relaxed` one at a time, nine failed a model, and so did reclaiming one batch early. The tenth, the store of a hash slot, is redundant: every
+candidate is confirmed through an acquire load of its key. Loom does not see the vector loads in assembly, or the inside of `ArcSwap`.

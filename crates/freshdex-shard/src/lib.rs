@@ -11,6 +11,8 @@
 mod directory;
 mod file_store;
 mod layout;
+#[cfg(all(test, feature = "loom"))]
+mod loom_tests;
 mod manifest;
 mod memory;
 mod merge;

@@ -44,7 +44,7 @@ pub(crate) struct Tiers {
     /// Oldest first, each with the point at which it was frozen.
     pub frozen: VecDeque<(Generation, FlushPoint)>,
     /// The directory at the last freeze, from which a flush writes row records. `None` if nothing is frozen.
-    pub frozen_point: Option<Arc<CommitPoint>>,
+    pub frozen_point: Option<CommitPoint>,
     active: Generation,
 }
 
@@ -138,8 +138,8 @@ impl ShardOpener {
             table,
             loader,
         } = self;
-        let (mut directory_writer, remembered_deletes) = loader.finish_load()?;
         let flushed = table.manifest.flushed;
+        let (mut directory_writer, remembered_deletes) = loader.finish_load(flushed.version)?;
         let point = directory_writer.finish_batch(flushed.timestamp, flushed.version);
         let directory = directory_writer.get_directory().clone();
 

@@ -12,9 +12,8 @@ use crate::directory::CommitPoint;
 use crate::sources::SourceLists;
 
 pub struct Timeline {
-    /// Ascending and never empty. It is the only owner that clones a point, and it keeps each point until all other
-    /// owners are gone, so no point before the first one exists.
-    points: VecDeque<(Timestamp, Arc<CommitPoint>)>,
+    /// Ascending and never empty.
+    points: VecDeque<(Timestamp, CommitPoint)>,
     /// Each list with the first timestamp that it serves. Ascending and never empty.
     source_lists: VecDeque<(Timestamp, Arc<SourceLists>)>,
     oldest_timestamp: Timestamp,
@@ -26,7 +25,7 @@ fn find_element<T>(elements: &VecDeque<(Timestamp, T)>, timestamp: Timestamp) ->
 }
 
 impl Timeline {
-    pub fn new(point: Arc<CommitPoint>, sources: SourceLists) -> Self {
+    pub fn new(point: CommitPoint, sources: SourceLists) -> Self {
         let oldest_timestamp = point.timestamp;
         Self {
             points: [(oldest_timestamp, point)].into(),
@@ -35,7 +34,7 @@ impl Timeline {
         }
     }
 
-    pub fn get_state(&self, timestamp: Timestamp) -> Result<(Arc<CommitPoint>, Arc<SourceLists>)> {
+    pub fn get_state(&self, timestamp: Timestamp) -> Result<(CommitPoint, Arc<SourceLists>)> {
         if timestamp < self.oldest_timestamp {
             return Err(Error::unavailable(format!(
                 "timestamp {timestamp:?} precedes the oldest snapshot {:?}",
@@ -48,7 +47,7 @@ impl Timeline {
         ))
     }
 
-    pub fn get_newest_point(&self) -> &Arc<CommitPoint> {
+    pub fn get_newest_point(&self) -> &CommitPoint {
         &self.points[self.points.len() - 1].1
     }
 
@@ -56,30 +55,20 @@ impl Timeline {
         &self.source_lists[self.source_lists.len() - 1].1
     }
 
-    pub fn push_point(&mut self, point: Arc<CommitPoint>) {
+    pub fn push_point(&mut self, point: CommitPoint) {
+        /// The writer calls this once per batch, under the lock that readers need.
+        const MAX_TRIMMED_POINT_COUNT: usize = 32;
         self.points.push_back((point.timestamp, point));
+        let later_points = self.points.iter().skip(1).take(MAX_TRIMMED_POINT_COUNT);
+        let released_count = later_points
+            .take_while(|(timestamp, _)| *timestamp <= self.oldest_timestamp)
+            .count();
+        self.points.drain(..released_count);
     }
 
     pub fn push_sources(&mut self, first_timestamp: Timestamp, sources: SourceLists) {
         self.source_lists
             .push_back((first_timestamp, Arc::new(sources)));
-    }
-
-    /// Drops some released points that nobody holds, and returns the lowest batch number that remains.
-    pub fn trim_points(&mut self) -> u64 {
-        /// The writer calls this once per batch, under the lock that readers need.
-        const MAX_TRIMMED_POINT_COUNT: usize = 32;
-        for _ in 0..MAX_TRIMMED_POINT_COUNT {
-            let is_released = self
-                .points
-                .get(1)
-                .is_some_and(|(timestamp, _)| *timestamp <= self.oldest_timestamp);
-            if !is_released || Arc::get_mut(&mut self.points[0].1).is_none() {
-                break;
-            }
-            self.points.pop_front();
-        }
-        self.points[0].1.batch_number
     }
 
     /// Refuses later reads before `timestamp`. Returns the obsolete source lists, to be dropped outside of any lock.

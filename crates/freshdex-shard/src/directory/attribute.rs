@@ -107,7 +107,8 @@ impl<'a> AttributeColumn<'a> {
             MULTIPLE_CELL => {
                 let list_column = self.view.get_layout().attributes[self.attribute_id].list_column;
                 let address = self.view.read_bits(list_column, row_id);
-                // SAFETY: this cell is always written together with a list, and only a later batch can retire it.
+                assert!(address != 0, "row {row_id} has no list of values");
+                // SAFETY: the list is current in this view, so only a later batch can retire it.
                 CellValues::List(bytemuck::cast_slice(unsafe {
                     ThinBytes::read_bytes(address)
                 }))
@@ -177,6 +178,8 @@ impl<'a> AttributeColumn<'a> {
     #[inline]
     pub fn get_dictionary(&self) -> Option<KeywordDictionary<'a>> {
         let is_keyword = self.view.get_layout().attributes[self.attribute_id].is_keyword;
-        is_keyword.then(|| KeywordDictionary(&self.view.directory.dictionaries[self.attribute_id]))
+        let dictionary = &self.view.directory.dictionaries[self.attribute_id];
+        // SAFETY: nothing that is unlinked while a view exists is freed before the view is gone.
+        is_keyword.then(|| unsafe { KeywordDictionary::new(dictionary) })
     }
 }

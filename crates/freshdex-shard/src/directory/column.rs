@@ -3,12 +3,11 @@
 //! The *bits* of a cell are what a column stores. Zero bits mean "no value" in every encoding, so a column that is
 //! never written needs no memory.
 
-use std::sync::atomic::{AtomicU64, Ordering, fence};
-
 use freshdex_core::{RowId, Version};
 
 use super::kernels;
 use crate::layout::ColumnKind;
+use crate::memory::sync::{AtomicU64, Ordering, fence, get_zero_words};
 use crate::memory::{AtomicArray, prefetch_line};
 
 /// Block `b` holds the rows `64 * b..64 * (b + 1)`, and bit `i` of its masks stands for row `64 * b + i`.
@@ -99,9 +98,12 @@ impl Column {
         }
     }
 
-    /// Called only by the writer.
+    /// # Safety
+    /// No other thread stores to the block of `row_id`. In an address column, `bits` is zero or a `ThinBytes` address
+    /// without another owner, and that of a key is UTF-8. In the state column, the row's undo records lead back to the
+    /// version of every commit point, existing or future, that is below the version in `bits`.
     #[inline(always)]
-    pub fn store_bits(&self, row_id: RowId, bits: u64) {
+    pub unsafe fn store_bits(&self, row_id: RowId, bits: u64) {
         let index = self.get_word_index(row_id);
         let shift = row_id % 2 * 32;
         let word = match self.is_narrow() {
@@ -161,11 +163,11 @@ impl Column {
 
     #[inline(always)]
     pub(super) fn get_block_words(&self, block: u32) -> &[AtomicU64] {
-        static ZERO_WORDS: [AtomicU64; BLOCK_ROW_COUNT] =
-            [const { AtomicU64::new(0) }; BLOCK_ROW_COUNT];
         let first_index = self.get_word_index(block * BLOCK_ROW_COUNT as u32);
-        &self.words.get_words(first_index).unwrap_or(&ZERO_WORDS)
-            [..BLOCK_ROW_COUNT >> u32::from(self.is_narrow())]
+        &self
+            .words
+            .get_words(first_index)
+            .unwrap_or(get_zero_words())[..BLOCK_ROW_COUNT >> u32::from(self.is_narrow())]
     }
 
     /// Prefetches the newest cells of a block.
@@ -320,7 +322,8 @@ mod tests {
             let get_bits = |row_id: RowId| {
                 u64::from(row_id).wrapping_mul(u64::MAX / 977) & column.get_multiple_bits()
             };
-            (0..70 * 64).for_each(|row_id| column.store_bits(row_id, get_bits(row_id)));
+            // SAFETY: the column is not part of a directory.
+            (0..70 * 64).for_each(|row_id| unsafe { column.store_bits(row_id, get_bits(row_id)) });
             let row_ids = (5..)
                 .zip(masks)
                 .flat_map(|(block, &mask)| list_bits(mask).map(move |row| block * 64 + row));
@@ -345,7 +348,8 @@ mod tests {
                 let bits = column
                     .encode_value(value)
                     .unwrap_or(column.get_multiple_bits());
-                column.store_bits(64 + index as u32 * 3, bits);
+                // SAFETY: the column is not part of a directory.
+                unsafe { column.store_bits(64 + index as u32 * 3, bits) };
             }
             for (&lower, &upper) in iproduct!(&values, &values) {
                 let mut expected = BlockMatch::default();

@@ -3,11 +3,10 @@
 //! Ids are local to one process and never stored. A value is unlinked when no commit point has a row with it, and
 //! its id is reused only after every reader that could have looked it up is gone.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
-
 use super::column::Column;
 use super::{BLOCK_ROW_COUNT, Cell, SPAN_BLOCK_COUNT};
 use crate::layout::ColumnKind;
+use crate::memory::sync::{AtomicBool, AtomicU32, Ordering};
 use crate::memory::{AtomicArray, HashIndex, HashTable, ThinBytes, list_bits};
 
 /// A keyword's number in its attribute's dictionary. Ids have no order and differ between replicas.
@@ -60,7 +59,8 @@ impl Default for Dictionary {
 
 impl Drop for Dictionary {
     fn drop(&mut self) {
-        let addresses = (0..*self.id_bound.get_mut()).map(|id| self.values.load_word(id));
+        let addresses =
+            (0..self.id_bound.load(Ordering::Relaxed)).map(|id| self.values.load_word(id));
         for address in addresses.filter(|&address| address != 0) {
             // SAFETY: the dictionary owns its linked values, and no reader is left.
             drop(unsafe { ThinBytes::from_address(address) });
@@ -70,9 +70,16 @@ impl Drop for Dictionary {
 
 /// A keyword attribute's dictionary. It may hold values that no row of the snapshot has.
 #[derive(Clone, Copy)]
-pub struct KeywordDictionary<'a>(pub(super) &'a Dictionary);
+pub struct KeywordDictionary<'a>(&'a Dictionary);
 
 impl<'a> KeywordDictionary<'a> {
+    /// # Safety
+    /// The values and hash tables that are unlinked from `dictionary` during `'a` are not freed during `'a`.
+    #[inline]
+    pub(super) unsafe fn new(dictionary: &'a Dictionary) -> Self {
+        Self(dictionary)
+    }
+
     #[inline]
     pub fn find_id(&self, value: &str) -> Option<KeywordId> {
         self.0
@@ -85,7 +92,7 @@ impl<'a> KeywordDictionary<'a> {
     #[inline]
     pub fn get_value(&self, id: KeywordId) -> Option<&'a str> {
         let address = self.0.values.load_word(id);
-        // SAFETY: the value was linked after the commit point of `'a` was created, so it is freed after `'a`.
+        // SAFETY: the value was linked during `'a`, so the contract of `Self::new` keeps it alive.
         (address != 0).then(|| unsafe { ThinBytes::read_string(address) })
     }
 
@@ -170,7 +177,8 @@ impl KeywordReferences {
         dictionary: &Dictionary,
         value: &str,
     ) -> (KeywordId, Option<HashTable>) {
-        if let Some(id) = KeywordDictionary(dictionary).find_id(value) {
+        // SAFETY: the caller is the only writer, so nothing is unlinked during the lookup.
+        if let Some(id) = unsafe { KeywordDictionary::new(dictionary) }.find_id(value) {
             self.add_reference(id);
             return (id, None);
         }
@@ -190,10 +198,10 @@ impl KeywordReferences {
         dictionary.hashes.store_word(id, hash);
         let signature = dictionary
             .signatures
-            .encode_value(compute_signature(value.as_bytes(), 0));
-        dictionary
-            .signatures
-            .store_bits(id, signature.expect("a signature has 60 bits"));
+            .encode_value(compute_signature(value.as_bytes(), 0))
+            .expect("a signature has 60 bits");
+        // SAFETY: the caller is the only writer, and the column holds neither addresses nor states.
+        unsafe { dictionary.signatures.store_bits(id, signature) };
         dictionary
             .values
             .store_word(id, ThinBytes::allocate_bytes(value.as_bytes()));
@@ -204,7 +212,9 @@ impl KeywordReferences {
     /// Adds a reference to a value that has one already.
     #[inline]
     pub fn add_reference(&mut self, id: KeywordId) {
-        self.counts[id as usize] += 1;
+        let count = &mut self.counts[id as usize];
+        assert!(*count > 0, "keyword id {id} is unused");
+        *count += 1;
     }
 
     /// Removes a reference. After the last one, unlinks the value and returns it.
@@ -216,8 +226,10 @@ impl KeywordReferences {
         dictionary: &Dictionary,
         id: KeywordId,
     ) -> Option<ThinBytes> {
-        self.counts[id as usize] -= 1;
-        (self.counts[id as usize] == 0).then(|| {
+        let count = &mut self.counts[id as usize];
+        assert!(*count > 0, "keyword id {id} is unused");
+        *count -= 1;
+        (*count == 0).then(|| {
             let address = dictionary.values.load_word(id);
             dictionary
                 .ids

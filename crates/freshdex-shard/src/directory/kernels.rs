@@ -4,11 +4,10 @@
 //! atomic vector load and a plain one would be a data race, so vectors are loaded in assembly, which on x86-64 acts as
 //! an acquire load of each aligned word.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-
 use super::column::{BlockMatch, Column};
 use super::{BLOCK_ROW_COUNT, SPAN_BLOCK_COUNT};
 use crate::memory::list_bits;
+use crate::memory::sync::{AtomicU64, Ordering};
 
 /// Blocks between a prefetch and the comparison.
 const PREFETCH_BLOCK_COUNT: u32 = 12;
@@ -37,6 +36,10 @@ pub fn test_each_kernel(mut test: impl FnMut(Kernel)) {
 #[cfg(target_arch = "x86_64")]
 #[inline]
 fn detect_kernel() -> Kernel {
+    // The values of loom's atomics are not in memory.
+    if crate::memory::sync::IS_MODELED {
+        return Kernel::Portable;
+    }
     let kernel = match (
         is_x86_feature_detected!("avx512f"),
         is_x86_feature_detected!("avx2"),
@@ -165,9 +168,8 @@ mod x86 {
     use std::arch::asm;
     use std::arch::x86_64::*;
     use std::mem::MaybeUninit;
-    use std::sync::atomic::AtomicU64;
 
-    use super::{BLOCK_ROW_COUNT, BlockMatch, SPAN_BLOCK_COUNT, Scan};
+    use super::{AtomicU64, BLOCK_ROW_COUNT, BlockMatch, SPAN_BLOCK_COUNT, Scan};
 
     /// Combines what `match_vector` returns for each vector of `WORD_COUNT` words and `LANE_COUNT` cells: the lanes in
     /// range, and those with all bits set.

@@ -85,6 +85,12 @@ impl<'a> DirectoryView<'a> {
     /// Like [`Self::retain_in_key_range`], for the span `masks`, which starts at `first_block`.
     pub fn retain_span_in_key_range(&self, first_block: u32, masks: &mut [u64], range: &KeyRange) {
         self.skip_blocks_outside_key_range(first_block, masks, range);
+        self.compare_span_keys(first_block, masks, range);
+    }
+
+    /// Like [`Self::retain_span_in_key_range`], but reads every key.
+    #[inline]
+    pub(crate) fn compare_span_keys(&self, first_block: u32, masks: &mut [u64], range: &KeyRange) {
         let get_addresses = |block| self.directory.columns[KEY_COLUMN].get_block_words(block);
         for (block, mask) in (first_block..).zip(masks).filter(|(_, mask)| **mask != 0) {
             get_addresses(block + 1)

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bumpalo::Bump;
-use freshdex_core::{EntryId, Error, Result, RowId};
+use freshdex_core::{EntryId, Error, Result, RowId, Version};
 use parking_lot::Mutex;
 
 use super::record::{RecordPart, RowKind, decode_record, write_row_record};
@@ -18,7 +18,7 @@ use super::{
     BLOCK_ROW_COUNT, Directory, DirectoryView, DirectoryWriter, KeywordDictionary, KeywordId,
     Stamp, get_block, hash_key, hash_keyword,
 };
-use crate::layout::{AttributeId, KEY_COLUMN, Layout, STATE_COLUMN};
+use crate::layout::{AttributeId, ColumnKind, KEY_COLUMN, Layout, STATE_COLUMN};
 use crate::memory::{ThinBytes, prefetch_bytes};
 use crate::stored::StoredSegment;
 
@@ -157,6 +157,7 @@ struct RangeSummary {
     /// The keywords that were found without the lock, and whose references are not counted yet.
     keyword_references: Vec<(u32, KeywordId)>,
     absent_rows: Vec<(EntryId, RowKind)>,
+    highest_version: Version,
 }
 
 /// A keyword of a block, and the element of the block's values that receives its id.
@@ -206,15 +207,21 @@ impl<R: RowRecords> DirectoryLoader<R> {
     }
 
     /// Loads the remaining ranges. Returns the directory's writer and the remembered deletes.
-    pub fn finish_load(self) -> Result<(DirectoryWriter, Vec<EntryId>)> {
+    /// Fails if a record is malformed, or has a version above `max_version`.
+    pub fn finish_load(self, max_version: Version) -> Result<(DirectoryWriter, Vec<EntryId>)> {
         self.load_ranges();
         let SharedState {
             mut writer,
             remembered_deletes,
             error,
         } = self.shared.into_inner();
-        // SAFETY: `self` was not shared, so no lookup is running, and no commit point exists yet.
-        while unsafe { writer.reclaim_garbage(0) } > 0 {}
+        while writer.reclaim_garbage() > 0 {}
+        if writer.version > max_version {
+            return Err(Error::internal(format!(
+                "row record version {} exceeds the flushed version {max_version}",
+                writer.version
+            )));
+        }
         error.map_or(Ok((writer, remembered_deletes)), Err)
     }
 
@@ -226,10 +233,15 @@ impl<R: RowRecords> DirectoryLoader<R> {
                 ..row_ids
                     .end
                     .min(start.saturating_add(BLOCK_ROW_COUNT as RowId));
-            self.load_block(
-                &self.records.read_records(block_row_ids, arena),
-                &mut summary,
-            )?;
+            let records = self.records.read_records(block_row_ids.clone(), arena);
+            assert!(
+                records
+                    .iter()
+                    .map(|(entry, _)| entry.row_id)
+                    .eq(block_row_ids)
+            );
+            // SAFETY: each range is taken by one thread, and the assertion keeps the rows within it.
+            unsafe { self.load_block(&records, &mut summary) }?;
         }
         let SharedState {
             writer,
@@ -247,6 +259,7 @@ impl<R: RowRecords> DirectoryLoader<R> {
         for &(attribute_id, id) in &summary.keyword_references {
             writer.keyword_references[attribute_id as AttributeId].add_reference(id);
         }
+        writer.version = writer.version.max(summary.highest_version);
         writer.row_count += (row_ids.len() - summary.absent_rows.len()) as u32;
         for &(entry, kind) in &summary.absent_rows {
             match kind {
@@ -258,7 +271,14 @@ impl<R: RowRecords> DirectoryLoader<R> {
     }
 
     /// `records` are those of one block, from its first row on.
-    fn load_block(&self, records: &[(EntryId, &[u8])], summary: &mut RangeSummary) -> Result<()> {
+    ///
+    /// # Safety
+    /// No other thread loads that block.
+    unsafe fn load_block(
+        &self,
+        records: &[(EntryId, &[u8])],
+        summary: &mut RangeSummary,
+    ) -> Result<()> {
         let (directory, layout) = (&*self.directory, &*self.directory.layout);
         let capacity = records.len() * layout.attributes.len();
         // Each cell takes the next values.
@@ -268,11 +288,15 @@ impl<R: RowRecords> DirectoryLoader<R> {
             let kind = decode_record(layout, version, record, |part| match part {
                 RecordPart::Key(key) => {
                     summary.key_hashes.push((hash_key(key), row_id));
-                    directory.columns[KEY_COLUMN]
-                        .store_bits(row_id, ThinBytes::allocate_bytes(key.as_bytes()));
+                    let address = ThinBytes::allocate_bytes(key.as_bytes());
+                    // SAFETY: the address is new, and its content is UTF-8.
+                    unsafe { directory.columns[KEY_COLUMN].store_bits(row_id, address) };
                 }
                 RecordPart::Cell(column_id, bits) => {
-                    directory.columns[column_id].store_bits(row_id, bits)
+                    let column = &directory.columns[column_id];
+                    assert!(column.kind != ColumnKind::Address);
+                    // SAFETY: the column holds no addresses, and the state is stored later.
+                    unsafe { column.store_bits(row_id, bits) };
                 }
                 RecordPart::ValueCount(attribute_id, value_count) => {
                     cells.push((attribute_id, row_id, value_count))
@@ -293,8 +317,10 @@ impl<R: RowRecords> DirectoryLoader<R> {
             });
             let kind = kind
                 .ok_or_else(|| Error::internal(format!("row record of {entry:?} is malformed")))?;
-            directory.columns[STATE_COLUMN]
-                .store_bits(row_id, Stamp::new(version, kind == RowKind::Existing).0);
+            summary.highest_version = summary.highest_version.max(version);
+            let state = Stamp::new(version, kind == RowKind::Existing);
+            // SAFETY: the writer creates no commit point below `highest_version`.
+            unsafe { directory.columns[STATE_COLUMN].store_bits(row_id, state.0) };
             match kind {
                 RowKind::Existing => existing_rows |= 1 << offset,
                 _ => summary.absent_rows.push((entry, kind)),
@@ -313,17 +339,20 @@ impl<R: RowRecords> DirectoryLoader<R> {
             let attribute = &layout.attributes[attribute_id];
             let column = &directory.columns[attribute.cell_column];
             let inline_bits = encode_inline_cell(column, values);
-            column.store_bits(row_id, inline_bits.unwrap_or(column.get_multiple_bits()));
+            // SAFETY: `assert_column_kinds` has checked that the column holds neither addresses nor states.
+            unsafe { column.store_bits(row_id, inline_bits.unwrap_or(column.get_multiple_bits())) };
             if inline_bits.is_none() {
                 let address = ThinBytes::allocate_bytes(bytemuck::cast_slice(values));
-                directory.columns[attribute.list_column].store_bits(row_id, address);
+                // SAFETY: the address is new, and is not that of a key.
+                unsafe { directory.columns[attribute.list_column].store_bits(row_id, address) };
             }
         }
         Ok(())
     }
 
     fn get_dictionary(&self, attribute_id: AttributeId) -> KeywordDictionary<'_> {
-        KeywordDictionary(&self.directory.dictionaries[attribute_id])
+        // SAFETY: only `finish_load` reclaims garbage, and it consumes `self`.
+        unsafe { KeywordDictionary::new(&self.directory.dictionaries[attribute_id]) }
     }
 
     /// Stores the id of each keyword in `values`. The three dependent cache misses of a lookup overlap in stages.

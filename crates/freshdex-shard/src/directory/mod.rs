@@ -5,11 +5,13 @@
 //! first and the block's version second, so if it saw a value that is too new it also finds the record that undoes it.
 //!
 //! Memory that a batch unlinks is freed only when every [`CommitPoint`] before that batch is gone. All `unsafe` reads
-//! in this module rest on that rule, and on the rule that a [`DirectoryView`] borrows a commit point.
+//! in this module rest on that rule, and on the rule that a [`DirectoryView`] borrows a commit point or the
+//! writer. The [`DirectoryWriter`] enforces the first rule itself, so no sequence of safe calls can break it.
 
 mod attribute;
 mod bounds;
 mod column;
+mod commit_point;
 mod dictionary;
 mod kernels;
 mod key_range;
@@ -21,8 +23,7 @@ mod writer;
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
-use freshdex_core::{RowId, Timestamp, Version};
+use freshdex_core::{RowId, Version};
 use parking_lot::Mutex;
 
 pub use attribute::{AttributeColumn, CellValues};
@@ -30,6 +31,7 @@ pub use column::{
     BLOCK_ROW_COUNT, Cell, MISSING_CELL, MULTIPLE_CELL, SPAN_BLOCK_COUNT, Stamp, decode_float,
     encode_float,
 };
+pub use commit_point::CommitPoint;
 pub use dictionary::{KeywordDictionary, KeywordId, hash_keyword};
 pub use key_range::KeyRange;
 pub use loader::{DirectoryLoader, StoredRecords};
@@ -37,25 +39,14 @@ pub use record::write_row_record;
 pub use view::{DirectoryView, Liveness};
 pub use writer::DirectoryWriter;
 
-use crate::layout::{ColumnId, ColumnKind, Layout, STATE_COLUMN};
+use crate::layout::{ColumnId, ColumnKind, KEY_COLUMN, Layout, STATE_COLUMN};
 use crate::memory::{AtomicArray, HashIndex, ThinBytes};
 use bounds::BlockBounds;
 use column::Column;
 use dictionary::Dictionary;
 
-/// The state of the directory after one batch. Holding it keeps that state readable.
-pub struct CommitPoint {
-    pub timestamp: Timestamp,
-    /// Counts the batches that this process has applied.
-    pub batch_number: u64,
-    pub version: Version,
-    pub row_count: u32,
-    pub row_id_bound: RowId,
-    /// Cells that took a long undo chain to restore. A hot row has thousands of dead index entries, and without
-    /// the cache the liveness check of each would walk the whole chain.
-    restored_cells: Mutex<HashMap<(ColumnId, RowId), u64>>,
-}
-
+/// The alignment keeps the reference count, which every batch changes, off the cache lines that readers load.
+#[repr(align(64))]
 pub struct Directory {
     pub layout: Arc<Layout>,
     columns: Box<[Column]>,
@@ -109,8 +100,21 @@ fn collect_bits<T>(items: &[T], predicate: impl Fn(&T) -> bool) -> u64 {
         .fold(0, |bits, item| bits * 2 + u64::from(predicate(item)))
 }
 
+/// Panics unless the columns that are read as addresses are distinct from those that take other bits.
+fn assert_column_kinds(layout: &Layout) {
+    assert_eq!(layout.columns[STATE_COLUMN], ColumnKind::Wide);
+    assert_eq!(layout.columns[KEY_COLUMN], ColumnKind::Address);
+    for attribute in &layout.attributes {
+        assert_ne!(attribute.cell_column, STATE_COLUMN);
+        assert_ne!(layout.columns[attribute.cell_column], ColumnKind::Address);
+        assert_ne!(attribute.list_column, KEY_COLUMN);
+        assert_eq!(layout.columns[attribute.list_column], ColumnKind::Address);
+    }
+}
+
 impl Directory {
     fn new(layout: Arc<Layout>, key_count: usize) -> Self {
+        assert_column_kinds(&layout);
         Self {
             columns: layout
                 .columns

@@ -9,12 +9,22 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use super::Stamp;
 use crate::layout::ColumnId;
 use crate::memory::prefetch_line;
+use crate::memory::sync::{IS_MODELED, track_allocation, track_deallocation, track_read};
 
 const HEADER_WORD_COUNT: usize = 2;
-const MIN_CHUNK_WORD_COUNT: usize = 256;
-const MAX_CHUNK_WORD_COUNT: usize = 8192;
+// Under loom each record has its own chunk, so that a short model frees some.
+const MIN_CHUNK_WORD_COUNT: usize = if IS_MODELED { 0 } else { 256 };
+const MAX_CHUNK_WORD_COUNT: usize = if IS_MODELED { 0 } else { 8192 };
 
-pub type UndoChunk = Vec<AtomicU64>;
+/// The words are atomic only so that the writer can append while readers hold earlier records.
+#[derive(Default)]
+pub struct UndoChunk(Vec<AtomicU64>);
+
+impl Drop for UndoChunk {
+    fn drop(&mut self) {
+        track_deallocation(&self.0);
+    }
+}
 
 /// Allocates records in chunks, which are freed whole.
 #[derive(Default)]
@@ -32,13 +42,13 @@ impl UndoLog {
         old_cells: impl ExactSizeIterator<Item = (ColumnId, u64)>,
     ) -> (u64, Option<UndoChunk>) {
         let word_count = HEADER_WORD_COUNT + 2 * old_cells.len();
-        let full_chunk = (self.used_word_count + word_count > self.chunk.len()).then(|| {
-            let length = (self.chunk.len() * 2)
+        let full_chunk = (self.used_word_count + word_count > self.chunk.0.len()).then(|| {
+            let length = (self.chunk.0.len() * 2)
                 .clamp(MIN_CHUNK_WORD_COUNT, MAX_CHUNK_WORD_COUNT)
                 .max(word_count);
-            self.replace_chunk((0..length).map(|_| AtomicU64::new(0)).collect())
+            self.replace_chunk(UndoChunk((0..length).map(|_| AtomicU64::new(0)).collect()))
         });
-        let record = &self.chunk[self.used_word_count..][..word_count];
+        let record = &self.chunk.0[self.used_word_count..][..word_count];
         self.used_word_count += word_count;
         record[0].store(previous_record, Ordering::Relaxed);
         record[1].store(old_cells.len() as u64, Ordering::Relaxed);
@@ -51,6 +61,7 @@ impl UndoLog {
             column_word.store(column_id as u64, Ordering::Relaxed);
             bits_word.store(bits, Ordering::Relaxed);
         }
+        track_allocation(record.as_ptr());
         (record.as_ptr().expose_provenance() as u64, full_chunk)
     }
 
@@ -79,6 +90,7 @@ impl UndoRecord<'_> {
     #[inline]
     pub unsafe fn from_address(address: u64) -> Self {
         let words = ptr::with_exposed_provenance::<u64>(address as usize);
+        track_read(words);
         // SAFETY: the record is alive, has the layout above, and is never written after its publication.
         unsafe {
             let cells = std::slice::from_raw_parts(

@@ -2,6 +2,7 @@
 
 use freshdex_core::{EntryId, RowId, Version};
 
+use super::commit_point::CommitState;
 use super::undo::UndoRecord;
 use super::{
     AttributeColumn, BLOCK_ROW_COUNT, CommitPoint, Directory, KeywordDictionary, KeywordId,
@@ -23,23 +24,26 @@ const PREFETCH_BLOCK_COUNT: u32 = 16;
 pub struct DirectoryView<'a> {
     pub(super) directory: &'a Directory,
     /// `None` in the writer's own view, which sees every change and during which nothing is freed.
-    point: Option<&'a CommitPoint>,
+    point: Option<&'a CommitState>,
     pub(super) version: Version,
 }
 
-impl<'a> DirectoryView<'a> {
-    /// `point` is a commit point of `directory`.
+impl CommitPoint {
     #[inline]
-    pub fn new(directory: &'a Directory, point: &'a CommitPoint) -> Self {
-        Self {
-            directory,
-            point: Some(point),
-            version: point.version,
+    pub fn get_view(&self) -> DirectoryView<'_> {
+        DirectoryView {
+            directory: &self.directory,
+            point: Some(self),
+            version: self.version,
         }
     }
+}
 
+impl<'a> DirectoryView<'a> {
+    /// # Safety
+    /// The writer of `directory` reclaims no garbage during `'a`.
     #[inline]
-    pub(super) fn for_writer(directory: &'a Directory) -> Self {
+    pub(super) unsafe fn for_writer(directory: &'a Directory) -> Self {
         Self {
             directory,
             point: None,
@@ -114,7 +118,7 @@ impl<'a> DirectoryView<'a> {
     #[inline(never)]
     fn restore_bits(
         &self,
-        point: &CommitPoint,
+        point: &CommitState,
         column_id: ColumnId,
         row_id: RowId,
         mut bits: u64,

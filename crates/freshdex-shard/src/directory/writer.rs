@@ -10,6 +10,7 @@ use freshdex_core::{RowId, Timestamp, Version};
 use parking_lot::Mutex;
 
 use super::column::Column;
+use super::commit_point::CommitState;
 use super::dictionary::KeywordReferences;
 use super::undo::{UndoChunk, UndoLog};
 use super::{
@@ -17,7 +18,7 @@ use super::{
     get_block, hash_key,
 };
 use crate::layout::{AttributeId, ColumnId, ColumnKind, KEY_COLUMN, Layout, STATE_COLUMN};
-use crate::memory::{HashTable, ThinBytes};
+use crate::memory::{HashTable, ThinBytes, sync};
 
 /// Something that a batch unlinked and that older commit points may still read.
 #[expect(dead_code, reason = "dropping the fields frees them")]
@@ -34,11 +35,15 @@ pub struct DirectoryWriter {
     directory: Arc<Directory>,
     /// The number of the batch that is being applied.
     batch_number: u64,
+    /// The highest version of a row or of a commit point.
+    pub(super) version: Version,
+    /// Every commit point that may still have another owner, oldest first.
+    points: VecDeque<CommitPoint>,
     pub(super) row_count: u32,
     row_id_bound: RowId,
     /// The unused ids below `row_id_bound`. Taking the lowest makes ids a function of the table's content alone.
     free_rows: BinaryHeap<Reverse<RowId>>,
-    /// The first element is the row's state.
+    /// The first element is the row's state. Those of address columns own their values.
     staged_cells: Vec<(ColumnId, u64)>,
     undo_log: UndoLog,
     pub(super) keyword_references: Vec<KeywordReferences>,
@@ -48,7 +53,7 @@ pub struct DirectoryWriter {
 
 impl DirectoryWriter {
     /// Creates a directory whose rows below `row_id_bound` the caller loads.
-    pub(super) fn new(layout: Arc<Layout>, row_id_bound: RowId) -> Self {
+    pub fn new(layout: Arc<Layout>, row_id_bound: RowId) -> Self {
         Self {
             keyword_references: layout
                 .attributes
@@ -57,6 +62,8 @@ impl DirectoryWriter {
                 .collect(),
             directory: Arc::new(Directory::new(layout, row_id_bound as usize)),
             batch_number: 0,
+            version: 0,
+            points: VecDeque::new(),
             row_count: 0,
             row_id_bound,
             free_rows: BinaryHeap::new(),
@@ -73,7 +80,8 @@ impl DirectoryWriter {
     /// Returns a view of all committed rows. Staged cells are not in it.
     #[inline]
     pub fn get_view(&self) -> DirectoryView<'_> {
-        DirectoryView::for_writer(&self.directory)
+        // SAFETY: reclaiming needs a mutable borrow of `self`.
+        unsafe { DirectoryView::for_writer(&self.directory) }
     }
 
     /// Prefetches what every change of a row touches.
@@ -104,28 +112,22 @@ impl DirectoryWriter {
         self.free_rows.push(Reverse(row_id));
     }
 
-    /// Stages one cell. Each column is staged at most once per change.
+    /// Stages one cell that is neither a state nor an address. Each column is staged at most once per change.
     #[inline]
     pub fn stage_bits(&mut self, column_id: ColumnId, bits: u64) {
-        debug_assert!(self.directory.columns[column_id].kind != ColumnKind::Address);
+        let is_address = self.directory.columns[column_id].kind == ColumnKind::Address;
+        assert!(column_id != STATE_COLUMN && !is_address);
         self.staged_cells.push((column_id, bits));
     }
 
-    fn stage_bytes(&mut self, column_id: ColumnId, row_id: RowId, content: Option<&[u8]>) {
-        let old_address = self.directory.columns[column_id].load_bits(row_id);
-        if old_address != 0 {
-            // SAFETY: the commit of this change unlinks the value, and garbage outlives all readers that can see it.
-            self.retire_garbage(Garbage::Bytes(unsafe {
-                ThinBytes::from_address(old_address)
-            }));
-        }
+    fn stage_bytes(&mut self, column_id: ColumnId, content: Option<&[u8]>) {
         self.staged_cells
             .push((column_id, content.map_or(0, ThinBytes::allocate_bytes)));
     }
 
     /// Stages the key of a newly allocated row.
     pub fn stage_key(&mut self, row_id: RowId, key: &str, hash: u64) {
-        self.stage_bytes(KEY_COLUMN, row_id, Some(key.as_bytes()));
+        self.stage_bytes(KEY_COLUMN, Some(key.as_bytes()));
         self.index_key(row_id, hash);
     }
 
@@ -141,7 +143,7 @@ impl DirectoryWriter {
     pub fn stage_key_removal(&mut self, row_id: RowId) {
         if let Some(hash) = self.get_view().get_key(row_id).map(hash_key) {
             self.retire_garbage(Garbage::KeySlot { hash, row_id });
-            self.stage_bytes(KEY_COLUMN, row_id, None);
+            self.stage_bytes(KEY_COLUMN, None);
             self.free_row(row_id);
         }
     }
@@ -193,9 +195,9 @@ impl DirectoryWriter {
                 });
             }
         }
-        let old_values = DirectoryView::for_writer(&self.directory)
-            .get_attribute(attribute_id)
-            .get_values(row_id);
+        // SAFETY: this function reclaims nothing, and the view does not leave it.
+        let view = unsafe { DirectoryView::for_writer(&self.directory) };
+        let old_values = view.get_attribute(attribute_id).get_values(row_id);
         if old_values.iter().eq(values.iter()) {
             if is_keyword {
                 values
@@ -221,7 +223,6 @@ impl DirectoryWriter {
         if had_list || inline_bits.is_none() {
             self.stage_bytes(
                 list_column,
-                row_id,
                 inline_bits.is_none().then(|| bytemuck::cast_slice(values)),
             );
         }
@@ -249,8 +250,13 @@ impl DirectoryWriter {
     }
 
     /// Stores the staged cells and the row's new state, after an undo record that hides them from older readers.
+    ///
+    /// # Panics
+    /// If the version of `state` is not above those of all earlier changes and commit points.
     #[inline]
     pub fn commit_row(&mut self, row_id: RowId, state: Stamp) {
+        assert!(state.get_version() > self.version);
+        self.version = state.get_version();
         let directory = &*self.directory;
         let old_cells = self
             .staged_cells
@@ -266,13 +272,24 @@ impl DirectoryWriter {
         let directory = &*self.directory;
         let block = get_block(row_id);
         let was_present = directory.load_stamp(STATE_COLUMN, row_id).is_present();
-        directory.columns[STATE_COLUMN].store_bits(row_id, state.0);
+        // SAFETY: `self` is the only writer, and has published the undo record of this change.
+        unsafe { directory.columns[STATE_COLUMN].store_bits(row_id, state.0) };
         let offset = u64::from(row_id) % BLOCK_ROW_COUNT as u64;
         directory
             .block_changes
             .store_word(block, state.get_version() * BLOCK_ROW_COUNT as u64 + offset);
         for (column_id, bits) in self.staged_cells.drain(1..) {
-            directory.columns[column_id].store_bits(row_id, bits);
+            let column = &directory.columns[column_id];
+            if column.kind == ColumnKind::Address
+                && let address @ 1.. = column.load_bits(row_id)
+            {
+                // SAFETY: the store below unlinks the value, and garbage outlives all readers that can see it.
+                let old_value = unsafe { ThinBytes::from_address(address) };
+                self.garbage
+                    .push_back((self.batch_number, Garbage::Bytes(old_value)));
+            }
+            // SAFETY: `self` is the only writer, no state is staged, and only `stage_bytes` stages addresses.
+            unsafe { column.store_bits(row_id, bits) };
         }
         if was_present != state.is_present() {
             let row_bit = 1 << offset;
@@ -287,13 +304,24 @@ impl DirectoryWriter {
         }
     }
 
-    /// Frees some of what only commit points before `oldest_batch_number` could read. Returns the number of items.
-    ///
-    /// # Safety
-    /// No commit point with a lower batch number exists.
-    pub unsafe fn reclaim_garbage(&mut self, oldest_batch_number: u64) -> usize {
+    /// Drops some of the oldest commit points that have no other owner. Returns the lowest batch number that remains.
+    fn trim_points(&mut self) -> u64 {
+        const MAX_TRIMMED_POINT_COUNT: usize = 32;
+        for _ in 0..MAX_TRIMMED_POINT_COUNT {
+            if self.points.pop_front_if(CommitPoint::is_unique).is_none() {
+                break;
+            }
+        }
+        self.points
+            .front()
+            .map_or(self.batch_number, |point| point.batch_number)
+    }
+
+    /// Frees some of what no existing commit point can read. Returns the number of items.
+    pub fn reclaim_garbage(&mut self) -> usize {
         // A flush releases seconds of garbage at once. Spreading that over batches avoids a stall.
         const MIN_RECLAIMED_COUNT: usize = 256;
+        let oldest_batch_number = self.trim_points();
         let due_count = self
             .garbage
             .partition_point(|(batch_number, _)| *batch_number <= oldest_batch_number);
@@ -315,17 +343,25 @@ impl DirectoryWriter {
         reclaimed_count
     }
 
-    /// Ends the current batch, whose last change has `version`.
-    pub fn finish_batch(&mut self, timestamp: Timestamp, version: Version) -> Arc<CommitPoint> {
-        self.batch_number += 1;
-        Arc::new(CommitPoint {
+    /// Ends the current batch.
+    ///
+    /// # Panics
+    /// If a row or an earlier commit point has a version above `version`.
+    pub fn finish_batch(&mut self, timestamp: Timestamp, version: Version) -> CommitPoint {
+        assert!(version >= self.version);
+        self.version = version;
+        let point = CommitPoint(sync::Arc::new(CommitState {
             timestamp,
-            batch_number: self.batch_number - 1,
             version,
             row_count: self.row_count,
             row_id_bound: self.row_id_bound,
+            directory: self.directory.clone(),
+            batch_number: self.batch_number,
             restored_cells: Mutex::default(),
-        })
+        }));
+        self.batch_number += 1;
+        self.points.push_back(point.clone());
+        point
     }
 }
 
@@ -342,16 +378,15 @@ pub(super) fn encode_inline_cell(column: &Column, values: &[i64]) -> Option<u64>
 impl Drop for DirectoryWriter {
     /// Snapshots can outlive the writer, so the directory takes over what they may read.
     fn drop(&mut self) {
-        if self.staged_cells.len() > 1 {
-            // A failed change has retired addresses that its row still holds. Leaking them avoids a double free.
-            let is_uncommitted =
-                |(batch_number, _): &mut (u64, Garbage)| *batch_number == self.batch_number;
-            std::iter::from_fn(|| self.garbage.pop_back_if(is_uncommitted))
-                .for_each(std::mem::forget);
+        for (column_id, bits) in self.staged_cells.drain(1..) {
+            if self.directory.columns[column_id].kind == ColumnKind::Address && bits != 0 {
+                // SAFETY: the change was not committed, so the staged cell is the only owner of its value.
+                drop(unsafe { ThinBytes::from_address(bits) });
+            }
         }
         let mut garbage: Vec<_> = self.garbage.drain(..).map(|(_, garbage)| garbage).collect();
         garbage.push(Garbage::UndoChunk(
-            self.undo_log.replace_chunk(UndoChunk::new()),
+            self.undo_log.replace_chunk(UndoChunk::default()),
         ));
         *self.directory.remains.lock() = (garbage, self.row_id_bound);
     }

@@ -3,12 +3,13 @@
 //! Segments double in size and are allocated at their first write, so an unused array costs no memory and growth
 //! never copies. A word that was never written is zero.
 
-use std::sync::atomic::{AtomicPtr, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::AtomicUsize;
 
 use memmap2::MmapMut;
 use parking_lot::Mutex;
 
 use super::prefetch_line;
+use super::sync::{AtomicPtr, AtomicU64, Ordering, get_zero_words};
 
 const FIRST_SEGMENT_BITS: u32 = 6;
 /// Segment `n` has `2^n` words, so those below [`FIRST_SEGMENT_BITS`] are unused.
@@ -67,12 +68,11 @@ impl AtomicArray {
     /// Returns a word to load from. Without a segment that is a constant zero, which later stores do not change.
     #[inline(always)]
     pub fn find_word(&self, index: u32) -> &AtomicU64 {
-        static ZERO_WORD: AtomicU64 = AtomicU64::new(0);
         let (segment, offset) = locate_word(index);
         let start = self.segments[segment].load(Ordering::Acquire);
         if start.is_null() {
             std::hint::cold_path();
-            return &ZERO_WORD;
+            return &get_zero_words()[0];
         }
         // SAFETY: as in `get_words`. Indexing its slice would add a bounds check to every read of the directory.
         unsafe { &*start.add(offset) }

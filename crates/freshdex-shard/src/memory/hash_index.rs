@@ -4,8 +4,8 @@
 //! tables that are rebuilt independently, so growth never stalls the writer for more than 1/256 of a full rehash.
 
 use std::ptr;
-use std::sync::atomic::{AtomicU64, Ordering};
 
+use super::sync::{AtomicU64, Ordering, track_allocation, track_deallocation, track_read};
 use super::{AtomicArray, prefetch_line};
 
 const PARTITION_COUNT: u32 = 256;
@@ -28,7 +28,8 @@ impl HashTable {
 impl Drop for HashTable {
     fn drop(&mut self) {
         // SAFETY: the word was built from a boxed slice in `rebuild_table`, and `self` is its only owner.
-        drop(unsafe { Box::from_raw(Self::get_slots(self.0)) });
+        let slots = unsafe { Box::from_raw(Self::get_slots(self.0)) };
+        track_deallocation(&slots);
     }
 }
 
@@ -51,7 +52,10 @@ fn encode_slot(hash: u64, id: u32) -> u64 {
 #[inline]
 fn probe_slots(slots: &[AtomicU64], hash: u64) -> impl Iterator<Item = &AtomicU64> {
     let start = hash as u32 as usize;
-    (0..slots.len()).map(move |distance| &slots[(start + distance) & (slots.len() - 1)])
+    (0..slots.len()).map(move |distance| {
+        track_read(slots.as_ptr());
+        &slots[(start + distance) & (slots.len() - 1)]
+    })
 }
 
 fn find_free_slot(slots: &[AtomicU64], hash: u64) -> &AtomicU64 {
@@ -65,8 +69,10 @@ impl HashIndex {
     pub fn with_capacity(id_count: usize) -> Self {
         let (index, partition_id_count) = (Self::default(), id_count / PARTITION_COUNT as usize);
         if partition_id_count >= MIN_SLOT_COUNT {
-            (0..PARTITION_COUNT)
-                .for_each(|partition| drop(index.rebuild_table(partition, partition_id_count)));
+            for partition in 0..PARTITION_COUNT {
+                // SAFETY: `index` is not shared yet.
+                unsafe { index.rebuild_table(partition, partition_id_count) };
+            }
         }
         index
     }
@@ -108,7 +114,8 @@ impl HashIndex {
         let is_full = self.used_slot_counts.load_word(partition) as usize * 4
             >= self.get_slots(partition).len() * 3;
         let replaced_table = if is_full {
-            self.rebuild_table(partition, 0)
+            // SAFETY: guaranteed by the caller.
+            unsafe { self.rebuild_table(partition, 0) }
         } else {
             None
         };
@@ -129,8 +136,10 @@ impl HashIndex {
             .store(REMOVED_SLOT, Ordering::Release);
     }
 
+    /// # Safety
+    /// As for [`Self::insert_id`].
     #[cold]
-    fn rebuild_table(&self, partition: u32, min_id_count: usize) -> Option<HashTable> {
+    unsafe fn rebuild_table(&self, partition: u32, min_id_count: usize) -> Option<HashTable> {
         let occupied_slots = (self.get_slots(partition).iter())
             .map(|slot| slot.load(Ordering::Relaxed))
             .filter(|slot| !matches!(*slot, EMPTY_SLOT | REMOVED_SLOT));
@@ -141,6 +150,7 @@ impl HashIndex {
         let slots: Box<[_]> = (0..slot_count)
             .map(|_| AtomicU64::new(EMPTY_SLOT))
             .collect();
+        track_allocation(slots.as_ptr());
         occupied_slots
             .for_each(|slot| find_free_slot(&slots, slot >> 32).store(slot, Ordering::Relaxed));
         let replaced_word = self.tables.load_word(partition);

@@ -2,6 +2,7 @@
 
 mod atomic_array;
 mod hash_index;
+pub mod sync;
 mod thin_bytes;
 
 pub use atomic_array::AtomicArray;

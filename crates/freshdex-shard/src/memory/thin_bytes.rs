@@ -5,6 +5,7 @@
 
 use std::ptr;
 
+use super::sync::{track_allocation, track_deallocation, track_read};
 use super::{CACHE_LINE_BYTES, prefetch_line};
 
 const LENGTH_SHIFT: u32 = 48;
@@ -40,6 +41,7 @@ impl ThinBytes {
         words[..header_word_count].fill(content.len() as u64);
         bytemuck::cast_slice_mut(&mut words[header_word_count..])[..content.len()]
             .copy_from_slice(content);
+        track_allocation(words[header_word_count..].as_ptr());
         let start = Box::into_raw(words)
             .cast::<u64>()
             .wrapping_add(header_word_count)
@@ -73,6 +75,7 @@ impl ThinBytes {
     #[inline]
     pub unsafe fn read_bytes<'a>(address: u64) -> &'a [u8] {
         let (start, length_bytes) = split_address(address);
+        track_read(start);
         // SAFETY: the allocation is alive, and has a length word before its content if the address says so.
         unsafe {
             let length_bytes = if length_bytes == LONG_LENGTH_BYTES {
@@ -112,7 +115,7 @@ impl Drop for ThinBytes {
         unsafe {
             let (header_word_count, word_count) = count_words(Self::read_bytes(self.0).len());
             let words = split_address(self.0).0.sub(header_word_count);
-            drop(Box::from_raw(ptr::slice_from_raw_parts_mut(
+            track_deallocation(&Box::from_raw(ptr::slice_from_raw_parts_mut(
                 words, word_count,
             )));
         }

@@ -30,7 +30,7 @@ pub(super) enum JobKind {
     /// `point` is the directory at `end`.
     Flush {
         generations: Vec<Generation>,
-        point: Arc<CommitPoint>,
+        point: CommitPoint,
         end: FlushPoint,
     },
     /// If `enters_base` is false, the output stays in the tier of the inputs.
@@ -126,7 +126,7 @@ impl JobContext {
         point: &CommitPoint,
         end: FlushPoint,
     ) -> Result<TableChange> {
-        let view = DirectoryView::new(&self.directory, point);
+        let view = point.get_view();
         let oldest_write = generations
             .iter()
             .find_map(|generation| generation.oldest_write);

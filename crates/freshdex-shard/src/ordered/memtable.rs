@@ -4,15 +4,15 @@
 //! less than the dependent cache misses of a skip list, and readers get sorted arrays as in files.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, AtomicU32, Ordering};
 
 use arc_swap::ArcSwap;
 use freshdex_core::{EntryId, RowId, Version};
 
 use super::segment::widen_key;
 use super::{IndexKey, OrderedSegment, PackedEntry};
+use crate::memory::sync::{AtomicI64, AtomicU32, IS_MODELED, Ordering};
 
-const TAIL_ENTRY_COUNT: usize = 128;
+const TAIL_ENTRY_COUNT: usize = if IS_MODELED { 4 } else { 128 };
 /// An array absorbs the next smaller one when that reaches this fraction of its size.
 const SIZE_RATIO: usize = 4;
 /// Larger arrays are not merged, which bounds the time of one append.

@@ -16,8 +16,8 @@ impl Snapshot {
     /// time proportional to the row count.
     pub fn detach_from_shard(&self) -> Result<Self> {
         let records = (self.get_view(), self.get_row_id_bound());
-        let (mut writer, _) =
-            DirectoryLoader::new(self.context.directory.layout.clone(), records).finish_load()?;
+        let (mut writer, _) = DirectoryLoader::new(self.context.directory.layout.clone(), records)
+            .finish_load(self.point.version)?;
         let point = writer.finish_batch(self.point.timestamp, self.point.version);
         let (definition, directory) = (
             self.context.definition.clone(),

@@ -28,14 +28,14 @@ use crate::{AttributeColumn, BLOCK_ROW_COUNT, KeyRange, Liveness};
 #[derive(Clone)]
 pub struct Snapshot {
     context: Arc<ShardContext>,
-    point: Arc<CommitPoint>,
+    point: CommitPoint,
     sources: Arc<SourceLists>,
 }
 
 impl Snapshot {
     pub(crate) fn new(
         context: Arc<ShardContext>,
-        point: Arc<CommitPoint>,
+        point: CommitPoint,
         sources: Arc<SourceLists>,
     ) -> Self {
         Self {
@@ -47,7 +47,7 @@ impl Snapshot {
 
     #[inline]
     fn get_view(&self) -> DirectoryView<'_> {
-        DirectoryView::new(&self.context.directory, &self.point)
+        self.point.get_view()
     }
 
     fn get_layout(&self) -> &Layout {

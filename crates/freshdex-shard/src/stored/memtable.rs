@@ -3,12 +3,12 @@
 use std::ops::Range;
 use std::ptr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use freshdex_core::{EntryId, RowId, Version};
 use parking_lot::Mutex;
 
 use crate::memory::AtomicArray;
+use crate::memory::sync::{AtomicU32, AtomicU64, Ordering};
 
 const MIN_CHUNK_BYTES: usize = 1 << 10;
 const MAX_CHUNK_BYTES: usize = 256 << 10;

@@ -87,15 +87,8 @@ impl ShardWriter {
         if self.timestamp == self.frozen_timestamp {
             self.shard.record_first_write(commit_timestamp);
         }
-        let (oldest_batch_number, sources) = {
-            let mut timeline = self.shard.timeline.lock();
-            (
-                timeline.trim_points(),
-                timeline.get_newest_sources().clone(),
-            )
-        };
-        // SAFETY: the timeline keeps every commit point that exists.
-        unsafe { self.rows.directory.reclaim_garbage(oldest_batch_number) };
+        let sources = self.shard.timeline.lock().get_newest_sources().clone();
+        self.rows.directory.reclaim_garbage();
         // No timestamp follows this one, so after an early return no batch can publish the partial changes.
         self.timestamp = Timestamp::MAX;
 
