@@ -1,6 +1,6 @@
 //! The framing of every stored object except table files: `magic:[u8; 4] format_version:u32 crc32:u32 body`.
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use freshdex_core::{Error, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -11,6 +11,7 @@ pub const HEADER_BYTES: usize = 12;
 #[derive(Clone, Copy)]
 pub struct Format {
     pub magic: [u8; 4],
+    /// The version that is written. Every version from 1 up to it is read.
     pub version: u32,
 }
 
@@ -27,6 +28,11 @@ impl Format {
         object.into()
     }
 
+    /// Returns the format version of an object that [`Self::open_object`] has accepted.
+    pub fn read_version(object: &[u8]) -> u32 {
+        (&object[4..]).get_u32_le()
+    }
+
     /// Returns the body of the object at `path` after checking its header.
     pub fn open_object(self, path: &str, object: &Bytes) -> Result<Bytes> {
         let ([magic, version, checksum, ..], _) = object.as_chunks::<4>() else {
@@ -41,10 +47,10 @@ impl Format {
                 "object {path} is corrupt: its magic number or checksum is wrong"
             )));
         }
-        if version != self.version {
+        if !(1..=self.version).contains(&version) {
             let supported_version = self.version;
             return Err(Error::internal(format!(
-                "object {path} has format version {version}, but this release reads version {supported_version}"
+                "object {path} has format version {version}, but this release reads versions 1 to {supported_version}"
             )));
         }
         Ok(body)
@@ -95,12 +101,19 @@ mod tests {
                 bit / 8
             );
         }
-        let error = Format {
-            version: 2,
-            ..format
-        }
-        .open_object("path", &object)
-        .unwrap_err();
-        assert!(error.message.contains("format version 1"), "{error}");
+    }
+
+    #[test]
+    fn open_object_reads_older_versions_and_refuses_newer_ones() {
+        let [older, newer] = [1, 2].map(|version| Format {
+            magic: *b"TEST",
+            version,
+        });
+        let older_object = older.finish_object(vec![0; HEADER_BYTES]);
+        assert!(newer.open_object("path", &older_object).is_ok());
+        assert_eq!(Format::read_version(&older_object), 1);
+        let newer_object = newer.finish_object(vec![0; HEADER_BYTES]);
+        let error = older.open_object("path", &newer_object).unwrap_err();
+        assert!(error.message.contains("format version 2"), "{error}");
     }
 }

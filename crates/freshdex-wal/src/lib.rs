@@ -5,7 +5,6 @@
 //! epoch by creating a *seal* at the first missing sequence, so the store itself refuses the former owner's appends.
 
 pub mod envelope;
-mod hedge_budget;
 mod recovery;
 mod segment;
 pub mod store;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freshdex_runtime::Time;
 
 use crate::segment::{Epoch, LogPosition, SegmentBuilder};
-use crate::store::{PutOutcome, Store};
+use crate::store::{PutOutcome, RequestClass, Store};
 
 /// The most segments between the durable prefix and the open segment.
 const MAX_SEGMENTS_IN_FLIGHT: usize = 64;
@@ -61,6 +61,7 @@ pub enum UploadOutcome {
 
 impl SegmentUpload {
     pub async fn upload_segment(self, store: &Store) -> UploadOutcome {
+        let store = store.with_class(RequestClass::Log);
         let outcome = match self.is_duplicated {
             true => store.create_object_twice(&self.path, self.content).await,
             false => store.put_object_if(&self.path, self.content, None).await,

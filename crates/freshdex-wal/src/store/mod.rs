@@ -1,0 +1,431 @@
+//! Object store requests that end with a definite answer.
+//!
+//! Every request is retried until the store answers, and is hedged while it is slow; the caller cancels it by dropping
+//! the future. A conditional PUT that reports a conflict may have been beaten by our own earlier attempt, so the
+//! object is read back and compared. Callers therefore make the content of each conditional PUT unique.
+
+mod attempts;
+mod hedge_budget;
+mod limits;
+
+use std::collections::BTreeSet;
+use std::future::{Future, ready};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshdex_core::Result;
+use freshdex_runtime::{Executor, Runtime, Time};
+use futures::channel::oneshot;
+use futures::future::join_all;
+use futures::stream::{self, BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{
+    Error as StoreError, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
+};
+use parking_lot::Mutex;
+
+use self::attempts::{AttemptError, AttemptSchedule};
+use self::hedge_budget::HedgeBudget;
+pub use self::limits::RequestClass;
+use self::limits::RequestLimits;
+use crate::envelope::Record;
+
+/// The limit of S3 on the keys of one DeleteObjects request.
+const MAX_DELETED_KEY_COUNT: usize = 1000;
+
+/// How long a copy of a duplicated PUT can count toward the request limit.
+const COPY_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A value together with the store's version of the object that holds it.
+#[derive(Clone, Debug)]
+pub struct Versioned<T> {
+    pub value: T,
+    pub version: UpdateVersion,
+}
+
+/// The result of a conditional PUT.
+#[derive(Debug)]
+pub enum PutOutcome<T> {
+    Written(UpdateVersion),
+    /// The object holds this other content, or was deleted.
+    Conflict(Option<Versioned<T>>),
+}
+
+/// Counts attempts, including retries and hedges.
+#[derive(Default)]
+pub struct StoreCounters {
+    pub put_requests: AtomicU64,
+    pub put_bytes: AtomicU64,
+    pub get_requests: AtomicU64,
+    pub get_bytes: AtomicU64,
+    pub hedged_requests: AtomicU64,
+    pub failed_requests: AtomicU64,
+    last_answer_micros: AtomicU64,
+    last_warning_micros: AtomicU64,
+}
+
+/// A set of object stores that share one key space, partitioned by the hash of the key.
+#[derive(Clone)]
+pub struct Store {
+    endpoints: Arc<[Arc<dyn ObjectStore>]>,
+    runtime: Runtime,
+    counters: Arc<StoreCounters>,
+    median_put_micros: Arc<AtomicU64>,
+    hedge_budget: Arc<HedgeBudget>,
+    limits: Arc<RequestLimits>,
+    class: RequestClass,
+}
+
+impl Store {
+    /// `endpoints` must not be empty and must not retry by themselves. Their `NotFound` must mean `NoSuchKey`.
+    pub fn new(
+        endpoints: Vec<Arc<dyn ObjectStore>>,
+        runtime: Runtime,
+        counters: Arc<StoreCounters>,
+    ) -> Self {
+        Self {
+            endpoints: endpoints.into(),
+            runtime,
+            counters,
+            median_put_micros: Arc::new(AtomicU64::new(50_000)),
+            hedge_budget: Arc::new(HedgeBudget::new()),
+            limits: Arc::new(RequestLimits::new()),
+            class: RequestClass::General,
+        }
+    }
+
+    /// Returns the same store, with requests that count toward the limit of `class`.
+    pub fn with_class(&self, class: RequestClass) -> Self {
+        Self {
+            class,
+            ..self.clone()
+        }
+    }
+
+    /// Returns one store per endpoint, for objects that every endpoint holds.
+    pub fn split_endpoints(&self) -> Vec<Self> {
+        self.endpoints
+            .iter()
+            .map(|endpoint| Self {
+                endpoints: Arc::new([endpoint.clone()]),
+                ..self.clone()
+            })
+            .collect()
+    }
+
+    pub fn get_counters(&self) -> &StoreCounters {
+        &self.counters
+    }
+
+    /// Returns when any request last received an answer other than a failure.
+    pub fn get_last_answer_time(&self) -> Time {
+        Duration::from_micros(self.counters.last_answer_micros.load(Relaxed))
+    }
+
+    fn route_path(&self, path: &str) -> usize {
+        crc32fast::hash(path.as_bytes()) as usize % self.endpoints.len()
+    }
+
+    /// Reads an object. `expected_bytes` only affects hedging.
+    ///
+    /// `None` means that the store reports no such key, which does not prove that the object never existed.
+    pub async fn get_object(&self, path: &str, expected_bytes: usize) -> Option<Versioned<Bytes>> {
+        let attempt = || self.send_get(path).err_into();
+        let schedule = self.get_schedule(expected_bytes);
+        let object = self.run_request(path, schedule, attempt).await?;
+        self.hedge_budget.record_request(object.value.len());
+        Some(object)
+    }
+
+    async fn send_get(&self, path: &str) -> object_store::Result<Option<Versioned<Bytes>>> {
+        self.counters.get_requests.fetch_add(1, Relaxed);
+        let endpoint = &self.endpoints[self.route_path(path)];
+        let response = match endpoint.get(&Path::from(path)).await {
+            Err(StoreError::NotFound { .. }) => return Ok(None),
+            response => response?,
+        };
+        let version = UpdateVersion {
+            e_tag: response.meta.e_tag.clone(),
+            version: response.meta.version.clone(),
+        };
+        let value = response.bytes().await?;
+        self.counters
+            .get_bytes
+            .fetch_add(value.len() as u64, Relaxed);
+        Ok(Some(Versioned { value, version }))
+    }
+
+    /// Writes an object whose path is never written with other content.
+    pub async fn put_object(&self, path: &str, content: Bytes) {
+        let attempt = || async {
+            let version = self.send_put(path, &content, PutMode::Overwrite).await?;
+            version.ok_or(AttemptError::Contended)
+        };
+        self.run_put(path, content.len(), attempt).await;
+    }
+
+    /// Writes an object if its version is `expected`; `None` expects it to be absent.
+    pub async fn put_object_if(
+        &self,
+        path: &str,
+        content: Bytes,
+        expected: Option<&UpdateVersion>,
+    ) -> PutOutcome<Bytes> {
+        let mode = expected.cloned().map_or(PutMode::Create, PutMode::Update);
+        let attempt = || async {
+            match self.send_put(path, &content, mode.clone()).await? {
+                Some(version) => Ok(PutOutcome::Written(version)),
+                None => self.resolve_conflict(path, &content, expected).await,
+            }
+        };
+        self.run_put(path, content.len(), attempt).await
+    }
+
+    async fn run_put<T, F>(&self, path: &str, size_bytes: usize, attempt: impl Fn() -> F) -> T
+    where
+        F: Future<Output = Result<T, AttemptError>>,
+    {
+        let _permit = self.limits.acquire_permit(self.class).await;
+        let start_time = self.runtime.get_time();
+        self.hedge_budget.record_request(size_bytes);
+        let schedule = self.get_schedule(size_bytes);
+        let outcome = self.run_attempts(path, schedule, attempt).await;
+        self.record_put_latency(self.runtime.get_elapsed(start_time));
+        outcome
+    }
+
+    /// Returns `None` if the store reports a conflict.
+    async fn send_put(
+        &self,
+        path: &str,
+        content: &Bytes,
+        mode: PutMode,
+    ) -> object_store::Result<Option<UpdateVersion>> {
+        self.counters.put_requests.fetch_add(1, Relaxed);
+        self.counters
+            .put_bytes
+            .fetch_add(content.len() as u64, Relaxed);
+        match self.endpoints[self.route_path(path)]
+            .put_opts(&Path::from(path), content.clone().into(), mode.into())
+            .await
+        {
+            Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(None),
+            result => Ok(Some(result?.into())),
+        }
+    }
+
+    /// Reads an object back after its conditional PUT has reported a conflict.
+    async fn resolve_conflict(
+        &self,
+        path: &str,
+        content: &Bytes,
+        expected: Option<&UpdateVersion>,
+    ) -> Result<PutOutcome<Bytes>, AttemptError> {
+        match self.send_get(path).await? {
+            Some(current) if current.value == content => Ok(PutOutcome::Written(current.version)),
+            current if current.as_ref().map(|current| &current.version) == expected => {
+                Err(AttemptError::Contended)
+            }
+            current => Ok(PutOutcome::Conflict(current)),
+        }
+    }
+
+    /// Like [`Self::put_object_if`] for an absent object, but starts with two PUTs at once, of which one may be slow.
+    pub(crate) async fn create_object_twice(
+        &self,
+        path: &str,
+        content: Bytes,
+    ) -> PutOutcome<Bytes> {
+        let send_copy = || {
+            let (sender, receiver) = oneshot::channel();
+            // A task of its own lets the slower copy finish, because cancelling a request closes its connection.
+            let put = self
+                .clone()
+                .put_copy(path.to_owned(), content.clone(), sender);
+            self.runtime
+                .spawn_task(Executor::Control, put.map(drop).boxed());
+            receiver
+        };
+        let mut versions = FuturesUnordered::from_iter([send_copy(), send_copy()])
+            .filter_map(|sent| ready(sent.ok()));
+        let timeout = self.get_schedule(content.len()).hedge_delay;
+        match self
+            .runtime
+            .run_with_timeout(timeout, versions.next())
+            .await
+            .flatten()
+        {
+            Some(version) => PutOutcome::Written(version),
+            None => self.put_object_if(path, content, None).await,
+        }
+    }
+
+    /// Tries once to create an object, and sends its version if it then holds `content`.
+    async fn put_copy(
+        self,
+        path: String,
+        content: Bytes,
+        sender: oneshot::Sender<UpdateVersion>,
+    ) -> Option<()> {
+        let _permit = self.limits.acquire_permit(self.class).await;
+        let start_time = self.runtime.get_time();
+        let put = self.send_put(&path, &content, PutMode::Create);
+        let answer = self.runtime.run_with_timeout(COPY_TIMEOUT, put).await?;
+        let mut version = answer.ok()?;
+        self.record_answer();
+        self.record_put_latency(self.runtime.get_elapsed(start_time));
+        // The copy that created the object can be the slow one.
+        if version.is_none() && !sender.is_canceled() {
+            let timeout = self.get_schedule(content.len()).hedge_delay;
+            let read = self.runtime.run_with_timeout(timeout, self.send_get(&path));
+            let current = read.await?.ok()??;
+            version = (current.value == content).then_some(current.version);
+        }
+        sender.send(version?).ok()
+    }
+
+    /// Reads and decodes a record.
+    pub async fn get_record<T: Record>(&self, path: &str) -> Result<Option<Versioned<T>>> {
+        decode_versioned(path, self.get_object(path, 0).await)
+    }
+
+    /// Writes a record if its version is `expected`; `None` expects it to be absent.
+    pub async fn put_record_if<T: Record>(
+        &self,
+        path: &str,
+        record: &T,
+        expected: Option<&UpdateVersion>,
+    ) -> Result<PutOutcome<T>> {
+        Ok(
+            match self
+                .put_object_if(path, record.encode_record(), expected)
+                .await
+            {
+                PutOutcome::Written(version) => PutOutcome::Written(version),
+                PutOutcome::Conflict(current) => {
+                    PutOutcome::Conflict(decode_versioned(path, current)?)
+                }
+            },
+        )
+    }
+
+    /// Lists the path and size of every object below `directory`, in no particular order.
+    pub async fn list_objects(&self, directory: &str) -> Vec<(String, u64)> {
+        let prefix = Path::from(directory);
+        self.list_endpoints(directory, |endpoint| endpoint.list(Some(&prefix)))
+            .await
+    }
+
+    /// Like [`Self::list_objects`], for the paths that sort after `offset`.
+    pub async fn list_objects_after(&self, directory: &str, offset: &str) -> Vec<(String, u64)> {
+        let prefix = Path::from(directory);
+        let offset = Path::from(offset);
+        self.list_endpoints(directory, |endpoint| {
+            endpoint.list_with_offset(Some(&prefix), &offset)
+        })
+        .await
+    }
+
+    async fn list_endpoints(
+        &self,
+        directory: &str,
+        list_endpoint: impl Fn(&dyn ObjectStore) -> BoxStream<'static, object_store::Result<ObjectMeta>>,
+    ) -> Vec<(String, u64)> {
+        let list_endpoint = &list_endpoint;
+        let requests = self.endpoints.iter().map(|endpoint| {
+            let attempt = move || list_endpoint(endpoint).try_collect::<Vec<_>>().err_into();
+            self.run_request(directory, AttemptSchedule::LIST, attempt)
+        });
+        let objects = join_all(requests).await.into_iter().flatten();
+        objects
+            .map(|object| (object.location.into(), object.size))
+            .collect()
+    }
+
+    /// Lists the names of the directories directly below `directory`, possibly with duplicates.
+    pub async fn list_directories(&self, directory: &str) -> Vec<String> {
+        let prefix = Path::from(directory);
+        let mut names = Vec::new();
+        for endpoint in self.endpoints.iter() {
+            let attempt = || endpoint.list_with_delimiter(Some(&prefix)).err_into();
+            let listed = self
+                .run_request(directory, AttemptSchedule::LIST, attempt)
+                .await;
+            names.extend(
+                listed
+                    .common_prefixes
+                    .iter()
+                    .filter_map(Path::filename)
+                    .map(str::to_owned),
+            );
+        }
+        names
+    }
+
+    /// Deletes objects. A missing object is not an error.
+    pub async fn delete_objects(&self, paths: &[String]) {
+        self.delete_objects_before(paths, Time::MAX).await;
+    }
+
+    /// Like [`Self::delete_objects`], but starts no attempt after `deadline`. Returns whether all objects are deleted.
+    ///
+    /// A process that was paused past its deadline thus does not act on what it knew before.
+    pub async fn delete_objects_before(&self, paths: &[String], deadline: Time) -> bool {
+        for (endpoint_index, endpoint) in self.endpoints.iter().enumerate() {
+            let own_paths: Vec<_> = paths
+                .iter()
+                .filter(|path| self.route_path(path) == endpoint_index)
+                .map(|path| Path::from(path.as_str()))
+                .collect();
+            for chunk in own_paths.chunks(MAX_DELETED_KEY_COUNT) {
+                let remaining_paths = Mutex::new(chunk.iter().cloned().collect());
+                let attempt = || async {
+                    if self.runtime.get_time() >= deadline {
+                        return Ok(false);
+                    }
+                    send_delete(endpoint, &remaining_paths).await?;
+                    Ok(true)
+                };
+                let request = self.run_request(chunk[0].as_ref(), AttemptSchedule::DELETE, attempt);
+                if !request.await {
+                    return false;
+                }
+            }
+        }
+        true
+    }
+}
+
+/// DeleteObjects reports a result for each key, so `remaining_paths` keeps only those that failed.
+async fn send_delete(
+    endpoint: &dyn ObjectStore,
+    remaining_paths: &Mutex<BTreeSet<Path>>,
+) -> object_store::Result<()> {
+    let paths = remaining_paths.lock().clone();
+    let mut results = endpoint.delete_stream(stream::iter(paths).map(Ok).boxed());
+    let mut outcome = Ok(());
+    while let Some(result) = results.next().await {
+        match result {
+            Ok(path) => drop(remaining_paths.lock().take(&path)),
+            Err(StoreError::NotFound { .. }) => {}
+            Err(error) => outcome = Err(error),
+        }
+    }
+    outcome
+}
+
+fn decode_versioned<T: Record>(
+    path: &str,
+    object: Option<Versioned<Bytes>>,
+) -> Result<Option<Versioned<T>>> {
+    let Some(Versioned { value, version }) = object else {
+        return Ok(None);
+    };
+    Ok(Some(Versioned {
+        value: T::decode_record(path, &value)?,
+        version,
+    }))
+}
