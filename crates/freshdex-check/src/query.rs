@@ -1,5 +1,6 @@
 //! The sequential specification of reads: which answers a query may return on a given [`State`].
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use crate::model::{Document, Log, State, Vector};
@@ -42,7 +43,7 @@ pub enum Query {
         vector: Vector,
         size: usize,
     },
-    /// `knn`, which may miss rows but must return current and matching ones, with their scores.
+    /// `knn`, which may miss rows but must return current and matching ones, with their scores and in their order.
     ApproximateVector {
         predicate: Predicate,
         vector: Vector,
@@ -50,8 +51,8 @@ pub enum Query {
     },
     /// `_count`.
     Count(Predicate),
-    /// A `sum` aggregation of the price.
-    PriceSum(Predicate),
+    /// The `sum` and `terms` aggregations of the price.
+    Aggregation(Predicate),
 }
 
 /// One returned row.
@@ -68,10 +69,35 @@ pub struct Hit {
 #[derive(Clone, Debug, Default)]
 pub struct Answer {
     pub hits: Vec<Hit>,
-    /// The hit count, or the value of the aggregation.
+    /// `hits.total`, or the result of `_count`.
     pub total: Option<u64>,
+    pub aggregations: Option<PriceAggregations>,
     /// The `_version` (0 if absent) and `_source` of the log row.
     pub log: Option<(u64, Log)>,
+}
+
+/// The result of [`Query::Aggregation`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct PriceAggregations {
+    pub sum: f64,
+    /// Each price with its row count, by descending count and then by ascending price.
+    pub buckets: Vec<(u64, u64)>,
+}
+
+impl PriceAggregations {
+    pub fn from_rows<'a>(rows: impl Iterator<Item = &'a Document>) -> Self {
+        let mut prices: Vec<_> = rows.map(|row| u64::from(row.price)).collect();
+        prices.sort_unstable();
+        let mut buckets: Vec<_> = prices
+            .chunk_by(u64::eq)
+            .map(|run| (run[0], run.len() as u64))
+            .collect();
+        buckets.sort_by_key(|&(_, row_count)| Reverse(row_count));
+        Self {
+            sum: prices.iter().sum::<u64>() as f64,
+            buckets,
+        }
+    }
 }
 
 /// Returns the squared Euclidean distance.
@@ -83,6 +109,17 @@ pub fn compute_distance(left: &Vector, right: &Vector) -> u32 {
 }
 
 impl Query {
+    /// Returns whether the answer has a total. Some searches disable it, which lets the server end them early.
+    pub fn tracks_total(&self) -> bool {
+        !matches!(
+            self,
+            Self::Snapshot
+                | Self::Get(_)
+                | Self::Cheapest { .. }
+                | Self::Search(Predicate::WordAndPrice(..))
+        )
+    }
+
     /// Returns the rows of `state` that the query selects, before any limit.
     pub fn select_rows<'a>(
         &'a self,
@@ -101,7 +138,7 @@ impl Query {
             | Self::ExactVector { predicate, .. }
             | Self::ApproximateVector { predicate, .. }
             | Self::Count(predicate)
-            | Self::PriceSum(predicate) => predicate.matches_document(row),
+            | Self::Aggregation(predicate) => predicate.matches_document(row),
         })
     }
 
@@ -133,7 +170,21 @@ impl Query {
             }
             remaining_rows.swap_remove(index);
         }
-        let has_row_count = |total: u64| total == rows.len() as u64;
+        // The matches of `knn` are the neighbors that it has found.
+        let minimum_total = match self {
+            Self::ApproximateVector { .. } => answer.hits.len(),
+            _ => rows.len(),
+        };
+        let maximum_total = match self {
+            Self::ApproximateVector { size, .. } if answer.hits.len() < *size => answer.hits.len(),
+            _ => rows.len(),
+        };
+        let is_valid_total =
+            |total: u64| (minimum_total..=maximum_total).contains(&(total as usize));
+        if answer.total.is_some() != self.tracks_total() || !answer.total.is_none_or(is_valid_total)
+        {
+            return false;
+        }
         // Compares sort keys rather than rows, because the order of ties is unspecified.
         let has_top_rows = |size: usize, get_sort_key: &dyn Fn(&Document) -> u32| {
             let mut expected: Vec<_> = rows.iter().map(|(_, row)| get_sort_key(row)).collect();
@@ -152,8 +203,7 @@ impl Query {
             })
         };
         match self {
-            Self::Snapshot | Self::Get(_) => remaining_rows.is_empty(),
-            Self::Search(_) => remaining_rows.is_empty() && answer.total.is_none_or(has_row_count),
+            Self::Snapshot | Self::Get(_) | Self::Search(_) => remaining_rows.is_empty(),
             Self::Cheapest { size, .. } => has_top_rows(*size, &|document| document.price),
             Self::ExactVector { vector, size, .. } => {
                 has_top_rows(*size, &|document| {
@@ -161,11 +211,17 @@ impl Query {
                 }) && has_scores(vector)
             }
             Self::ApproximateVector { vector, size, .. } => {
-                answer.hits.len() <= *size && has_scores(vector)
+                let is_ordered = answer
+                    .hits
+                    .is_sorted_by_key(|hit| compute_distance(vector, &hit.row.embedding));
+                answer.hits.len() <= *size && is_ordered && has_scores(vector)
             }
-            Self::Count(_) => answer.total.is_some_and(has_row_count),
-            Self::PriceSum(_) => {
-                answer.total == Some(rows.iter().map(|(_, row)| u64::from(row.price)).sum())
+            Self::Count(_) => true,
+            Self::Aggregation(_) => {
+                answer.aggregations
+                    == Some(PriceAggregations::from_rows(
+                        rows.iter().map(|(_, row)| *row),
+                    ))
             }
         }
     }

@@ -3,14 +3,15 @@
 //! The final receipts give each shard's order of writes. Replaying that order on the model gives every state that
 //! the shard has had, and a read's counter rows name the states that it must equal.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use freshdex_core::search::Document;
+use freshdex_core::search::{Document, SearchResponse};
 use freshdex_core::{ErrorKind, IndexDefinition, ShardId};
 use tokio::time::Instant;
 
+use crate::answer::check_response;
 use crate::history::{EventTime, History};
 use crate::model::{RECEIPT_PREFIX, ReadKind, Row, WriteId, find_counter_key};
 
@@ -219,7 +220,7 @@ impl Checker<'_> {
                 "unexpected error: {:?}",
                 read.response
             );
-            let Some((end, documents)) = read.get_success() else {
+            let Some((end, response)) = read.get_success() else {
                 continue;
             };
             let describe_read = move || {
@@ -228,7 +229,7 @@ impl Checker<'_> {
                     read.request, read.machine
                 )
             };
-            let positions = self.check_answer(read.request, end, documents);
+            let positions = self.check_answer(read.request, end, response);
             let positions =
                 positions.map_err(|error| anyhow::anyhow!("{error}, in {}", describe_read()))?;
             bounds.push((end, positions.clone()));
@@ -261,46 +262,25 @@ impl Checker<'_> {
         &self,
         kind: ReadKind,
         end: EventTime,
-        documents: &[Document],
+        response: &SearchResponse,
     ) -> Result<BTreeMap<ShardId, usize>> {
-        let (mut actual, mut distances) = (BTreeMap::new(), Vec::new());
-        for document in documents {
-            let row: Row = serde_json::from_slice(&document.source_json)?;
-            distances.extend(row.embedding.map(|[distance, _]| distance));
-            ensure!(
-                actual.insert(&document.key, row).is_none(),
-                "wrong answer: {} occurs twice",
-                document.key
-            );
-        }
-        ensure!(
-            kind != ReadKind::ExactVector || distances.is_sorted(),
-            "wrong answer: distances are {distances:?}"
-        );
-        let (mut expected, mut positions) = (BTreeMap::new(), BTreeMap::new());
+        let mut matches = BTreeMap::new();
+        let mut positions = BTreeMap::new();
         for (shard_id, shard) in (0..).zip(&self.shards) {
-            let counter = documents
+            let counter = response
+                .hits
                 .iter()
+                .map(|hit| &hit.document)
                 .find(|document| document.key == shard.counter_key);
             let position = counter.map_or(0, |counter| counter.document_version as usize);
             let state = shard
                 .states
                 .get(position)
                 .with_context(|| format!("lost write: shard {shard_id} had {position}"))?;
-            expected.extend(state.iter().filter(|(_, row)| kind.matches_row(row)));
+            matches.extend(state.iter().filter(|(_, row)| kind.matches_row(row)));
             positions.insert(shard_id, position);
         }
-        for key in actual
-            .keys()
-            .chain(expected.keys())
-            .collect::<BTreeSet<_>>()
-        {
-            let (actual, expected) = (actual.get(key), expected.get(key).copied());
-            ensure!(
-                actual == expected,
-                "wrong answer: {key} is {actual:?}, not {expected:?}"
-            );
-        }
+        check_response(kind, self.shards.len(), response, &matches)?;
         for (shard, position) in self.shards.iter().zip(positions.values()) {
             for &write_id in &shard.write_ids[..*position] {
                 let is_whole = self.positions[write_id]

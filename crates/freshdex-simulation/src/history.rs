@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshdex_core::operation::OperationResult;
-use freshdex_core::search::Document;
+use freshdex_core::search::SearchResponse;
 use freshdex_core::{ErrorKind, Result};
 use tokio::time::Instant;
 
@@ -61,7 +61,7 @@ pub struct CallSummary {
 #[derive(Default)]
 pub struct History {
     pub(crate) writes: Vec<Call<Batch, Vec<Vec<OperationResult>>>>,
-    pub(crate) reads: Vec<Call<ReadKind, Vec<Document>>>,
+    pub(crate) reads: Vec<Call<ReadKind, SearchResponse>>,
     event_count: u64,
 }
 

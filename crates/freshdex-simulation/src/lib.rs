@@ -4,6 +4,7 @@
 //! configuration, the requests, the faults and the schedule, so it reproduces a failure. `docs/testing.md` has the
 //! commands.
 
+mod answer;
 mod checker;
 pub mod cluster;
 pub mod coverage;

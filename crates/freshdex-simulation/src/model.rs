@@ -12,7 +12,9 @@ use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::{Condition, OperationKind, OperationStatus, encode_operation};
 use freshdex_core::query::Query;
 use freshdex_core::schema::VectorSpace;
-use freshdex_core::search::SearchRequest;
+use freshdex_core::search::{
+    Aggregation, AggregationKind, Metric, SearchRequest, SortKey, SortTarget, TermsOrder,
+};
 use freshdex_core::service::ShardOperations;
 use freshdex_core::value::Scalar;
 use freshdex_core::{IndexDefinition, ShardId};
@@ -23,6 +25,9 @@ use crate::random::Random;
 
 const KEY_COUNT: usize = 24;
 const VALUE_COUNT: i64 = 3;
+
+/// Exceeds the number of shared keys and counter rows.
+const HIT_LIMIT: u32 = 4 * KEY_COUNT as u32;
 
 /// The `price` and the `title` word of the counter rows.
 const COUNTER_VALUE: i64 = VALUE_COUNT;
@@ -141,7 +146,13 @@ impl Batch {
     ) -> Self {
         use OperationKind::{Create, Delete, Index, Update, Upsert};
         let mut parts = BTreeMap::new();
-        for _ in 0..random.draw_value(1..=5) {
+        // A wide index gets batches with more than 8 participants, which have their own commit path.
+        let max_operation_count = if definition.get_shard_count() > 8 {
+            2 * KEY_COUNT
+        } else {
+            5
+        };
+        for _ in 0..random.draw_value(1..=max_operation_count as i32) {
             let (key, kind) = (
                 format_key(random.draw_value(0..KEY_COUNT)),
                 random.choose_element(&[
@@ -229,6 +240,10 @@ pub(crate) enum ReadKind {
     Filter(i64),
     Keyword(i64),
     ExactVector,
+    /// Asks for more neighbors than there are rows, so it must return all of them.
+    Knn,
+    /// Counts and aggregates all prices, and returns one hit per shard by descending price: the counter rows come first.
+    Aggregation,
 }
 
 impl ReadKind {
@@ -239,6 +254,8 @@ impl ReadKind {
             Self::Filter(value),
             Self::Keyword(value),
             Self::ExactVector,
+            Self::Knn,
+            Self::Aggregation,
         ])
     }
 
@@ -273,17 +290,54 @@ impl ReadKind {
                 space: VectorSpace::L2,
                 filter: Box::new(Query::MatchAll),
             },
+            Self::Knn => Query::Knn {
+                field_id: find_field("embedding"),
+                vector: vec![0.0, 1.0],
+                neighbor_count: HIT_LIMIT,
+                filter: None,
+            },
+            Self::Aggregation => Query::Terms {
+                field_id: find_field("price"),
+                values: (0..=COUNTER_VALUE).map(Scalar::Integer).collect(),
+            },
         };
-        Some(SearchRequest {
+        let mut request = SearchRequest {
             query,
             offset: 0,
-            limit: 4 * KEY_COUNT as u32,
+            limit: HIT_LIMIT,
             sort: Vec::new(),
             search_after: None,
             count_limit: u64::MAX,
             source_filter: Default::default(),
             aggregations: Vec::new(),
-        })
+        };
+        if self == Self::Aggregation {
+            let field_id = find_field("price");
+            let terms = AggregationKind::Terms {
+                bucket_limit: HIT_LIMIT,
+                order: TermsOrder::KeyAscending,
+                minimum_row_count: 1,
+            };
+            let kinds = [
+                ("terms", terms),
+                ("stats", AggregationKind::Metric(Metric::Stats)),
+            ];
+            request
+                .aggregations
+                .extend(kinds.map(|(name, kind)| Aggregation {
+                    name: name.to_owned(),
+                    field_id,
+                    kind,
+                    children: Vec::new(),
+                }));
+            request.sort.push(SortKey {
+                target: SortTarget::Field(field_id),
+                is_descending: true,
+                is_missing_first: false,
+            });
+            request.limit = definition.get_shard_count();
+        }
+        Some(request)
     }
 
     pub(crate) fn matches_row(self, row: &Row) -> bool {
@@ -296,7 +350,8 @@ impl ReadKind {
                 .title
                 .as_ref()
                 .is_some_and(|title| [value, COUNTER_VALUE].map(format_word).contains(title)),
-            Self::ExactVector => row.embedding.is_some(),
+            Self::ExactVector | Self::Knn => row.embedding.is_some(),
+            Self::Aggregation => row.price.is_some(),
         }
     }
 }

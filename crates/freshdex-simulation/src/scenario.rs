@@ -39,18 +39,22 @@ pub struct RunSummary {
 
 /// Runs the random scenario of `seed`.
 pub fn run_seed(seed: u64) -> Result<RunSummary> {
-    run_simulation(seed, |random| run_scenario(random, seed % 8 == 7))
+    run_simulation(seed, |random| {
+        run_scenario(random, seed % 8 == 7, seed % 9 == 4)
+    })
 }
 
-async fn run_scenario(random: Random, duplicates_wal_puts: bool) -> Result<RunSummary> {
+async fn run_scenario(
+    random: Random,
+    duplicates_wal_puts: bool,
+    is_wide: bool,
+) -> Result<RunSummary> {
     let (start_time, node_count) = (
         Instant::now(),
         random.choose_element(&[1, 2, 2, 3, 3, 3, 4, 5]),
     );
-    let (shard_count, standby_count) = (
-        random.draw_value(1..=4),
-        random.draw_value(0..node_count.min(3)) as u32,
-    );
+    let shard_count = random.draw_value(if is_wide { 9..=32 } else { 1..=4 });
+    let standby_count = random.draw_value(0..node_count.min(3)) as u32;
     let config = NodeConfig {
         freeze_interval: Duration::from_millis(random.choose_element(&[400, 1500, 1500, 4000])),
         freeze_bytes: random.choose_element(&[FREEZE_BYTES, 64 << 20, 64 << 20]),
@@ -104,6 +108,9 @@ async fn run_scenario(random: Random, duplicates_wal_puts: bool) -> Result<RunSu
     }
     for write in &history.writes {
         let name = match write.get_error_kind() {
+            None if write.request.parts.len() > 8 && write.response.is_some() => {
+                "writes_on_over_8_shards"
+            }
             None => continue,
             Some(ErrorKind::Overloaded) => "writes_overloaded",
             Some(ErrorKind::Unavailable) => "writes_unavailable",

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use freshdex_cluster::Node;
-use freshdex_core::search::Document;
+use freshdex_core::Error;
+use freshdex_core::search::{Document, Hit, SearchResponse};
 use freshdex_core::service::{Index, Service};
-use freshdex_core::{Error, ErrorKind};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -90,7 +90,7 @@ impl Workload {
         self.send_read_of_kind(gateway, ReadKind::generate_read(&self.cluster.random))
     }
 
-    fn send_read_of_kind(
+    pub(crate) fn send_read_of_kind(
         &self,
         gateway: &NodeHandle,
         kind: ReadKind,
@@ -204,22 +204,25 @@ pub(crate) async fn read_keys(
         .collect())
 }
 
+/// Returns the rows of a read by key as hits.
 async fn execute_read(
     node: &Node,
     index_name: &str,
     kind: ReadKind,
-) -> Result<Vec<Document>, Error> {
+) -> Result<SearchResponse, Error> {
     let index = node.find_index(index_name).await?;
-    let Some(request) = kind.create_search(&index.definition) else {
-        return read_keys(node, &index, ReadKind::list_keys(&index.definition)).await;
-    };
-    let response = node.search(&index, request).await?;
-    let (match_count, hit_count) = (response.match_count, response.hits.len() as u64);
-    if match_count != hit_count {
-        return Err(Error::new(
-            ErrorKind::Internal,
-            format!("match_count is {match_count} for {hit_count} hits"),
-        ));
+    if let Some(request) = kind.create_search(&index.definition) {
+        return node.search(&index, request).await;
     }
-    Ok(response.hits.into_iter().map(|hit| hit.document).collect())
+    let documents = read_keys(node, &index, ReadKind::list_keys(&index.definition)).await?;
+    let create_hit = |document| Hit {
+        document,
+        score: None,
+        sort_values: Vec::new(),
+    };
+    Ok(SearchResponse {
+        match_count: documents.len() as u64,
+        hits: documents.into_iter().map(create_hit).collect(),
+        ..SearchResponse::default()
+    })
 }

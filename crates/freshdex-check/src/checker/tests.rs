@@ -7,7 +7,7 @@ use super::ViolationKind::*;
 use super::*;
 use crate::history::{Event, Outcome};
 use crate::model::{Action, Batch, Condition, Document, Item, Patch, State};
-use crate::query::{Answer, Hit, Predicate, Query, compute_distance};
+use crate::query::{Answer, Hit, Predicate, PriceAggregations, Query, compute_distance};
 use crate::versions::MIN_TOMBSTONE_LIFETIME;
 use crate::workload::generator::Generator;
 
@@ -85,7 +85,10 @@ impl History {
             score: None,
         });
         let mut hits: Vec<_> = hits.collect();
-        let mut answer = Answer::default();
+        let mut answer = Answer {
+            total: query.tracks_total().then_some(hits.len() as u64),
+            ..Answer::default()
+        };
         match query {
             Query::Snapshot => answer.log = Some((self.position, self.state.log.clone())),
             Query::Get(_) | Query::Search(_) => {}
@@ -101,9 +104,12 @@ impl History {
                 hits.iter_mut()
                     .for_each(|hit| hit.score = Some(1.0 / f64::from(1 + get_distance(hit))));
             }
-            Query::Count(_) => answer.total = Some(hits.drain(..).count() as u64),
-            Query::PriceSum(_) => {
-                answer.total = Some(hits.drain(..).map(|hit| u64::from(hit.row.price)).sum())
+            Query::Count(_) => hits.clear(),
+            Query::Aggregation(_) => {
+                answer.aggregations = Some(PriceAggregations::from_rows(
+                    hits.iter().map(|hit| &hit.row),
+                ));
+                hits.clear();
             }
         }
         Answer { hits, ..answer }
@@ -192,7 +198,7 @@ fn list_queries() -> Vec<Query> {
             size: 1,
         },
         Query::Count(Predicate::Price(0..10)),
-        Query::PriceSum(Predicate::All),
+        Query::Aggregation(Predicate::All),
     ]
 }
 
@@ -344,6 +350,53 @@ fn duplicated_missing_misordered_misscored_or_misversioned_hit_is_reported() {
     }
 }
 
+fn assert_edit_is_reported(query: &Query, edit_answer: fn(&mut Answer)) {
+    let mut history = create_history();
+    let mut answer = history.compute_answer(query);
+    edit_answer(&mut answer);
+    history.add_event(Event::Read(query.clone(), answer));
+    assert_eq!(history.find_violations(), [InconsistentRead], "{query:?}");
+}
+
+#[test]
+fn wrong_missing_or_unrequested_total_is_reported() {
+    for query in list_queries()
+        .iter()
+        .filter(|query| !matches!(query, Query::Snapshot))
+    {
+        assert_edit_is_reported(query, |answer| answer.total = Some(3));
+        if query.tracks_total() {
+            assert_edit_is_reported(query, |answer| answer.total = None);
+            if !matches!(query, Query::Count(_)) {
+                assert_edit_is_reported(query, |answer| answer.total = Some(0));
+            }
+        }
+    }
+}
+
+#[test]
+fn wrong_or_missing_aggregation_is_reported() {
+    let edits: [fn(&mut Answer); 4] = [
+        |answer| answer.aggregations = None,
+        |answer| answer.aggregations.as_mut().unwrap().sum += 0.5,
+        |answer| answer.aggregations.as_mut().unwrap().buckets[0].1 += 1,
+        |answer| answer.aggregations.as_mut().unwrap().buckets.reverse(),
+    ];
+    for edit in edits {
+        assert_edit_is_reported(&Query::Aggregation(Predicate::All), edit);
+    }
+}
+
+#[test]
+fn misordered_approximate_neighbors_are_reported() {
+    let query = Query::ApproximateVector {
+        predicate: Predicate::All,
+        vector: [0; 4],
+        size: 5,
+    };
+    assert_edit_is_reported(&query, |answer| answer.hits.reverse());
+}
+
 #[test]
 fn patch_that_reverts_an_unpatched_field_is_reported() {
     let mut history = create_history();
@@ -456,6 +509,7 @@ fn approximate_search_may_miss_a_row_but_not_score_an_old_vector() {
     history.add_write(vec![build_index_item(0, 20)]);
     let mut answer = history.compute_answer(&query);
     answer.hits.retain(|hit| hit.key == 0);
+    answer.total = Some(1);
     history.add_event(Event::Read(query.clone(), answer.clone()));
     assert_eq!(history.clone().find_violations(), []);
     answer.hits[0].score = old_score;

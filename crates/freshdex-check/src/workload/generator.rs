@@ -108,7 +108,7 @@ impl Generator<'_> {
                 size,
             },
             14 => Query::Count(predicate),
-            _ => Query::PriceSum(predicate),
+            _ => Query::Aggregation(predicate),
         }
     }
 
@@ -119,6 +119,7 @@ impl Generator<'_> {
             .collect();
         queries.extend([
             Query::Count(Predicate::All),
+            Query::Aggregation(Predicate::All),
             Query::Cheapest {
                 predicate: Predicate::Price(0..PRICE_LIMIT),
                 size: KEY_COUNT,

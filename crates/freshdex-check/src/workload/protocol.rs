@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::client::{Client, Failure};
 use crate::history::Outcome;
 use crate::model::{Action, Batch, Condition, Document, Item, ItemResult, KEY_COUNT, Log};
-use crate::query::{Answer, Hit, Predicate, Query};
+use crate::query::{Answer, Hit, Predicate, PriceAggregations, Query};
 
 /// Returns the body that creates the checker's index.
 pub fn build_index_definition(shard_count: u32) -> Value {
@@ -139,7 +139,7 @@ impl GroupClient<'_> {
             }
             Query::Search(predicate) => json!({
                 "query": self.encode_predicate(predicate), "size": 2 * KEY_COUNT,
-                "track_total_hits": !matches!(predicate, Predicate::WordAndPrice(..)),
+                "track_total_hits": query.tracks_total(),
             }),
             Query::Cheapest { predicate, size } => json!({
                 "query": self.encode_predicate(predicate), "size": size, "sort": [{"price": "asc"}],
@@ -161,8 +161,9 @@ impl GroupClient<'_> {
             } => json!({"size": size, "query": {"knn": {
                 "embedding": {"vector": vector, "k": size, "filter": self.encode_predicate(predicate)},
             }}}),
-            Query::PriceSum(predicate) => json!({
-                "query": self.encode_predicate(predicate), "size": 0, "aggs": {"price": {"sum": {"field": "price"}}},
+            Query::Aggregation(predicate) => json!({
+                "query": self.encode_predicate(predicate), "size": 0,
+                "aggs": {"sum": {"sum": {"field": "price"}}, "terms": {"terms": {"field": "price", "size": KEY_COUNT}}},
             }),
         };
         body["version"] = true.into();
@@ -198,12 +199,14 @@ impl GroupClient<'_> {
                     response["timed_out"] == false && response["_shards"]["failed"] == 0,
                     "partial result"
                 );
-                answer.total = match query {
-                    Query::PriceSum(_) => response["aggregations"]["price"]["value"]
-                        .as_f64()
-                        .map(|sum| sum as u64),
-                    _ => response["hits"]["total"]["value"].as_u64(),
-                };
+                if let Some(total) = response["hits"].get("total") {
+                    ensure!(total["relation"] == "eq", "inexact hits.total");
+                    answer.total = Some(get_integer(total, "value")?);
+                }
+                answer.aggregations = response
+                    .get("aggregations")
+                    .map(decode_aggregations)
+                    .transpose()?;
                 response["hits"]["hits"]
                     .as_array()
                     .context("missing hits")?
@@ -225,6 +228,27 @@ impl GroupClient<'_> {
         }
         Ok(answer)
     }
+}
+
+fn decode_aggregations(aggregations: &Value) -> anyhow::Result<PriceAggregations> {
+    let buckets = aggregations["terms"]["buckets"]
+        .as_array()
+        .context("missing buckets")?;
+    let decode_bucket = |bucket| {
+        Ok((
+            get_integer(bucket, "key")?,
+            get_integer(bucket, "doc_count")?,
+        ))
+    };
+    Ok(PriceAggregations {
+        sum: aggregations["sum"]["value"]
+            .as_f64()
+            .context("missing sum")?,
+        buckets: buckets
+            .iter()
+            .map(decode_bucket)
+            .collect::<anyhow::Result<_>>()?,
+    })
 }
 
 fn get_integer(object: &Value, name: &str) -> anyhow::Result<u64> {

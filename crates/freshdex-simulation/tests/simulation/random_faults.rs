@@ -29,6 +29,17 @@ fn promises_hold_under_random_faults() {
 }
 
 #[test]
+fn random_seeds_commit_batches_on_more_than_8_shards() {
+    let has_wide_batch = |seed| {
+        run_seed(seed)
+            .unwrap()
+            .counters
+            .contains_key("writes_on_over_8_shards")
+    };
+    assert!((0..COVERAGE_SEED_COUNT).any(has_wide_batch));
+}
+
+#[test]
 fn same_seed_produces_same_messages() {
     assert_seeds_pass(8, |seed| {
         let (first, second) = (run_seed(seed)?, run_seed(seed)?);
