@@ -3,27 +3,31 @@
 //! A [`Node`] plays every role. Its protocol state belongs to one task, the control loop, which never blocks: storage
 //! and CPU work run elsewhere and report back as events. Reads bypass that loop. `ARCHITECTURE.md` follows one write
 //! and one query through these modules.
+//!
+//! Each module uses only those that are declared above it, which `tests/layers.rs` checks.
 
-mod clock;
-mod commit;
 mod config;
-mod control;
-mod coordinator;
-mod identity;
-mod message;
-mod metrics;
-mod node;
-mod read;
-mod replica;
-mod service;
-mod state;
-mod table;
-mod transport;
 
+mod metrics;
+
+mod catalog;
+
+mod flow;
+
+mod rpc;
+
+mod commit;
+
+mod replica;
+
+mod coordinator;
+
+mod gateway;
+
+mod node;
+
+pub use catalog::{ClusterIdentity, NodeDescriptor, NodeId};
 pub use config::NodeConfig;
-pub use identity::ClusterIdentity;
-pub use message::{Message, Network};
-pub use node::{Node, NodeResources};
-pub use state::{Member, NodeId};
-pub use table::cache::{Cache, DiskCache, MemoryCache};
-pub use transport::TcpNetwork;
+pub use node::{Node, NodeResources, describe_message, get_message_type};
+pub use replica::storage::cache::{Cache, DiskCache, MemoryCache};
+pub use rpc::{Message, MessageReceiver, Network, TcpNetwork};

@@ -7,8 +7,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use freshdex_cluster::{Cache, Member, MemoryCache, Node, NodeConfig, NodeId, NodeResources};
-use freshdex_core::service::{ClusterStatus, Health, Service};
+use freshdex_cluster::{
+    Cache, MemoryCache, Node, NodeConfig, NodeDescriptor, NodeId, NodeResources,
+};
+use freshdex_core::service::{ClusterStatus, Health};
 use freshdex_runtime::Runtime;
 use freshdex_shard::ShardOptions;
 use freshdex_wal::Store;
@@ -124,7 +126,7 @@ impl Cluster {
             )
         };
         let resources = NodeResources {
-            member: Member {
+            member: NodeDescriptor {
                 id,
                 name: machine.to_string(),
                 address: String::new(),

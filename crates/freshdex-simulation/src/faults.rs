@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use freshdex_cluster::Node;
-use freshdex_core::service::{Index, Service};
+use freshdex_core::service::Index;
 use freshdex_core::{Error, IndexDefinition};
 use strum::VariantArray;
 use tokio::task::JoinSet;

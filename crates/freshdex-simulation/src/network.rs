@@ -1,11 +1,15 @@
 //! The simulated network: it encodes, delays, reorders and loses messages, and never duplicates one.
 
 use std::collections::BTreeMap;
-use std::io::Write;
+
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use freshdex_cluster::{Member, Message, Network, Node, NodeId};
+use bytes::Bytes;
+use freshdex_cluster::{
+    Message, MessageReceiver, Network, Node, NodeDescriptor, NodeId, describe_message,
+    get_message_type,
+};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
@@ -32,8 +36,8 @@ pub(crate) const MESSAGE_TYPES: [&str; 14] = [
     "State",
     "Prepare",
     "Decision",
-    "Questions",
-    "Answers",
+    "StatusRequests",
+    "Statuses",
     "Subscription",
     "Replication",
     "StreamExpired",
@@ -42,17 +46,6 @@ pub(crate) const MESSAGE_TYPES: [&str; 14] = [
     "Request",
     "Reply",
 ];
-
-/// Messages are opaque, but their `Debug` output starts with `Message(<class>(<type>`.
-fn has_type(message: &Message, message_type: &str) -> bool {
-    let mut prefix = [0; 32];
-    // The error of the full buffer ends the formatting early.
-    drop(write!(&mut prefix[..], "{message:?}"));
-    prefix
-        .split(|byte| *byte == b'(')
-        .nth(2)
-        .is_some_and(|name| name.starts_with(message_type.as_bytes()))
-}
 
 struct LinkRule {
     senders: Vec<usize>,
@@ -67,7 +60,7 @@ struct LinkRule {
 struct Envelope {
     from: NodeId,
     to: NodeId,
-    encoded: Vec<u8>,
+    encoded: Bytes,
 }
 
 #[derive(Default)]
@@ -227,10 +220,12 @@ impl SimulatedNetwork {
             return;
         };
         drop(state);
-        let message = postcard::from_bytes(&encoded).expect("an encoded message can be decoded");
+        let message = Message::decode_message(&encoded).expect("an encoded message can be decoded");
         let deliver_message = move || {
-            node.upgrade()
-                .map(|node| node.receive_message(from, message))
+            node.upgrade().map(|node| {
+                node.receive_message(from, message)
+                    .expect("an encoded body can be decoded")
+            })
         };
         if process.is_paused() {
             drop(process.run_task(async move { deliver_message() }));
@@ -253,8 +248,10 @@ impl Network for Endpoint {
         let Some(receiver) = state.nodes.get(&to).map(|(process, _)| process.machine) else {
             return;
         };
-        tracing::trace!(receiver, ?message);
-        let encoded = postcard::to_stdvec(&message).expect("every message can be encoded");
+        let mut encoded = Vec::new();
+        message.encode_message(&mut encoded);
+        let encoded = Bytes::from(encoded);
+        tracing::trace!(receiver, message = ?describe_message(&encoded));
         state.digest.update(&encoded);
         let last_time = state
             .last_delivery_times
@@ -268,7 +265,7 @@ impl Network for Endpoint {
                 && rule.receivers.contains(&receiver)
                 && rule
                     .message_type
-                    .is_none_or(|message_type| has_type(&message, message_type))
+                    .is_none_or(|message_type| get_message_type(&encoded) == Ok(message_type))
         };
         for rule in state.rules.iter().filter(is_affected) {
             match rule.fault {
@@ -302,5 +299,5 @@ impl Network for Endpoint {
         );
     }
 
-    fn set_members(&self, _members: &[&Member]) {}
+    fn set_members(&self, _members: &[&NodeDescriptor]) {}
 }

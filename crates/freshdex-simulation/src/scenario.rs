@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use freshdex_cluster::NodeConfig;
 use freshdex_core::ErrorKind;
-use freshdex_core::service::Service;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, create_node_config};

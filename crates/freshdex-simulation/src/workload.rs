@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use freshdex_cluster::Node;
 use freshdex_core::Error;
 use freshdex_core::search::{Document, Hit, SearchResponse};
-use freshdex_core::service::{Index, Service};
+use freshdex_core::service::Index;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};

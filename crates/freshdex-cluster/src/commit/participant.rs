@@ -1,10 +1,11 @@
-//! A shard owner's side of the commit protocol: stamps and logs prepares, votes, resolves undecided batches, and
+//! A shard owner's side of the commit protocol: timestamps and logs prepares, votes, resolves undecided batches, and
 //! releases committed ones in timestamp order.
 //!
 //! Invariants:
-//! 1. A batch commits at or above its stamp, so everything below the oldest undecided stamp is final.
-//! 2. Nothing is stamped and no watermark is issued until every replayed prepare is decided. A replica may have
-//!    applied such a batch already, so new stamps must exceed its commit timestamp.
+//! 1. A batch commits at or above its prepare timestamp, so everything below the oldest undecided prepare timestamp is
+//!    final.
+//! 2. Nothing is prepared and no watermark is issued until every replayed prepare is decided. A replica may have
+//!    applied such a batch already, so new prepare timestamps must exceed its commit timestamp.
 //! 3. A prepare stays pending until it is released or aborted *and* its outcome is durable. The replay point and
 //!    the settled timestamp never pass a pending prepare.
 
@@ -16,16 +17,17 @@ use freshdex_core::{ShardId, Timestamp};
 use freshdex_runtime::Time;
 use freshdex_wal::{Epoch, LogPosition, SegmentUpload, Urgency, WalWriter};
 
+use super::history::History;
 use super::record::{LogRecord, ReplayedPrepare};
-use super::tally::{QuestionSet, Tally};
+use super::tally::{StatusRequestSet, Tally};
 use super::votes::{EarlyVotes, VoteSet};
-use crate::control::{Context, HEARTBEAT_INTERVAL};
-use crate::message::{
-    Asker, Batch, BatchId, CommittedBatch, Outcome, Participant, Payload, Question, Verdict,
-    Watermark,
+use super::{
+    Batch, BatchId, BatchStatus, CommittedBatch, Outcome, Participant, Payload, Requester,
+    StatusRequest,
 };
-use crate::replica::history::History;
-use crate::state::ShardKey;
+use crate::catalog::{ShardKey, Watermark};
+use crate::flow::HEARTBEAT_INTERVAL;
+use crate::rpc::Context;
 
 /// A prepare that took longer to arrive is refused, which bounds how long refusals are remembered.
 const MAX_PREPARE_AGE: Duration = Duration::from_secs(5);
@@ -34,12 +36,13 @@ const MAX_PREPARE_AGE: Duration = Duration::from_secs(5);
 const RESOLUTION_DELAY: Duration = Duration::from_millis(300);
 const RESOLUTION_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Another participant's question can overtake a prepare on a congested link, and an abort would send the whole batch
-/// again. So the prepare gets this long to arrive. The gateway's own question follows the prepare, and is not delayed.
+/// Another participant's status request can overtake a prepare on a congested link, and an abort would send the whole
+/// batch again. So the prepare gets this long to arrive. The gateway's own status request follows the prepare, and is
+/// not delayed.
 const PREPARE_GRACE_PERIOD: Duration = Duration::from_millis(1000);
 
-/// A new stamp matters to other shards only once its PUT has finished, so the report can be batched.
-const STAMP_REPORT_DELAY: Duration = Duration::from_millis(8);
+/// A new prepare timestamp matters to other shards only once its PUT has finished, so the report can be batched.
+const PREPARE_REPORT_DELAY: Duration = Duration::from_millis(8);
 
 struct PendingPrepare {
     batch_id: BatchId,
@@ -56,19 +59,19 @@ pub(crate) struct ShardParticipant {
     key: ShardKey,
     epoch: Epoch,
     wal: WalWriter,
-    /// By stamp, which is also log order.
+    /// By prepare timestamp, which is also log order.
     pending: BTreeMap<Timestamp, PendingPrepare>,
-    stamps: BTreeMap<BatchId, Timestamp>,
+    prepare_timestamps: BTreeMap<BatchId, Timestamp>,
     undecided: BTreeSet<Timestamp>,
-    /// The stamps of committed batches that are not released yet, by commit timestamp.
+    /// The prepare timestamps of committed batches that are not released yet, by commit timestamp.
     committed: BTreeMap<Timestamp, Timestamp>,
-    /// The position and stamp of each outcome that is not durable yet.
+    /// The position and prepare timestamp of each outcome that is not durable yet.
     logged_outcomes: VecDeque<(LogPosition, Timestamp)>,
-    /// Batches that this epoch has promised not to log, with the questions' `not_before`.
+    /// Batches that this epoch has promised not to log, with the status requests' `not_before`.
     refusals: BTreeMap<BatchId, Timestamp>,
     early_votes: EarlyVotes,
     voted_through: Timestamp,
-    highest_stamp: Timestamp,
+    highest_prepare_timestamp: Timestamp,
     /// `None` until every replayed prepare is decided.
     watermark: Option<Timestamp>,
     watermark_time: Time,
@@ -82,9 +85,9 @@ impl ShardParticipant {
         wal: WalWriter,
         replayed: Vec<ReplayedPrepare>,
     ) -> Self {
-        let highest_stamp = replayed
+        let highest_prepare_timestamp = replayed
             .iter()
-            .map(|prepare| prepare.stamp)
+            .map(|prepare| prepare.prepare_timestamp)
             .max()
             .unwrap_or_default();
         let mut participant = Self {
@@ -92,33 +95,38 @@ impl ShardParticipant {
             epoch: wal.get_durable_end().epoch,
             wal,
             pending: BTreeMap::new(),
-            stamps: BTreeMap::new(),
+            prepare_timestamps: BTreeMap::new(),
             undecided: BTreeSet::new(),
             committed: BTreeMap::new(),
             logged_outcomes: VecDeque::new(),
             refusals: BTreeMap::new(),
             early_votes: EarlyVotes::default(),
-            voted_through: highest_stamp,
-            highest_stamp,
+            voted_through: highest_prepare_timestamp,
+            highest_prepare_timestamp,
             watermark: None,
             watermark_time: Time::ZERO,
             next_resolution_time: Time::ZERO,
         };
-        context.observe_clock(highest_stamp.to_micros());
+        context.observe_clock(highest_prepare_timestamp.to_micros());
         for ReplayedPrepare {
-            stamp,
+            prepare_timestamp,
             position,
             batch,
             commit_timestamp,
         } in replayed
         {
-            let prepare = participant.insert_prepare(stamp, position, batch, Time::ZERO);
+            let prepare =
+                participant.insert_prepare(prepare_timestamp, position, batch, Time::ZERO);
             prepare
                 .tally
-                .record_verdict(key.shard_id, &Verdict::Prepared(stamp));
+                .record_status(key.shard_id, &BatchStatus::Prepared(prepare_timestamp));
             if let Some(timestamp) = commit_timestamp {
                 prepare.is_outcome_durable = true;
-                participant.decide_prepare(context, stamp, Outcome::Committed(timestamp));
+                participant.decide_prepare(
+                    context,
+                    prepare_timestamp,
+                    Outcome::Committed(timestamp),
+                );
             }
         }
         participant
@@ -126,22 +134,24 @@ impl ShardParticipant {
 
     fn insert_prepare(
         &mut self,
-        stamp: Timestamp,
+        prepare_timestamp: Timestamp,
         position: LogPosition,
         batch: Batch,
         resolution_time: Time,
     ) -> &mut PendingPrepare {
-        self.stamps.insert(batch.id, stamp);
-        self.undecided.insert(stamp);
-        self.pending.entry(stamp).or_insert(PendingPrepare {
-            batch_id: batch.id,
-            payload: Some(batch.payload),
-            tally: Tally::new(batch.participants),
-            position,
-            outcome: None,
-            is_outcome_durable: false,
-            resolution_time,
-        })
+        self.prepare_timestamps.insert(batch.id, prepare_timestamp);
+        self.undecided.insert(prepare_timestamp);
+        self.pending
+            .entry(prepare_timestamp)
+            .or_insert(PendingPrepare {
+                batch_id: batch.id,
+                payload: Some(batch.payload),
+                tally: Tally::new(batch.participants),
+                position,
+                outcome: None,
+                is_outcome_durable: false,
+                resolution_time,
+            })
     }
 
     /// Returns `None` while replayed prepares are undecided.
@@ -156,7 +166,9 @@ impl ShardParticipant {
         let first_pending = self
             .pending
             .first_key_value()
-            .map_or(Timestamp::MAX, |(stamp, _)| stamp.to_previous());
+            .map_or(Timestamp::MAX, |(prepare_timestamp, _)| {
+                prepare_timestamp.to_previous()
+            });
         first_pending.min(self.watermark.unwrap_or_default())
     }
 
@@ -164,8 +176,8 @@ impl ShardParticipant {
         !self.pending.is_empty()
     }
 
-    pub(crate) fn get_highest_stamp(&self) -> Timestamp {
-        self.highest_stamp
+    pub(crate) fn get_highest_prepare_timestamp(&self) -> Timestamp {
+        self.highest_prepare_timestamp
     }
 
     pub(crate) fn get_oldest_upload_time(&self) -> Option<Time> {
@@ -180,19 +192,19 @@ impl ShardParticipant {
         batch: Batch,
     ) -> bool {
         context.observe_clock(not_before.to_micros());
-        let stamp = Timestamp::new(context.read_clock(), self.key.shard_id);
+        let prepare_timestamp = Timestamp::new(context.read_clock(), self.key.shard_id);
         let is_named = |participant: &Participant| {
             (participant.shard_id, participant.epoch) == (self.key.shard_id, self.epoch)
         };
         if self.watermark.is_none()
             || !batch.participants.iter().any(is_named)
             || self.refusals.contains_key(&batch.id)
-            || stamp.duration_since(not_before) > MAX_PREPARE_AGE
+            || prepare_timestamp.duration_since(not_before) > MAX_PREPARE_AGE
         {
             return false;
         }
         let record = LogRecord::Prepare {
-            stamp,
+            prepare_timestamp,
             batch: batch.clone(),
         };
         let position = self
@@ -201,14 +213,19 @@ impl ShardParticipant {
                 record.encode_record(buffer)
             });
         let early_votes = self.early_votes.take_votes(batch.id);
-        let prepare = self.insert_prepare(stamp, position, batch, context.now + RESOLUTION_DELAY);
-        for (from, voter_stamp) in early_votes {
+        let prepare = self.insert_prepare(
+            prepare_timestamp,
+            position,
+            batch,
+            context.now + RESOLUTION_DELAY,
+        );
+        for (from, voter_prepare_timestamp) in early_votes {
             prepare
                 .tally
-                .record_verdict(from, &Verdict::Prepared(voter_stamp));
+                .record_status(from, &BatchStatus::Prepared(voter_prepare_timestamp));
         }
-        self.highest_stamp = stamp;
-        context.schedule_report(STAMP_REPORT_DELAY);
+        self.highest_prepare_timestamp = prepare_timestamp;
+        context.schedule_report(PREPARE_REPORT_DELAY);
         true
     }
 
@@ -233,7 +250,7 @@ impl ShardParticipant {
     pub(crate) fn poll_segment(&mut self, context: &mut Context) -> Option<SegmentUpload> {
         self.wal
             .get_upload_deadline()
-            .filter(|deadline| context.is_due(*deadline))?;
+            .filter(|deadline| context.poll_deadline(*deadline))?;
         self.wal.poll_segment(context.now)
     }
 
@@ -242,74 +259,84 @@ impl ShardParticipant {
         self.wal.complete_upload(position);
         let durable_end = self.wal.get_durable_end();
         let mut votes = VoteSet::default();
-        while let Some((&stamp, prepare)) = self
+        while let Some((&prepare_timestamp, prepare)) = self
             .pending
             .range_mut((Bound::Excluded(self.voted_through), Bound::Unbounded))
             .next()
             && prepare.position < durable_end
         {
-            self.voted_through = stamp;
+            self.voted_through = prepare_timestamp;
             match prepare.tally.participants.len() {
                 1 => prepare.is_outcome_durable = true,
-                _ => votes.add_vote(prepare.batch_id, stamp, &prepare.tally.participants),
+                _ => votes.add_vote(
+                    prepare.batch_id,
+                    prepare_timestamp,
+                    &prepare.tally.participants,
+                ),
             }
             if let Some(outcome) = prepare
                 .tally
-                .record_verdict(self.key.shard_id, &Verdict::Prepared(stamp))
+                .record_status(self.key.shard_id, &BatchStatus::Prepared(prepare_timestamp))
             {
-                self.decide_prepare(context, stamp, outcome);
+                self.decide_prepare(context, prepare_timestamp, outcome);
             }
         }
         votes.send_votes(context, self.key);
-        while let Some((_, stamp)) = self
+        while let Some((_, prepare_timestamp)) = self
             .logged_outcomes
             .pop_front_if(|(position, _)| *position < durable_end)
         {
             self.pending
-                .entry(stamp)
+                .entry(prepare_timestamp)
                 .and_modify(|prepare| prepare.is_outcome_durable = true);
-            self.remove_if_finished(stamp);
+            self.remove_if_finished(prepare_timestamp);
         }
     }
 
-    pub(crate) fn receive_verdict(
+    pub(crate) fn receive_status(
         &mut self,
         context: &mut Context,
         from: ShardId,
         batch_id: BatchId,
-        verdict: &Verdict,
+        status: &BatchStatus,
     ) {
-        let Some(&stamp) = self.stamps.get(&batch_id) else {
-            if let Verdict::Prepared(voter_stamp) = *verdict {
-                self.early_votes.insert_vote(batch_id, from, voter_stamp);
+        let Some(&prepare_timestamp) = self.prepare_timestamps.get(&batch_id) else {
+            if let BatchStatus::Prepared(voter_prepare_timestamp) = *status {
+                self.early_votes
+                    .insert_vote(batch_id, from, voter_prepare_timestamp);
             }
             return;
         };
         if let Some(outcome) = self
             .pending
-            .get_mut(&stamp)
-            .and_then(|prepare| prepare.tally.record_verdict(from, verdict))
+            .get_mut(&prepare_timestamp)
+            .and_then(|prepare| prepare.tally.record_status(from, status))
         {
-            self.decide_prepare(context, stamp, outcome);
+            self.decide_prepare(context, prepare_timestamp, outcome);
         }
     }
 
-    fn decide_prepare(&mut self, context: &mut Context, stamp: Timestamp, outcome: Outcome) {
-        let Some(prepare) = self.pending.get_mut(&stamp) else {
+    fn decide_prepare(
+        &mut self,
+        context: &mut Context,
+        prepare_timestamp: Timestamp,
+        outcome: Outcome,
+    ) {
+        let Some(prepare) = self.pending.get_mut(&prepare_timestamp) else {
             return;
         };
         if let Some(earlier) = prepare.outcome.replace(outcome) {
             return assert_eq!(
                 earlier, outcome,
-                "shard {:?} has two outcomes for stamp {stamp:?}",
+                "shard {:?} has two outcomes for {prepare_timestamp:?}",
                 self.key
             );
         }
-        self.undecided.remove(&stamp);
+        self.undecided.remove(&prepare_timestamp);
         match outcome {
             Outcome::Committed(timestamp) => {
                 context.observe_clock(timestamp.to_micros());
-                self.committed.insert(timestamp, stamp);
+                self.committed.insert(timestamp, prepare_timestamp);
             }
             Outcome::Aborted => prepare.payload = None,
         }
@@ -323,51 +350,57 @@ impl ShardParticipant {
                 .append_record(context.now, Urgency::Deferred, |buffer| {
                     record.encode_record(buffer)
                 });
-            self.logged_outcomes.push_back((position, stamp));
+            self.logged_outcomes
+                .push_back((position, prepare_timestamp));
         }
     }
 
-    fn remove_if_finished(&mut self, stamp: Timestamp) {
+    fn remove_if_finished(&mut self, prepare_timestamp: Timestamp) {
         if let Some(prepare) = self
             .pending
-            .get(&stamp)
+            .get(&prepare_timestamp)
             .filter(|prepare| prepare.payload.is_none() && prepare.is_outcome_durable)
         {
-            self.stamps.remove(&prepare.batch_id);
-            self.pending.remove(&stamp);
+            self.prepare_timestamps.remove(&prepare.batch_id);
+            self.pending.remove(&prepare_timestamp);
         }
     }
 
     /// Returns `None` if the shard cannot answer yet.
-    pub(crate) fn answer_question(
+    pub(crate) fn answer_status_request(
         &mut self,
         context: &mut Context,
-        asker: Asker,
-        question: Question,
+        requester: Requester,
+        status_request: StatusRequest,
         history: &History,
-    ) -> Option<Verdict> {
-        if question.epoch > self.epoch {
+    ) -> Option<BatchStatus> {
+        if status_request.epoch > self.epoch {
             return None;
         }
-        let remembered = history.find_verdict(question.batch_id, question.not_before);
-        if let Some(&stamp) = self.stamps.get(&question.batch_id)
-            && !matches!(remembered, Some(Verdict::Applied(..)))
+        let remembered = history.find_status(status_request.batch_id, status_request.not_before);
+        if let Some(&prepare_timestamp) = self.prepare_timestamps.get(&status_request.batch_id)
+            && !matches!(remembered, Some(BatchStatus::Applied(..)))
         {
-            let vote = (stamp <= self.voted_through).then_some(Verdict::Prepared(stamp));
-            return self.pending[&stamp].outcome.map(Verdict::Decided).or(vote);
+            let vote = (prepare_timestamp <= self.voted_through)
+                .then_some(BatchStatus::Prepared(prepare_timestamp));
+            return self.pending[&prepare_timestamp]
+                .outcome
+                .map(BatchStatus::Decided)
+                .or(vote);
         }
-        let may_be_in_transit = asker.shard_id.is_some()
-            && question.epoch == self.epoch
+        let may_be_in_transit = requester.shard_id.is_some()
+            && status_request.epoch == self.epoch
             && context
                 .read_clock_timestamp()
-                .duration_since(question.not_before)
+                .duration_since(status_request.not_before)
                 < PREPARE_GRACE_PERIOD;
         if may_be_in_transit {
             return remembered;
         }
         remembered.or_else(|| {
-            self.refusals.insert(question.batch_id, question.not_before);
-            Some(Verdict::Decided(Outcome::Aborted))
+            self.refusals
+                .insert(status_request.batch_id, status_request.not_before);
+            Some(BatchStatus::Decided(Outcome::Aborted))
         })
     }
 
@@ -378,10 +411,13 @@ impl ShardParticipant {
         mut release: impl FnMut(CommittedBatch),
     ) {
         let final_through = match (self.undecided.first(), self.watermark) {
-            (Some(stamp), _) => stamp.to_previous(),
+            (Some(prepare_timestamp), _) => prepare_timestamp.to_previous(),
             (None, Some(watermark))
                 if self.committed.is_empty()
-                    && watermark >= context.get_publication(self.key.index_id).highest_stamp
+                    && watermark
+                        >= context
+                            .get_publication(self.key.index_id)
+                            .highest_prepare_timestamp
                     && context.get_elapsed(self.watermark_time) < HEARTBEAT_INTERVAL =>
             {
                 return;
@@ -393,7 +429,7 @@ impl ShardParticipant {
             .first_entry()
             .filter(|entry| *entry.key() <= final_through)
         {
-            let (timestamp, stamp) = entry.remove_entry();
+            let (timestamp, prepare_timestamp) = entry.remove_entry();
             let replay_point = self
                 .pending
                 .values()
@@ -402,7 +438,7 @@ impl ShardParticipant {
                 .position;
             let prepare = self
                 .pending
-                .get_mut(&stamp)
+                .get_mut(&prepare_timestamp)
                 .expect("a batch is pending until it is released");
             let payload = prepare.payload.take().expect("a batch is released once");
             release(CommittedBatch {
@@ -411,7 +447,7 @@ impl ShardParticipant {
                 payload,
                 replay_point,
             });
-            self.remove_if_finished(stamp);
+            self.remove_if_finished(prepare_timestamp);
         }
         if self.watermark.is_some() || self.undecided.is_empty() {
             (self.watermark, self.watermark_time) = (Some(final_through), context.now);
@@ -424,21 +460,25 @@ impl ShardParticipant {
             return;
         }
         self.next_resolution_time = context.now + RESOLUTION_INTERVAL;
-        let mut questions = QuestionSet::default();
+        let mut status_requests = StatusRequestSet::default();
         let undecided = self
             .undecided
             .iter()
-            .map(|stamp| (*stamp, &self.pending[stamp]));
-        for (stamp, prepare) in
+            .map(|prepare_timestamp| (*prepare_timestamp, &self.pending[prepare_timestamp]));
+        for (prepare_timestamp, prepare) in
             undecided.take_while(|(_, prepare)| prepare.resolution_time <= context.now)
         {
             for (index, participant) in prepare.tally.participants.iter().enumerate() {
                 if participant.shard_id != self.key.shard_id && !prepare.tally.has_voted(index) {
-                    questions.add_question(*participant, prepare.batch_id, stamp);
+                    status_requests.add_status_request(
+                        *participant,
+                        prepare.batch_id,
+                        prepare_timestamp,
+                    );
                 }
             }
         }
-        questions.send_questions(context, self.key.index_id, Some(self.key.shard_id));
+        status_requests.send_status_requests(context, self.key.index_id, Some(self.key.shard_id));
         let oldest_acceptable = context
             .read_clock_timestamp()
             .saturating_sub(MAX_PREPARE_AGE * 2);

@@ -7,19 +7,16 @@ use freshdex_core::{Error, Result, Timestamp};
 use freshdex_wal::LogPosition;
 use serde::{Deserialize, Serialize};
 
-use crate::message::{Batch, BatchId, Outcome};
+use super::{Batch, BatchId, Outcome};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum LogRecord {
     Prepare {
-        stamp: Timestamp,
+        prepare_timestamp: Timestamp,
         batch: Batch,
     },
     /// Omitted for a batch with one participant, which is committed by its prepare alone.
-    Decision {
-        batch_id: BatchId,
-        outcome: Outcome,
-    },
+    Decision { batch_id: BatchId, outcome: Outcome },
 }
 
 impl LogRecord {
@@ -30,7 +27,7 @@ impl LogRecord {
 
 /// A replayed prepare that the log does not show to be aborted.
 pub(crate) struct ReplayedPrepare {
-    pub stamp: Timestamp,
+    pub prepare_timestamp: Timestamp,
     pub position: LogPosition,
     pub batch: Batch,
     /// The commit timestamp, if the log holds the outcome.
@@ -45,12 +42,15 @@ pub(crate) fn collect_prepares(records: Vec<(LogPosition, Bytes)>) -> Result<Vec
             Error::internal(format!("WAL record at {position:?} is malformed: {error}"))
         })?;
         match record {
-            LogRecord::Prepare { stamp, batch } => {
-                let commit_timestamp = (batch.participants.len() == 1).then_some(stamp);
+            LogRecord::Prepare {
+                prepare_timestamp,
+                batch,
+            } => {
+                let commit_timestamp = (batch.participants.len() == 1).then_some(prepare_timestamp);
                 prepares.insert(
                     batch.id,
                     ReplayedPrepare {
-                        stamp,
+                        prepare_timestamp,
                         position,
                         batch,
                         commit_timestamp,

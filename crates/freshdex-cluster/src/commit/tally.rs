@@ -1,4 +1,4 @@
-//! Derives a batch's outcome from its participants' verdicts, for a gateway and for a participant alike.
+//! Derives a batch's outcome from its participants' statuses, for a gateway and for a participant alike.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,65 +6,67 @@ use std::sync::Arc;
 use freshdex_core::service::IndexId;
 use freshdex_core::{ShardId, Timestamp};
 
-use crate::control::Context;
-use crate::message::{Asker, BatchId, ControlMessage, Outcome, Participant, Question, Verdict};
-use crate::state::ShardKey;
+use super::{
+    BatchId, BatchStatus, Outcome, Participant, ParticipantMessage, Requester, StatusRequest,
+};
+use crate::catalog::ShardKey;
+use crate::rpc::Context;
 
-pub(super) struct Tally {
+pub(crate) struct Tally {
     pub participants: Arc<[Participant]>,
-    /// Each participant's stamp, once it has voted.
-    stamps: Vec<Option<Timestamp>>,
+    /// Each participant's prepare timestamp, once it has voted.
+    prepare_timestamps: Vec<Option<Timestamp>>,
 }
 
 impl Tally {
-    pub(super) fn new(participants: Arc<[Participant]>) -> Self {
+    pub(crate) fn new(participants: Arc<[Participant]>) -> Self {
         Self {
-            stamps: vec![None; participants.len()],
+            prepare_timestamps: vec![None; participants.len()],
             participants,
         }
     }
 
-    pub(super) fn find_participant(&self, shard_id: ShardId) -> Option<usize> {
+    pub(crate) fn find_participant(&self, shard_id: ShardId) -> Option<usize> {
         self.participants
             .binary_search_by_key(&shard_id, |participant| participant.shard_id)
             .ok()
     }
 
-    pub(super) fn has_voted(&self, participant_index: usize) -> bool {
-        self.stamps[participant_index].is_some()
+    pub(crate) fn has_voted(&self, participant_index: usize) -> bool {
+        self.prepare_timestamps[participant_index].is_some()
     }
 
-    /// Returns the outcome if this verdict reveals it.
-    pub(super) fn record_verdict(
+    /// Returns the outcome if this status reveals it.
+    pub(crate) fn record_status(
         &mut self,
         shard_id: ShardId,
-        verdict: &Verdict,
+        status: &BatchStatus,
     ) -> Option<Outcome> {
-        match *verdict {
-            Verdict::Prepared(stamp) => {
+        match *status {
+            BatchStatus::Prepared(prepare_timestamp) => {
                 let participant_index = self.find_participant(shard_id)?;
-                self.stamps[participant_index] = Some(stamp);
+                self.prepare_timestamps[participant_index] = Some(prepare_timestamp);
                 let highest = self
-                    .stamps
+                    .prepare_timestamps
                     .iter()
-                    .try_fold(Timestamp::ZERO, |highest, stamp| {
-                        Some(highest.max((*stamp)?))
+                    .try_fold(Timestamp::ZERO, |highest, prepare_timestamp| {
+                        Some(highest.max((*prepare_timestamp)?))
                     });
                 highest.map(Outcome::Committed)
             }
-            Verdict::Decided(outcome) => Some(outcome),
-            Verdict::Applied(timestamp, _) => Some(Outcome::Committed(timestamp)),
-            Verdict::Forgotten => None,
+            BatchStatus::Decided(outcome) => Some(outcome),
+            BatchStatus::Applied(timestamp, _) => Some(Outcome::Committed(timestamp)),
+            BatchStatus::Forgotten => None,
         }
     }
 }
 
-/// Collects questions, so that each shard receives one message however many batches are waiting for it.
+/// Collects status requests, so that each shard receives one message however many batches are waiting for it.
 #[derive(Default)]
-pub(super) struct QuestionSet(BTreeMap<ShardId, Vec<Question>>);
+pub(crate) struct StatusRequestSet(BTreeMap<ShardId, Vec<StatusRequest>>);
 
-impl QuestionSet {
-    pub(super) fn add_question(
+impl StatusRequestSet {
+    pub(crate) fn add_status_request(
         &mut self,
         participant: Participant,
         batch_id: BatchId,
@@ -73,31 +75,31 @@ impl QuestionSet {
         self.0
             .entry(participant.shard_id)
             .or_default()
-            .push(Question {
+            .push(StatusRequest {
                 batch_id,
                 epoch: participant.epoch,
                 not_before,
             });
     }
 
-    pub(super) fn send_questions(
+    pub(crate) fn send_status_requests(
         self,
         context: &mut Context,
         index_id: IndexId,
-        asking_shard: Option<ShardId>,
+        requesting_shard: Option<ShardId>,
     ) {
-        let asker = Asker {
+        let requester = Requester {
             node_id: context.node_id,
-            shard_id: asking_shard,
+            shard_id: requesting_shard,
         };
-        for (shard_id, questions) in self.0 {
+        for (shard_id, status_requests) in self.0 {
             let key = ShardKey { index_id, shard_id };
             context.send_to_owner(
                 key,
-                ControlMessage::Questions {
+                ParticipantMessage::StatusRequests {
                     key,
-                    asker,
-                    questions,
+                    requester,
+                    status_requests,
                 },
             );
         }

@@ -6,14 +6,15 @@ use std::time::Duration;
 use freshdex_core::service::{ClusterStatus, Health, Index, IndexId, ShardStatus};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
 use freshdex_runtime::{Executor, TaskHandle, Time};
+use freshdex_wal::Store;
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::Coordinator;
 use super::placement::get_desired_replica_count;
 use super::progress::IndexProgress;
-use crate::control::Context;
-use crate::message::{Administration, Reply};
-use crate::state::{ClusterState, INDEXES_DIRECTORY, IndexState, NodeId, Placement, ShardKey};
+use super::{Coordinator, CoordinatorEvent, CoordinatorHost};
+use crate::catalog::{ClusterState, INDEXES_DIRECTORY, IndexState, NodeId, Placement, ShardKey};
+use crate::rpc::{Context, Request, RequestKind};
 
 /// Bounds the size of the lease record and of every publication.
 const MAX_INDEX_COUNT: usize = 1000;
@@ -23,11 +24,47 @@ const MIN_DEFAULT_SHARD_COUNT: usize = 2;
 
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(120);
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Administration {
+    CreateIndex {
+        definition: Arc<IndexDefinition>,
+        token: u64,
+    },
+    DeleteIndex(IndexId),
+    SetMergesPaused(bool),
+    GetStatus,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum AdministrationReply {
+    Index(Index),
+    /// A `ClusterStatus` as JSON, because postcard cannot encode its flattened field.
+    Status(String),
+    Done,
+}
+
+impl Request for Administration {
+    const KIND: RequestKind = RequestKind::Administration;
+    type Reply = AdministrationReply;
+    type Server = CoordinatorHost;
+
+    async fn handle_request(self, host: &Arc<CoordinatorHost>) -> Result<AdministrationReply> {
+        let (reply, receiver) = oneshot::channel();
+        host.send_event(CoordinatorEvent::Administration {
+            request: self,
+            reply,
+        });
+        receiver
+            .await
+            .unwrap_or_else(|_| Err(Error::unavailable("the coordinator changed")))
+    }
+}
+
 /// A reply that is sent once every member has adopted `revision`, so that the client may use any node next.
 pub(super) struct DeferredReply {
     revision: u64,
-    reply: Result<Reply>,
-    sender: oneshot::Sender<Result<Reply>>,
+    reply: Result<AdministrationReply>,
+    sender: oneshot::Sender<Result<AdministrationReply>>,
 }
 
 impl Coordinator {
@@ -35,25 +72,25 @@ impl Coordinator {
         &mut self,
         context: &mut Context,
         request: Administration,
-        sender: oneshot::Sender<Result<Reply>>,
+        sender: oneshot::Sender<Result<AdministrationReply>>,
     ) {
         let reply = match request {
             Administration::GetStatus => {
                 let json = serde_json::to_string(&self.get_status())
                     .expect("a status has only string keys");
-                return drop(sender.send(Ok(Reply::Status(json))));
+                return drop(sender.send(Ok(AdministrationReply::Status(json))));
             }
-            Administration::CreateIndex { definition, token } => {
-                self.create_index(&definition, token).map(Reply::Index)
-            }
+            Administration::CreateIndex { definition, token } => self
+                .create_index(&definition, token)
+                .map(AdministrationReply::Index),
             Administration::DeleteIndex(index_id) => {
                 self.state.indexes.remove(&index_id);
                 self.progress.remove(&index_id);
-                Ok(Reply::Done)
+                Ok(AdministrationReply::Done)
             }
             Administration::SetMergesPaused(is_paused) => {
                 self.state.merges_paused = is_paused;
-                Ok(Reply::Done)
+                Ok(AdministrationReply::Done)
             }
         };
         self.state.revision += 1;
@@ -217,7 +254,12 @@ pub(super) struct IndexCollector {
 }
 
 impl IndexCollector {
-    pub(super) fn poll_collector(&mut self, context: &Context, durable_state: &Arc<ClusterState>) {
+    pub(super) fn poll_collector(
+        &mut self,
+        context: &Context,
+        store: &Store,
+        durable_state: &Arc<ClusterState>,
+    ) {
         let deleted_index_count = durable_state.next_index_id - durable_state.indexes.len() as u64;
         let is_due = deleted_index_count > 0
             && context.get_elapsed(self.last_start_time) >= COLLECTION_INTERVAL;
@@ -225,33 +267,29 @@ impl IndexCollector {
             return;
         }
         (self.deleted_index_count, self.last_start_time) = (deleted_index_count, context.now);
-        let (store, state) = (context.shared.transfer_store.clone(), durable_state.clone());
-        self.task = Some(
-            context
-                .shared
-                .runtime
-                .spawn(Executor::Transfer, async move {
-                    let is_deleted =
-                        |id: &IndexId| *id < state.next_index_id && !state.indexes.contains_key(id);
-                    let directories = store.list_directories(INDEXES_DIRECTORY).await;
-                    for index_id in directories
-                        .iter()
-                        .filter_map(|name| name.parse().ok())
-                        .filter(is_deleted)
-                    {
-                        let objects = store
-                            .list_objects(&format!("{INDEXES_DIRECTORY}/{index_id}"))
-                            .await;
-                        store
-                            .delete_objects(
-                                &objects
-                                    .into_iter()
-                                    .map(|(path, _)| path)
-                                    .collect::<Vec<_>>(),
-                            )
-                            .await;
-                    }
-                }),
-        );
+        let store = store.clone();
+        let state = durable_state.clone();
+        self.task = Some(context.runtime.spawn(Executor::Transfer, async move {
+            let is_deleted =
+                |id: &IndexId| *id < state.next_index_id && !state.indexes.contains_key(id);
+            let directories = store.list_directories(INDEXES_DIRECTORY).await;
+            for index_id in directories
+                .iter()
+                .filter_map(|name| name.parse().ok())
+                .filter(is_deleted)
+            {
+                let objects = store
+                    .list_objects(&format!("{INDEXES_DIRECTORY}/{index_id}"))
+                    .await;
+                store
+                    .delete_objects(
+                        &objects
+                            .into_iter()
+                            .map(|(path, _)| path)
+                            .collect::<Vec<_>>(),
+                    )
+                    .await;
+            }
+        }));
     }
 }

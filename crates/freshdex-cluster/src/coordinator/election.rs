@@ -15,11 +15,11 @@ use freshdex_wal::envelope::{Format, Record};
 use freshdex_wal::store::PutOutcome;
 use serde::{Deserialize, Serialize};
 
-use super::Coordinator;
 use super::losses::Losses;
-use crate::control::{Context, Event};
+use super::{Coordinator, CoordinatorEvent, CoordinatorHost};
+use crate::catalog::{ClusterState, NodeId};
 use crate::metrics::Counter;
-use crate::state::{ClusterState, NodeId};
+use crate::rpc::Context;
 
 pub(crate) const LEASE_PATH: &str = "cluster/state";
 
@@ -63,8 +63,8 @@ pub(crate) enum LeaseEvent {
 }
 
 /// Every node's part in elections. It holds the [`Coordinator`] while this node is one.
-#[derive(Default)]
 pub(crate) struct Candidate {
+    host: Arc<CoordinatorHost>,
     coordinator: Option<Coordinator>,
     /// The one read or write of the record that is in flight.
     request: Option<TaskHandle>,
@@ -81,6 +81,22 @@ pub(crate) struct Candidate {
 }
 
 impl Candidate {
+    pub(crate) fn new(host: Arc<CoordinatorHost>) -> Self {
+        Self {
+            host,
+            coordinator: None,
+            request: None,
+            stored: None,
+            newest_renewal: 0,
+            newest_renewal_time: Time::ZERO,
+            last_publication_time: Time::ZERO,
+            next_read_time: Time::ZERO,
+            candidacy_time: Time::ZERO,
+            last_heard_times: BTreeMap::new(),
+            losses: Losses::default(),
+        }
+    }
+
     pub(crate) fn get_coordinator(&mut self) -> Option<&mut Coordinator> {
         self.coordinator.as_mut()
     }
@@ -106,7 +122,7 @@ impl Candidate {
             .is_some_and(|coordinator| coordinator.get_term() < context.state.term)
         {
             self.request = None;
-            self.step_down(context);
+            self.step_down();
         }
     }
 
@@ -118,9 +134,9 @@ impl Candidate {
         }
     }
 
-    fn step_down(&mut self, context: &Context) {
+    fn step_down(&mut self) {
         if self.coordinator.take().is_some() {
-            *context.shared.leased_view.write() = None;
+            *self.host.leased_view.write() = None;
             tracing::info!("no longer the coordinator");
         }
     }
@@ -134,13 +150,13 @@ impl Candidate {
         self.request = None;
         let record = match event {
             LeaseEvent::Found(found) => {
-                self.step_down(context);
+                self.step_down();
                 self.next_read_time = context.now + READ_INTERVAL;
                 found
                     .inspect_err(|error| {
                         self.stored = None;
                         self.next_read_time += LEASE_DURATION;
-                        context.shared.metrics.add_count(Counter::CorruptObjects, 1);
+                        context.metrics.add_count(Counter::CorruptObjects, 1);
                         tracing::error!(%error, "cannot read the cluster state");
                     })
                     .ok()?
@@ -178,9 +194,10 @@ impl Candidate {
                     .or_insert(self.last_publication_time);
             }
             tracing::info!(term = record.state.term, "elected coordinator");
-            context.shared.metrics.add_count(Counter::Elections, 1);
+            context.metrics.add_count(Counter::Elections, 1);
             self.coordinator = Some(Coordinator::new(
                 context,
+                self.host.clone(),
                 record,
                 previous,
                 &last_heard_times,
@@ -207,7 +224,7 @@ impl Candidate {
                 coordinator.get_state(),
                 coordinator.membership.list_last_heard_times(),
             );
-            self.step_down(context);
+            self.step_down();
             self.last_heard_times = last_heard_times;
             self.write_record(context, state, true);
         } else if coordinator.is_write_due(context) {
@@ -221,7 +238,7 @@ impl Candidate {
         let vacant_state = match &self.stored {
             Some(None) if context.state.revision == 0 => Some(ClusterState::default()),
             Some(Some(Versioned { value, .. })) if value.renewal == self.newest_renewal => {
-                (value.is_released || context.is_due(expiry_time))
+                (value.is_released || context.poll_deadline(expiry_time))
                     .then(|| ClusterState::clone(&value.state))
             }
             _ => None,
@@ -235,14 +252,14 @@ impl Candidate {
             state.revision += 1;
             state.term += 1;
             state.coordinator = context.node_id;
-            super::membership::add_member(&mut state, &context.shared.member);
-            context.observe_clock(context.shared.runtime.get_wall_clock_micros());
+            super::membership::add_member(&mut state, &context.endpoint.member);
+            context.observe_clock(context.runtime.get_wall_clock_micros());
             self.write_record(context, Arc::new(state), false);
         } else if is_suspected && context.now >= self.next_read_time {
-            let shared = context.shared.clone();
-            self.request = Some(context.shared.runtime.spawn(Executor::Control, async move {
-                shared.send_event(Event::Lease(LeaseEvent::Found(
-                    shared.control_store.get_record(LEASE_PATH).await,
+            let host = self.host.clone();
+            self.request = Some(context.runtime.spawn(Executor::Control, async move {
+                host.send_event(CoordinatorEvent::Lease(LeaseEvent::Found(
+                    host.control_store.get_record(LEASE_PATH).await,
                 )));
             }));
         }
@@ -264,10 +281,10 @@ impl Candidate {
             is_released,
             state,
         };
-        let (shared, send_time) = (context.shared.clone(), context.now);
-        self.request = Some(context.shared.runtime.spawn(Executor::Control, async move {
+        let (host, send_time) = (self.host.clone(), context.now);
+        self.request = Some(context.runtime.spawn(Executor::Control, async move {
             let expected = previous.as_ref().map(|stored| &stored.version);
-            let event = match shared
+            let event = match host
                 .control_store
                 .put_record_if(LEASE_PATH, &value, expected)
                 .await
@@ -279,7 +296,7 @@ impl Candidate {
                 Ok(PutOutcome::Conflict(current)) => LeaseEvent::Found(Ok(current)),
                 Err(error) => LeaseEvent::Found(Err(error)),
             };
-            shared.send_event(Event::Lease(event));
+            host.send_event(CoordinatorEvent::Lease(event));
         }));
     }
 }

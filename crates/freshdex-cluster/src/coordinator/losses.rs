@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use freshdex_runtime::Time;
 
-use crate::state::{ClusterState, Member, NodeId, ShardKey};
+use crate::catalog::{ClusterState, NodeDescriptor, NodeId, ShardKey};
 
 /// A node that returns within this time is given its former shards again, unless they have enough replicas.
 const RETENTION: Duration = Duration::from_secs(24 * 3600);
@@ -27,7 +27,7 @@ pub(super) struct Loss {
 
 impl Losses {
     /// Records that `member` was removed or began to drain. `state` still places its replicas.
-    pub(super) fn record_loss(&mut self, now: Time, state: &ClusterState, member: &Member) {
+    pub(super) fn record_loss(&mut self, now: Time, state: &ClusterState, member: &NodeDescriptor) {
         self.0.retain(|_, loss| now < loss.time + RETENTION);
         let loss = self.0.entry(member.name.clone()).or_insert(Loss {
             node_id: member.id,

@@ -6,16 +6,16 @@ use std::time::Duration;
 use freshdex_runtime::Time;
 
 use super::losses::Losses;
-use crate::message::{NodeCondition, Report};
-use crate::state::{ClusterState, Member, NodeId};
+use super::{NodeCondition, Report};
+use crate::catalog::{ClusterState, NodeDescriptor, NodeId};
 
 /// A member that is silent for this long is removed.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Replaces [`MEMBER_TIMEOUT`] for [`CAUTION_PERIOD`] after a removed process has reported again. Each removal pauses
-/// all writes and adds load, so on an unsteady network or an overloaded cluster one would cause the next.
-const CAUTIOUS_MEMBER_TIMEOUT: Duration = Duration::from_millis(1800);
-const CAUTION_PERIOD: Duration = Duration::from_secs(60);
+/// Replaces [`MEMBER_TIMEOUT`] for [`TIMEOUT_BACKOFF_PERIOD`] after a removed process has reported again. Each removal
+/// pauses all writes and adds load, so on an unsteady network or an overloaded cluster one would cause the next.
+const EXTENDED_MEMBER_TIMEOUT: Duration = Duration::from_millis(1800);
+const TIMEOUT_BACKOFF_PERIOD: Duration = Duration::from_secs(60);
 
 /// A member that is silent for this long is replaced by a new process with the same name.
 const RESTART_TIMEOUT: Duration = Duration::from_millis(300);
@@ -27,7 +27,7 @@ pub(super) struct Membership {
     start_time: Time,
     nodes: BTreeMap<NodeId, NodeTracker>,
     losses: Losses,
-    caution_end_time: Time,
+    backoff_end_time: Time,
 }
 
 #[derive(Default)]
@@ -59,7 +59,7 @@ impl Membership {
             start_time: now,
             nodes,
             losses,
-            caution_end_time: Time::ZERO,
+            backoff_end_time: Time::ZERO,
         }
     }
 
@@ -100,7 +100,7 @@ impl Membership {
                 .retain(|node_id, _| state.members.contains_key(node_id));
             let loss = self.losses.take_loss(&member.name);
             if loss.as_ref().is_some_and(|loss| loss.node_id == member.id) {
-                self.caution_end_time = now + CAUTION_PERIOD;
+                self.backoff_end_time = now + TIMEOUT_BACKOFF_PERIOD;
             }
             for key in loss.into_iter().flat_map(|loss| loss.shards) {
                 let placement = state
@@ -161,8 +161,8 @@ impl Membership {
     }
 
     pub(super) fn remove_silent_members(&mut self, now: Time, state: &mut ClusterState) {
-        let timeout = if now < self.caution_end_time {
-            CAUTIOUS_MEMBER_TIMEOUT
+        let timeout = if now < self.backoff_end_time {
+            EXTENDED_MEMBER_TIMEOUT
         } else {
             MEMBER_TIMEOUT
         };
@@ -244,8 +244,9 @@ impl Membership {
 }
 
 /// Adds a member. It replaces an earlier process of the same name, whose cache it probably has, as a standby.
-pub(super) fn add_member(state: &mut ClusterState, member: &Member) {
-    let is_predecessor = |other: &&Member| other.name == member.name && other.id != member.id;
+pub(super) fn add_member(state: &mut ClusterState, member: &NodeDescriptor) {
+    let is_predecessor =
+        |other: &&NodeDescriptor| other.name == member.name && other.id != member.id;
     if let Some(predecessor) = state
         .members
         .values()

@@ -1,12 +1,16 @@
 //! The coordinator: the leased role that detects failures, places shards and publishes read timestamps.
 
-mod administration;
+pub(crate) mod administration;
 mod election;
+pub(crate) mod heartbeat;
+mod host;
 mod losses;
 mod membership;
+mod message;
 mod placement;
 mod progress;
 mod straggler;
+pub(crate) mod view;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,20 +21,22 @@ use freshdex_core::service::IndexId;
 use freshdex_runtime::Time;
 
 use self::administration::{DeferredReply, IndexCollector};
-pub(crate) use self::election::{Candidate, LEASE_PATH, LeaseEvent};
+pub(crate) use self::election::{Candidate, LEASE_PATH};
 use self::election::{LEASE_DURATION, LeaseRecord, RENEWAL_INTERVAL};
+pub(crate) use self::host::{CoordinatorEvent, CoordinatorHost};
 use self::losses::Losses;
 use self::membership::Membership;
+pub(crate) use self::message::{CoordinationMessage, NodeCondition, Publication, Report};
 use self::placement::{PlacementInput, ShardCondition};
 use self::progress::IndexProgress;
 use self::straggler::StragglerDetector;
-use crate::control::{Context, HEARTBEAT_INTERVAL, Pacer};
-use crate::message::{
-    ControlMessage, OwnerReport, Publication, ReplicaState, Report, Routing, ViewTimestamps,
-};
+use self::view::{LeasedView, Routing, View, ViewTimestamps};
+use crate::catalog::{ClusterState, NodeId, Placement, ShardKey};
+use crate::flow::HEARTBEAT_INTERVAL;
+use crate::flow::pacer::Pacer;
 use crate::metrics::Counter;
-use crate::read::view::{LeasedView, View};
-use crate::state::{ClusterState, NodeId, Placement, ShardKey};
+use crate::replica::{OwnerReport, ReplicaState};
+use crate::rpc::Context;
 
 const PLANNING_INTERVAL: Duration = Duration::from_millis(40);
 
@@ -39,9 +45,11 @@ const DEFERRED_UPDATE_INTERVAL: Duration = Duration::from_millis(8);
 
 /// A coordinator that took over a released lease does not release it this soon for being isolated or slow, so
 /// that nodes which are all cut off from each other do not pass it around forever.
-const MIN_TENURE: Duration = Duration::from_secs(3);
+const MIN_TERM_DURATION: Duration = Duration::from_secs(3);
 
 pub(crate) struct Coordinator {
+    host: Arc<CoordinatorHost>,
+
     /// The state as decided. Reports are judged by it at once; other nodes see it only when it is durable.
     state: ClusterState,
     durable: LeaseRecord,
@@ -67,6 +75,7 @@ pub(crate) struct Coordinator {
 impl Coordinator {
     fn new(
         context: &Context,
+        host: Arc<CoordinatorHost>,
         record: &LeaseRecord,
         previous: Option<&LeaseRecord>,
         last_heard_times: &BTreeMap<NodeId, Time>,
@@ -76,6 +85,7 @@ impl Coordinator {
         losses.observe_change(context.now, &context.state, &state);
         let was_released = previous.is_some_and(|previous| previous.is_released);
         Self {
+            host,
             durable: record.clone(),
             lease_start_time: Time::ZERO,
             term_start: Timestamp::end_of_micros(
@@ -83,7 +93,7 @@ impl Coordinator {
             ),
             resignation_allowed_time: context.now
                 + if was_released {
-                    MIN_TENURE
+                    MIN_TERM_DURATION
                 } else {
                     Duration::ZERO
                 },
@@ -133,7 +143,8 @@ impl Coordinator {
     }
 
     fn is_write_due(&self, context: &mut Context) -> bool {
-        self.has_unwritten_state() || context.is_due(self.lease_start_time + RENEWAL_INTERVAL)
+        self.has_unwritten_state()
+            || context.poll_deadline(self.lease_start_time + RENEWAL_INTERVAL)
     }
 
     fn should_resign(&self, context: &Context) -> bool {
@@ -153,11 +164,11 @@ impl Coordinator {
     fn extend_lease(&mut self, context: &mut Context, send_time: Time, record: &LeaseRecord) {
         if record.state.revision > context.state.revision {
             context
-                .shared
+                .endpoint
                 .network
                 .set_members(&record.state.members.values().collect::<Vec<_>>());
             for &node_id in record.state.members.keys() {
-                context.send_directly(node_id, ControlMessage::State(record.state.clone()));
+                context.send_directly(node_id, CoordinationMessage::State(record.state.clone()));
             }
         }
         (self.durable, self.lease_start_time, self.has_new_reports) =
@@ -171,12 +182,15 @@ impl Coordinator {
             .membership
             .accept_report(context.now, &mut self.state, &report);
         if report.state_revision < self.durable.state.revision && !report.has_only_progress {
-            context.send_directly(from, ControlMessage::State(self.durable.state.clone()));
+            context.send_directly(from, CoordinationMessage::State(self.durable.state.clone()));
         }
         if !is_accepted {
             // A node joins only after it has heard the coordinator, which proves that both directions work.
             if !report.has_only_progress {
-                context.send_directly(from, ControlMessage::Publication(self.publication.clone()));
+                context.send_directly(
+                    from,
+                    CoordinationMessage::Publication(self.publication.clone()),
+                );
             }
             return;
         }
@@ -219,8 +233,11 @@ impl Coordinator {
         {
             self.last_planning_time = context.now;
             self.plan_placement(context);
-            self.index_collector
-                .poll_collector(context, &self.durable.state);
+            self.index_collector.poll_collector(
+                context,
+                &self.host.transfer_store,
+                &self.durable.state,
+            );
             self.has_new_reports = true;
         }
         let interval = context.get_progress_interval();
@@ -232,7 +249,7 @@ impl Coordinator {
                 Duration::ZERO
             };
         if self.has_new_reports
-            && context.is_due(update_time.max(self.update_pacer.get_earliest_time()))
+            && context.poll_deadline(update_time.max(self.update_pacer.get_earliest_time()))
         {
             (
                 self.has_new_reports,
@@ -302,7 +319,7 @@ impl Coordinator {
             .get_straggler()
             .filter(|_| previous.is_none());
         if let Some(member) = straggler.and_then(|node_id| self.state.members.get(&node_id)) {
-            context.shared.metrics.add_count(Counter::Stragglers, 1);
+            context.metrics.add_count(Counter::Stragglers, 1);
             tracing::warn!(
                 node = member.name,
                 "node is far slower than the others; moving its roles to other nodes"
@@ -317,7 +334,7 @@ impl Coordinator {
         let members = || self.state.members.keys().copied();
         let input = PlacementInput {
             recent_loss_count: membership
-                .count_recent_losses(now, context.shared.config.standby_replacement_delay),
+                .count_recent_losses(now, context.config.standby_replacement_delay),
             usable_nodes: members()
                 .filter(|node_id| {
                     membership.is_usable(now, *node_id) && !self.state.draining.contains(node_id)
@@ -394,7 +411,7 @@ impl Coordinator {
             routing: self.routing.clone(),
         };
         let expiry_time = self.lease_start_time + LEASE_DURATION;
-        *context.shared.leased_view.write() = Some(LeasedView { expiry_time, view });
+        *self.host.leased_view.write() = Some(LeasedView { expiry_time, view });
     }
 
     fn find_read_timestamp(&self, index_id: IndexId) -> Option<Timestamp> {
@@ -427,7 +444,7 @@ impl Coordinator {
         for &node_id in self.state.members.keys() {
             context.send_directly(
                 node_id,
-                ControlMessage::Publication(self.publication.clone()),
+                CoordinationMessage::Publication(self.publication.clone()),
             );
         }
     }

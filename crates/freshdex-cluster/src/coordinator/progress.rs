@@ -1,7 +1,7 @@
 //! Derives an index's read timestamp from its replicas' reports.
 //!
 //! Invariant: a watermark counts only if it belongs to the shard's current epoch at the moment it is received. Every
-//! later epoch stamps above the coordinator's clock, so an accepted watermark stays true for good.
+//! later epoch prepares above the coordinator's clock, so an accepted watermark stays true permanently.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,8 +11,8 @@ use freshdex_core::service::TierStatistics;
 use freshdex_runtime::Time;
 use freshdex_wal::Epoch;
 
-use crate::message::{IndexPublication, OwnerReport, ReplicaReport, ReplicaState};
-use crate::state::{NodeId, Placement};
+use crate::catalog::{IndexPublication, NodeId, Placement};
+use crate::replica::{OwnerReport, ReplicaReport, ReplicaState};
 
 /// A replica that needs longer to reach another replica's watermark stops holding back the read timestamp.
 const MAX_REPLICA_LAG: Duration = Duration::from_millis(250);
@@ -31,7 +31,7 @@ pub(super) struct ShardProgress {
     /// The newest epoch whose owner accepts prepares.
     active_epoch: Epoch,
     settled_through: Timestamp,
-    highest_stamp: Timestamp,
+    highest_prepare_timestamp: Timestamp,
     pub tiers: Option<TierStatistics>,
     /// A straggler would catch up and fall behind in turns, and delay writes and searches each time.
     excluded_standby: Option<NodeId>,
@@ -73,14 +73,16 @@ impl ShardProgress {
         if let Some(OwnerReport::Active {
             epoch,
             settled_through,
-            highest_stamp,
+            highest_prepare_timestamp,
             tiers,
         }) = report.owner
             && epoch == placement.epoch
         {
             self.active_epoch = epoch;
             self.settled_through = self.settled_through.max(settled_through);
-            self.highest_stamp = self.highest_stamp.max(highest_stamp);
+            self.highest_prepare_timestamp = self
+                .highest_prepare_timestamp
+                .max(highest_prepare_timestamp);
             self.tiers = tiers.or(self.tiers);
         }
     }
@@ -196,7 +198,9 @@ impl IndexProgress {
                     .unwrap_or_default(),
             );
             next.settled_through = next.settled_through.min(shard.settled_through);
-            next.highest_stamp = next.highest_stamp.max(shard.highest_stamp);
+            next.highest_prepare_timestamp = next
+                .highest_prepare_timestamp
+                .max(shard.highest_prepare_timestamp);
             next.pressure = shard
                 .list_in_sync_replicas()
                 .map(|(_, replica)| replica.pressure)

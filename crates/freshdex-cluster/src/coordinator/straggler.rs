@@ -9,8 +9,8 @@ use std::time::Duration;
 use freshdex_runtime::Time;
 
 use super::election::LeaseRecord;
-use crate::control::Context;
-use crate::state::NodeId;
+use crate::catalog::NodeId;
+use crate::rpc::Context;
 
 /// Longer than a takeover, and than congestion control needs to relieve a link.
 const DETECTION_PERIOD: Duration = Duration::from_secs(3);
@@ -19,7 +19,7 @@ const DETECTION_PERIOD: Duration = Duration::from_secs(3);
 const MAX_EVIDENCE_GAP: Duration = Duration::from_millis(700);
 
 /// A member remains the straggler for this long after it was last slow.
-const PROBATION_PERIOD: Duration = Duration::from_secs(30);
+const EJECTION_PERIOD: Duration = Duration::from_secs(30);
 
 pub(super) struct StragglerDetector(Option<Suspect>);
 
@@ -32,7 +32,7 @@ struct Suspect {
 
 impl StragglerDetector {
     /// A coordinator that finds itself to be the straggler gives its shards away and releases the lease. Its successor
-    /// continues that probation.
+    /// continues that ejection.
     pub(super) fn new(context: &Context, previous: Option<&LeaseRecord>) -> Self {
         let state = previous
             .filter(|record| record.is_released)
@@ -57,7 +57,7 @@ impl StragglerDetector {
         self.0.take_if(|suspect| {
             now > suspect.last_slow_time
                 + if suspect.is_confirmed {
-                    PROBATION_PERIOD
+                    EJECTION_PERIOD
                 } else {
                     MAX_EVIDENCE_GAP
                 }
@@ -89,7 +89,7 @@ impl StragglerDetector {
         self.0.take_if(|suspect| !is_member(&suspect.node_id));
     }
 
-    /// Returns the straggler unless it has recovered and is only on probation.
+    /// Returns the straggler unless it has recovered and only remains ejected.
     pub(super) fn get_current_straggler(&self, now: Time) -> Option<NodeId> {
         let is_current = self
             .0
@@ -130,14 +130,14 @@ mod tests {
     }
 
     #[test]
-    fn straggler_is_not_replaced_until_its_probation_ends() {
+    fn straggler_is_not_replaced_until_its_ejection_ends() {
         assert_eq!(find_straggler(&[(&[1], 4), (&[2], 29)]), Some(1));
         assert_eq!(find_straggler(&[(&[1], 4), (&[2], 34)]), Some(2));
         assert_eq!(find_straggler(&[(&[1], 4), (&[], 31)]), None);
     }
 
     #[test]
-    fn second_slow_member_prevents_a_new_straggler_but_does_not_end_a_probation() {
+    fn second_slow_member_prevents_a_new_straggler_but_does_not_end_a_ejection() {
         assert_eq!(find_straggler(&[(&[1, 2], 10)]), None);
         assert_eq!(find_straggler(&[(&[2], 4), (&[1, 2], 60)]), Some(2));
     }

@@ -8,11 +8,12 @@ use freshdex_core::{Result, Timestamp};
 use freshdex_runtime::{Pool, Time};
 use freshdex_shard::{ShardStatistics, ShardWriter};
 
-use super::history::History;
+use super::storage::ReplicaStorage;
 use super::{EventSender, ReplicaEvent};
-use crate::control::Context;
-use crate::message::{BatchId, CommittedBatch, Payload, Watermark};
-use crate::table::Table;
+use crate::catalog::Watermark;
+use crate::commit::history::History;
+use crate::commit::{BatchId, CommittedBatch, Payload};
+use crate::rpc::Context;
 
 /// A job reports its progress after these many operations. Its first batches have waited longest, for the slow PUT
 /// that held back all of them, so they are acknowledged without waiting for the others.
@@ -36,7 +37,7 @@ const MAX_STANDBY_MEMTABLES: u64 = 64;
 const PRESSURE_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct Engine {
-    pub table: Arc<Table>,
+    pub storage: Arc<ReplicaStorage>,
     pub history: History,
     pub statistics: ShardStatistics,
     /// Everything up to it is applied.
@@ -60,18 +61,18 @@ pub(crate) struct ApplyProgress {
 impl Engine {
     pub(super) fn new(
         context: &mut Context,
-        table: Arc<Table>,
+        storage: Arc<ReplicaStorage>,
         writer: Box<ShardWriter>,
         events: EventSender,
     ) -> Self {
-        let manifest = table.get_manifest();
+        let manifest = storage.get_manifest();
         Self {
             history: History::new(
                 manifest.table.get_flushed_timestamp(),
                 manifest.replay_point,
             ),
-            statistics: table.shard.get_statistics(context.read_clock_timestamp()),
-            table,
+            statistics: storage.shard.get_statistics(context.read_clock_timestamp()),
+            storage,
             applied: None,
             events,
             writer: Some(writer),
@@ -100,13 +101,13 @@ impl Engine {
             }
         } else if let Some(writer) = self.writer.take() {
             let (batches, watermark) = (std::mem::take(&mut self.queue), self.queued_watermark);
-            let (table, events) = (self.table.clone(), self.events.clone());
+            let (storage, events) = (self.storage.clone(), self.events.clone());
             let job = move || {
-                if let Err(error) = apply_batches(&table, writer, &batches, watermark, &events) {
+                if let Err(error) = apply_batches(&storage, writer, &batches, watermark, &events) {
                     events.send_event(ReplicaEvent::Failed(error));
                 }
             };
-            context.shared.runtime.spawn_job(Pool::Apply, Box::new(job));
+            context.runtime.spawn_job(Pool::Apply, Box::new(job));
         }
     }
 
@@ -121,12 +122,12 @@ impl Engine {
     fn record_watermark(&mut self, context: &mut Context, watermark: Option<Watermark>) {
         if let Some(newer) = watermark.filter(|_| watermark > self.applied) {
             self.applied = watermark;
-            self.table.extend_readable_range(newer.timestamp);
+            self.storage.extend_readable_range(newer.timestamp);
             context.schedule_report(Duration::ZERO);
         }
     }
 
-    /// Releases what no query, standby or question needs any more, and refreshes the statistics.
+    /// Releases what no query, standby or status request needs any more, and refreshes the statistics.
     pub(super) fn perform_housekeeping(
         &mut self,
         context: &mut Context,
@@ -136,23 +137,20 @@ impl Engine {
         let oldest_snapshot = publication
             .read_timestamp
             .saturating_sub(SNAPSHOT_RETENTION);
-        let sources = self.table.shard.release_snapshots_before(oldest_snapshot);
-        self.table.signals.lock().settled_through = publication.settled_through;
+        let sources = self.storage.shard.release_snapshots_before(oldest_snapshot);
+        self.storage.signals.lock().settled_through = publication.settled_through;
         self.history
             .forget_outcomes(context.now, publication.settled_through);
-        let flushed_timestamp = self.table.get_manifest().table.get_flushed_timestamp();
+        let flushed_timestamp = self.storage.get_manifest().table.get_flushed_timestamp();
         let batches = self
             .history
             .truncate_stream(flushed_timestamp, stream_needed_after);
         // Freeing these takes up to tens of milliseconds, for which the control loop would delay every write.
         if sources.is_some() || !batches.is_empty() {
-            context
-                .shared
-                .runtime
-                .drop_in_background((sources, batches));
+            context.runtime.drop_in_background((sources, batches));
         }
         self.statistics = self
-            .table
+            .storage
             .shard
             .get_statistics(context.read_clock_timestamp());
         if self.get_pressure() > 0.0 && context.now >= self.next_warning_time {
@@ -180,13 +178,13 @@ impl Engine {
     /// Returns whether the memtables exceed a standby's limit, and opening the announced manifest would replace some.
     pub(super) fn exceeds_standby_memory_limit(&self) -> bool {
         self.statistics.tiers.memtable_bytes
-            > self.events.shared.config.freeze_bytes * MAX_STANDBY_MEMTABLES
-            && self.table.has_pending_manifest()
+            > self.events.host.config.freeze_bytes * MAX_STANDBY_MEMTABLES
+            && self.storage.has_pending_manifest()
     }
 
     /// Returns the admission pressure: 0 while flushes and merges keep up, rising to 1 at the limits.
     pub(super) fn get_pressure(&self) -> f32 {
-        let (config, tiers) = (&self.events.shared.config, &self.statistics.tiers);
+        let (config, tiers) = (&self.events.host.config, &self.statistics.tiers);
         let pressures = [
             tiers.memtable_bytes as f32 / (config.freeze_bytes * MEMTABLES_WITHOUT_PRESSURE) as f32
                 - 1.0,
@@ -198,7 +196,7 @@ impl Engine {
 }
 
 fn apply_batches(
-    table: &Table,
+    storage: &ReplicaStorage,
     mut writer: Box<ShardWriter>,
     batches: &[Arc<CommittedBatch>],
     watermark: Option<Watermark>,
@@ -209,7 +207,7 @@ fn apply_batches(
         let batch_results = match &batch.payload {
             Payload::Operations(encoded) => writer.apply_batch(batch.timestamp, encoded)?,
             Payload::Freeze => {
-                table.freeze_memtables(&mut writer, batch);
+                storage.freeze_memtables(&mut writer, batch);
                 Vec::new()
             }
         };

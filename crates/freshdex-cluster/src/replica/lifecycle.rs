@@ -14,15 +14,17 @@ use freshdex_wal::{Epoch, WalWriter};
 
 use super::engine::Engine;
 use super::owner::Owner;
-use super::recovery::{OpenTable, ReplicaPosition, Takeover, open_standby, take_over_shard};
+use super::recovery::{OpenStorage, ReplicaPosition, Takeover, open_standby, take_over_shard};
+use super::storage::ReplicaStorage;
+use super::storage::maintenance::{follow_manifests, maintain_storage};
 use super::stream::StreamReceiver;
-use super::{EventSender, ReplicaEvent};
+use super::{
+    EventSender, OwnerReport, ReplicaEvent, ReplicaHost, ReplicaReport, ReplicaState, Replication,
+};
+use crate::catalog::{Placement, ShardKey};
 use crate::commit::participant::ShardParticipant;
-use crate::control::Context;
-use crate::message::{OwnerReport, ReplicaReport, ReplicaState, Replication};
 use crate::metrics::Counter;
-use crate::state::{Placement, ShardKey};
-use crate::table::maintenance::{follow_manifests, maintain_table};
+use crate::rpc::Context;
 
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(2);
 
@@ -31,7 +33,7 @@ pub(super) struct Replica {
     /// The epoch that this node is to own; `None` for a standby.
     owned_epoch: Option<Epoch>,
     /// The newest epoch that this replica has had a WAL writer for. No epoch gets a second one.
-    spent_epoch: Epoch,
+    last_writer_epoch: Epoch,
     engine: Option<Engine>,
     role: Role,
     /// The current role's address.
@@ -61,12 +63,17 @@ enum Role {
 }
 
 impl Replica {
-    pub(super) fn new(context: &mut Context, key: ShardKey, index: Index) -> Self {
-        let events = EventSender::new(context, key);
+    pub(super) fn new(
+        context: &mut Context,
+        host: &Arc<ReplicaHost>,
+        key: ShardKey,
+        index: Index,
+    ) -> Self {
+        let events = EventSender::new(context, host, key);
         Self {
             index,
             owned_epoch: None,
-            spent_epoch: 0,
+            last_writer_epoch: 0,
             engine: None,
             role: Role::New,
             events,
@@ -86,7 +93,7 @@ impl Replica {
         context: &mut Context,
         create_role: impl FnOnce(&mut Self, &mut Context) -> Role,
     ) {
-        self.events = EventSender::new(context, self.events.key);
+        self.events = EventSender::new(context, &self.events.host, self.events.key);
         self.role = create_role(self, context);
         context.schedule_report(Duration::ZERO);
     }
@@ -96,10 +103,10 @@ impl Replica {
             let (events, index, runtime) = (
                 replica.events.clone(),
                 replica.index.clone(),
-                &context.shared.runtime,
+                &context.runtime,
             );
             match (replica.owned_epoch, &replica.engine) {
-                (Some(epoch), _) if epoch <= replica.spent_epoch => Role::Stopped,
+                (Some(epoch), _) if epoch <= replica.last_writer_epoch => Role::Stopped,
                 (Some(epoch), engine) => {
                     let position = engine.as_ref().map(|engine| ReplicaPosition {
                         received_through: engine.history.get_last_timestamp(),
@@ -123,7 +130,7 @@ impl Replica {
                     receiver: StreamReceiver::default(),
                     _manifest_follower: runtime.spawn(
                         Executor::Transfer,
-                        follow_manifests(events.shared, engine.table.clone()),
+                        follow_manifests(events.host, engine.storage.clone()),
                     ),
                 },
                 (None, None) => Role::Opening {
@@ -139,19 +146,23 @@ impl Replica {
         });
     }
 
-    fn open_engine(&mut self, context: &mut Context, (table, writer): OpenTable) {
+    fn open_engine(&mut self, context: &mut Context, (storage, writer): OpenStorage) {
         self.close_engine(context);
         let key = self.events.key;
-        update_tables(context, |tables| drop(tables.insert(key, table.clone())));
-        let events = EventSender::new(context, key);
-        self.engine = Some(Engine::new(context, table, writer, events));
+        update_storages(&self.events.host, |storages| {
+            drop(storages.insert(key, storage.clone()))
+        });
+        let events = EventSender::new(context, &self.events.host, key);
+        self.engine = Some(Engine::new(context, storage, writer, events));
     }
 
     pub(super) fn close_engine(&mut self, context: &Context) {
         if let Some(engine) = self.engine.take() {
-            update_tables(context, |tables| drop(tables.remove(&self.events.key)));
+            update_storages(&self.events.host, |storages| {
+                drop(storages.remove(&self.events.key))
+            });
             // Freeing a large shard takes long enough to miss heartbeats.
-            context.shared.runtime.drop_in_background(engine);
+            context.runtime.drop_in_background(engine);
         }
     }
 
@@ -159,10 +170,10 @@ impl Replica {
         let Takeover {
             manifest,
             prepares,
-            table,
+            storage,
         } = takeover;
-        if let Some(table) = table {
-            self.open_engine(context, table);
+        if let Some(storage) = storage {
+            self.open_engine(context, storage);
         }
         let Some(engine) = &self.engine else {
             return self.start_role(context);
@@ -173,23 +184,18 @@ impl Replica {
             tracing::info!(shard = ?key, epoch, replayed_batches = prepares.len(), ?elapsed, "took over shard");
         }
         context
-            .shared
             .metrics
             .add_count(Counter::Failovers, u64::from(epoch > 1));
         context.observe_clock(engine.history.get_last_timestamp().to_micros());
-        self.spent_epoch = epoch;
+        self.last_writer_epoch = epoch;
         let interval = context
-            .shared
             .config
             .get_wal_interval(self.index.definition.get_shard_count());
         let wal = WalWriter::new(key.to_wal_directory(), epoch, interval)
-            .with_duplicate_puts(context.shared.config.duplicates_wal_puts);
+            .with_duplicate_puts(context.config.duplicates_wal_puts);
         let participant = ShardParticipant::new(context, key, wal, prepares);
-        let maintenance = maintain_table(events.clone(), engine.table.clone(), manifest);
-        let maintenance = context
-            .shared
-            .runtime
-            .spawn(Executor::Transfer, maintenance);
+        let maintenance = maintain_storage(events.clone(), engine.storage.clone(), manifest);
+        let maintenance = context.runtime.spawn(Executor::Transfer, maintenance);
         let mut owner = Box::new(Owner::new(context, participant, events, maintenance));
         if epoch > 1 {
             owner.stream.expect_returning_replica(context.now);
@@ -211,9 +217,9 @@ impl Replica {
             return;
         }
         match (event, &mut self.role, engine) {
-            (ReplicaEvent::Opened(table), ..) => {
+            (ReplicaEvent::Opened(storage), ..) => {
                 tracing::info!(shard = ?self.events.key, "opened standby");
-                self.open_engine(context, table);
+                self.open_engine(context, storage);
                 self.start_role(context);
             }
             // The coordinator then prefers any replica that is open.
@@ -335,7 +341,9 @@ impl Replica {
                     .map(|watermark| OwnerReport::Active {
                         epoch: watermark.epoch,
                         settled_through: owner.participant.get_settled_timestamp(),
-                        highest_stamp: owner.participant.get_highest_stamp(),
+                        highest_prepare_timestamp: owner
+                            .participant
+                            .get_highest_prepare_timestamp(),
                         tiers: engine
                             .filter(|_| has_statistics)
                             .map(|engine| engine.statistics.tiers),
@@ -375,11 +383,11 @@ impl Replica {
     }
 }
 
-fn update_tables(
-    context: &Context,
-    update: impl FnOnce(&mut BTreeMap<ShardKey, Arc<crate::table::Table>>),
+fn update_storages(
+    host: &ReplicaHost,
+    update: impl FnOnce(&mut BTreeMap<ShardKey, Arc<ReplicaStorage>>),
 ) {
-    let mut tables = BTreeMap::clone(&context.shared.tables.load());
-    update(&mut tables);
-    context.shared.tables.store(Arc::new(tables));
+    let mut storages = BTreeMap::clone(&host.storages.load());
+    update(&mut storages);
+    host.storages.store(Arc::new(storages));
 }

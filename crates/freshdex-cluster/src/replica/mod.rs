@@ -1,10 +1,16 @@
 //! The replicas that this node holds, and the routing of events and messages to them.
 
 mod engine;
-pub(crate) mod history;
+pub(crate) mod export;
+mod host;
 mod lifecycle;
+mod message;
 mod owner;
+pub(crate) mod read;
+pub(crate) mod read_request;
 mod recovery;
+pub(crate) mod requests;
+pub(crate) mod storage;
 mod stream;
 
 use std::collections::BTreeMap;
@@ -16,13 +22,15 @@ use freshdex_runtime::{Pool, Time};
 use freshdex_wal::LogPosition;
 
 use self::engine::ApplyProgress;
+pub(crate) use self::host::ReplicaHost;
 use self::lifecycle::Replica;
-pub(crate) use self::recovery::MAX_CONCURRENT_DOWNLOAD_MIB;
-use self::recovery::{OpenTable, Takeover};
-use crate::control::{Context, Event};
-use crate::message::{ControlMessage, Outcome, Payload, ReplicaReport, Verdict};
-use crate::node::Shared;
-use crate::state::ShardKey;
+pub(crate) use self::message::{
+    OwnerReport, ReplicaReport, ReplicaState, Replication, StreamMessage, Subscription,
+};
+use self::recovery::{OpenStorage, Takeover};
+use crate::catalog::ShardKey;
+use crate::commit::{BatchStatus, GatewayStatuses, Outcome, ParticipantMessage, Payload};
+use crate::rpc::Context;
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -30,7 +38,7 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
 const CACHE_RETENTION: Duration = Duration::from_secs(30);
 
 pub(crate) enum ReplicaEvent {
-    Opened(OpenTable),
+    Opened(OpenStorage),
     /// A takeover found that the open table lacks batches whose WAL may be deleted, and opens the manifest instead.
     Outdated,
     TakenOver(Box<Takeover>),
@@ -42,25 +50,31 @@ pub(crate) enum ReplicaEvent {
     Failed(Error),
 }
 
+pub(crate) struct AddressedEvent {
+    key: ShardKey,
+    generation: u64,
+    event: ReplicaEvent,
+}
+
 /// Addresses events to one engine or one role of a replica. Events of a discarded one are dropped.
 #[derive(Clone)]
 pub(crate) struct EventSender {
-    pub shared: Arc<Shared>,
+    pub host: Arc<ReplicaHost>,
     pub key: ShardKey,
     generation: u64,
 }
 
 impl EventSender {
-    fn new(context: &mut Context, key: ShardKey) -> Self {
+    fn new(context: &mut Context, host: &Arc<ReplicaHost>, key: ShardKey) -> Self {
         Self {
-            shared: context.shared.clone(),
+            host: host.clone(),
             key,
             generation: context.read_clock(),
         }
     }
 
     pub(crate) fn send_event(&self, event: ReplicaEvent) {
-        self.shared.send_event(Event::Replica {
+        (self.host.event_sink)(AddressedEvent {
             key: self.key,
             generation: self.generation,
             event,
@@ -68,14 +82,23 @@ impl EventSender {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct ReplicaSet {
+    pub host: Arc<ReplicaHost>,
     replicas: BTreeMap<ShardKey, Replica>,
     next_housekeeping_time: Time,
     cache_cleanup_time: Option<Time>,
 }
 
 impl ReplicaSet {
+    pub(crate) fn new(host: Arc<ReplicaHost>) -> Self {
+        Self {
+            host,
+            replicas: BTreeMap::new(),
+            next_housekeeping_time: Time::ZERO,
+            cache_cleanup_time: None,
+        }
+    }
+
     /// Opens, closes, promotes and demotes replicas to match the cluster state.
     pub(crate) fn apply_placement(&mut self, context: &mut Context) {
         let (state, node_id) = (context.state.clone(), context.node_id);
@@ -95,7 +118,7 @@ impl ReplicaSet {
                 let index = &state.indexes[&key.index_id].index;
                 self.replicas
                     .entry(key)
-                    .or_insert_with(|| Replica::new(context, key, index.clone()));
+                    .or_insert_with(|| Replica::new(context, &self.host, key, index.clone()));
             }
             if let Some(replica) = self.replicas.get_mut(&key) {
                 replica.apply_placement(context, placement);
@@ -117,20 +140,20 @@ impl ReplicaSet {
             .take_if(|cleanup_time| context.now >= *cleanup_time)
             .is_some()
         {
-            let shared = context.shared.clone();
+            let host = self.host.clone();
             let remove_unused_directories = move || {
-                for name in shared.cache.list_directories() {
-                    let state = shared.state.load();
+                for name in host.cache.list_directories() {
+                    let state = host.endpoint.state.load();
                     let mut placements = state.list_placements();
                     if !placements.any(|(key, placement)| {
-                        key.to_cache_name() == name && placement.has_replica(shared.member.id)
+                        key.to_cache_name() == name
+                            && placement.has_replica(host.endpoint.member.id)
                     }) {
-                        shared.cache.remove_directory(&name);
+                        host.cache.remove_directory(&name);
                     }
                 }
             };
             context
-                .shared
                 .runtime
                 .spawn_job(Pool::Merge, Box::new(remove_unused_directories));
         }
@@ -159,21 +182,24 @@ impl ReplicaSet {
             .min()
     }
 
-    pub(crate) fn handle_event(
-        &mut self,
-        context: &mut Context,
-        key: ShardKey,
-        generation: u64,
-        event: ReplicaEvent,
-    ) {
+    pub(crate) fn handle_event(&mut self, context: &mut Context, event: AddressedEvent) {
+        let AddressedEvent {
+            key,
+            generation,
+            event,
+        } = event;
         if let Some(replica) = self.replicas.get_mut(&key) {
             replica.handle_event(context, generation, event);
         }
     }
 
-    pub(crate) fn handle_message(&mut self, context: &mut Context, message: ControlMessage) {
+    pub(crate) fn handle_participant_message(
+        &mut self,
+        context: &mut Context,
+        message: ParticipantMessage,
+    ) {
         match message {
-            ControlMessage::Prepare {
+            ParticipantMessage::Prepare {
                 key,
                 not_before,
                 batch,
@@ -186,67 +212,63 @@ impl ReplicaSet {
                     owner.participant.log_prepare(context, not_before, batch)
                 });
                 if !is_logged {
-                    let answers = vec![(batch_id, Verdict::Decided(Outcome::Aborted))];
-                    context.send_message(
-                        batch_id.gateway,
-                        ControlMessage::Answers {
-                            key,
-                            asking_shard: None,
-                            answers,
-                        },
-                    );
+                    let statuses = vec![(batch_id, BatchStatus::Decided(Outcome::Aborted))];
+                    context.send_message(batch_id.gateway, GatewayStatuses { key, statuses });
                 }
             }
-            ControlMessage::Decision {
+            ParticipantMessage::Decision {
                 key,
                 batch_id,
                 outcome,
             } => {
                 if let Some((owner, _)) = self.find_owner(key) {
-                    owner.participant.receive_verdict(
+                    owner.participant.receive_status(
                         context,
                         key.shard_id,
                         batch_id,
-                        &Verdict::Decided(outcome),
+                        &BatchStatus::Decided(outcome),
                     );
                 }
             }
-            ControlMessage::Questions {
+            ParticipantMessage::StatusRequests {
                 key,
-                asker,
-                questions,
+                requester,
+                status_requests,
             } => {
                 if let Some((owner, engine)) = self.find_owner(key) {
-                    owner.answer_questions(context, engine, asker, questions);
+                    owner.answer_status_requests(context, engine, requester, status_requests);
                 }
             }
-            ControlMessage::Answers {
+            ParticipantMessage::Statuses {
                 key,
-                asking_shard: Some(shard_id),
-                answers,
+                from_shard,
+                statuses,
             } => {
-                if let Some((owner, _)) = self.find_owner(ShardKey { shard_id, ..key }) {
-                    for (batch_id, verdict) in answers {
-                        owner.participant.receive_verdict(
-                            context,
-                            key.shard_id,
-                            batch_id,
-                            &verdict,
-                        );
+                if let Some((owner, _)) = self.find_owner(key) {
+                    for (batch_id, status) in statuses {
+                        owner
+                            .participant
+                            .receive_status(context, from_shard, batch_id, &status);
                     }
                 }
             }
-            ControlMessage::Subscription(subscription) => {
+        }
+    }
+
+    pub(crate) fn receive_replication(&mut self, context: &Context, replication: Replication) {
+        if let Some(replica) = self.replicas.get_mut(&replication.key) {
+            replica.receive_replication(context, replication);
+        }
+    }
+
+    pub(crate) fn handle_stream_message(&mut self, context: &mut Context, message: StreamMessage) {
+        match message {
+            StreamMessage::Subscription(subscription) => {
                 if let Some((owner, _)) = self.find_owner(subscription.key) {
                     owner.stream.receive_subscription(context, &subscription);
                 }
             }
-            ControlMessage::Replication(replication) => {
-                if let Some(replica) = self.replicas.get_mut(&replication.key) {
-                    replica.receive_replication(context, replication);
-                }
-            }
-            ControlMessage::StreamExpired {
+            StreamMessage::StreamExpired {
                 key,
                 received_through,
             } => {
@@ -254,7 +276,6 @@ impl ReplicaSet {
                     replica.handle_expired_stream(context, received_through);
                 }
             }
-            message => unreachable!("the control loop handles {message:?}"),
         }
     }
 

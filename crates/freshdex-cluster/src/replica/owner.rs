@@ -10,10 +10,13 @@ use freshdex_wal::{LogPosition, UploadOutcome};
 use super::engine::{ApplyProgress, Engine};
 use super::stream::StreamSender;
 use super::{EventSender, ReplicaEvent};
+use crate::catalog::ShardKey;
 use crate::commit::participant::ShardParticipant;
-use crate::control::Context;
-use crate::message::{Asker, ControlMessage, Payload, Question, Verdict};
+use crate::commit::{
+    BatchStatus, GatewayStatuses, Outcome, ParticipantMessage, Payload, Requester, StatusRequest,
+};
 use crate::metrics::Counter;
+use crate::rpc::Context;
 
 pub(super) struct Owner {
     pub participant: ShardParticipant,
@@ -22,8 +25,8 @@ pub(super) struct Owner {
     uploads: BTreeMap<LogPosition, TaskHandle>,
     /// When the next freeze is due, however small the memtables are. `None` while the log has nothing to flush.
     freeze_deadline: Option<Time>,
-    /// The stamp of the newest freeze that this owner has logged.
-    freeze_stamp: Timestamp,
+    /// The prepare timestamp of the newest freeze that this owner has logged.
+    freeze_prepare_timestamp: Timestamp,
     _maintenance: TaskHandle,
 }
 
@@ -40,7 +43,7 @@ impl Owner {
             events,
             uploads: BTreeMap::new(),
             freeze_deadline: None,
-            freeze_stamp: Timestamp::ZERO,
+            freeze_prepare_timestamp: Timestamp::ZERO,
             _maintenance: maintenance,
         };
         owner.schedule_freeze(context);
@@ -50,9 +53,9 @@ impl Owner {
     /// Notes that the log needs a freeze. The jitter keeps shards that started together from flushing together.
     pub(super) fn schedule_freeze(&mut self, context: &Context) {
         if self.freeze_deadline.is_none() {
-            let percent = 75 + context.shared.runtime.generate_random() % 26;
+            let percent = 75 + context.runtime.generate_random() % 26;
             self.freeze_deadline =
-                Some(context.now + context.shared.config.freeze_interval * percent as u32 / 100);
+                Some(context.now + context.config.freeze_interval * percent as u32 / 100);
         }
     }
 
@@ -78,11 +81,11 @@ impl Owner {
         }
         self.participant.resolve_overdue_batches(context);
         while let Some(segment) = self.participant.poll_segment(context) {
-            context.shared.metrics.add_count(Counter::WalSegments, 1);
+            context.metrics.add_count(Counter::WalSegments, 1);
             let (position, events) = (segment.position, self.events.clone());
-            let upload = context.shared.runtime.spawn(Executor::Control, async move {
+            let upload = context.runtime.spawn(Executor::Control, async move {
                 events.send_event(
-                    match segment.upload_segment(&events.shared.control_store).await {
+                    match segment.upload_segment(&events.host.control_store).await {
                         UploadOutcome::Stored => ReplicaEvent::Uploaded(position),
                         UploadOutcome::Fenced => ReplicaEvent::Fenced,
                     },
@@ -96,7 +99,7 @@ impl Owner {
     pub(super) fn check_freeze(&mut self, context: &mut Context, engine: &Engine) {
         if engine
             .applied
-            .is_none_or(|applied| applied.timestamp < self.freeze_stamp)
+            .is_none_or(|applied| applied.timestamp < self.freeze_prepare_timestamp)
         {
             return;
         }
@@ -104,14 +107,14 @@ impl Owner {
         if engine.statistics.active_memtable_since.is_some() {
             self.schedule_freeze(context);
         }
-        let is_due = engine.statistics.active_memtable_bytes >= context.shared.config.freeze_bytes
+        let is_due = engine.statistics.active_memtable_bytes >= context.config.freeze_bytes
             || self
                 .freeze_deadline
                 .is_some_and(|deadline| context.now >= deadline)
-            || engine.table.is_freeze_requested();
+            || engine.storage.is_freeze_requested();
         if is_due && self.participant.log_freeze(context) {
-            (self.freeze_stamp, self.freeze_deadline) =
-                (self.participant.get_highest_stamp(), None);
+            (self.freeze_prepare_timestamp, self.freeze_deadline) =
+                (self.participant.get_highest_prepare_timestamp(), None);
         }
     }
 
@@ -120,55 +123,62 @@ impl Owner {
         self.participant.complete_upload(context, position);
     }
 
-    pub(super) fn answer_questions(
+    pub(super) fn answer_status_requests(
         &mut self,
         context: &mut Context,
         engine: &Engine,
-        asker: Asker,
-        questions: Vec<Question>,
+        requester: Requester,
+        status_requests: Vec<StatusRequest>,
     ) {
-        let answer_question = |question: Question| {
-            let verdict =
-                match self
-                    .participant
-                    .answer_question(context, asker, question, &engine.history)?
-                {
-                    Verdict::Applied(timestamp, _) if asker.shard_id.is_some() => {
-                        Verdict::Decided(crate::message::Outcome::Committed(timestamp))
-                    }
-                    verdict => verdict,
-                };
-            Some((question.batch_id, verdict))
+        let answer_status_request = |status_request: StatusRequest| {
+            let status = match self.participant.answer_status_request(
+                context,
+                requester,
+                status_request,
+                &engine.history,
+            )? {
+                BatchStatus::Applied(timestamp, _) if requester.shard_id.is_some() => {
+                    BatchStatus::Decided(Outcome::Committed(timestamp))
+                }
+                status => status,
+            };
+            Some((status_request.batch_id, status))
         };
-        let answers: Vec<_> = questions.into_iter().filter_map(answer_question).collect();
-        if !answers.is_empty() {
+        let statuses: Vec<_> = status_requests
+            .into_iter()
+            .filter_map(answer_status_request)
+            .collect();
+        if !statuses.is_empty() {
             let key = self.events.key;
-            context.send_message(
-                asker.node_id,
-                ControlMessage::Answers {
-                    key,
-                    asking_shard: asker.shard_id,
-                    answers,
-                },
-            );
+            match requester.shard_id {
+                None => context.send_message(requester.node_id, GatewayStatuses { key, statuses }),
+                Some(shard_id) => {
+                    let message = ParticipantMessage::Statuses {
+                        key: ShardKey { shard_id, ..key },
+                        from_shard: key.shard_id,
+                        statuses,
+                    };
+                    context.send_message(requester.node_id, message);
+                }
+            }
         }
     }
 
     pub(super) fn send_results(&self, context: &mut Context, progress: ApplyProgress) {
-        let mut answers_by_gateway: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut statuses_by_gateway: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for (timestamp, batch_id, results) in progress.results {
-            answers_by_gateway
+            statuses_by_gateway
                 .entry(batch_id.gateway)
                 .or_default()
-                .push((batch_id, Verdict::Applied(timestamp, results)));
+                .push((batch_id, BatchStatus::Applied(timestamp, results)));
         }
-        for (gateway, answers) in answers_by_gateway {
+        for (gateway, statuses) in statuses_by_gateway {
             context.send_message(
                 gateway,
-                ControlMessage::Answers {
+                GatewayStatuses {
                     key: self.events.key,
-                    asking_shard: None,
-                    answers,
+
+                    statuses,
                 },
             );
         }

@@ -9,21 +9,21 @@ use freshdex_shard::ShardWriter;
 use freshdex_wal::{Epoch, LogPosition, Versioned, seal_and_replay};
 use futures::FutureExt;
 
+use super::storage::manifest::{Manifest, claim_manifest, read_manifest};
+use super::storage::{CachedManifest, ReplicaStorage};
 use super::{EventSender, ReplicaEvent};
 use crate::commit::record::{ReplayedPrepare, collect_prepares};
-use crate::table::manifest::{Manifest, claim_manifest, read_manifest};
-use crate::table::{CachedManifest, Table};
 
 /// The total size of the standbys that a node downloads at a time. A larger one is downloaded alone.
 pub(crate) const MAX_CONCURRENT_DOWNLOAD_MIB: u32 = 1024;
 
-pub(crate) type OpenTable = (Arc<Table>, Box<ShardWriter>);
+pub(crate) type OpenStorage = (Arc<ReplicaStorage>, Box<ShardWriter>);
 
 pub(crate) struct Takeover {
     pub manifest: Versioned<Manifest>,
     pub prepares: Vec<ReplayedPrepare>,
     /// Set unless the replica's open table has everything that the manifest has flushed.
-    pub table: Option<OpenTable>,
+    pub storage: Option<OpenStorage>,
 }
 
 /// How far an open replica has come.
@@ -36,21 +36,21 @@ pub(super) struct ReplicaPosition {
 /// Opens the newest manifest's table.
 ///
 /// Large shards are downloaded one after another, so that the first can serve while the others still load.
-pub(super) async fn open_standby(events: &EventSender, index: &Index) -> Result<OpenTable> {
-    let (shared, key) = (&events.shared, events.key);
-    let manifest = read_manifest(&shared.transfer_store, key).await?;
+pub(super) async fn open_standby(events: &EventSender, index: &Index) -> Result<OpenStorage> {
+    let (host, key) = (&events.host, events.key);
+    let manifest = read_manifest(&host.transfer_store, key).await?;
     let size_mib = manifest
         .table
         .list_files()
         .map(|file| file.size_bytes >> 20)
         .sum::<u64>();
-    let permit = shared
+    let permit = host
         .download_permits
         .acquire_many(size_mib.min(MAX_CONCURRENT_DOWNLOAD_MIB.into()) as u32)
         .await;
-    let cached = CachedManifest::fetch_files(shared, key, manifest).await?;
+    let cached = CachedManifest::fetch_files(host, key, manifest).await?;
     drop(permit);
-    Table::open(shared, key, index, cached).await
+    ReplicaStorage::open(host, key, index, cached).await
 }
 
 /// Fences every earlier owner and reads their log. Returns `None` if a later epoch has claimed the shard.
@@ -60,8 +60,8 @@ pub(super) async fn take_over_shard(
     epoch: Epoch,
     mut position: Option<ReplicaPosition>,
 ) -> Result<Option<Takeover>> {
-    let (shared, key) = (&events.shared, events.key);
-    let store = &shared.control_store;
+    let (host, key) = (&events.host, events.key);
+    let store = &host.control_store;
     // From here on no former owner can commit a manifest, so the replay point and the files stay where they are.
     let Some(manifest) = claim_manifest(store, key, epoch).await? else {
         return Ok(None);
@@ -78,20 +78,22 @@ pub(super) async fn take_over_shard(
         .map_or(LogPosition::START, |position| position.replay_point)
         .max(manifest.value.replay_point);
 
-    let (open_table, table) = {
-        let (shared, index, manifest) = (shared.clone(), index.clone(), manifest.value.clone());
-        let open_table = async move {
+    let (open_storage, storage) = {
+        let (host, index, manifest) = (host.clone(), index.clone(), manifest.value.clone());
+        let open_storage = async move {
             match position {
                 Some(_) => Ok(None),
                 None => {
-                    let cached = CachedManifest::fetch_files(&shared, key, manifest).await?;
-                    Table::open(&shared, key, &index, cached).await.map(Some)
+                    let cached = CachedManifest::fetch_files(&host, key, manifest).await?;
+                    ReplicaStorage::open(&host, key, &index, cached)
+                        .await
+                        .map(Some)
                 }
             }
         };
-        open_table.remote_handle()
+        open_storage.remote_handle()
     };
-    let _open_task = shared.runtime.spawn(Executor::Transfer, open_table);
+    let _open_task = host.runtime.spawn(Executor::Transfer, open_storage);
     let records = seal_and_replay(store, &key.to_wal_directory(), start, epoch).await;
     // A later owner may have deleted segments while this process was paused, which would look like the log's end.
     if read_manifest(store, key).await?.epoch != epoch {
@@ -100,6 +102,6 @@ pub(super) async fn take_over_shard(
     Ok(Some(Takeover {
         manifest,
         prepares: collect_prepares(records?)?,
-        table: table.await?,
+        storage: storage.await?,
     }))
 }

@@ -13,11 +13,12 @@ use freshdex_core::Timestamp;
 use freshdex_runtime::Time;
 
 use super::engine::Engine;
-use super::history::History;
-use crate::control::{Context, HEARTBEAT_INTERVAL};
-use crate::message::{ControlMessage, Replication, Subscription, Watermark};
+use super::{Replication, StreamMessage, Subscription};
+use crate::catalog::{NodeId, ShardKey, Watermark};
+use crate::commit::history::History;
+use crate::flow::HEARTBEAT_INTERVAL;
 use crate::metrics::Counter;
-use crate::state::{NodeId, ShardKey};
+use crate::rpc::Context;
 
 /// The most bytes that a standby has been sent and has not applied.
 const WINDOW_BYTES: u64 = 32 << 20;
@@ -72,7 +73,7 @@ impl StreamSender {
                     (received_through, applied_through);
             }
             _ => {
-                context.shared.metrics.add_count(Counter::StreamStarts, 1);
+                context.metrics.add_count(Counter::StreamStarts, 1);
                 let (sent_watermark, last_send_time) = (Timestamp::ZERO, Time::ZERO);
                 let subscriber = Subscriber {
                     stream_id: context.read_clock(),
@@ -137,7 +138,7 @@ impl StreamSender {
             if is_expired {
                 context.send_message(
                     standby,
-                    ControlMessage::StreamExpired {
+                    StreamMessage::StreamExpired {
                         key,
                         received_through: subscriber.sent_through,
                     },
@@ -183,7 +184,7 @@ impl Subscriber {
             let after = self.sent_through;
             self.sent_through = batches.last().map_or(after, |batch| batch.timestamp);
             (self.sent_watermark, self.last_send_time) = (covered.timestamp, context.now);
-            let manifest_revision = engine.table.get_manifest().revision;
+            let manifest_revision = engine.storage.get_manifest().revision;
             let replication = Replication {
                 key,
                 stream_id: self.stream_id,
@@ -192,7 +193,7 @@ impl Subscriber {
                 watermark: covered,
                 manifest_revision,
             };
-            context.send_message(standby, ControlMessage::Replication(replication));
+            context.send_message(standby, replication);
         }
         Some(())
     }
@@ -226,7 +227,7 @@ impl StreamReceiver {
                 .for_each(|batch| engine.enqueue_batch(context, batch));
             engine.enqueue_watermark(Some(replication.watermark));
             engine
-                .table
+                .storage
                 .announce_manifest(replication.manifest_revision);
         }
     }
@@ -238,7 +239,7 @@ impl StreamReceiver {
         self.last_subscription_time = context.now;
         let received_through = engine.history.get_last_timestamp();
         let applied = engine.applied.map_or(
-            engine.table.get_manifest().table.get_flushed_timestamp(),
+            engine.storage.get_manifest().table.get_flushed_timestamp(),
             |applied| applied.timestamp,
         );
         let subscription = Subscription {
@@ -248,6 +249,6 @@ impl StreamReceiver {
             applied_through: applied.min(received_through),
             gap_stream_id: self.gap_stream_id.take(),
         };
-        context.send_to_owner(key, ControlMessage::Subscription(subscription));
+        context.send_to_owner(key, StreamMessage::Subscription(subscription));
     }
 }

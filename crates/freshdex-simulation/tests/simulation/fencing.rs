@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use freshdex_core::service::Service;
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::scenario::check_garbage_collection;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault, StoreRequest};

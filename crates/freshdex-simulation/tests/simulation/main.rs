@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use freshdex_cluster::NodeConfig;
-use freshdex_core::service::Service;
 use freshdex_simulation::cluster::{Cluster, NodeHandle, create_node_config};
 use freshdex_simulation::runner::{run_in_parallel, run_simulation};
 use freshdex_simulation::workload::Workload;

@@ -86,27 +86,27 @@ fn replaced_owner_does_not_refuse_batch_of_later_epoch() {
             );
             // The successor must be the coordinator, because the other nodes receive no new state.
             let is_swapped = shards[0].1.contains(&shards[1].0);
-            let (replaced, asker) = (
+            let (replaced, requester) = (
                 shards[usize::from(is_swapped)].0,
                 shards[usize::from(!is_swapped)].0,
             );
             // An idle owner writes nothing, so it does not notice that it is fenced.
             sleep(5 * SECOND).await;
             fixture.block_messages(&[replaced], &machines, "Report", 4 * SECOND);
-            fixture.block_messages(&machines, &[replaced, asker], "State", 4 * SECOND);
+            fixture.block_messages(&machines, &[replaced, requester], "State", 4 * SECOND);
             let store = &fixture.workload.cluster.store;
             store.add_rule(4 * SECOND, move |request| {
                 (request.machine == replaced).then_some(StoreFault::Discard)
             });
             sleep(2 * SECOND).await;
-            // The asker learns no outcome, except from the replaced owner.
+            // The requester learns no outcome, except from the replaced owner.
             let voters: Vec<_> = machines
                 .iter()
                 .copied()
                 .filter(|machine| *machine != replaced)
                 .collect();
-            fixture.block_messages(&voters, &[asker], "Answers", 2 * SECOND);
-            fixture.block_messages(&machines, &[asker], "Decision", 2 * SECOND);
+            fixture.block_messages(&voters, &[requester], "Statuses", 2 * SECOND);
+            fixture.block_messages(&machines, &[requester], "Decision", 2 * SECOND);
             fixture
                 .send_writes(&fixture.find_coordinator(), SECOND / 4)
                 .await;
@@ -221,7 +221,12 @@ fn new_owner_stamps_above_replayed_batch_that_standby_has_applied() {
             );
             fixture.block_messages(&[*participant], &machines, "Replication", hidden_period);
             fixture.block_messages(&[owner], &[successor], "Replication", hidden_period);
-            fixture.block_messages(&[successor], &[*participant], "Questions", hidden_period);
+            fixture.block_messages(
+                &[successor],
+                &[*participant],
+                "StatusRequests",
+                hidden_period,
+            );
             fixture.advance_clock(*participant);
             fixture
                 .send_writes(&coordinator, Duration::from_millis(40))
@@ -268,12 +273,12 @@ fn idle_shard_flushes_and_truncates_batches_that_were_pending_at_its_freeze() {
                     fault,
                     2 * SECOND,
                 );
-                fixture.block_messages(&machines, &machines, "Questions", 3 * SECOND);
+                fixture.block_messages(&machines, &machines, "StatusRequests", 3 * SECOND);
             } else {
                 cluster.network.add_selective_fault(
                     &machines,
                     &machines,
-                    Some("Answers"),
+                    Some("Statuses"),
                     fault,
                     2 * SECOND,
                 );

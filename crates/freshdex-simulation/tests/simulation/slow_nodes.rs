@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use freshdex_cluster::NodeConfig;
-use freshdex_core::service::Service;
 use freshdex_simulation::cluster::{NodeHandle, create_node_config};
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::{ObjectKind, StoreFault};
@@ -207,7 +206,7 @@ fn question_that_overtakes_prepare_aborts_no_batch() {
         );
         // The link keeps its order, so the gateway's own questions follow its prepares.
         let (sender, receiver) = ([gateway.process.machine], [fixture.owner.process.machine]);
-        for message_type in ["Prepare", "Questions"] {
+        for message_type in ["Prepare", "StatusRequests"] {
             let duration = Duration::from_millis(700);
             cluster.network.add_selective_fault(
                 &sender,

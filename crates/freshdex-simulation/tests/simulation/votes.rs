@@ -11,7 +11,7 @@ impl Fixture {
     /// Sends `write_count` writes at once, which share a batch, and checks that all are acknowledged.
     async fn check_writes_without_questions(&self, write_count: usize) -> Result<()> {
         let machines = self.workload.cluster.list_machines();
-        self.block_messages(&machines, &machines, "Questions", 3 * SECOND);
+        self.block_messages(&machines, &machines, "StatusRequests", 3 * SECOND);
         let writes = (0..write_count).map(|_| self.workload.send_write(&self.owner));
         let outcomes = timeout(2 * SECOND, join_all(writes)).await?;
         ensure!(

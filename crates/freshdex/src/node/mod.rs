@@ -12,7 +12,7 @@ use anyhow::{Context, ensure};
 use clap::{Args, value_parser};
 use freshdex_api::ApiArgs;
 use freshdex_cluster::{
-    ClusterIdentity, DiskCache, Member, Node, NodeConfig, NodeId, NodeResources, TcpNetwork,
+    ClusterIdentity, DiskCache, Node, NodeConfig, NodeDescriptor, NodeId, NodeResources, TcpNetwork,
 };
 use freshdex_runtime::{Executor, Threads};
 use freshdex_wal::Store;
@@ -209,7 +209,7 @@ async fn run_node(
         .advertise
         .clone()
         .unwrap_or(peer_listener.local_addr()?.to_string());
-    let member = Member {
+    let member = NodeDescriptor {
         id: NodeId(runtime.generate_random()),
         name: args.node_id.clone(),
         address,
@@ -243,7 +243,7 @@ async fn run_node(
     };
     freshdex_api::serve(
         http_listener,
-        node.clone(),
+        node.get_service(),
         &args.api,
         core_count,
         stop_signal,

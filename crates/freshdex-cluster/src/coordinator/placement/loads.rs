@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use freshdex_core::ShardId;
 use freshdex_core::service::IndexId;
 
-use crate::state::NodeId;
+use crate::catalog::NodeId;
 
 #[derive(Clone, Copy)]
 pub(super) struct Move {

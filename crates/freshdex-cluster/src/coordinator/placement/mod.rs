@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshdex_core::service::IndexId;
 
 use self::loads::{Loads, Move};
-use crate::state::{ClusterState, IndexState, NodeId, Placement, ShardKey};
+use crate::catalog::{ClusterState, IndexState, NodeId, Placement, ShardKey};
 
 /// What the coordinator has observed about a shard.
 #[derive(Default)]

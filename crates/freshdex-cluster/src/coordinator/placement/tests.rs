@@ -4,7 +4,7 @@ use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::service::Index;
 
 use super::*;
-use crate::state::Member;
+use crate::catalog::NodeDescriptor;
 
 fn create_state(shard_count: usize) -> ClusterState {
     let index = Index {
@@ -31,7 +31,7 @@ fn converge_placement(
     let create_member = |id| {
         (
             id,
-            Member {
+            NodeDescriptor {
                 id,
                 name: String::new(),
                 address: String::new(),
@@ -121,7 +121,7 @@ fn lost_standbys_are_rebuilt_only_where_they_fit() {
         converge_placement(&mut state, 0..1, 0);
         state.members.insert(
             NodeId(1),
-            Member {
+            NodeDescriptor {
                 id: NodeId(1),
                 name: String::new(),
                 address: String::new(),

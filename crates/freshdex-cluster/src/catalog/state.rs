@@ -1,0 +1,144 @@
+//! The cluster state: members, indexes and placement.
+//!
+//! Only the coordinator changes it, and no other node sees a revision before it is durable. A later coordinator
+//! therefore knows every epoch that any node can act on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use freshdex_core::ShardId;
+use freshdex_core::service::{Index, IndexId};
+use freshdex_wal::Epoch;
+use serde::{Deserialize, Serialize};
+
+/// The directory that holds every index's objects.
+pub(crate) const INDEXES_DIRECTORY: &str = "indexes";
+
+/// Identifies one process. A restarted node has a new one, so it inherits no role and no message.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct NodeId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeDescriptor {
+    pub id: NodeId,
+    /// The operator's `--node-id`.
+    pub name: String,
+    /// Where peers connect.
+    pub address: String,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ShardKey {
+    pub index_id: IndexId,
+    pub shard_id: ShardId,
+}
+
+impl ShardKey {
+    /// Returns the shard's directory in the store.
+    pub(crate) fn to_directory(self) -> String {
+        format!("{INDEXES_DIRECTORY}/{}/{}", self.index_id, self.shard_id)
+    }
+
+    pub(crate) fn to_cache_name(self) -> String {
+        format!("shard-{}-{}", self.index_id, self.shard_id)
+    }
+
+    pub(crate) fn to_wal_directory(self) -> String {
+        format!("{}/wal", self.to_directory())
+    }
+}
+
+impl fmt::Debug for ShardKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}", self.index_id, self.shard_id)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ClusterState {
+    /// Grows with every change, across terms. 0 before the first election.
+    pub revision: u64,
+    pub term: u64,
+    pub coordinator: NodeId,
+    pub members: BTreeMap<NodeId, NodeDescriptor>,
+    /// The members that are shutting down.
+    pub draining: BTreeSet<NodeId>,
+    pub indexes: BTreeMap<IndexId, IndexState>,
+    /// Every lower id that is not in `indexes` is deleted permanently.
+    pub next_index_id: IndexId,
+    pub merges_paused: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct IndexState {
+    pub index: Index,
+    /// Lets a repeated creation request recognize its own index.
+    pub creation_token: u64,
+    pub shards: Vec<Placement>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Placement {
+    /// Grows with every assignment of an owner. 0 before the first.
+    pub epoch: Epoch,
+    /// The coordinator's clock when it stopped accepting the previous epoch's watermarks. The owner prepares above it.
+    pub start_micros: u64,
+    pub owner: Option<NodeId>,
+    pub standbys: Vec<NodeId>,
+    /// A replica that is removed once its replacement answers queries.
+    pub leaving: Option<NodeId>,
+}
+
+impl Placement {
+    pub(crate) fn list_replicas(&self) -> impl Iterator<Item = NodeId> {
+        self.owner.into_iter().chain(self.standbys.iter().copied())
+    }
+
+    pub(crate) fn has_replica(&self, node_id: NodeId) -> bool {
+        self.list_replicas().any(|replica| replica == node_id)
+    }
+
+    /// Starts a new epoch. A former owner becomes a standby.
+    pub(crate) fn assign_owner(&mut self, owner: NodeId, clock_micros: u64) {
+        self.standbys.extend(self.owner.replace(owner));
+        self.standbys.retain(|&standby| standby != owner);
+        self.epoch += 1;
+        self.start_micros = clock_micros;
+    }
+}
+
+impl ClusterState {
+    pub(crate) fn find_index(&self, name: &str) -> Option<&IndexState> {
+        self.indexes
+            .values()
+            .find(|state| state.index.definition.name == name)
+    }
+
+    pub(crate) fn find_placement(&self, key: ShardKey) -> Option<&Placement> {
+        self.indexes
+            .get(&key.index_id)?
+            .shards
+            .get(key.shard_id as usize)
+    }
+
+    pub(crate) fn find_owner(&self, key: ShardKey) -> Option<NodeId> {
+        self.find_placement(key)?.owner
+    }
+
+    pub(crate) fn list_placements(&self) -> impl Iterator<Item = (ShardKey, &Placement)> {
+        self.indexes.values().flat_map(IndexState::list_placements)
+    }
+}
+
+impl IndexState {
+    pub(crate) fn list_placements(&self) -> impl Iterator<Item = (ShardKey, &Placement)> {
+        (0..)
+            .map(|shard_id| ShardKey {
+                index_id: self.index.id,
+                shard_id,
+            })
+            .zip(&self.shards)
+    }
+}

@@ -1,0 +1,84 @@
+//! The messages of the commit protocol.
+
+use std::sync::Arc;
+
+use freshdex_core::operation::OperationResult;
+use freshdex_core::{ShardId, Timestamp};
+use freshdex_wal::Epoch;
+use serde::{Deserialize, Serialize};
+use strum::IntoStaticStr;
+
+use super::{Batch, BatchId, Outcome};
+use crate::catalog::{NodeId, ShardKey};
+use crate::rpc::{Notification, NotificationKind};
+
+/// To the owner of `key`.
+#[derive(Debug, IntoStaticStr, Serialize, Deserialize)]
+pub(crate) enum ParticipantMessage {
+    /// From a gateway.
+    Prepare {
+        key: ShardKey,
+        not_before: Timestamp,
+        batch: Batch,
+    },
+    /// From a gateway, for an abort or for a batch whose participants do not share their votes.
+    Decision {
+        key: ShardKey,
+        batch_id: BatchId,
+        outcome: Outcome,
+    },
+    /// From a gateway or another participant: what does your log hold?
+    StatusRequests {
+        key: ShardKey,
+        requester: Requester,
+        status_requests: Vec<StatusRequest>,
+    },
+    /// From the owner of `from_shard`.
+    Statuses {
+        key: ShardKey,
+        from_shard: ShardId,
+        statuses: Vec<(BatchId, BatchStatus)>,
+    },
+}
+
+impl Notification for ParticipantMessage {
+    const KIND: NotificationKind = NotificationKind::Participant;
+}
+
+/// From the owner of `key` to a gateway.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct GatewayStatuses {
+    pub key: ShardKey,
+    pub statuses: Vec<(BatchId, BatchStatus)>,
+}
+
+impl Notification for GatewayStatuses {
+    const KIND: NotificationKind = NotificationKind::GatewayStatuses;
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Requester {
+    pub node_id: NodeId,
+    /// `None` for a gateway.
+    pub shard_id: Option<ShardId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct StatusRequest {
+    pub batch_id: BatchId,
+    /// The epoch that the batch names for the shard that is asked.
+    pub epoch: Epoch,
+    /// If the batch is committed, its commit timestamp is at least this.
+    pub not_before: Timestamp,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum BatchStatus {
+    /// The vote: the log durably holds the batch with this prepare timestamp.
+    Prepared(Timestamp),
+    Decided(Outcome),
+    /// The batch is committed at this timestamp, and its operations had these results.
+    Applied(Timestamp, Arc<[OperationResult]>),
+    /// The shard no longer remembers batches that old.
+    Forgotten,
+}

@@ -1,0 +1,63 @@
+//! A client request's path to the shards: write batches, and reads across shards at one timestamp.
+//!
+//! A query fetches a view from the coordinator after it starts, and reads every shard at the view's timestamp on a
+//! replica that has applied that far. It therefore never waits for a write, and sees each batch whole or not at all.
+
+mod export;
+mod inbox;
+mod scatter;
+mod service;
+mod view;
+pub(crate) mod write;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use freshdex_runtime::Runtime;
+
+use self::inbox::WriteInbox;
+use self::view::ViewRequests;
+use crate::config::NodeConfig;
+use crate::coordinator::CoordinatorHost;
+use crate::flow::read_window::ReadWindow;
+use crate::metrics::Metrics;
+use crate::replica::ReplicaHost;
+use crate::rpc::{Context, Endpoint, EventSink};
+
+/// Implements the operations that the REST layer calls.
+pub(crate) struct Gateway {
+    endpoint: Arc<Endpoint>,
+    config: Arc<NodeConfig>,
+    runtime: Runtime,
+    metrics: Arc<Metrics>,
+    replicas: Arc<ReplicaHost>,
+    coordinator: Arc<CoordinatorHost>,
+    view_requests: ViewRequests,
+    write_inbox: Arc<WriteInbox>,
+    pending_write_bytes: AtomicUsize,
+    read_window: ReadWindow,
+}
+
+impl Gateway {
+    /// `write_signal` makes the control loop poll its [`write::WriteDispatcher`].
+    pub(crate) fn new(
+        context: &Context,
+        replicas: Arc<ReplicaHost>,
+        coordinator: Arc<CoordinatorHost>,
+        view_requests: ViewRequests,
+        write_signal: EventSink<()>,
+    ) -> Self {
+        Self {
+            endpoint: context.endpoint.clone(),
+            config: context.config.clone(),
+            runtime: context.runtime.clone(),
+            metrics: context.metrics.clone(),
+            replicas,
+            coordinator,
+            view_requests,
+            write_inbox: Arc::new(WriteInbox::new(write_signal)),
+            pending_write_bytes: AtomicUsize::new(0),
+            read_window: ReadWindow::new(),
+        }
+    }
+}

@@ -1,0 +1,371 @@
+//! The gateway's side of a read: chooses replicas, sends one request per node and phase, and retries as a whole.
+
+use std::cell::LazyCell;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
+use freshdex_core::service::Index;
+use freshdex_core::{Error, ErrorKind, Result, ShardId, Timestamp};
+use freshdex_query::{QueryClass, classify_request, merge_results};
+use freshdex_runtime::Time;
+use futures::future::try_join_all;
+
+use super::Gateway;
+use crate::catalog::NodeId;
+use crate::metrics::Counter;
+use crate::replica::read::{assemble_response, group_by_shard, restore_order};
+use crate::replica::read_request::{ReadReply, ReadRequest, ShardRead};
+use crate::rpc::{Alternative, create_reply_error};
+
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(25);
+
+/// Only a query this young leaves a silent replica early. On an overloaded cluster many replicas are briefly silent,
+/// and repeated restarts would keep it overloaded.
+const REPLICA_SWITCH_PERIOD: Duration = Duration::from_millis(100);
+
+const SLOW_QUERY_THRESHOLD: Duration = Duration::from_millis(1500);
+
+/// For more hits, the rows that are fetched unnecessarily cost more than a round trip.
+const MAX_PREFETCHED_HITS: usize = 100;
+
+/// The timestamp and the replicas of one attempt.
+pub(super) struct ReadPlan {
+    index_id: u64,
+    pub timestamp: Timestamp,
+    /// One element per node, with the shards that it reads.
+    pub assignments: Vec<Assignment>,
+}
+
+pub(super) struct Assignment {
+    pub node_id: NodeId,
+    pub shard_ids: Vec<ShardId>,
+    alternative: Alternative,
+}
+
+impl Gateway {
+    /// Repeats `attempt` while it reports `Unavailable`, for up to the query timeout.
+    pub(crate) async fn retry_while_unavailable<T, F: Future<Output = Result<T>>>(
+        &self,
+        mut attempt: impl FnMut() -> F,
+    ) -> Result<T> {
+        let (start_time, mut delay) = (self.runtime.get_time(), Duration::ZERO);
+        loop {
+            match attempt().await {
+                Err(error)
+                    if error.kind == ErrorKind::Unavailable
+                        && self.runtime.get_elapsed(start_time) < self.config.query_timeout =>
+                {
+                    self.metrics.add_count(Counter::QueryRetries, 1);
+                    self.runtime.sleep(delay).await;
+                    delay = (delay * 2 + Duration::from_millis(1)).min(MAX_RETRY_DELAY);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn retry_read<T, F: Future<Output = Result<T>>>(
+        &self,
+        shard_count: u32,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        self.retry_while_unavailable(|| {
+            self.read_window
+                .run_read(&self.runtime, shard_count, attempt())
+        })
+        .await
+    }
+
+    /// Covers the shards with few nodes, this one first, so that a search needs few messages.
+    pub(super) async fn plan_read(
+        &self,
+        index: &Index,
+        shard_ids: impl Iterator<Item = ShardId>,
+        start_time: Time,
+    ) -> Result<ReadPlan> {
+        let (view, name) = (self.fetch_view().await?, &index.definition.name);
+        let timestamp = view
+            .timestamps
+            .read_timestamps
+            .get(&index.id)
+            .ok_or_else(|| Error::index_not_found(name))?;
+        let (timestamp, routes) = timestamp
+            .zip(view.routing.replicas.get(&index.id))
+            .ok_or_else(|| Error::unavailable(format!("index [{name}] is recovering")))?;
+        let may_switch_replica = self.runtime.get_elapsed(start_time) < REPLICA_SWITCH_PERIOD;
+        let mut remaining: Vec<_> = shard_ids.collect();
+        // Placement puts neighboring shards on the same node, so starting after a local one leaves no gaps.
+        let is_local =
+            |shard_id: &ShardId| routes[*shard_id as usize].contains(&self.endpoint.member.id);
+        let first_local = remaining.iter().position(is_local).unwrap_or(0);
+        remaining.rotate_left(first_local);
+        // A shard's only replica takes part in every search, so it is spared the shards that have another. The
+        // neighbors of a lost node would otherwise get twice their load.
+        let sole_replicas = LazyCell::new(|| {
+            routes
+                .iter()
+                .filter(|replicas| replicas.len() == 1)
+                .map(|replicas| replicas[0])
+                .collect::<BTreeSet<_>>()
+        });
+        let is_sole_replica = |node_id: NodeId| sole_replicas.contains(&node_id);
+        let (mut assignments, mut salt) = (Vec::new(), None);
+        while let Some(&shard_id) = remaining.first() {
+            let replicas = &routes[shard_id as usize];
+            let count_shards = |node_id: &NodeId| {
+                remaining
+                    .iter()
+                    .filter(|id| routes[**id as usize].contains(node_id))
+                    .count()
+            };
+            let node_id = if is_local(&shard_id) {
+                self.endpoint.member.id
+            } else {
+                let salt: u64 = *salt.get_or_insert_with(|| self.runtime.generate_random());
+                let rank_replica = |node_id: &&NodeId| {
+                    (
+                        self.endpoint.is_suspected(**node_id),
+                        is_sole_replica(**node_id),
+                        Reverse(count_shards(node_id)),
+                        (node_id.0 ^ salt).wrapping_mul(salt | 1),
+                    )
+                };
+                *replicas.iter().min_by_key(rank_replica).ok_or_else(|| {
+                    Error::unavailable(format!(
+                        "shard {shard_id} of index [{name}] has no replica that is caught up"
+                    ))
+                })?
+            };
+            let is_suspected =
+                node_id != self.endpoint.member.id && self.endpoint.is_suspected(node_id);
+            let is_spared =
+                is_suspected || (node_id != self.endpoint.member.id && is_sole_replica(node_id));
+            let is_assigned = |id: &mut ShardId| {
+                let replicas = &routes[*id as usize];
+                *id == shard_id
+                    || (replicas.contains(&node_id) && (!is_spared || replicas.len() == 1))
+            };
+            let shard_ids: Vec<_> = remaining.extract_if(.., is_assigned).collect();
+            let has_alternative = may_switch_replica
+                && !is_suspected
+                && shard_ids.iter().any(|id| routes[*id as usize].len() > 1);
+            let alternative = if has_alternative {
+                Alternative::Replica
+            } else {
+                Alternative::None
+            };
+            assignments.push(Assignment {
+                node_id,
+                shard_ids,
+                alternative,
+            });
+        }
+        // The local read runs inline, so it comes last: the other nodes then work meanwhile.
+        assignments.sort_by_key(|assignment| assignment.node_id == self.endpoint.member.id);
+        Ok(ReadPlan {
+            index_id: index.id,
+            timestamp,
+            assignments,
+        })
+    }
+
+    async fn read_from_node(
+        &self,
+        plan: &ReadPlan,
+        assignment: &Assignment,
+        read: ShardRead,
+    ) -> Result<ReadReply> {
+        let request = ReadRequest {
+            index_id: plan.index_id,
+            timestamp: plan.timestamp,
+            read,
+        };
+        self.replicas
+            .call_node(assignment.node_id, request, assignment.alternative)
+            .await
+    }
+
+    /// Sends each group to the node that reads its shard, and returns the groups' documents.
+    async fn read_documents<T: Clone>(
+        &self,
+        plan: &ReadPlan,
+        groups: &[(ShardId, Vec<T>)],
+        create_read: impl Fn(Vec<(ShardId, Vec<T>)>) -> ShardRead,
+    ) -> Result<Vec<(ShardId, Vec<Option<Document>>)>> {
+        let mut calls = Vec::new();
+        for assignment in &plan.assignments {
+            let own_groups: Vec<_> = groups
+                .iter()
+                .filter(|(shard_id, _)| assignment.shard_ids.contains(shard_id))
+                .cloned()
+                .collect();
+            if own_groups.is_empty() {
+                continue;
+            }
+            let shard_ids: Vec<_> = own_groups.iter().map(|(shard_id, _)| *shard_id).collect();
+            let read = create_read(own_groups);
+            calls.push(async move {
+                match self.read_from_node(plan, assignment, read).await? {
+                    ReadReply::Documents(documents) => Ok(shard_ids.into_iter().zip(documents)),
+                    reply => Err(create_reply_error(&reply)),
+                }
+            });
+        }
+        Ok(try_join_all(calls).await?.into_iter().flatten().collect())
+    }
+
+    pub(crate) async fn read_keys(
+        &self,
+        index: &Index,
+        keys: Vec<String>,
+        filter: SourceFilter,
+    ) -> Result<Vec<Option<Document>>> {
+        let shard_ids: Vec<_> = keys
+            .iter()
+            .map(|key| index.definition.route_key(key))
+            .collect();
+        let (groups, filter) = (
+            group_by_shard(shard_ids.iter().copied().zip(keys)),
+            Arc::new(filter),
+        );
+        let start_time = self.runtime.get_time();
+        let attempt = || async {
+            let plan = self
+                .plan_read(
+                    index,
+                    groups
+                        .iter()
+                        .map(|(shard_id, _)| *shard_id)
+                        .collect::<Vec<_>>()
+                        .into_iter(),
+                    start_time,
+                )
+                .await?;
+            self.read_documents(&plan, &groups, |keys| ShardRead::Get {
+                keys,
+                filter: filter.clone(),
+            })
+            .await
+        };
+        let documents = self.retry_read(groups.len() as u32, attempt).await?;
+        Ok(restore_order(shard_ids.into_iter(), documents).collect())
+    }
+
+    pub(crate) async fn search_index(
+        &self,
+        index: &Index,
+        request: SearchRequest,
+    ) -> Result<SearchResponse> {
+        let (request, start_time) = (Arc::new(request), self.runtime.get_time());
+        self.retry_read(index.definition.get_shard_count(), || {
+            self.attempt_search(index, &request, start_time)
+        })
+        .await
+    }
+
+    async fn attempt_search(
+        &self,
+        index: &Index,
+        request: &Arc<SearchRequest>,
+        start_time: Time,
+    ) -> Result<SearchResponse> {
+        let shard_count = index.definition.get_shard_count();
+        let plan = &self.plan_read(index, 0..shard_count, start_time).await?;
+        if let [assignment] = &plan.assignments[..] {
+            return match self
+                .read_from_node(
+                    plan,
+                    assignment,
+                    ShardRead::Search {
+                        shard_count,
+                        request: request.clone(),
+                    },
+                )
+                .await?
+            {
+                ReadReply::Searched(response) => Ok(response),
+                reply => Err(create_reply_error(&reply)),
+            };
+        }
+        let is_slow = classify_request(request) == QueryClass::ExactVector
+            || self.runtime.get_elapsed(start_time) >= SLOW_QUERY_THRESHOLD;
+        let mut calls = Vec::new();
+        for assignment in &plan.assignments {
+            let share = assignment.shard_ids.len() as f64 / f64::from(shard_count);
+            let prefetch_count = choose_prefetch_count(request, share, is_slow);
+            calls.push(async move {
+                let read = ShardRead::Rank {
+                    shard_ids: assignment.shard_ids.clone(),
+                    request: request.clone(),
+                    prefetch_count,
+                };
+                match self.read_from_node(plan, assignment, read).await? {
+                    ReadReply::Ranked { results, documents } => Ok((results, documents)),
+                    reply => Err(create_reply_error(&reply)),
+                }
+            });
+        }
+        let (results, prefetched): (Vec<_>, Vec<_>) =
+            try_join_all(calls).await?.into_iter().unzip();
+        let merged = merge_results(request, results.into_iter().flatten().collect())?;
+        let mut prefetched: BTreeMap<_, _> = prefetched.into_iter().flatten().collect();
+        let mut documents: Vec<_> = merged
+            .hits
+            .iter()
+            .map(|hit| prefetched.remove(&(hit.shard_id, hit.row_id)))
+            .collect();
+
+        let missing: Vec<_> = merged
+            .hits
+            .iter()
+            .zip(&mut documents)
+            .filter(|(_, document)| document.is_none())
+            .collect();
+        if !missing.is_empty() {
+            self.metrics.add_count(Counter::SearchesWithSecondPhase, 1);
+            let rows = group_by_shard(missing.iter().map(|(hit, _)| (hit.shard_id, hit.row_id)));
+            let filter = Arc::new(request.source_filter.clone());
+            let groups = self
+                .read_documents(plan, &rows, |rows| ShardRead::Fetch {
+                    rows,
+                    filter: filter.clone(),
+                })
+                .await?;
+            let fetched: Vec<_> =
+                restore_order(missing.iter().map(|(hit, _)| hit.shard_id), groups).collect();
+            missing
+                .into_iter()
+                .zip(fetched)
+                .for_each(|((_, slot), document)| *slot = document);
+        }
+        request.source_filter.check_size(
+            documents
+                .iter()
+                .flatten()
+                .map(|document| document.source_json.len())
+                .sum(),
+        )?;
+        assemble_response(merged, documents)
+    }
+}
+
+/// Returns how many of its best hits a node with `share` of the shards fetches while it ranks.
+///
+/// Keys are spread by hash, so its number of final hits is binomial. Two standard deviations above the mean spare
+/// most searches the second round trip. A slow search fetches all that it can need, because its snapshots may be
+/// released before a second one.
+fn choose_prefetch_count(request: &SearchRequest, share: f64, is_slow: bool) -> usize {
+    let ranked_count = request.offset as usize + request.limit as usize;
+    if is_slow {
+        return ranked_count;
+    }
+    if request.offset > 0 || ranked_count > MAX_PREFETCHED_HITS {
+        return 0;
+    }
+    let mean = ranked_count as f64 * share;
+    ((mean + 2.0 * (mean * (1.0 - share)).sqrt()).round() as usize)
+        .clamp(ranked_count.min(1), ranked_count)
+}

@@ -1,0 +1,342 @@
+//! A node's implementation of the operations that the REST layer calls.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
+use freshdex_core::operation::OperationResult;
+use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
+use freshdex_core::service::{
+    ClusterStatus, Health, Index, NodeStatistics, Service, ShardOperations, TierStatistics,
+};
+use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
+use tokio::sync::oneshot;
+
+use super::Gateway;
+use super::write::{WriteReply, WriteRequest};
+use crate::catalog::{ClusterState, ShardKey};
+use crate::coordinator::administration::{Administration, AdministrationReply};
+use crate::replica::read::MAX_PENDING_QUERIES;
+use crate::replica::requests::{MaintenanceRequest, TiersRequest};
+use crate::rpc::{Alternative, create_reply_error};
+
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Counted per write request beside its operations, which bounds the number of tiny requests too.
+const REQUEST_OVERHEAD_BYTES: usize = 512;
+
+/// Counts a write request's bytes until it is answered or abandoned.
+struct PendingWrite<'a>(&'a AtomicUsize, usize);
+
+impl Drop for PendingWrite<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
+impl Gateway {
+    async fn call_coordinator(&self, request: Administration) -> Result<AdministrationReply> {
+        let coordinator = self.endpoint.state.load().coordinator;
+        self.endpoint
+            .call_node(
+                &self.coordinator,
+                coordinator,
+                request,
+                Alternative::Successor,
+            )
+            .await
+    }
+
+    /// Each change can be repeated safely. One that was sent and not answered may have been made.
+    async fn change_cluster(&self, request: Administration) -> Result<AdministrationReply> {
+        self.load_current_state().await?;
+        let result = self
+            .retry_while_unavailable(|| self.call_coordinator(request.clone()))
+            .await;
+        result.map_err(|error| match error.kind {
+            ErrorKind::Unavailable => Error::new(ErrorKind::OutcomeUnknown, error.message),
+            _ => error,
+        })
+    }
+
+    /// Returns a state that has every change made before the call.
+    async fn load_current_state(&self) -> Result<Arc<ClusterState>> {
+        let attempt = || async {
+            let revision = self.fetch_view().await?.timestamps.state_revision;
+            let state = self.endpoint.state.load_full();
+            (state.revision >= revision)
+                .then_some(state)
+                .ok_or_else(|| Error::unavailable("the node has an old cluster state"))
+        };
+        self.retry_while_unavailable(attempt).await
+    }
+
+    async fn submit_write(
+        &self,
+        index: &Index,
+        operations: Option<Vec<ShardOperations>>,
+    ) -> Result<WriteReply> {
+        let size_bytes = REQUEST_OVERHEAD_BYTES
+            + operations
+                .iter()
+                .flatten()
+                .map(|shard| shard.encoded.len())
+                .sum::<usize>();
+        self.pending_write_bytes.fetch_add(size_bytes, Relaxed);
+        let _pending = PendingWrite(&self.pending_write_bytes, size_bytes);
+        let (reply, receiver) = oneshot::channel();
+        let arrival_time = self.runtime.get_time();
+        self.write_inbox.post_write_request(WriteRequest {
+            index_id: index.id,
+            operations,
+            size_bytes,
+            arrival_time,
+            reply,
+        });
+        receiver.await.unwrap_or_else(|_| {
+            Err(Error::new(
+                ErrorKind::OutcomeUnknown,
+                "the node is stopping",
+            ))
+        })
+    }
+
+    /// Freezes every shard, and waits until each owner has flushed that far or, with `is_merge`, merged that far.
+    async fn run_maintenance(&self, index: &Index, is_merge: bool) -> Result<()> {
+        let freeze_timestamp = self.submit_write(index, None).await?.commit_timestamp;
+        let merge_through = if is_merge {
+            freeze_timestamp
+        } else {
+            Timestamp::ZERO
+        };
+        let wait_for_shard = |shard_id| async move {
+            let key = ShardKey {
+                index_id: index.id,
+                shard_id,
+            };
+            let get_progress = || async {
+                let state = self.endpoint.state.load_full();
+                let placement = state
+                    .find_placement(key)
+                    .ok_or_else(|| Error::index_not_found(&index.definition.name))?;
+                let owner = placement
+                    .owner
+                    .ok_or_else(|| Error::unavailable(format!("shard {shard_id} has no owner")))?;
+                self.replicas
+                    .call_node(
+                        owner,
+                        MaintenanceRequest { key, merge_through },
+                        Alternative::None,
+                    )
+                    .await
+            };
+            loop {
+                let progress = self.retry_while_unavailable(get_progress).await?;
+                if progress.flushed_through >= freeze_timestamp
+                    && progress.merged_through >= merge_through
+                {
+                    return Ok(());
+                }
+                self.runtime.sleep(PROGRESS_POLL_INTERVAL).await;
+            }
+        };
+        futures::future::try_join_all((0..index.definition.get_shard_count()).map(wait_for_shard))
+            .await
+            .map(drop)
+    }
+}
+
+#[async_trait]
+impl Service for Gateway {
+    async fn create_index(&self, definition: IndexDefinition) -> Result<Index> {
+        let token = self.runtime.generate_random();
+        let index = match self
+            .change_cluster(Administration::CreateIndex {
+                definition: Arc::new(definition),
+                token,
+            })
+            .await?
+        {
+            AdministrationReply::Index(index) => index,
+            reply => return Err(create_reply_error(&reply)),
+        };
+        let is_writable = || {
+            let publication = self.coordinator.publication.read().clone();
+            publication
+                .as_ref()
+                .and_then(|publication| publication.indexes.get(&index.id))
+                .is_some_and(|index| index.is_writable)
+        };
+        // The index exists whether or not its shards start in time, and requests to it wait for them.
+        let start_time = self.runtime.get_time();
+        while !is_writable() && self.runtime.get_elapsed(start_time) < self.config.write_timeout {
+            self.runtime.sleep(PROGRESS_POLL_INTERVAL).await;
+        }
+        Ok(index)
+    }
+
+    async fn delete_index(&self, index_name: &str) -> Result<()> {
+        let index = self.find_index(index_name).await?;
+        self.change_cluster(Administration::DeleteIndex(index.id))
+            .await
+            .map(drop)
+    }
+
+    async fn find_index(&self, index_name: &str) -> Result<Index> {
+        let find_in_state = |state: &ClusterState| {
+            state
+                .find_index(index_name)
+                .map(|state| state.index.clone())
+        };
+        if let Some(index) = find_in_state(&self.endpoint.state.load()) {
+            return Ok(index);
+        }
+        find_in_state(&*self.load_current_state().await?)
+            .ok_or_else(|| Error::index_not_found(index_name))
+    }
+
+    async fn list_indexes(&self) -> Result<Vec<Index>> {
+        Ok(self
+            .load_current_state()
+            .await?
+            .indexes
+            .values()
+            .map(|state| state.index.clone())
+            .collect())
+    }
+
+    fn check_write_admission(&self) -> Result<()> {
+        let (pending_bytes, limit_bytes) = (
+            self.pending_write_bytes.load(Relaxed),
+            self.config.max_pending_write_bytes,
+        );
+        if pending_bytes >= limit_bytes {
+            return Err(Error::overloaded(format!(
+                "pending writes of {pending_bytes} bytes exceed the limit of {limit_bytes} bytes"
+            )));
+        }
+        Ok(())
+    }
+
+    async fn write_batch(
+        &self,
+        index: &Index,
+        shards: Vec<ShardOperations>,
+    ) -> Result<Vec<Vec<OperationResult>>> {
+        if shards.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.check_write_admission()?;
+        Ok(self.submit_write(index, Some(shards)).await?.results)
+    }
+
+    async fn get_documents(
+        &self,
+        index: &Index,
+        keys: Vec<String>,
+        filter: SourceFilter,
+    ) -> Result<Vec<Option<Document>>> {
+        self.read_keys(index, keys, filter).await
+    }
+
+    async fn search(&self, index: &Index, request: SearchRequest) -> Result<SearchResponse> {
+        self.search_index(index, request).await
+    }
+
+    async fn open_export(&self, index: &Index) -> Result<Export> {
+        self.pin_export(index).await
+    }
+
+    async fn read_export_page(&self, cursor: ExportCursor) -> Result<ExportPage> {
+        self.fetch_export_page(cursor).await
+    }
+
+    async fn close_export(&self, export_id: ExportId) {
+        self.unpin_export(export_id).await;
+    }
+
+    async fn flush_index(&self, index: &Index) -> Result<()> {
+        self.run_maintenance(index, false).await
+    }
+
+    async fn force_merge(&self, index: &Index) -> Result<()> {
+        self.run_maintenance(index, true).await
+    }
+
+    async fn set_merges_paused(&self, is_paused: bool) -> Result<()> {
+        self.change_cluster(Administration::SetMergesPaused(is_paused))
+            .await
+            .map(drop)
+    }
+
+    /// Without a coordinator, or while this node is not a member, the cluster is red from here.
+    async fn get_cluster_status(&self) -> Result<ClusterStatus> {
+        let state = self.endpoint.state.load_full();
+        if state.members.contains_key(&self.endpoint.member.id)
+            && let Ok(AdministrationReply::Status(json)) =
+                self.call_coordinator(Administration::GetStatus).await
+        {
+            return serde_json::from_str(&json)
+                .map_err(|error| Error::internal(format!("malformed status: {error}")));
+        }
+        let (coordinator, nodes, shards) = (String::new(), Vec::new(), Vec::new());
+        Ok(ClusterStatus {
+            health: Health::Red,
+            coordinator,
+            term: state.term,
+            nodes,
+            merges_paused: state.merges_paused,
+            shards,
+        })
+    }
+
+    async fn read_shard_tiers(&self, index: &Index, shard_id: ShardId) -> Option<TierStatistics> {
+        let key = ShardKey {
+            index_id: index.id,
+            shard_id,
+        };
+        let owner = self.endpoint.state.load().find_placement(key)?.owner?;
+        self.replicas
+            .call_node(owner, TiersRequest(key), Alternative::None)
+            .await
+            .ok()
+    }
+
+    fn get_node_statistics(&self) -> NodeStatistics {
+        let publication = self.coordinator.publication.read().clone();
+        let pressures = publication
+            .iter()
+            .flat_map(|publication| publication.indexes.values())
+            .map(|index| index.pressure);
+        let gauges = [
+            (
+                "pending_write_bytes",
+                self.pending_write_bytes.load(Relaxed) as f64,
+            ),
+            (
+                "pending_queries",
+                (MAX_PENDING_QUERIES - self.replicas.query_permits.available_permits()) as f64,
+            ),
+            ("open_replicas", self.replicas.storages.load().len() as f64),
+            ("write_pressure", f64::from(pressures.fold(0.0, f32::max))),
+            (
+                "transfer_chunk_limit",
+                f64::from(self.replicas.transfer_throttle.get_chunk_limit()),
+            ),
+            (
+                "is_coordinator",
+                f64::from(u8::from(self.coordinator.leased_view.read().is_some())),
+            ),
+        ];
+        let counters = self
+            .metrics
+            .collect_counters(self.replicas.control_store.get_counters());
+        NodeStatistics {
+            node_id: self.endpoint.member.name.clone(),
+            counters,
+            gauges: gauges.into(),
+        }
+    }
+}

@@ -1,0 +1,549 @@
+//! A gateway's side of the commit protocol: forms batches from write requests, collects votes, announces outcomes
+//! and acknowledges.
+//!
+//! Requests that wait together share a batch, which keeps each of them atomic. A request is sent again, under a new
+//! batch id, only after a definite abort, so it is never applied twice. A request in the queue is in no undecided
+//! batch, so refusing it there means that it is never applied.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshdex_core::operation::OperationResult;
+use freshdex_core::service::{IndexId, ShardOperations};
+use freshdex_core::{Error, ErrorKind, Result, ShardId, Timestamp};
+use freshdex_runtime::Time;
+use tokio::sync::oneshot;
+
+use super::Gateway;
+use super::inbox::InboxCollector;
+use crate::catalog::{IndexState, ShardKey};
+use crate::commit::tally::{StatusRequestSet, Tally};
+use crate::commit::votes::are_votes_shared;
+use crate::commit::{
+    Batch, BatchId, BatchStatus, Outcome, Participant, ParticipantMessage, Payload,
+};
+use crate::metrics::Counter;
+use crate::rpc::Context;
+
+/// Requests are added to a batch until it has this size.
+const TARGET_BATCH_BYTES: usize = 1 << 20;
+const MAX_BATCHES_IN_FLIGHT: usize = 512;
+
+/// The bytes in flight per index without pressure. The limit shrinks with pressure, which delays writes gradually.
+const MAX_BYTES_IN_FLIGHT: f32 = (24 << 20) as f32;
+
+/// Batches are at least this far apart per participant, which bounds the gateway's message rate.
+const DISPATCH_INTERVAL_PER_SHARD: Duration = Duration::from_micros(100);
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+
+/// The gateway asks about a batch that has not finished after this long, and sends no new one after twice as long.
+const STATUS_REQUEST_DELAY: Duration = Duration::from_millis(300);
+const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(40);
+
+/// How long a request waits under full pressure before it is refused.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The part of the write timeout that a request waits behind others. A longer queue would take longer to drain, and
+/// its requests would commit just as their clients give up.
+const BACKLOG_TIMEOUT_FRACTION: f64 = 0.3;
+
+/// A batch that is undecided for this long indicates an outage. The backlog timeout starts again when that ends.
+const OUTAGE_THRESHOLD: Duration = Duration::from_secs(1);
+
+/// Requests that are read this soon after a pause were probably waiting in a socket during it.
+const PAUSE_REFUSAL_PERIOD: Duration = Duration::from_millis(300);
+
+pub(crate) struct WriteRequest {
+    pub index_id: IndexId,
+    /// `None` freezes every shard.
+    pub operations: Option<Vec<ShardOperations>>,
+    pub size_bytes: usize,
+    pub arrival_time: Time,
+    pub reply: oneshot::Sender<Result<WriteReply>>,
+}
+
+pub(crate) struct WriteReply {
+    pub commit_timestamp: Timestamp,
+    /// One list per element of the request's operations.
+    pub results: Vec<Vec<OperationResult>>,
+}
+
+impl WriteRequest {
+    fn fail_request(self, error: Error) {
+        drop(self.reply.send(Err(error)));
+    }
+}
+
+pub(crate) struct WriteDispatcher {
+    inbox: InboxCollector,
+    indexes: BTreeMap<IndexId, IndexDispatcher>,
+    batch_count: u64,
+    /// Requests that arrived before it are refused unless they are committed.
+    pause_refusal_time: Time,
+    next_timeout_check_time: Time,
+    has_progress: bool,
+}
+
+#[derive(Default)]
+struct IndexDispatcher {
+    queue: VecDeque<WriteRequest>,
+    /// By sequence.
+    batches: BTreeMap<u64, BatchInFlight>,
+    bytes_in_flight: usize,
+    next_dispatch_time: Time,
+    last_outage_time: Time,
+}
+
+struct BatchInFlight {
+    requests: Vec<WriteRequest>,
+    size_bytes: usize,
+    tally: Tally,
+    not_before: Timestamp,
+    send_time: Time,
+    commit_timestamp: Option<Timestamp>,
+    /// Per participant.
+    results: Vec<Option<Arc<[OperationResult]>>>,
+}
+
+impl WriteDispatcher {
+    pub(crate) fn new(gateway: &Gateway) -> Self {
+        Self {
+            inbox: InboxCollector::new(gateway.write_inbox.clone()),
+            indexes: BTreeMap::new(),
+            batch_count: 0,
+            pause_refusal_time: Time::ZERO,
+            next_timeout_check_time: Time::ZERO,
+            has_progress: false,
+        }
+    }
+
+    fn enqueue_requests(&mut self, context: &mut Context) {
+        for request in self.inbox.collect_requests(context) {
+            match request.arrival_time < self.pause_refusal_time {
+                true => request.fail_request(create_pause_error()),
+                false => self
+                    .indexes
+                    .entry(request.index_id)
+                    .or_default()
+                    .queue
+                    .push_back(request),
+            }
+        }
+    }
+
+    /// The clients of a paused node have probably given up and written newer values elsewhere.
+    pub(crate) fn refuse_held_requests(&mut self, now: Time) {
+        self.pause_refusal_time = now + PAUSE_REFUSAL_PERIOD;
+        for index in self.indexes.values_mut() {
+            index
+                .queue
+                .drain(..)
+                .for_each(|request| request.fail_request(create_pause_error()));
+        }
+    }
+
+    pub(crate) fn notify_progress(&mut self) {
+        self.has_progress = true;
+    }
+
+    pub(crate) fn receive_statuses(
+        &mut self,
+        context: &mut Context,
+        key: ShardKey,
+        statuses: Vec<(BatchId, BatchStatus)>,
+    ) {
+        let Some(index) = self.indexes.get_mut(&key.index_id) else {
+            return;
+        };
+        for (batch_id, status) in statuses {
+            // Nothing more can be learned, and an unfinished batch would hold up every later one.
+            if matches!(status, BatchStatus::Forgotten)
+                && let Some(batch) = index.batches.remove(&batch_id.sequence)
+            {
+                index.bytes_in_flight -= batch.size_bytes;
+                batch.fail_as_unknown(format!(
+                    "shard {} no longer remembers the outcome of the write",
+                    key.shard_id
+                ));
+                continue;
+            }
+            let Some(batch) = index.batches.get_mut(&batch_id.sequence) else {
+                continue;
+            };
+            let outcome = batch
+                .tally
+                .record_status(key.shard_id, &status)
+                .filter(|_| batch.commit_timestamp.is_none());
+            // The participants derive a commit from shared votes, but only the gateway hears of a refused prepare.
+            let needs_announcement = |outcome: &Outcome| match outcome {
+                Outcome::Committed(_) => !are_votes_shared(&batch.tally.participants),
+                Outcome::Aborted => batch.tally.participants.len() > 1,
+            };
+            if let Some(outcome) = outcome.filter(needs_announcement) {
+                for participant in batch.tally.participants.iter() {
+                    let key = ShardKey {
+                        shard_id: participant.shard_id,
+                        ..key
+                    };
+                    context.send_to_owner(
+                        key,
+                        ParticipantMessage::Decision {
+                            key,
+                            batch_id,
+                            outcome,
+                        },
+                    );
+                }
+            }
+            if let (BatchStatus::Applied(_, results), Some(position)) =
+                (status, batch.tally.find_participant(key.shard_id))
+            {
+                batch.results[position] = Some(results);
+                self.has_progress = true;
+            }
+            match outcome {
+                Some(Outcome::Committed(timestamp)) => batch.commit_timestamp = Some(timestamp),
+                Some(Outcome::Aborted) => {
+                    context.metrics.add_count(Counter::BatchesAborted, 1);
+                    index.requeue_batch(batch_id.sequence, self.pause_refusal_time);
+                    index.next_dispatch_time = context.now + RETRY_DELAY;
+                }
+                None => {}
+            }
+        }
+    }
+
+    pub(crate) fn poll_dispatcher(&mut self, context: &mut Context) {
+        self.enqueue_requests(context);
+        let has_progress = std::mem::take(&mut self.has_progress);
+        let is_timeout_check_due = context.now >= self.next_timeout_check_time;
+        if is_timeout_check_due {
+            self.next_timeout_check_time = context.now + TIMEOUT_CHECK_INTERVAL;
+        }
+        let state = context.state.clone();
+        self.indexes.retain(|index_id, index| {
+            let Some(index_state) = state.indexes.get(index_id) else {
+                index.fail_all_requests();
+                return false;
+            };
+            if has_progress {
+                index.acknowledge_batches(context, *index_id);
+            }
+            if is_timeout_check_due {
+                index.check_timeouts(context, *index_id);
+            }
+            while index.can_dispatch(context, *index_id) {
+                self.batch_count += 1;
+                index.dispatch_batch(context, index_state, self.batch_count);
+            }
+            !is_timeout_check_due || !index.queue.is_empty() || !index.batches.is_empty()
+        });
+    }
+}
+
+fn create_pause_error() -> Error {
+    Error::unavailable("the node was paused while it held the request")
+}
+
+impl IndexDispatcher {
+    /// Returns how long the oldest batch has been waiting for its outcome.
+    fn get_undecided_duration(&self, context: &Context) -> Duration {
+        let oldest = self
+            .batches
+            .values()
+            .next()
+            .filter(|batch| batch.commit_timestamp.is_none());
+        oldest.map_or(Duration::ZERO, |batch| context.get_elapsed(batch.send_time))
+    }
+
+    fn is_stalled(&self, context: &Context) -> bool {
+        self.get_undecided_duration(context) > STATUS_REQUEST_DELAY * 2
+    }
+
+    /// Returns how many more bytes may be in flight.
+    fn get_free_window_bytes(&self, context: &Context, index_id: IndexId) -> usize {
+        let headroom = (1.0 - context.get_publication(index_id).pressure).max(0.0);
+        ((MAX_BYTES_IN_FLIGHT * headroom.powi(3)) as usize).saturating_sub(self.bytes_in_flight)
+    }
+
+    fn can_dispatch(&self, context: &mut Context, index_id: IndexId) -> bool {
+        let Some(first) = self.queue.front() else {
+            return false;
+        };
+        context.get_publication(index_id).is_writable
+            && (self.get_free_window_bytes(context, index_id) > 0 || first.operations.is_none())
+            && self.batches.len() < MAX_BATCHES_IN_FLIGHT
+            && !self.is_stalled(context)
+            && context.poll_deadline(self.next_dispatch_time)
+    }
+
+    fn dispatch_batch(&mut self, context: &mut Context, index: &IndexState, sequence: u64) {
+        let Some(first) = self.queue.pop_front() else {
+            return;
+        };
+        let (mut size_bytes, is_freeze, mut requests) =
+            (first.size_bytes, first.operations.is_none(), vec![first]);
+        let target_bytes =
+            TARGET_BATCH_BYTES.min(self.get_free_window_bytes(context, index.index.id));
+        while !is_freeze
+            && size_bytes < target_bytes
+            && let Some(request) = self
+                .queue
+                .pop_front_if(|request| request.operations.is_some())
+        {
+            size_bytes += request.size_bytes;
+            requests.push(request);
+        }
+        let payloads = match is_freeze {
+            true => index
+                .list_placements()
+                .map(|(key, _)| (key.shard_id, Payload::Freeze))
+                .collect(),
+            false => concatenate_operations(&requests),
+        };
+        let participants: Arc<[_]> = (payloads.iter())
+            .map(|&(shard_id, _)| Participant {
+                shard_id,
+                epoch: index.shards[shard_id as usize].epoch,
+            })
+            .collect();
+        let (id, not_before) = (
+            BatchId {
+                gateway: context.node_id,
+                sequence,
+            },
+            context.read_clock_timestamp(),
+        );
+        for (shard_id, payload) in payloads {
+            let key = ShardKey {
+                index_id: index.index.id,
+                shard_id,
+            };
+            let batch = Batch {
+                id,
+                participants: participants.clone(),
+                payload,
+            };
+            context.send_to_owner(
+                key,
+                ParticipantMessage::Prepare {
+                    key,
+                    not_before,
+                    batch,
+                },
+            );
+        }
+        if size_bytes < TARGET_BATCH_BYTES {
+            self.next_dispatch_time =
+                context.now + DISPATCH_INTERVAL_PER_SHARD * index.shards.len().min(32) as u32;
+        }
+        self.bytes_in_flight += size_bytes;
+        let (results, tally) = (vec![None; participants.len()], Tally::new(participants));
+        let batch = BatchInFlight {
+            requests,
+            size_bytes,
+            tally,
+            not_before,
+            send_time: context.now,
+            commit_timestamp: None,
+            results,
+        };
+        self.batches.insert(sequence, batch);
+    }
+
+    fn requeue_batch(&mut self, sequence: u64, pause_refusal_time: Time) {
+        let Some(batch) = self.batches.remove(&sequence) else {
+            return;
+        };
+        self.bytes_in_flight -= batch.size_bytes;
+        for request in batch.requests {
+            if request.arrival_time < pause_refusal_time {
+                request.fail_request(create_pause_error());
+            } else {
+                let position = self
+                    .queue
+                    .partition_point(|queued| queued.arrival_time <= request.arrival_time);
+                self.queue.insert(position, request);
+            }
+        }
+    }
+
+    fn acknowledge_batches(&mut self, context: &Context, index_id: IndexId) {
+        let read_timestamp = context.get_publication(index_id).read_timestamp;
+        // A batch commits above its `not_before`, and those ascend with the sequence.
+        let end = self
+            .batches
+            .iter()
+            .find(|(_, batch)| batch.not_before >= read_timestamp)
+            .map_or(u64::MAX, |(end, _)| *end);
+        let is_visible = |_: &u64, batch: &mut BatchInFlight| {
+            batch
+                .commit_timestamp
+                .is_some_and(|timestamp| timestamp <= read_timestamp)
+                && batch.results.iter().all(Option::is_some)
+        };
+        for (_, batch) in self.batches.extract_if(..end, is_visible) {
+            context.metrics.add_count(Counter::BatchesCommitted, 1);
+            self.bytes_in_flight -= batch.size_bytes;
+            batch.send_results();
+        }
+    }
+
+    fn check_timeouts(&mut self, context: &mut Context, index_id: IndexId) {
+        let write_timeout = context.config.write_timeout;
+        let is_expired = |_: &u64, batch: &mut BatchInFlight| {
+            context.get_elapsed(batch.send_time) > write_timeout * 2
+        };
+        for (_, batch) in self.batches.extract_if(.., is_expired) {
+            self.bytes_in_flight -= batch.size_bytes;
+            batch.fail_as_unknown(format!(
+                "the outcome of the write is unknown after {:?}",
+                write_timeout * 2
+            ));
+        }
+
+        let mut status_requests = StatusRequestSet::default();
+        for (&sequence, batch) in self
+            .batches
+            .iter()
+            .take_while(|(_, batch)| context.get_elapsed(batch.send_time) > STATUS_REQUEST_DELAY)
+        {
+            for (index, participant) in batch.tally.participants.iter().enumerate() {
+                let is_answered = if batch.commit_timestamp.is_some() {
+                    batch.results[index].is_some()
+                } else {
+                    batch.tally.has_voted(index)
+                };
+                if !is_answered {
+                    let batch_id = BatchId {
+                        gateway: context.node_id,
+                        sequence,
+                    };
+                    status_requests.add_status_request(
+                        *participant,
+                        batch_id,
+                        batch.commit_timestamp.unwrap_or(batch.not_before),
+                    );
+                }
+            }
+        }
+        status_requests.send_status_requests(context, index_id, None);
+        self.refuse_expired_requests(context, index_id);
+    }
+
+    fn refuse_expired_requests(&mut self, context: &Context, index_id: IndexId) {
+        let (publication, write_timeout) = (
+            context.get_publication(index_id),
+            context.config.write_timeout,
+        );
+        if !publication.is_writable || self.get_undecided_duration(context) > OUTAGE_THRESHOLD {
+            self.last_outage_time = context.now;
+        }
+        let backlog_timeout = write_timeout.mul_f64(BACKLOG_TIMEOUT_FRACTION);
+        let is_available = publication.is_writable && !self.is_stalled(context);
+        let timeout = match is_available {
+            _ if publication.pressure >= 1.0 => OVERLOAD_TIMEOUT,
+            true if context.get_elapsed(self.last_outage_time) > backlog_timeout => backlog_timeout,
+            _ => write_timeout,
+        };
+        // A request whose client has disconnected is dropped too, before it can overwrite that client's retry.
+        self.queue.retain(|request| !request.reply.is_closed());
+        while let Some(request) = self
+            .queue
+            .pop_front_if(|request| context.get_elapsed(request.arrival_time) > timeout)
+        {
+            request.fail_request(match is_available {
+                true => Error::overloaded(format!(
+                    "the write waited {timeout:?} behind earlier writes, flushes or merges"
+                )),
+                false => Error::unavailable(format!(
+                    "a shard of the index accepted no write for {timeout:?}"
+                )),
+            });
+        }
+    }
+
+    fn fail_all_requests(&mut self) {
+        let in_flight = std::mem::take(&mut self.batches)
+            .into_values()
+            .flat_map(|batch| batch.requests);
+        for request in self.queue.drain(..).chain(in_flight) {
+            request.fail_request(Error::new(
+                ErrorKind::IndexNotFound,
+                "the index was deleted",
+            ));
+        }
+    }
+}
+
+/// Returns each shard's operations in request order, in ascending shard order.
+fn concatenate_operations(requests: &[WriteRequest]) -> Vec<(ShardId, Payload)> {
+    let mut parts: BTreeMap<_, Vec<&Bytes>> = BTreeMap::new();
+    for shard in requests
+        .iter()
+        .flat_map(|request| request.operations.iter().flatten())
+    {
+        parts
+            .entry(shard.shard_id)
+            .or_default()
+            .push(&shard.encoded);
+    }
+    let concatenate = |parts: Vec<&Bytes>| match parts[..] {
+        [only] => only.clone(),
+        _ => parts
+            .iter()
+            .map(|part| &part[..])
+            .collect::<Vec<_>>()
+            .concat()
+            .into(),
+    };
+    parts
+        .into_iter()
+        .map(|(shard_id, parts)| (shard_id, Payload::Operations(concatenate(parts))))
+        .collect()
+}
+
+impl BatchInFlight {
+    fn fail_as_unknown(self, message: String) {
+        let error = Error::new(ErrorKind::OutcomeUnknown, message);
+        self.requests
+            .into_iter()
+            .for_each(|request| request.fail_request(error.clone()));
+    }
+
+    /// Splits each participant's results among the requests, in the order of [`concatenate_operations`].
+    fn send_results(self) {
+        let commit_timestamp = self.commit_timestamp.unwrap_or_default();
+        let mut remaining: Vec<&[OperationResult]> = self
+            .results
+            .iter()
+            .flatten()
+            .map(|results| &results[..])
+            .collect();
+        for request in self.requests {
+            let take_results = |shard: &ShardOperations| {
+                let results = &mut remaining[self.tally.find_participant(shard.shard_id)?];
+                Some(
+                    results
+                        .split_off(..shard.operation_count as usize)?
+                        .to_vec(),
+                )
+            };
+            let results: Option<_> = request
+                .operations
+                .iter()
+                .flatten()
+                .map(take_results)
+                .collect();
+            let reply = results.map(|results| WriteReply {
+                commit_timestamp,
+                results,
+            });
+            drop(request.reply.send(
+                reply.ok_or_else(|| Error::internal("a shard returned too few operation results")),
+            ));
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! The control loop: the one task that owns a node's protocol state.
+//!
+//! It handles the events that have arrived, then polls each component once. Work that arrives together therefore
+//! shares one batch, one report and one write to each socket.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_core::Error;
+use freshdex_runtime::Time;
+use tokio::sync::{mpsc, oneshot};
+
+use super::message::ControlMessage;
+use crate::catalog::{ClusterState, NodeId};
+use crate::coordinator::heartbeat::Heartbeat;
+use crate::coordinator::{Candidate, CoordinationMessage, CoordinatorEvent, CoordinatorHost};
+use crate::gateway::Gateway;
+use crate::gateway::write::WriteDispatcher;
+use crate::replica::{AddressedEvent, ReplicaHost, ReplicaSet};
+use crate::rpc::{Body, Context, NotificationKind};
+
+/// The longest time between two polls, and so the resolution of every timeout that does not use
+/// [`Context::poll_deadline`].
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// A longer gap between two polls means that the process was paused.
+const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+
+const MAX_EVENTS_PER_POLL: usize = 256;
+
+pub(super) enum Event {
+    Message {
+        from: NodeId,
+        message: ControlMessage,
+    },
+    Relay {
+        to: NodeId,
+        kind: NotificationKind,
+        body: Body,
+    },
+    Writes,
+    Replica(AddressedEvent),
+    Coordinator(CoordinatorEvent),
+    Drain(oneshot::Sender<()>),
+}
+
+pub(super) struct ControlLoop {
+    context: Context,
+    candidate: Candidate,
+    heartbeat: Heartbeat,
+    writes: WriteDispatcher,
+    replicas: ReplicaSet,
+    drain_waiters: Vec<oneshot::Sender<()>>,
+}
+
+impl ControlLoop {
+    pub(super) fn new(
+        context: Context,
+        replicas: Arc<ReplicaHost>,
+        coordinator: &Arc<CoordinatorHost>,
+        gateway: &Gateway,
+    ) -> Self {
+        Self {
+            context,
+            candidate: Candidate::new(coordinator.clone()),
+            heartbeat: Heartbeat::new(coordinator.clone()),
+            writes: WriteDispatcher::new(gateway),
+            replicas: ReplicaSet::new(replicas),
+            drain_waiters: Vec::new(),
+        }
+    }
+
+    pub(super) async fn run_loop(mut self, mut receiver: mpsc::UnboundedReceiver<Event>) {
+        let runtime = self.context.runtime.clone();
+        let mut events = Vec::new();
+        let (mut timer, mut timer_deadline) = (runtime.sleep(Duration::ZERO), Time::ZERO);
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut timer => timer_deadline = Time::MAX,
+                _ = receiver.recv_many(&mut events, MAX_EVENTS_PER_POLL) => {}
+            }
+            self.advance_time(runtime.get_time());
+            events.drain(..).for_each(|event| self.handle_event(event));
+            self.context.wake_time = self.context.now + IDLE_POLL_INTERVAL;
+            loop {
+                while let Some((kind, body)) = self.context.local_messages.pop_front() {
+                    let message = ControlMessage::decode_body(kind, body)
+                        .expect("a notification has the type of its kind");
+                    self.handle_message(self.context.node_id, message);
+                }
+                self.poll_components();
+                if self.context.local_messages.is_empty() {
+                    break;
+                }
+            }
+            if self.context.wake_time < timer_deadline {
+                timer_deadline = self.context.wake_time;
+                timer = runtime.sleep(timer_deadline.saturating_sub(runtime.get_time()));
+            }
+        }
+    }
+
+    fn advance_time(&mut self, now: Time) {
+        let gap = now.saturating_sub(self.context.now);
+        self.context.now = now;
+        if gap > PAUSE_THRESHOLD {
+            tracing::warn!(
+                ?gap,
+                "the process was paused; refusing the writes that it held"
+            );
+            self.writes.refuse_held_requests(now);
+            self.candidate.restart_failure_detection(now);
+        }
+    }
+
+    fn poll_components(&mut self) {
+        self.context
+            .update_congestion(&self.replicas.host.transfer_throttle, || {
+                self.replicas.has_stream_backlog()
+            });
+        self.writes.poll_dispatcher(&mut self.context);
+        self.replicas.poll_replicas(&mut self.context);
+        self.heartbeat
+            .poll_heartbeat(&mut self.context, &mut self.replicas);
+        self.candidate
+            .poll_candidate(&mut self.context, self.heartbeat.is_draining);
+        if !self.drain_waiters.is_empty() && self.is_drained() {
+            self.drain_waiters.clear();
+        }
+    }
+
+    fn is_drained(&self) -> bool {
+        let Context { state, node_id, .. } = &self.context;
+        let has_replica = state
+            .list_placements()
+            .any(|(_, placement)| placement.has_replica(*node_id));
+        let has_successor = state
+            .members
+            .keys()
+            .any(|member| member != node_id && !state.draining.contains(member));
+        !has_successor || (!has_replica && state.coordinator != *node_id)
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let context = &mut self.context;
+        match event {
+            Event::Message { from, message } => self.handle_message(from, message),
+            // The gateway empties the write inbox in the poll that follows.
+            Event::Writes => {}
+            Event::Relay { to, kind, body } => context.forward_body(to, kind, body),
+            Event::Coordinator(CoordinatorEvent::Administration { request, reply }) => {
+                match self.candidate.get_coordinator() {
+                    Some(coordinator) => coordinator.administer_cluster(context, request, reply),
+                    None => drop(reply.send(Err(Error::unavailable(
+                        "the node is no longer the coordinator",
+                    )))),
+                }
+            }
+            Event::Replica(event) => self.replicas.handle_event(context, event),
+            Event::Coordinator(CoordinatorEvent::Lease(event)) => {
+                if let Some(state) = self.candidate.handle_event(context, event) {
+                    self.adopt_state(state);
+                }
+            }
+            Event::Drain(waiter) => {
+                self.heartbeat.is_draining = true;
+                self.drain_waiters.push(waiter);
+                context.schedule_report(Duration::ZERO);
+            }
+        }
+    }
+
+    fn handle_message(&mut self, from: NodeId, message: ControlMessage) {
+        let context = &mut self.context;
+        match message {
+            ControlMessage::Path(message) => context.handle_path_message(from, message),
+            ControlMessage::Participant(message) => {
+                self.replicas.handle_participant_message(context, message)
+            }
+            ControlMessage::GatewayStatuses(message) => {
+                self.writes
+                    .receive_statuses(context, message.key, message.statuses)
+            }
+            ControlMessage::Stream(message) => {
+                self.replicas.handle_stream_message(context, message)
+            }
+            ControlMessage::Replication(replication) => {
+                self.replicas.receive_replication(context, replication)
+            }
+            ControlMessage::Coordination(message) => self.handle_coordination_message(message),
+        }
+    }
+
+    fn handle_coordination_message(&mut self, message: CoordinationMessage) {
+        let context = &mut self.context;
+        match message {
+            CoordinationMessage::Report(report) => {
+                if let Some(coordinator) = self.candidate.get_coordinator() {
+                    coordinator.receive_report(context, report);
+                }
+            }
+            CoordinationMessage::Publication(publication)
+                if publication.term == context.state.term =>
+            {
+                self.candidate
+                    .observe_publication(context.now, publication.lease_renewal);
+                self.heartbeat.receive_publication(context, publication);
+                self.writes.notify_progress();
+            }
+            CoordinationMessage::Publication(_) => {}
+            CoordinationMessage::State(state) => self.adopt_state(state),
+        }
+    }
+
+    fn adopt_state(&mut self, state: Arc<ClusterState>) {
+        if state.revision <= self.context.state.revision {
+            return;
+        }
+        let previous = self.context.state.clone();
+        self.context.set_state(state);
+        self.context.schedule_report(Duration::ZERO);
+        self.candidate.observe_state(&mut self.context, &previous);
+        self.replicas.apply_placement(&mut self.context);
+    }
+}

@@ -1,0 +1,190 @@
+//! A running node: creates its parts, and routes messages to them.
+
+mod control;
+mod message;
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use freshdex_core::Result;
+use freshdex_core::service::Service;
+use freshdex_runtime::{Executor, Runtime, TaskHandle};
+use freshdex_wal::Store;
+use tokio::sync::{mpsc, oneshot};
+
+use self::control::{ControlLoop, Event};
+use self::message::ControlMessage;
+pub use self::message::{describe_message, get_message_type};
+use crate::catalog::{NodeDescriptor, NodeId};
+use crate::config::NodeConfig;
+use crate::coordinator::CoordinatorHost;
+use crate::coordinator::administration::Administration;
+use crate::coordinator::view::ViewRequest;
+use crate::gateway::Gateway;
+use crate::replica::ReplicaHost;
+use crate::replica::export::ExportRequest;
+use crate::replica::read_request::ReadRequest;
+use crate::replica::requests::{MaintenanceRequest, PrefetchRequest, TiersRequest};
+use crate::replica::storage::cache::Cache;
+use crate::rpc::{
+    Body, Context, Endpoint, EventSink, Header, Message, MessageReceiver, Network, RequestKind,
+};
+
+/// Everything that a node reaches outside its own memory.
+pub struct NodeResources {
+    pub member: NodeDescriptor,
+    pub runtime: Runtime,
+    pub network: Arc<dyn Network>,
+    /// For the WAL, manifests of a takeover and the lease, on [`Executor::Control`].
+    pub control_store: Store,
+    /// The same objects through separate connections, on [`Executor::Transfer`].
+    pub transfer_store: Store,
+    pub cache: Arc<dyn Cache>,
+}
+
+/// One node of a cluster. It dereferences to its [`Service`], and stops when it is dropped.
+pub struct Node {
+    endpoint: Arc<Endpoint>,
+    replicas: Arc<ReplicaHost>,
+    coordinator: Arc<CoordinatorHost>,
+    gateway: Arc<Gateway>,
+    /// Unbounded, because each source of events has its own bound: admitted writes, stream windows and heartbeats.
+    event_sink: EventSink<Event>,
+    _tasks: [TaskHandle; 2],
+}
+
+fn create_event_sink<T: 'static>(
+    events: &mpsc::UnboundedSender<Event>,
+    wrap_event: fn(T) -> Event,
+) -> EventSink<T> {
+    let events = events.clone();
+    // The receiver is gone only when the node has stopped.
+    Box::new(move |event| drop(events.send(wrap_event(event))))
+}
+
+impl Node {
+    /// Starts the node. It finds the cluster through the store, or founds one.
+    pub fn start(config: NodeConfig, resources: NodeResources) -> Arc<Self> {
+        let NodeResources {
+            member,
+            runtime,
+            network,
+            control_store,
+            transfer_store,
+            cache,
+        } = resources;
+        let (events, event_receiver) = mpsc::unbounded_channel();
+        let (view_requests, view_request_receiver) = mpsc::unbounded_channel();
+        let endpoint = Arc::new(Endpoint::new(member, network, runtime.clone()));
+        let context = Context::new(endpoint.clone(), Arc::new(config), Arc::default());
+        let replicas = Arc::new(ReplicaHost::new(
+            &context,
+            control_store.clone(),
+            transfer_store.clone(),
+            cache,
+            create_event_sink(&events, Event::Replica),
+        ));
+        let coordinator = Arc::new(CoordinatorHost::new(
+            runtime.clone(),
+            control_store,
+            transfer_store,
+            create_event_sink(&events, Event::Coordinator),
+        ));
+        let gateway = Arc::new(Gateway::new(
+            &context,
+            replicas.clone(),
+            coordinator.clone(),
+            view_requests,
+            create_event_sink(&events, |()| Event::Writes),
+        ));
+        let control_loop = ControlLoop::new(context, replicas.clone(), &coordinator, &gateway);
+        let tasks = [
+            runtime.spawn(Executor::Control, control_loop.run_loop(event_receiver)),
+            runtime.spawn(
+                Executor::Request,
+                gateway.clone().run_view_fetcher(view_request_receiver),
+            ),
+        ];
+        Arc::new(Self {
+            endpoint,
+            replicas,
+            coordinator,
+            gateway,
+            event_sink: create_event_sink(&events, |event| event),
+            _tasks: tasks,
+        })
+    }
+
+    /// Returns the operations that the REST layer calls.
+    pub fn get_service(&self) -> Arc<dyn Service> {
+        self.gateway.clone()
+    }
+
+    fn serve_call(&self, from: NodeId, call_id: u64, kind: RequestKind, body: Body) -> Result<()> {
+        let Self {
+            endpoint,
+            replicas,
+            coordinator,
+            ..
+        } = self;
+        match kind {
+            RequestKind::Read => endpoint.serve_call::<ReadRequest>(replicas, from, call_id, body),
+            RequestKind::Maintenance => {
+                endpoint.serve_call::<MaintenanceRequest>(replicas, from, call_id, body)
+            }
+            RequestKind::Tiers => {
+                endpoint.serve_call::<TiersRequest>(replicas, from, call_id, body)
+            }
+            RequestKind::Prefetch => {
+                endpoint.serve_call::<PrefetchRequest>(replicas, from, call_id, body)
+            }
+            RequestKind::Export => {
+                endpoint.serve_call::<ExportRequest>(replicas, from, call_id, body)
+            }
+            RequestKind::View => {
+                endpoint.serve_call::<ViewRequest>(coordinator, from, call_id, body)
+            }
+            RequestKind::Administration => {
+                endpoint.serve_call::<Administration>(coordinator, from, call_id, body)
+            }
+        }
+    }
+
+    /// Hands this node's shards and the coordinator role to other nodes, and returns when it can stop without
+    /// delaying anyone. Returns at once if no other node can take them. The node keeps working as a gateway.
+    pub async fn drain_node(&self) {
+        let (sender, receiver) = oneshot::channel();
+        (self.event_sink)(Event::Drain(sender));
+        let _ = receiver.await;
+    }
+}
+
+impl Deref for Node {
+    type Target = dyn Service;
+
+    fn deref(&self) -> &Self::Target {
+        &*self.gateway
+    }
+}
+
+impl MessageReceiver for Node {
+    fn receive_message(&self, from: NodeId, message: Message) -> Result<()> {
+        let Message { header, body } = message;
+        match header {
+            Header::Notification(kind) => {
+                let message = ControlMessage::decode_body(kind, body)?;
+                (self.event_sink)(Event::Message { from, message });
+            }
+            Header::Relay { to, kind } => (self.event_sink)(Event::Relay { to, kind, body }),
+            Header::Request { call_id, kind } => self.serve_call(from, call_id, kind, body)?,
+            Header::Reply { call_id, .. } => self.endpoint.receive_reply(call_id, body),
+            Header::Probe { call_id, lane } => self.endpoint.answer_probe(from, call_id, lane),
+            Header::ProbeReply {
+                call_id,
+                is_running,
+                ..
+            } => self.endpoint.receive_probe_reply(from, call_id, is_running),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,83 @@
+//! What a node's replicas share with each other, with their background tasks and with request handlers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use freshdex_core::{Error, Result};
+use freshdex_runtime::Runtime;
+use freshdex_wal::Store;
+use tokio::sync::Semaphore;
+
+use super::AddressedEvent;
+use super::export::PinnedExports;
+use super::read::MAX_PENDING_QUERIES;
+use super::recovery::MAX_CONCURRENT_DOWNLOAD_MIB;
+use super::storage::ReplicaStorage;
+use super::storage::cache::Cache;
+use crate::catalog::{NodeId, ShardKey};
+use crate::config::NodeConfig;
+use crate::flow::throttle::TransferThrottle;
+use crate::metrics::Metrics;
+use crate::rpc::{Alternative, Context, Endpoint, EventSink, Request};
+
+pub(crate) struct ReplicaHost {
+    pub endpoint: Arc<Endpoint>,
+    pub config: Arc<NodeConfig>,
+    pub runtime: Runtime,
+    pub metrics: Arc<Metrics>,
+    pub control_store: Store,
+    pub transfer_store: Store,
+    pub cache: Arc<dyn Cache>,
+    /// Of the open replicas.
+    pub storages: ArcSwap<BTreeMap<ShardKey, Arc<ReplicaStorage>>>,
+    pub exports: PinnedExports,
+    pub query_permits: Semaphore,
+    pub download_permits: Semaphore,
+    pub transfer_throttle: Arc<TransferThrottle>,
+    pub(super) event_sink: EventSink<AddressedEvent>,
+}
+
+impl ReplicaHost {
+    pub(crate) fn new(
+        context: &Context,
+        control_store: Store,
+        transfer_store: Store,
+        cache: Arc<dyn Cache>,
+        event_sink: EventSink<AddressedEvent>,
+    ) -> Self {
+        Self {
+            endpoint: context.endpoint.clone(),
+            config: context.config.clone(),
+            runtime: context.runtime.clone(),
+            metrics: context.metrics.clone(),
+            control_store,
+            transfer_store,
+            cache,
+            storages: ArcSwap::default(),
+            exports: PinnedExports::default(),
+            query_permits: Semaphore::new(MAX_PENDING_QUERIES),
+            download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),
+            transfer_throttle: Arc::new(TransferThrottle::new()),
+            event_sink,
+        }
+    }
+
+    pub(crate) fn find_storage(&self, key: ShardKey) -> Result<Arc<ReplicaStorage>> {
+        self.storages
+            .load()
+            .get(&key)
+            .cloned()
+            .ok_or_else(|| Error::unavailable(format!("the node has no replica of shard {key:?}")))
+    }
+
+    /// Runs `request` on the replicas of a node, which may be this one.
+    pub(crate) fn call_node<R: Request<Server = Self>>(
+        self: &Arc<Self>,
+        to: NodeId,
+        request: R,
+        alternative: Alternative,
+    ) -> impl Future<Output = Result<R::Reply>> {
+        self.endpoint.call_node(self, to, request, alternative)
+    }
+}

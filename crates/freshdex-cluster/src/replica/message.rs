@@ -1,0 +1,88 @@
+//! The messages between a shard's replicas, and what a replica reports to the coordinator.
+
+use std::sync::Arc;
+
+use freshdex_core::Timestamp;
+use freshdex_core::service::TierStatistics;
+use freshdex_wal::Epoch;
+use serde::{Deserialize, Serialize};
+use strum::IntoStaticStr;
+
+use crate::catalog::{NodeId, ShardKey, Watermark};
+use crate::commit::CommittedBatch;
+use crate::rpc::{Notification, NotificationKind};
+
+#[derive(Debug, IntoStaticStr, Serialize, Deserialize)]
+pub(crate) enum StreamMessage {
+    /// Standby to owner.
+    Subscription(Subscription),
+    /// Owner to standby: the batches after `received_through` are no longer in memory, so reopen from the manifest.
+    StreamExpired {
+        key: ShardKey,
+        received_through: Timestamp,
+    },
+}
+
+impl Notification for StreamMessage {
+    const KIND: NotificationKind = NotificationKind::Stream;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Subscription {
+    pub key: ShardKey,
+    pub standby: NodeId,
+    pub received_through: Timestamp,
+    pub applied_through: Timestamp,
+    /// The standby has missed a message of the stream with this id, so the owner continues from `received_through`.
+    pub gap_stream_id: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Replication {
+    pub key: ShardKey,
+    /// Changes whenever the owner starts again from the standby's position.
+    pub stream_id: u64,
+    /// `batches` holds every committed batch above this timestamp and up to the watermark.
+    pub after: Timestamp,
+    pub batches: Vec<Arc<CommittedBatch>>,
+    pub watermark: Watermark,
+    pub manifest_revision: u64,
+}
+
+impl Notification for Replication {
+    const KIND: NotificationKind = NotificationKind::Replication;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ReplicaReport {
+    pub key: ShardKey,
+    pub state: ReplicaState,
+    /// The replica has applied everything up to it. `None` while the replica opens.
+    pub applied: Option<Watermark>,
+    /// From 0 (no delay) to 1 (refuse writes).
+    pub pressure: f32,
+    pub owner: Option<OwnerReport>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ReplicaState {
+    Opening,
+    /// It waits before it tries to open again.
+    Failed,
+    /// It has loaded the shard, whether or not it is caught up.
+    Open,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum OwnerReport {
+    Active {
+        epoch: Epoch,
+        /// The outcome of every batch with a prepare timestamp up to it is durable in this shard's log.
+        settled_through: Timestamp,
+        highest_prepare_timestamp: Timestamp,
+        /// Sent with heartbeats only.
+        tiers: Option<TierStatistics>,
+    },
+    /// The owner can no longer append to this epoch.
+    Stopped { epoch: Epoch },
+}

@@ -1,0 +1,324 @@
+//! Runs a read on this node's replicas.
+//!
+//! A read starts on the thread that received it, because most take less time than a switch to another thread. One
+//! that exceeds its time slice restarts on the query pool, and then on the scan pool, each at a lower priority. So
+//! expensive queries wait for each other and not in front of cheap ones, and no cost estimate is needed.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_core::search::{Document, Hit, SearchRequest, SearchResponse, SourceFilter};
+use freshdex_core::service::IndexId;
+use freshdex_core::{Error, ErrorKind, Result, RowId, ShardId, Timestamp};
+use freshdex_query::{
+    Budget, MergedResult, QueryClass, ShardResult, classify_request, fetch_documents,
+    get_documents, merge_results, search_shard, select_best_hits,
+};
+use freshdex_runtime::{Pool, get_thread_cpu_time};
+use freshdex_shard::Snapshot;
+use parking_lot::Mutex;
+
+use super::ReplicaHost;
+use super::read_request::{ReadReply, ShardRead};
+use crate::catalog::ShardKey;
+use crate::metrics::Counter;
+
+const INLINE_TIME_SLICE: Duration = Duration::from_millis(3);
+const POOL_TIME_SLICE: Duration = Duration::from_millis(25);
+const MAX_INLINE_ROWS: usize = 200;
+
+/// The most reads that wait for a pool or run on one.
+pub(crate) const MAX_PENDING_QUERIES: usize = 1024;
+
+/// A read with the snapshot of each shard that it names, in the same order.
+struct PinnedRead {
+    host: Arc<ReplicaHost>,
+    read: ShardRead,
+    snapshots: Vec<Snapshot>,
+    /// The results of the shards that an interrupted attempt has searched, which the next attempt skips.
+    finished_results: Mutex<Vec<ShardResult>>,
+}
+
+impl ReplicaHost {
+    pub(crate) async fn execute_read(
+        self: &Arc<Self>,
+        index_id: IndexId,
+        timestamp: Timestamp,
+        read: ShardRead,
+    ) -> Result<ReadReply> {
+        let shard_ids: Vec<ShardId> = match &read {
+            ShardRead::Get { keys, .. } => keys.iter().map(|(shard_id, _)| *shard_id).collect(),
+            ShardRead::Fetch { rows, .. } => rows.iter().map(|(shard_id, _)| *shard_id).collect(),
+            ShardRead::Rank { shard_ids, .. } => shard_ids.clone(),
+            ShardRead::Search { shard_count, .. } => (0..*shard_count).collect(),
+        };
+        let get_snapshot = |shard_id| {
+            self.find_storage(ShardKey { index_id, shard_id })?
+                .get_snapshot(timestamp)
+        };
+        let snapshots = shard_ids
+            .into_iter()
+            .map(get_snapshot)
+            .collect::<Result<_>>()?;
+        let pinned = PinnedRead {
+            host: self.clone(),
+            read,
+            snapshots,
+            finished_results: Mutex::default(),
+        };
+        if pinned.count_rows() <= MAX_INLINE_ROWS
+            && !pinned.has_aggregations()
+            && let Some(reply) = pinned.run_read(INLINE_TIME_SLICE, &|| false)
+        {
+            return reply;
+        }
+        let _permit = self.query_permits.try_acquire().map_err(|_| {
+            Error::overloaded(format!(
+                "the node has its limit of {MAX_PENDING_QUERIES} pending expensive queries"
+            ))
+        })?;
+        let (pinned, query_timeout) = (Arc::new(pinned), self.config.query_timeout);
+        let deadline = self.runtime.get_time() + query_timeout;
+        for (pool, time_slice) in [(Pool::Query, POOL_TIME_SLICE), (Pool::Scan, query_timeout)] {
+            self.metrics.add_count(Counter::QueriesDeprioritized, 1);
+            let job_read = pinned.clone();
+            let job = move || {
+                // Once the caller is cancelled, the job holds the only reference.
+                let is_abandoned = || {
+                    job_read.host.runtime.get_time() >= deadline
+                        || Arc::strong_count(&job_read) == 1
+                };
+                if is_abandoned() {
+                    None
+                } else {
+                    job_read.run_read(time_slice, &is_abandoned)
+                }
+            };
+            if let Some(reply) = self.runtime.run_job(pool, job).await {
+                return reply;
+            }
+        }
+        Err(Error::new(
+            ErrorKind::DeadlineExceeded,
+            format!("the query exceeded its deadline of {query_timeout:?}"),
+        ))
+    }
+}
+
+impl PinnedRead {
+    /// Returns how many rows the read fetches, which the time slice does not interrupt.
+    fn count_rows(&self) -> usize {
+        match &self.read {
+            ShardRead::Get { keys, .. } => keys.iter().map(|(_, keys)| keys.len()).sum(),
+            ShardRead::Fetch { rows, .. } => rows.iter().map(|(_, rows)| rows.len()).sum(),
+            ShardRead::Rank { prefetch_count, .. } => *prefetch_count,
+            ShardRead::Search { request, .. } => request.limit as usize,
+        }
+    }
+
+    /// An aggregation reads every match, so it would often lose its inline slice to a restart.
+    fn has_aggregations(&self) -> bool {
+        matches!(&self.read, ShardRead::Rank { request, .. } | ShardRead::Search { request, .. }
+            if !request.aggregations.is_empty())
+    }
+
+    /// Returns `None` if the read used `time_slice` of CPU time or was abandoned. Time spent preempted does not count,
+    /// or a busy machine would demote cheap queries.
+    fn run_read(
+        &self,
+        time_slice: Duration,
+        is_abandoned: &dyn Fn() -> bool,
+    ) -> Option<Result<ReadReply>> {
+        let runtime = &self.host.runtime;
+        let (start_time, start_cpu_time) = (runtime.get_time(), get_thread_cpu_time());
+        // The CPU clock needs a system call, so it is consulted only once the slice can be over.
+        let is_exceeded = &|| {
+            is_abandoned()
+                || (runtime.get_elapsed(start_time) >= time_slice
+                    && get_thread_cpu_time() - start_cpu_time >= time_slice)
+        };
+        let is_last_attempt = time_slice == self.host.config.query_timeout;
+        let budget = Budget::new(is_exceeded);
+        let reply = self.read_snapshots(&if is_last_attempt {
+            budget
+        } else {
+            budget.with_time_slice(time_slice)
+        });
+        let counter = match &self.read {
+            ShardRead::Get { .. } => Counter::QueryCpuNanosecondsGet,
+            ShardRead::Fetch { .. } => Counter::QueryCpuNanosecondsFetch,
+            ShardRead::Rank { request, .. } | ShardRead::Search { request, .. } => {
+                match classify_request(request) {
+                    QueryClass::Filter => Counter::QueryCpuNanosecondsFilter,
+                    QueryClass::Keyword => Counter::QueryCpuNanosecondsKeyword,
+                    QueryClass::Vector => Counter::QueryCpuNanosecondsVector,
+                    QueryClass::ExactVector => Counter::QueryCpuNanosecondsExactVector,
+                }
+            }
+        };
+        self.host.metrics.add_count(
+            counter,
+            (get_thread_cpu_time() - start_cpu_time).as_nanos() as u64,
+        );
+        Some(reply).filter(
+            |reply| !matches!(reply, Err(error) if error.kind == ErrorKind::DeadlineExceeded),
+        )
+    }
+
+    fn read_snapshots(&self, budget: &Budget<'_>) -> Result<ReadReply> {
+        let snapshots = self.snapshots.iter();
+        let rank_shards =
+            |shard_ids: &mut dyn Iterator<Item = ShardId>, request: &SearchRequest| -> Result<_> {
+                let mut results = self.finished_results.lock();
+                for (shard_id, snapshot) in shard_ids.zip(&self.snapshots).skip(results.len()) {
+                    results.push(search_shard(snapshot, shard_id, request, budget)?);
+                }
+                Ok(std::mem::take(&mut *results))
+            };
+        // Each shard checks the source limit for itself, and this checks it for all of them.
+        let source_bytes = Cell::new(0);
+        let check_sources = |filter: &SourceFilter, documents: Vec<Option<Document>>| {
+            let added_bytes: usize = documents
+                .iter()
+                .flatten()
+                .map(|document| document.source_json.len())
+                .sum();
+            source_bytes.set(source_bytes.get() + added_bytes);
+            filter.check_size(source_bytes.get()).map(|()| documents)
+        };
+        let fetch_rows = |snapshot, row_ids: &[RowId], filter: &SourceFilter| {
+            check_sources(
+                filter,
+                fetch_documents(snapshot, row_ids, filter)?
+                    .into_iter()
+                    .map(Some)
+                    .collect(),
+            )
+        };
+        match &self.read {
+            ShardRead::Get { keys, filter } => snapshots
+                .zip(keys)
+                .map(|(snapshot, (_, keys))| {
+                    check_sources(filter, get_documents(snapshot, keys, filter)?)
+                })
+                .collect::<Result<_>>()
+                .map(ReadReply::Documents),
+            ShardRead::Fetch { rows, filter } => snapshots
+                .zip(rows)
+                .map(|(snapshot, (_, row_ids))| fetch_rows(snapshot, row_ids, filter))
+                .collect::<Result<_>>()
+                .map(ReadReply::Documents),
+            ShardRead::Rank {
+                shard_ids,
+                request,
+                prefetch_count,
+            } => {
+                let results = rank_shards(&mut shard_ids.iter().copied(), request)?;
+                let best_hits = select_best_hits(request, &results, *prefetch_count);
+                let mut documents = Vec::with_capacity(best_hits.len());
+                for (&shard_id, snapshot) in shard_ids.iter().zip(snapshots) {
+                    let row_ids: Vec<_> = best_hits
+                        .iter()
+                        .filter(|hit| hit.shard_id == shard_id)
+                        .map(|hit| hit.row_id)
+                        .collect();
+                    // Prefetched rows may exceed the source limit although the final hits do not.
+                    let fetched =
+                        fetch_rows(snapshot, &row_ids, &request.source_filter).unwrap_or_default();
+                    documents.extend(
+                        row_ids
+                            .into_iter()
+                            .map(|row_id| (shard_id, row_id))
+                            .zip(fetched.into_iter().flatten()),
+                    );
+                }
+                Ok(ReadReply::Ranked { results, documents })
+            }
+            ShardRead::Search {
+                shard_count,
+                request,
+            } => {
+                let merged = merge_results(request, rank_shards(&mut (0..*shard_count), request)?)?;
+                let fetch_shard = |(shard_id, row_ids): (ShardId, Vec<RowId>)| {
+                    Ok((
+                        shard_id,
+                        fetch_rows(
+                            &self.snapshots[shard_id as usize],
+                            &row_ids,
+                            &request.source_filter,
+                        )?,
+                    ))
+                };
+                let groups =
+                    group_by_shard(merged.hits.iter().map(|hit| (hit.shard_id, hit.row_id)));
+                let documents = groups.into_iter().map(fetch_shard).collect::<Result<_>>()?;
+                let documents =
+                    restore_order(merged.hits.iter().map(|hit| hit.shard_id), documents).collect();
+                assemble_response(merged, documents).map(ReadReply::Searched)
+            }
+        }
+    }
+}
+
+/// Groups values by shard, in ascending shard order and otherwise in their given order.
+pub(crate) fn group_by_shard<T>(
+    values: impl Iterator<Item = (ShardId, T)>,
+) -> Vec<(ShardId, Vec<T>)> {
+    let mut groups: Vec<(ShardId, Vec<T>)> = Vec::new();
+    for (shard_id, value) in values {
+        match groups.binary_search_by_key(&shard_id, |(id, _)| *id) {
+            Ok(index) => groups[index].1.push(value),
+            Err(index) => groups.insert(index, (shard_id, vec![value])),
+        }
+    }
+    groups
+}
+
+/// Reverses [`group_by_shard`]: returns the next document of each shard in `shard_ids`.
+pub(crate) fn restore_order(
+    shard_ids: impl Iterator<Item = ShardId>,
+    groups: Vec<(ShardId, Vec<Option<Document>>)>,
+) -> impl Iterator<Item = Option<Document>> {
+    let mut groups: std::collections::BTreeMap<_, _> = groups
+        .into_iter()
+        .map(|(id, documents)| (id, documents.into_iter()))
+        .collect();
+    shard_ids.map(move |shard_id| groups.get_mut(&shard_id)?.next()?)
+}
+
+/// `documents` has one element per hit.
+pub(crate) fn assemble_response(
+    merged: MergedResult,
+    documents: Vec<Option<Document>>,
+) -> Result<SearchResponse> {
+    let hits = merged
+        .hits
+        .into_iter()
+        .zip(documents)
+        .map(|(row, document)| {
+            let document = document.ok_or_else(|| {
+                Error::internal(format!(
+                    "shard {} did not return row {}",
+                    row.shard_id, row.row_id
+                ))
+            })?;
+            Ok(Hit {
+                document,
+                score: row.score,
+                sort_values: row.sort_values,
+            })
+        });
+    let MergedResult {
+        match_count,
+        max_score,
+        aggregations,
+        ..
+    } = merged;
+    Ok(SearchResponse {
+        hits: hits.collect::<Result<_>>()?,
+        match_count,
+        max_score,
+        aggregations,
+    })
+}

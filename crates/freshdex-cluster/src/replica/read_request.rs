@@ -1,0 +1,65 @@
+//! The reads that a gateway sends to replicas, and their replies.
+
+use std::sync::Arc;
+
+use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
+use freshdex_core::service::IndexId;
+use freshdex_core::{Result, RowId, ShardId, Timestamp};
+use freshdex_query::ShardResult;
+use serde::{Deserialize, Serialize};
+
+use super::ReplicaHost;
+use crate::rpc::{Request, RequestKind};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadRequest {
+    pub index_id: IndexId,
+    pub timestamp: Timestamp,
+    pub read: ShardRead,
+}
+
+impl Request for ReadRequest {
+    const KIND: RequestKind = RequestKind::Read;
+    type Reply = ReadReply;
+    type Server = ReplicaHost;
+
+    async fn handle_request(self, host: &Arc<ReplicaHost>) -> Result<ReadReply> {
+        host.execute_read(self.index_id, self.timestamp, self.read)
+            .await
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ShardRead {
+    Get {
+        keys: Vec<(ShardId, Vec<String>)>,
+        filter: Arc<SourceFilter>,
+    },
+    /// The first phase of a search across nodes. It also fetches the node's best `prefetch_count` hits.
+    Rank {
+        shard_ids: Vec<ShardId>,
+        request: Arc<SearchRequest>,
+        prefetch_count: usize,
+    },
+    /// The second phase, for final hits that were not prefetched.
+    Fetch {
+        rows: Vec<(ShardId, Vec<RowId>)>,
+        filter: Arc<SourceFilter>,
+    },
+    /// Both phases, on a node that has every shard.
+    Search {
+        shard_count: u32,
+        request: Arc<SearchRequest>,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ReadReply {
+    /// One list per requested shard.
+    Documents(Vec<Vec<Option<Document>>>),
+    Ranked {
+        results: Vec<ShardResult>,
+        documents: Vec<((ShardId, RowId), Document)>,
+    },
+    Searched(SearchResponse),
+}

@@ -1,0 +1,230 @@
+//! Moves table files between the local cache and the store.
+//!
+//! A file is stored as the objects `files/<name>/<chunk number>`. Unlike the parts of a multipart upload, chunks
+//! can be hedged and spread over endpoints, and an interrupted upload leaves only objects that a LIST finds.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_core::{Error, Result};
+use freshdex_runtime::{Pool, Runtime};
+use freshdex_shard::FileReference;
+use freshdex_wal::Store;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::cache::CacheDirectory;
+use crate::catalog::ShardKey;
+use crate::flow::throttle::{Direction, TransferLimit};
+use crate::metrics::Counter;
+use crate::replica::ReplicaHost;
+
+/// Part of the stored format.
+const CHUNK_BYTES: usize = 8 << 20;
+const CONCURRENT_FILE_DOWNLOADS: usize = 4;
+const CONCURRENT_CHUNKS_PER_FILE: usize = 4;
+
+/// A download that trails an upload asks for a missing chunk at this interval, and gives up after this timeout.
+const CHUNK_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const CHUNK_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone)]
+pub(super) struct ShardFiles {
+    store: Store,
+    runtime: Runtime,
+    store_directory: String,
+    pub cache: Arc<dyn CacheDirectory>,
+}
+
+fn convert_cache_error(error: std::io::Error) -> Error {
+    Error::internal(format!("the cache directory failed: {error}"))
+}
+
+fn count_chunks(file: &FileReference) -> usize {
+    (file.size_bytes as usize).div_ceil(CHUNK_BYTES)
+}
+
+impl ShardFiles {
+    pub(super) fn new(host: &ReplicaHost, key: ShardKey) -> Result<Self> {
+        Ok(Self {
+            store: host.transfer_store.clone(),
+            runtime: host.runtime.clone(),
+            store_directory: format!("{}/files", key.to_directory()),
+            cache: host
+                .cache
+                .open_directory(&key.to_cache_name())
+                .map_err(convert_cache_error)?,
+        })
+    }
+
+    fn get_chunk_path(&self, file: &FileReference, chunk_index: usize) -> String {
+        format!("{}/{}/{chunk_index}", self.store_directory, file.name)
+    }
+
+    pub(super) async fn upload_files(
+        &self,
+        files: &[FileReference],
+        limit: &TransferLimit,
+    ) -> Result<()> {
+        let mut chunks = Vec::new();
+        for file in files {
+            let (cache, name) = (self.cache.clone(), file.name.clone());
+            let mut content = self
+                .runtime
+                .run_job(Pool::Flush, move || cache.open_file(&name))
+                .await
+                .map_err(convert_cache_error)?;
+            for chunk_index in 0..count_chunks(file) {
+                chunks.push((
+                    self.get_chunk_path(file, chunk_index),
+                    content.split_to(content.len().min(CHUNK_BYTES)),
+                ));
+            }
+        }
+        let upload_chunk = |(path, content): (String, _)| async move {
+            limit
+                .run_transfer(Direction::Upload, self.store.put_object(&path, content))
+                .await
+        };
+        stream::iter(chunks)
+            .for_each_concurrent(CONCURRENT_CHUNKS_PER_FILE, upload_chunk)
+            .await;
+        Ok(())
+    }
+
+    /// Fails, and frees this shard's part of the cache, unless the missing ones of `files` fit with an eighth to spare.
+    /// A download that filled the cache would stop the flushes of the node's other shards.
+    pub(super) async fn check_cache_space(
+        &self,
+        host: &ReplicaHost,
+        files: &[FileReference],
+    ) -> Result<()> {
+        let cached_names = self.cache.list_cached_files();
+        let missing_files = files
+            .iter()
+            .filter(|file| !cached_names.contains(&file.name));
+        let required_bytes = missing_files.map(|file| file.size_bytes).sum::<u64>() * 9 / 8;
+        let free_bytes = host.cache.get_free_bytes();
+        if required_bytes <= free_bytes {
+            return Ok(());
+        }
+        self.remove_cached_files(cached_names).await;
+        Err(Error::internal(format!(
+            "the cache directory has {free_bytes} free bytes, and the shard needs {required_bytes}"
+        )))
+    }
+
+    /// Makes the cache hold a verified copy of each file.
+    pub(super) async fn fetch_files(
+        &self,
+        host: &ReplicaHost,
+        files: Vec<FileReference>,
+        limit: &TransferLimit,
+    ) -> Result<()> {
+        let fetch_file = |file: FileReference| async move {
+            if self.is_cached(&file).await {
+                return Ok(());
+            }
+            self.download_file(&file, limit, Duration::ZERO).await?;
+            if self.is_cached(&file).await {
+                return Ok(());
+            }
+            host.metrics.add_count(Counter::CorruptObjects, 1);
+            Err(Error::internal(format!(
+                "file {}/{} is corrupt: its size or checksum is wrong",
+                self.store_directory, file.name
+            )))
+        };
+        stream::iter(files)
+            .map(Ok)
+            .try_for_each_concurrent(CONCURRENT_FILE_DOWNLOADS, fetch_file)
+            .await
+    }
+
+    /// Downloads files that are being uploaded in this order, without verifying them.
+    pub(super) async fn download_during_upload(
+        &self,
+        files: &[FileReference],
+        limit: &TransferLimit,
+    ) -> Result<()> {
+        for file in files {
+            self.download_file(file, limit, CHUNK_UPLOAD_TIMEOUT)
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn is_cached(&self, file: &FileReference) -> bool {
+        let (cache, file) = (self.cache.clone(), file.clone());
+        let verify_file = move || {
+            let content = cache.open_file(&file.name);
+            content.is_ok_and(|content| {
+                content.len() as u64 == file.size_bytes
+                    && crc32fast::hash(&content) == file.checksum
+            })
+        };
+        self.runtime.run_job(Pool::Flush, verify_file).await
+    }
+
+    /// Fails once a chunk has been missing for `upload_timeout`.
+    async fn download_file(
+        &self,
+        file: &FileReference,
+        limit: &TransferLimit,
+        upload_timeout: Duration,
+    ) -> Result<()> {
+        let mut writer = self
+            .cache
+            .create_file(&file.name)
+            .map_err(convert_cache_error)?;
+        let download_chunk = |chunk_index| async move {
+            let path = self.get_chunk_path(file, chunk_index);
+            let deadline = self.runtime.get_time() + upload_timeout;
+            loop {
+                let download = self
+                    .store
+                    .get_object(&path, CHUNK_BYTES.min(file.size_bytes as usize));
+                match limit.run_transfer(Direction::Download, download).await {
+                    Some(chunk) => return Ok(chunk),
+                    None if self.runtime.get_time() < deadline => {
+                        self.runtime.sleep(CHUNK_POLL_INTERVAL).await
+                    }
+                    None => return Err(Error::unavailable(format!("object {path} is missing"))),
+                }
+            }
+        };
+        let mut chunks = stream::iter(0..count_chunks(file))
+            .map(download_chunk)
+            .buffered(CONCURRENT_CHUNKS_PER_FILE);
+        while let Some(chunk) = chunks.try_next().await? {
+            let write_chunk = move || writer.write_all(&chunk.value).map(|()| writer);
+            writer = self
+                .runtime
+                .run_job(Pool::Flush, write_chunk)
+                .await
+                .map_err(convert_cache_error)?;
+        }
+        self.runtime
+            .run_job(Pool::Flush, move || writer.flush())
+            .await
+            .map_err(convert_cache_error)
+    }
+
+    /// Returns the path of every stored chunk, with the name of its file.
+    pub(super) async fn list_stored_chunks(&self) -> Vec<(String, String)> {
+        let objects = self.store.list_objects(&self.store_directory).await;
+        objects
+            .into_iter()
+            .filter_map(|(path, _)| Some((path.rsplit('/').nth(1)?.to_owned(), path)))
+            .collect()
+    }
+
+    pub(super) async fn remove_cached_files(&self, names: Vec<String>) {
+        let cache = self.cache.clone();
+        self.runtime
+            .run_job(Pool::Flush, move || {
+                names.iter().for_each(|name| cache.remove_cached_file(name))
+            })
+            .await;
+    }
+}

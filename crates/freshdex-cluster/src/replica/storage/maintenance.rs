@@ -1,0 +1,340 @@
+//! Background work on a table: the owner flushes, merges and collects garbage; a standby adopts the results.
+//!
+//! Every step has the same order: write the files, upload them, commit the manifest conditionally, install it.
+//! A crash in between leaves only unreferenced files. Queries read memory maps, which outlive any deletion.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_core::{ErrorKind, Result, Timestamp};
+use freshdex_runtime::Pool;
+use freshdex_shard::{Job, MergeGoal, TableEdit};
+use freshdex_wal::store::PutOutcome;
+use freshdex_wal::{Epoch, Versioned, delete_segments_before};
+use parking_lot::Mutex;
+
+use super::ReplicaStorage;
+use super::manifest::{Manifest, get_manifest_path, read_manifest};
+use crate::flow::throttle::TransferLimit;
+use crate::metrics::Counter;
+use crate::replica::{EventSender, ReplicaEvent, ReplicaHost};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(1);
+const CONCURRENT_MERGES: usize = 3;
+
+/// Garbage is collected this long after a commit, and once more after another interval for PUTs that land late.
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
+const LATE_COLLECTION_DELAY: Duration = Duration::from_secs(60);
+
+pub(super) async fn wait_until(host: &ReplicaHost, mut condition: impl FnMut() -> bool) {
+    while !condition() {
+        host.runtime.sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Runs on a standby: installs each manifest that the owner announces.
+pub(crate) async fn follow_manifests(host: Arc<ReplicaHost>, storage: Arc<ReplicaStorage>) {
+    loop {
+        wait_until(&host, || storage.has_pending_manifest()).await;
+        let adoption = async {
+            storage
+                .adopt_manifest(
+                    &host,
+                    read_manifest(&host.transfer_store, storage.key).await?,
+                )
+                .await
+        };
+        // A missing file has been replaced by a newer manifest.
+        if let Err(error) = adoption.await {
+            if error.kind != ErrorKind::Unavailable {
+                tracing::error!(shard = ?storage.key, %error, "cannot install the owner's manifest");
+            }
+            host.runtime.sleep(FAILURE_RETRY_DELAY).await;
+        }
+    }
+}
+
+/// Runs on the owner, from the manifest that it has claimed, until it is fenced.
+pub(crate) async fn maintain_storage(
+    events: EventSender,
+    storage: Arc<ReplicaStorage>,
+    claimed: Versioned<Manifest>,
+) {
+    let host = &events.host;
+    while let Err(error) = storage.adopt_manifest(host, claimed.value.clone()).await {
+        tracing::error!(shard = ?storage.key, %error, "cannot install the claimed manifest");
+        host.runtime.sleep(FAILURE_RETRY_DELAY).await;
+    }
+    let maintainer = Maintainer {
+        host,
+        storage: &storage,
+        epoch: claimed.value.epoch,
+        committed: tokio::sync::Mutex::new(claimed),
+        jobs: Mutex::default(),
+        upload_limits: std::array::from_fn(|_| {
+            TransferLimit::for_background(&host.transfer_throttle)
+        }),
+    };
+    let kinds = [JobKind::Flush]
+        .into_iter()
+        .chain([JobKind::Merge; CONCURRENT_MERGES]);
+    let workers =
+        futures::future::select_all(kinds.map(|kind| Box::pin(maintainer.run_jobs(kind))));
+    tokio::select! {
+        biased;
+        (event, ..) = workers => events.send_event(event),
+        never = maintainer.collect_garbage_forever() => match never {},
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum JobKind {
+    Flush,
+    Merge,
+}
+
+/// A job's files are named `<epoch>-<job number>-...`, so no name is ever used twice.
+#[derive(Clone, Default)]
+struct JobNumbers {
+    next: u64,
+    running: BTreeSet<u64>,
+}
+
+struct Maintainer<'a> {
+    host: &'a Arc<ReplicaHost>,
+    storage: &'a Arc<ReplicaStorage>,
+    epoch: Epoch,
+    committed: tokio::sync::Mutex<Versioned<Manifest>>,
+    jobs: Mutex<JobNumbers>,
+    /// Per [`JobKind`], so that a flush never waits behind merges.
+    upload_limits: [TransferLimit; 2],
+}
+
+impl Maintainer<'_> {
+    /// Returns the event that ends the owner's epoch.
+    async fn run_jobs(&self, kind: JobKind) -> ReplicaEvent {
+        loop {
+            let Some((job_number, job)) = self.plan_job(kind) else {
+                self.host.runtime.sleep(POLL_INTERVAL).await;
+                continue;
+            };
+            match self.prepare_edit(kind, job).await {
+                Ok(edit) => {
+                    if let Err(event) = self.commit_edit(kind, &edit).await {
+                        return event;
+                    }
+                }
+                Err(error) => {
+                    tracing::error!(shard = ?self.storage.key, ?kind, %error, "background job failed; retrying");
+                    self.host.runtime.sleep(FAILURE_RETRY_DELAY).await;
+                }
+            }
+            self.jobs.lock().running.remove(&job_number);
+        }
+    }
+
+    fn plan_job(&self, kind: JobKind) -> Option<(u64, Job)> {
+        let mut jobs = self.jobs.lock();
+        let (job_number, shard) = (jobs.next, &self.storage.shard);
+        let prefix = format!("{}-{job_number}-", self.epoch);
+        let job = match kind {
+            JobKind::Flush => shard.plan_flush(&prefix),
+            JobKind::Merge => self
+                .list_merge_goals()
+                .into_iter()
+                .flatten()
+                .find_map(|goal| shard.plan_merge(&prefix, goal)),
+        }?;
+        jobs.next += 1;
+        jobs.running.insert(job_number);
+        Some((job_number, job))
+    }
+
+    /// Returns the goals in order of urgency. `_forcemerge` works while merges are paused too.
+    fn list_merge_goals(&self) -> [Option<MergeGoal>; 3] {
+        let (now, merge_through) = {
+            let signals = self.storage.signals.lock();
+            (signals.settled_through, signals.merge_through)
+        };
+        let is_forced = merge_through > self.storage.get_manifest().table.get_merged_timestamp();
+        let is_paused = self.host.endpoint.state.load().merges_paused;
+        // Runs normally wait until they are old, but not while they are about to delay writes.
+        let run_bytes = self.storage.shard.get_statistics(now).tiers.run_bytes;
+        let is_backlogged = !is_paused && run_bytes >= self.host.config.max_merge_backlog_bytes / 2;
+        [
+            is_forced.then_some(MergeGoal::Base {
+                through: merge_through,
+            }),
+            is_backlogged.then_some(MergeGoal::Base { through: now }),
+            Some(if is_paused {
+                MergeGoal::RunsOnly
+            } else {
+                MergeGoal::Background { now }
+            }),
+        ]
+    }
+
+    /// A flush is urgent if the memtables have grown well past `freeze_bytes` while it waited for the previous one.
+    fn select_pool(&self, kind: JobKind) -> Pool {
+        let now = self.storage.signals.lock().settled_through;
+        let urgent_bytes = self.host.config.freeze_bytes * 3 / 2;
+        match kind {
+            JobKind::Flush
+                if self.storage.shard.get_statistics(now).tiers.memtable_bytes >= urgent_bytes =>
+            {
+                Pool::UrgentFlush
+            }
+            JobKind::Flush => Pool::Flush,
+            JobKind::Merge => Pool::Merge,
+        }
+    }
+
+    async fn prepare_edit(&self, kind: JobKind, job: Job) -> Result<TableEdit> {
+        let edit = self
+            .host
+            .runtime
+            .run_job(self.select_pool(kind), move || job.run())
+            .await?;
+        let (files, limit) = (edit.list_new_files(), &self.upload_limits[kind as usize]);
+        if kind == JobKind::Flush {
+            self.storage.files.upload_files(files, limit).await?;
+        } else {
+            self.storage
+                .upload_merge_output(self.host, files, limit)
+                .await?;
+            let required_timestamp = edit.get_required_flushed_timestamp();
+            self.request_freeze(required_timestamp);
+            wait_until(self.host, || {
+                self.storage.get_manifest().table.get_flushed_timestamp() >= required_timestamp
+            })
+            .await;
+        }
+        Ok(edit)
+    }
+
+    fn request_freeze(&self, timestamp: Timestamp) {
+        let mut signals = self.storage.signals.lock();
+        signals.requested_freeze = signals.requested_freeze.max(timestamp);
+    }
+
+    async fn commit_edit(&self, kind: JobKind, edit: &TableEdit) -> Result<(), ReplicaEvent> {
+        let (host, storage) = (self.host, self.storage);
+        let mut committed = self.committed.lock().await;
+        let mut value = committed.value.clone();
+        value.revision += 1;
+        value.table = value.table.apply_edit(edit).map_err(ReplicaEvent::Failed)?;
+        let flushed_timestamp = value.table.get_flushed_timestamp();
+        if let Some(replay_point) = storage.signals.lock().freeze_points.get(&flushed_timestamp) {
+            value.replay_point = value.replay_point.max(*replay_point);
+        }
+        if kind == JobKind::Flush {
+            // A replica that opens this manifest can neither read below it nor answer status requests about batches in
+            // it.
+            wait_until(host, || {
+                storage.signals.lock().settled_through >= flushed_timestamp
+            })
+            .await;
+        }
+        let path = get_manifest_path(storage.key);
+        match host
+            .transfer_store
+            .put_record_if(&path, &value, Some(&committed.version))
+            .await
+        {
+            Ok(PutOutcome::Written(version)) => {
+                *committed = Versioned {
+                    value: value.clone(),
+                    version,
+                }
+            }
+            Ok(PutOutcome::Conflict(_)) => return Err(ReplicaEvent::Fenced),
+            Err(error) => return Err(ReplicaEvent::Failed(error)),
+        }
+        storage
+            .install_manifest(host, value)
+            .await
+            .map_err(ReplicaEvent::Failed)?;
+        host.metrics.add_count(
+            if kind == JobKind::Flush {
+                Counter::Flushes
+            } else {
+                Counter::Merges
+            },
+            1,
+        );
+        host.metrics
+            .add_count(Counter::BaseMerges, u64::from(edit.is_base_merge()));
+        Ok(())
+    }
+
+    async fn collect_garbage_forever(&self) -> Infallible {
+        let runtime = &self.host.runtime;
+        let (mut collected_progress, mut late_collection_time) = (None, None);
+        loop {
+            runtime.sleep(COLLECTION_INTERVAL).await;
+            let progress = Some((self.storage.get_manifest().revision, self.jobs.lock().next));
+            if progress != collected_progress {
+                (collected_progress, late_collection_time) =
+                    (progress, Some(runtime.get_time() + LATE_COLLECTION_DELAY));
+            } else if late_collection_time
+                .take_if(|time| runtime.get_time() >= *time)
+                .is_none()
+            {
+                continue;
+            }
+            self.collect_garbage().await;
+        }
+    }
+
+    /// Deletes the files that no manifest can refer to again. This holds for a replaced owner too: a later manifest
+    /// has only files of this one, of this owner's unfinished jobs and of later epochs.
+    async fn collect_garbage(&self) {
+        let (store, files) = (&self.host.transfer_store, &self.storage.files);
+        // A job installs its manifest before it stops running, so this order sees each file in one or the other.
+        let jobs = self.jobs.lock().clone();
+        let manifest = self.storage.get_manifest();
+        let used_names: BTreeSet<_> = manifest
+            .table
+            .list_files()
+            .map(|file| file.name.as_str())
+            .collect();
+        let is_garbage = |name: &str| {
+            let mut numbers = name.split('-').map(|part| part.parse::<u64>().ok());
+            let Some((epoch, job_number)) = numbers.next().flatten().zip(numbers.next().flatten())
+            else {
+                return false;
+            };
+            let is_finished = job_number < jobs.next && !jobs.running.contains(&job_number);
+            !used_names.contains(name)
+                && (epoch < self.epoch || (epoch == self.epoch && is_finished))
+        };
+        files
+            .remove_cached_files(
+                files
+                    .cache
+                    .list_cached_files()
+                    .into_iter()
+                    .filter(|name| is_garbage(name))
+                    .collect(),
+            )
+            .await;
+        let chunks = files.list_stored_chunks().await.into_iter();
+        store
+            .delete_objects(
+                &chunks
+                    .filter(|(name, _)| is_garbage(name))
+                    .map(|(_, path)| path)
+                    .collect::<Vec<_>>(),
+            )
+            .await;
+        delete_segments_before(
+            store,
+            &self.storage.key.to_wal_directory(),
+            manifest.replay_point,
+        )
+        .await;
+    }
+}

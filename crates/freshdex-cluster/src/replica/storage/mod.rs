@@ -1,0 +1,296 @@
+//! A replica's storage engine together with its files and manifest.
+
+pub(crate) mod cache;
+mod files;
+pub(crate) mod maintenance;
+pub(crate) mod manifest;
+mod prefetch;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arc_swap::ArcSwap;
+use freshdex_core::service::Index;
+use freshdex_core::{Error, ErrorKind, Result, Timestamp};
+use freshdex_runtime::{Pool, Time};
+use freshdex_shard::{Shard, ShardOpener, ShardWriter, Snapshot, TableManifest};
+use freshdex_wal::LogPosition;
+use parking_lot::Mutex;
+
+use self::files::ShardFiles;
+use self::manifest::{Manifest, read_manifest};
+use super::ReplicaHost;
+use crate::catalog::ShardKey;
+use crate::commit::CommittedBatch;
+use crate::flow::throttle::TransferLimit;
+
+/// After fetching more, a replica also fetches what the owner has written meanwhile. It would otherwise open so far
+/// behind that the owner's stream no longer reaches back to it.
+const MAX_FINAL_ROUND_BYTES: u64 = 512 << 20;
+
+pub(crate) struct ReplicaStorage {
+    pub shard: Arc<Shard>,
+    pub signals: Mutex<Signals>,
+    key: ShardKey,
+    files: ShardFiles,
+    prefetch_limit: TransferLimit,
+    /// The installed manifest.
+    manifest: ArcSwap<Manifest>,
+    /// Orders installations, also one that a cancelled task has left running.
+    installation_lock: Mutex<()>,
+    readable_through: AtomicU64,
+}
+
+/// What the control loop, the apply job and request handlers tell the table's background task.
+#[derive(Default)]
+pub(crate) struct Signals {
+    /// A manifest may be flushed up to here: no query reads below it for long, and no participant asks about it.
+    pub settled_through: Timestamp,
+    /// `_forcemerge` waits for everything up to here.
+    pub merge_through: Timestamp,
+    /// The replay point of each freeze that is not flushed.
+    freeze_points: BTreeMap<Timestamp, LogPosition>,
+    frozen_through: Timestamp,
+    /// A merge waits for a freeze at or above it.
+    requested_freeze: Timestamp,
+    announced_revision: u64,
+    /// Cached files that a coming manifest may name, with the time until which they are kept for it.
+    prefetched_files: BTreeMap<String, Time>,
+}
+
+/// A manifest whose files are all in the cache, verified.
+pub(crate) struct CachedManifest {
+    manifest: Manifest,
+    files: ShardFiles,
+}
+
+impl CachedManifest {
+    /// Fetches `manifest`, or a newer one if its owner has deleted some of its files or the transfer was long.
+    pub(crate) async fn fetch_files(
+        host: &ReplicaHost,
+        key: ShardKey,
+        mut manifest: Manifest,
+    ) -> Result<Self> {
+        let (files, limit) = (
+            ShardFiles::new(host, key)?,
+            TransferLimit::for_recovery(&host.transfer_throttle),
+        );
+        let (mut verified_files, mut previous_bytes) = (Vec::new(), u64::MAX);
+        loop {
+            files
+                .remove_cached_files(list_unused_names(
+                    files.cache.list_cached_files(),
+                    &manifest,
+                ))
+                .await;
+            let new_files: Vec<_> = manifest
+                .table
+                .list_files()
+                .filter(|file| !verified_files.contains(*file))
+                .cloned()
+                .collect();
+            let new_bytes: u64 = new_files.iter().map(|file| file.size_bytes).sum();
+            files.check_cache_space(host, &new_files).await?;
+            let result = files.fetch_files(host, new_files.clone(), &limit).await;
+            if result.is_ok() {
+                // The rounds must shrink, or the owner writes files faster than they arrive.
+                if new_bytes <= MAX_FINAL_ROUND_BYTES
+                    || new_bytes >= std::mem::replace(&mut previous_bytes, new_bytes)
+                {
+                    return Ok(Self { manifest, files });
+                }
+                verified_files.extend(new_files);
+            }
+            let newest = read_manifest(&host.transfer_store, key).await?;
+            if result
+                .as_ref()
+                .is_err_and(|error| error.kind != ErrorKind::Unavailable)
+                || newest.revision == manifest.revision
+            {
+                return result.map(|()| Self { manifest, files });
+            }
+            manifest = newest;
+        }
+    }
+}
+
+impl ReplicaStorage {
+    pub(crate) async fn open(
+        host: &Arc<ReplicaHost>,
+        key: ShardKey,
+        index: &Index,
+        CachedManifest { manifest, files }: CachedManifest,
+    ) -> Result<(Arc<Self>, Box<ShardWriter>)> {
+        let (shard, writer) = open_shard(host, index, &files, manifest.table.clone()).await?;
+        let flushed_timestamp = manifest.table.get_flushed_timestamp();
+        let storage = Self {
+            shard,
+            signals: Mutex::new(Signals {
+                frozen_through: flushed_timestamp,
+                ..Signals::default()
+            }),
+            key,
+            files,
+            prefetch_limit: TransferLimit::for_background(&host.transfer_throttle),
+            manifest: ArcSwap::from_pointee(manifest),
+            installation_lock: Mutex::new(()),
+            readable_through: AtomicU64::new(flushed_timestamp.0),
+        };
+        Ok((Arc::new(storage), Box::new(writer)))
+    }
+
+    pub(crate) fn get_manifest(&self) -> Arc<Manifest> {
+        self.manifest.load_full()
+    }
+
+    pub(crate) fn extend_readable_range(&self, timestamp: Timestamp) {
+        self.readable_through
+            .fetch_max(timestamp.0, Ordering::Release);
+    }
+
+    /// The coordinator routes a query here only if this replica has applied that far, but it may have reopened since.
+    pub(crate) fn get_snapshot(&self, timestamp: Timestamp) -> Result<Snapshot> {
+        if timestamp.0 > self.readable_through.load(Ordering::Acquire) {
+            return Err(Error::unavailable(format!(
+                "the replica of shard {:?} is catching up",
+                self.key
+            )));
+        }
+        self.shard.get_snapshot(timestamp)
+    }
+
+    pub(crate) fn freeze_memtables(&self, writer: &mut ShardWriter, freeze: &CommittedBatch) {
+        self.signals
+            .lock()
+            .freeze_points
+            .insert(freeze.timestamp, freeze.replay_point);
+        writer.freeze_memtables(freeze.timestamp);
+        self.signals.lock().frozen_through = freeze.timestamp;
+    }
+
+    pub(crate) fn is_freeze_requested(&self) -> bool {
+        let signals = self.signals.lock();
+        signals.requested_freeze > signals.frozen_through
+    }
+
+    pub(crate) fn announce_manifest(&self, revision: u64) {
+        let mut signals = self.signals.lock();
+        signals.announced_revision = signals.announced_revision.max(revision);
+    }
+
+    /// Hands queries over to the files of a committed manifest, which must all be in the cache.
+    async fn install_manifest(
+        self: &Arc<Self>,
+        host: &ReplicaHost,
+        manifest: Manifest,
+    ) -> Result<()> {
+        let flushed_timestamp = manifest.table.get_flushed_timestamp();
+        maintenance::wait_until(host, || {
+            self.signals.lock().frozen_through >= flushed_timestamp
+        })
+        .await;
+        let storage = self.clone();
+        let install = move || {
+            let _guard = storage.installation_lock.lock();
+            if manifest.revision > storage.manifest.load().revision {
+                storage.shard.install_manifest(&manifest.table)?;
+                storage.manifest.store(Arc::new(manifest));
+                storage
+                    .signals
+                    .lock()
+                    .freeze_points
+                    .retain(|timestamp, _| *timestamp > flushed_timestamp);
+            }
+            Ok(())
+        };
+        host.runtime.run_job(Pool::Flush, install).await
+    }
+
+    /// Returns whether the owner has announced a manifest that is not installed here.
+    pub(crate) fn has_pending_manifest(&self) -> bool {
+        self.signals.lock().announced_revision > self.get_manifest().revision
+    }
+
+    /// Installs a manifest that another node has committed.
+    async fn adopt_manifest(
+        self: &Arc<Self>,
+        host: &ReplicaHost,
+        manifest: Manifest,
+    ) -> Result<()> {
+        let installed = self.get_manifest();
+        let is_new = |file: &&freshdex_shard::FileReference| {
+            !installed.table.list_files().any(|known| known == *file)
+        };
+        self.files
+            .fetch_files(
+                host,
+                manifest
+                    .table
+                    .list_files()
+                    .filter(is_new)
+                    .cloned()
+                    .collect(),
+                &TransferLimit::for_background(&host.transfer_throttle),
+            )
+            .await?;
+        self.install_manifest(host, manifest).await?;
+        let mut unused_names =
+            list_unused_names(self.files.cache.list_cached_files(), &self.get_manifest());
+        {
+            let prefetched_files = &mut self.signals.lock().prefetched_files;
+            // A prefetched file that the manifest names is an ordinary one from now on.
+            let is_pending = |name: &String| {
+                !self
+                    .get_manifest()
+                    .table
+                    .list_files()
+                    .any(|file| file.name == *name)
+            };
+            prefetched_files.retain(|name, expiry_time| {
+                host.runtime.get_time() < *expiry_time && is_pending(name)
+            });
+            unused_names.retain(|name| !prefetched_files.contains_key(name));
+        }
+        self.files.remove_cached_files(unused_names).await;
+        Ok(())
+    }
+}
+
+/// Rebuilds the row directory on several threads, outside the idle scheduling class: a failover may wait for it.
+async fn open_shard(
+    host: &ReplicaHost,
+    index: &Index,
+    files: &ShardFiles,
+    manifest: TableManifest,
+) -> Result<(Arc<Shard>, ShardWriter)> {
+    /// More threads would wait for the lock of the key table.
+    const MAX_LOAD_JOB_COUNT: usize = 8;
+    const POOL: Pool = Pool::UrgentFlush;
+    let (definition, options) = (index.definition.clone(), host.config.shard_options.clone());
+    let (cache, runtime) = (files.cache.clone(), &host.runtime);
+    let opener = Arc::new(
+        runtime
+            .run_job(POOL, move || {
+                ShardOpener::new(definition, options, cache, &manifest)
+            })
+            .await?,
+    );
+    let openers = std::iter::repeat_n(
+        opener.clone(),
+        opener.get_max_concurrency().min(MAX_LOAD_JOB_COUNT),
+    );
+    futures::future::join_all(
+        openers.map(|opener| runtime.run_job(POOL, move || opener.load_rows())),
+    )
+    .await;
+    let opener =
+        Arc::into_inner(opener).expect("a job drops its captures before it returns its result");
+    runtime.run_job(POOL, move || opener.finish_open()).await
+}
+
+fn list_unused_names(mut names: Vec<String>, manifest: &Manifest) -> Vec<String> {
+    let used_names: BTreeSet<_> = manifest.table.list_files().map(|file| &file.name).collect();
+    names.retain(|name| !used_names.contains(name));
+    names
+}

@@ -1,0 +1,233 @@
+//! Requests and replies between nodes.
+//!
+//! A call has no timeout of its own. While it is slow the caller probes the callee, and gives up only if the probe is
+//! not answered, so an expensive query is never duplicated and a dead node is left within two probe intervals.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshdex_core::{Error, Result};
+use freshdex_runtime::Time;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::oneshot;
+
+use super::message::BodyValue;
+use super::{Body, Endpoint, Header, Lane, Message, RequestKind};
+use crate::catalog::NodeId;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(60);
+
+/// A node that is the only one to ask gets this many probe intervals to answer.
+const MAX_UNANSWERED_PROBES: u32 = 24;
+
+/// A message that is answered by a handler outside the control loop.
+pub(crate) trait Request: Serialize + DeserializeOwned + Send + 'static {
+    const KIND: RequestKind;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+    /// The part of a node that answers.
+    type Server: Send + Sync + 'static;
+
+    fn handle_request(
+        self,
+        server: &Arc<Self::Server>,
+    ) -> impl Future<Output = Result<Self::Reply>> + Send;
+}
+
+#[derive(Default)]
+pub(super) struct Calls {
+    call_count: AtomicU64,
+    outgoing: Mutex<BTreeMap<u64, OutgoingCall>>,
+    incoming: Mutex<BTreeSet<(NodeId, u64)>>,
+    suspects: Mutex<BTreeMap<NodeId, Suspicion>>,
+}
+
+struct OutgoingCall {
+    reply: oneshot::Sender<Body>,
+    unanswered_probe_count: u32,
+}
+
+struct Suspicion {
+    last_probe_time: Time,
+}
+
+/// Whether another node could answer a call instead.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Alternative {
+    /// Another replica, which is tried as soon as one probe goes unanswered.
+    Replica,
+    /// The next coordinator, once there is one.
+    Successor,
+    None,
+}
+
+/// Removes an outgoing call when its caller finishes or is cancelled.
+struct CallGuard<'a>(&'a Calls, u64);
+
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        self.0.outgoing.lock().remove(&self.1);
+    }
+}
+
+impl Endpoint {
+    fn send_call_message(&self, to: NodeId, header: Header, value: impl BodyValue) {
+        let body = Body::new(value);
+        self.network.send_message(to, Message { header, body });
+    }
+
+    /// Returns whether queries should avoid `node_id`, which lasts until it answers one of the probes sent from here.
+    pub(crate) fn is_suspected(&self, node_id: NodeId) -> bool {
+        let mut suspects = self.calls.suspects.lock();
+        let Some(suspicion) = suspects.get_mut(&node_id) else {
+            return false;
+        };
+        if self.runtime.get_elapsed(suspicion.last_probe_time) >= PROBE_INTERVAL {
+            suspicion.last_probe_time = self.runtime.get_time();
+            drop(suspects);
+            self.send_call_message(
+                node_id,
+                Header::Probe {
+                    call_id: 0,
+                    lane: Lane::Read,
+                },
+                (),
+            );
+        }
+        true
+    }
+
+    /// Runs `request` on a node. `Unavailable` means that it may or may not have run.
+    pub(crate) async fn call_node<R: Request>(
+        &self,
+        local_server: &Arc<R::Server>,
+        to: NodeId,
+        request: R,
+        alternative: Alternative,
+    ) -> Result<R::Reply> {
+        if to == self.member.id {
+            return request.handle_request(local_server).await;
+        }
+        let call_id = self.calls.call_count.fetch_add(1, Relaxed) + 1;
+        let lane = R::KIND.get_lane();
+        let (reply, receiver) = oneshot::channel();
+        self.calls.outgoing.lock().insert(
+            call_id,
+            OutgoingCall {
+                reply,
+                unanswered_probe_count: 0,
+            },
+        );
+        let (_guard, mut receiver) = (CallGuard(&self.calls, call_id), pin!(receiver));
+        self.send_call_message(
+            to,
+            Header::Request {
+                call_id,
+                kind: R::KIND,
+            },
+            request,
+        );
+        let probe_limit = if alternative == Alternative::Replica {
+            1
+        } else {
+            MAX_UNANSWERED_PROBES
+        };
+        loop {
+            if let Some(reply) = self
+                .runtime
+                .run_with_timeout(PROBE_INTERVAL, &mut receiver)
+                .await
+            {
+                let body =
+                    reply.map_err(|_| Error::unavailable("a message between nodes was lost"))?;
+                return body.decode_value()?;
+            }
+            let has_given_up = self
+                .calls
+                .outgoing
+                .lock()
+                .get_mut(&call_id)
+                .is_some_and(|call| {
+                    call.unanswered_probe_count += 1;
+                    call.unanswered_probe_count > probe_limit
+                });
+            let state = self.state.load();
+            let is_replaced = alternative == Alternative::Successor && state.coordinator != to;
+            if has_given_up || is_replaced || !state.members.contains_key(&to) {
+                let mut suspects = self.calls.suspects.lock();
+                suspects.insert(
+                    to,
+                    Suspicion {
+                        last_probe_time: Time::ZERO,
+                    },
+                );
+                suspects.retain(|node_id, _| state.members.contains_key(node_id));
+                let name = state.members.get(&to).map_or("", |member| &member.name);
+                return Err(Error::unavailable(format!("node [{name}] does not answer")));
+            }
+            self.send_call_message(to, Header::Probe { call_id, lane }, ());
+        }
+    }
+
+    pub(crate) fn receive_reply(&self, call_id: u64, body: Body) {
+        let call = self.calls.outgoing.lock().remove(&call_id);
+        if let Some(call) = call {
+            drop(call.reply.send(body));
+        }
+    }
+
+    pub(crate) fn answer_probe(&self, from: NodeId, call_id: u64, lane: Lane) {
+        let is_running = self.calls.incoming.lock().contains(&(from, call_id));
+        self.send_call_message(
+            from,
+            Header::ProbeReply {
+                call_id,
+                lane,
+                is_running,
+            },
+            (),
+        );
+    }
+
+    pub(crate) fn receive_probe_reply(&self, from: NodeId, call_id: u64, is_running: bool) {
+        self.calls.suspects.lock().remove(&from);
+        let mut outgoing = self.calls.outgoing.lock();
+        if !is_running {
+            outgoing.remove(&call_id);
+        } else if let Some(call) = outgoing.get_mut(&call_id) {
+            call.unanswered_probe_count = 0;
+        }
+    }
+
+    pub(crate) fn serve_call<R: Request>(
+        self: &Arc<Self>,
+        server: &Arc<R::Server>,
+        from: NodeId,
+        call_id: u64,
+        body: Body,
+    ) -> Result<()> {
+        let request: R = body.decode_value()?;
+        let lane = R::KIND.get_lane();
+        let endpoint = self.clone();
+        let server = server.clone();
+        self.calls.incoming.lock().insert((from, call_id));
+        let call = async move {
+            let reply = request.handle_request(&server).await;
+            endpoint.send_call_message(from, Header::Reply { call_id, lane }, reply);
+            endpoint.calls.incoming.lock().remove(&(from, call_id));
+        };
+        self.runtime.spawn_task(lane.get_executor(), call.boxed());
+        Ok(())
+    }
+}
+
+/// Reports a reply that does not belong to its request, which only a different release can send.
+pub(crate) fn create_reply_error<T>(reply: &T) -> Error {
+    let variant = std::mem::discriminant(reply);
+    Error::internal(format!("unexpected reply {variant:?} from another node"))
+}

@@ -1,0 +1,186 @@
+//! What every component of the control loop can read and do.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_core::Timestamp;
+use freshdex_core::service::IndexId;
+use freshdex_runtime::{Runtime, Time};
+
+use super::clock::ClusterClock;
+use super::peers::PeerPaths;
+use super::{Body, Endpoint, Header, Message, Notification, NotificationKind, PathMessage};
+use crate::catalog::{ClusterState, IndexPublication, NodeId, ShardKey};
+use crate::config::NodeConfig;
+use crate::flow::congestion::Congestion;
+use crate::flow::throttle::TransferThrottle;
+use crate::metrics::Metrics;
+
+/// Covers two pings of each peer.
+const CONGESTION_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Passes a module's events to the control loop, from any thread.
+pub(crate) type EventSink<T> = Box<dyn Fn(T) + Send + Sync>;
+
+pub(crate) struct Context {
+    pub endpoint: Arc<Endpoint>,
+    pub config: Arc<NodeConfig>,
+    pub runtime: Runtime,
+    pub metrics: Arc<Metrics>,
+    pub node_id: NodeId,
+    pub now: Time,
+    pub state: Arc<ClusterState>,
+    pub publications: BTreeMap<IndexId, IndexPublication>,
+    /// Messages from this node to itself.
+    pub(crate) local_messages: VecDeque<(NotificationKind, Body)>,
+    /// The earliest time at which a component has asked to be polled.
+    pub(crate) wake_time: Time,
+    /// When the coordinator needs this node's next report.
+    pub(crate) report_time: Time,
+    clock: ClusterClock,
+    pub(crate) paths: PeerPaths,
+    pub(crate) congestion: Congestion,
+    last_congestion_time: Time,
+}
+
+impl Context {
+    pub(crate) fn new(
+        endpoint: Arc<Endpoint>,
+        config: Arc<NodeConfig>,
+        metrics: Arc<Metrics>,
+    ) -> Self {
+        Self {
+            node_id: endpoint.member.id,
+            now: endpoint.runtime.get_time(),
+            runtime: endpoint.runtime.clone(),
+            endpoint,
+            config,
+            metrics,
+            state: Arc::default(),
+            publications: BTreeMap::new(),
+            local_messages: VecDeque::new(),
+            wake_time: Time::ZERO,
+            report_time: Time::ZERO,
+            clock: ClusterClock::default(),
+            paths: PeerPaths::default(),
+            congestion: Congestion::NONE,
+            last_congestion_time: Time::ZERO,
+        }
+    }
+
+    pub(crate) fn get_elapsed(&self, earlier: Time) -> Duration {
+        self.now.saturating_sub(earlier)
+    }
+
+    /// Returns whether `deadline` has passed; if not, the loop polls again at that time.
+    pub(crate) fn poll_deadline(&mut self, deadline: Time) -> bool {
+        if deadline > self.now {
+            self.wake_time = self.wake_time.min(deadline);
+        }
+        deadline <= self.now
+    }
+
+    pub(crate) fn schedule_report(&mut self, delay: Duration) {
+        self.report_time = self.report_time.min(self.now + delay);
+    }
+
+    /// Returns a clock reading above every earlier reading and observation.
+    pub(crate) fn read_clock(&mut self) -> u64 {
+        self.clock.read_micros(self.now)
+    }
+
+    /// Returns a timestamp below every prepare timestamp that this node issues later.
+    pub(crate) fn read_clock_timestamp(&mut self) -> Timestamp {
+        Timestamp::end_of_micros(self.read_clock())
+    }
+
+    pub(crate) fn observe_clock(&mut self, micros: u64) {
+        self.clock.observe_micros(self.now, micros);
+    }
+
+    pub(crate) fn get_publication(&self, index_id: IndexId) -> IndexPublication {
+        self.publications
+            .get(&index_id)
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// Returns the least mean time between two reports or publications, which bounds the coordinator's message rate.
+    pub(crate) fn get_progress_interval(&self) -> Duration {
+        match self.state.members.len() {
+            0..=4 => Duration::ZERO,
+            member_count => Duration::from_micros(100) * member_count as u32,
+        }
+    }
+
+    pub(crate) fn send_directly<N: Notification>(&mut self, to: NodeId, message: N) {
+        self.forward_body(to, N::KIND, Body::new(message));
+    }
+
+    pub(crate) fn forward_body(&mut self, to: NodeId, kind: NotificationKind, body: Body) {
+        if to == self.node_id {
+            self.local_messages.push_back((kind, body));
+        } else {
+            let header = Header::Notification(kind);
+            self.endpoint
+                .network
+                .send_message(to, Message { header, body });
+        }
+    }
+
+    /// Sends directly or, across a partial partition, through the coordinator, which reaches every member.
+    pub(crate) fn send_message<N: Notification>(&mut self, to: NodeId, message: N) {
+        let coordinator = self.state.coordinator;
+        if to != self.node_id && self.paths.start_ping(self.now, to) {
+            self.send_directly(to, PathMessage::Ping(self.now));
+        }
+        if to != coordinator && self.node_id != coordinator && self.paths.is_broken(self.now, to) {
+            let header = Header::Relay { to, kind: N::KIND };
+            let body = Body::new(message);
+            self.endpoint
+                .network
+                .send_message(coordinator, Message { header, body });
+        } else {
+            self.send_directly(to, message);
+        }
+    }
+
+    pub(crate) fn send_to_owner(&mut self, key: ShardKey, message: impl Notification) {
+        if let Some(owner) = self.state.find_owner(key) {
+            self.send_message(owner, message);
+        }
+    }
+
+    pub(crate) fn handle_path_message(&mut self, from: NodeId, message: PathMessage) {
+        match message {
+            PathMessage::Ping(send_time) => self.send_directly(from, PathMessage::Pong(send_time)),
+            PathMessage::Pong(send_time) => {
+                self.paths.record_pong(from, self.get_elapsed(send_time))
+            }
+        }
+    }
+
+    pub(crate) fn update_congestion(
+        &mut self,
+        throttle: &TransferThrottle,
+        has_stream_backlog: impl FnOnce() -> bool,
+    ) {
+        if self.get_elapsed(self.last_congestion_time) >= CONGESTION_INTERVAL {
+            self.last_congestion_time = self.now;
+            self.congestion
+                .record_delay(self.paths.take_median_delay(), has_stream_backlog());
+            throttle.set_chunk_limit(self.congestion.chunk_limit);
+        }
+    }
+
+    pub(crate) fn set_state(&mut self, state: Arc<ClusterState>) {
+        self.paths
+            .retain_peers(|node_id| state.members.contains_key(node_id));
+        self.endpoint
+            .network
+            .set_members(&state.members.values().collect::<Vec<_>>());
+        self.endpoint.state.store(state.clone());
+        self.state = state;
+    }
+}

@@ -1,0 +1,240 @@
+//! The envelope of the messages between nodes. Each module defines the bodies that it handles.
+//!
+//! The network may lose, delay and reorder a message, but never delivers one twice.
+
+use std::any::Any;
+
+use bytes::Bytes;
+use freshdex_core::{Error, Result};
+use freshdex_runtime::Executor;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use strum::IntoStaticStr;
+
+use crate::catalog::{NodeDescriptor, NodeId};
+
+/// Carries messages to other nodes. The receiving side passes them to a [`MessageReceiver`].
+pub trait Network: Send + Sync + 'static {
+    /// Sends without waiting. A message to an unknown, unreachable or congested node is dropped.
+    fn send_message(&self, to: NodeId, message: Message);
+    /// Replaces the set of nodes that stay addressable while they have no connection to this one.
+    fn set_members(&self, members: &[&NodeDescriptor]);
+}
+
+pub trait MessageReceiver: Send + Sync + 'static {
+    /// Handles a message from another node. Call it on the executor of the message's lane.
+    fn receive_message(&self, from: NodeId, message: Message) -> Result<()>;
+}
+
+/// A class of messages with its own connections, so that a backlog or a lost packet in one does not delay the others.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    /// Pings, and the small messages to and from the coordinator, which every acknowledgement and query waits for.
+    Coordination,
+    Write,
+    /// A standby that catches up keeps a whole stream window queued.
+    Replication,
+    Read,
+}
+
+impl Lane {
+    pub(crate) const ALL: [Self; 4] = [
+        Self::Coordination,
+        Self::Write,
+        Self::Replication,
+        Self::Read,
+    ];
+
+    /// Returns the executor that handles the lane's messages.
+    pub(crate) fn get_executor(self) -> Executor {
+        match self {
+            Self::Coordination | Self::Write | Self::Replication => Executor::Control,
+            Self::Read => Executor::Request,
+        }
+    }
+}
+
+/// A message without a reply, from one control loop to another.
+pub(crate) trait Notification: Serialize + DeserializeOwned + Send + 'static {
+    const KIND: NotificationKind;
+}
+
+/// Identifies the type of a [`Notification`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum NotificationKind {
+    Path,
+    Participant,
+    GatewayStatuses,
+    Stream,
+    Replication,
+    Coordination,
+}
+
+impl NotificationKind {
+    fn get_lane(self) -> Lane {
+        match self {
+            // A congested link must not look broken, or its traffic would be relayed and congest the coordinator.
+            Self::Path | Self::Coordination => Lane::Coordination,
+            Self::Participant | Self::GatewayStatuses | Self::Stream => Lane::Write,
+            Self::Replication => Lane::Replication,
+        }
+    }
+}
+
+/// Identifies the type of a [`super::Request`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum RequestKind {
+    View,
+    Read,
+    Maintenance,
+    Tiers,
+    Prefetch,
+    Export,
+    Administration,
+}
+
+impl RequestKind {
+    pub(crate) fn get_lane(self) -> Lane {
+        if matches!(self, Self::View) {
+            Lane::Coordination
+        } else {
+            Lane::Read
+        }
+    }
+}
+
+/// All messages of a call share a lane, so that a probe does not overtake the request or the reply.
+#[derive(Clone, Copy, Debug, IntoStaticStr, Serialize, Deserialize)]
+pub(crate) enum Header {
+    Notification(NotificationKind),
+    /// Asks the coordinator to forward a notification across a partial partition.
+    Relay {
+        to: NodeId,
+        kind: NotificationKind,
+    },
+    Request {
+        call_id: u64,
+        kind: RequestKind,
+    },
+    Reply {
+        call_id: u64,
+        lane: Lane,
+    },
+    /// Asks whether a slow call is still running.
+    Probe {
+        call_id: u64,
+        lane: Lane,
+    },
+    ProbeReply {
+        call_id: u64,
+        lane: Lane,
+        is_running: bool,
+    },
+}
+
+pub(crate) trait BodyValue: Any + Send {
+    fn encode_value(&self, output: &mut Vec<u8>);
+}
+
+impl<T: Serialize + Send + 'static> BodyValue for T {
+    fn encode_value(&self, output: &mut Vec<u8>) {
+        postcard::to_io(self, output).expect("writing to memory cannot fail");
+    }
+}
+
+/// A body is encoded only when it leaves the node, and decoded only by the module that knows its type.
+pub(crate) enum Body {
+    Value(Box<dyn BodyValue>),
+    Encoded(Bytes),
+}
+
+impl Body {
+    pub(crate) fn new(value: impl BodyValue) -> Self {
+        Self::Value(Box::new(value))
+    }
+
+    pub(crate) fn decode_value<T: DeserializeOwned + 'static>(self) -> Result<T> {
+        let value = match self {
+            Self::Value(value) => (value as Box<dyn Any>).downcast().ok().map(|value| *value),
+            Self::Encoded(encoded) => postcard::from_bytes(&encoded).ok(),
+        };
+        let type_name = std::any::type_name::<T>();
+        value.ok_or_else(|| Error::internal(format!("a message body is not a valid {type_name}")))
+    }
+}
+
+/// A message between nodes. Opaque to the network.
+pub struct Message {
+    pub(crate) header: Header,
+    pub(crate) body: Body,
+}
+
+impl Message {
+    pub(crate) fn get_lane(&self) -> Lane {
+        match self.header {
+            Header::Notification(kind) => kind.get_lane(),
+            Header::Relay { .. } => Lane::Write,
+            Header::Request { kind, .. } => kind.get_lane(),
+            Header::Reply { lane, .. }
+            | Header::Probe { lane, .. }
+            | Header::ProbeReply { lane, .. } => lane,
+        }
+    }
+
+    pub(crate) fn is_notification(&self) -> bool {
+        matches!(self.header, Header::Notification(_) | Header::Relay { .. })
+    }
+
+    /// Appends the header and the body, each encoded with postcard.
+    pub fn encode_message(&self, output: &mut Vec<u8>) {
+        self.header.encode_value(output);
+        match &self.body {
+            Body::Value(value) => value.encode_value(output),
+            Body::Encoded(encoded) => output.extend_from_slice(encoded),
+        }
+    }
+
+    pub fn decode_message(encoded: &Bytes) -> Result<Self> {
+        let (header, body) = postcard::take_from_bytes(encoded)
+            .map_err(|error| Error::internal(format!("a message header is malformed: {error}")))?;
+        Ok(Self {
+            header,
+            body: Body::Encoded(encoded.slice_ref(body)),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn transmit_message(message: &Message) -> Message {
+        let mut encoded = Vec::new();
+        message.encode_message(&mut encoded);
+        Message::decode_message(&encoded.into()).unwrap()
+    }
+
+    #[test]
+    fn body_is_equal_when_local_transmitted_or_forwarded() {
+        let header = Header::Notification(NotificationKind::Replication);
+        let local = Message {
+            header,
+            body: Body::new(vec![7_u32, 300]),
+        };
+        let transmitted = transmit_message(&local);
+        let forwarded = transmit_message(&transmitted);
+        for message in [local, transmitted, forwarded] {
+            assert_eq!(message.get_lane(), Lane::Replication);
+            assert_eq!(message.body.decode_value(), Ok(vec![7_u32, 300]));
+        }
+    }
+
+    #[test]
+    fn truncated_body_is_an_error() {
+        assert!(
+            Body::Encoded(Bytes::from_static(&[2, 7]))
+                .decode_value::<Vec<u32>>()
+                .is_err()
+        );
+    }
+}

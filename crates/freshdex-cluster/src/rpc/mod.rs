@@ -1,0 +1,44 @@
+//! Communication between nodes: the transport, notifications between control loops, and typed calls.
+
+mod call;
+mod clock;
+mod context;
+mod message;
+mod peers;
+mod transport;
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use freshdex_runtime::Runtime;
+
+use self::call::Calls;
+pub(crate) use self::call::{Alternative, Request, create_reply_error};
+pub(crate) use self::context::{Context, EventSink};
+pub(crate) use self::message::{Body, Header, Lane, Notification, NotificationKind, RequestKind};
+pub use self::message::{Message, MessageReceiver, Network};
+pub(crate) use self::peers::PathMessage;
+pub use self::transport::TcpNetwork;
+use crate::catalog::{ClusterState, NodeDescriptor};
+
+/// This node's end of the network, which all of its threads share.
+pub(crate) struct Endpoint {
+    pub member: Arc<NodeDescriptor>,
+    pub network: Arc<dyn Network>,
+    /// The newest state that the control loop has adopted.
+    pub state: ArcSwap<ClusterState>,
+    runtime: Runtime,
+    calls: Calls,
+}
+
+impl Endpoint {
+    pub(crate) fn new(member: NodeDescriptor, network: Arc<dyn Network>, runtime: Runtime) -> Self {
+        Self {
+            member: Arc::new(member),
+            network,
+            state: ArcSwap::default(),
+            runtime,
+            calls: Calls::default(),
+        }
+    }
+}
