@@ -140,9 +140,16 @@ pub enum FieldKind {
     },
 }
 
+/// An analyzer and its version. Its tokens are stored, so a field keeps the version that it was created with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Analyzer {
+    #[serde(rename = "Standard")]
+    StandardV1,
+    #[serde(rename = "English")]
+    EnglishV1,
+    #[serde(rename = "StandardV2")]
     Standard,
+    #[serde(rename = "EnglishV2")]
     English,
 }
 

@@ -5,7 +5,7 @@
 
 use wide::u8x16;
 
-use super::{MAX_TOKEN_LENGTH, Word, unicode};
+use super::{MAX_TOKEN_LENGTH, SplitUnicodeWords, Word};
 use crate::encoding::{PREFIX_BYTES, read_array};
 
 const LANE_COUNT: usize = 16;
@@ -13,7 +13,12 @@ const CHUNK_BYTES: usize = 64;
 
 /// Passes the lowercased words of `text`, which must be ASCII, to `sink`.
 #[inline]
-pub fn split_words(text: &str, buffer: &mut Vec<u8>, sink: &mut impl FnMut(Word)) {
+pub fn split_words(
+    text: &str,
+    buffer: &mut Vec<u8>,
+    split_unicode_words: SplitUnicodeWords,
+    sink: &mut impl FnMut(Word),
+) {
     // The input has a 0 before the text, and both halves have zeros after it for whole chunks and for prefix loads.
     let length = (text.len() + 1).next_multiple_of(CHUNK_BYTES);
     buffer.clear();
@@ -39,7 +44,7 @@ pub fn split_words(text: &str, buffer: &mut Vec<u8>, sink: &mut impl FnMut(Word)
             // SAFETY: the word mask selects only letters, digits and ASCII punctuation, which is UTF-8.
             let text = unsafe { str::from_utf8_unchecked(&lowercase[start..end]) };
             if text.len() > MAX_TOKEN_LENGTH || text.starts_with('_') {
-                unicode::split_words(text, sink);
+                split_unicode_words(text, sink);
             } else {
                 let mask = u128::MAX >> (8 * PREFIX_BYTES.saturating_sub(text.len()));
                 sink(Word {

@@ -1,11 +1,13 @@
 //! The `standard` and `english` analyzers, which produce OpenSearch's tokens and positions.
 
 mod ascii;
+mod character_class;
 mod english;
 mod porter;
 #[cfg(test)]
 mod tests;
 mod unicode;
+mod unicode_v1;
 
 use freshdex_core::schema::Analyzer;
 
@@ -13,6 +15,9 @@ use crate::encoding::load_prefix;
 
 /// The maximum length of a token in UTF-16 code units. A longer word is split.
 const MAX_TOKEN_LENGTH: usize = 255;
+
+/// The part in which the versions of the analyzers differ.
+type SplitUnicodeWords = fn(&str, &mut dyn FnMut(Word));
 
 /// Passes each token of `text` to `sink` with its position, and returns the number of positions.
 ///
@@ -38,6 +43,16 @@ impl<'a> Word<'a> {
     }
 }
 
+/// Java maps each code point to one code point, so U+0130 becomes `i` without a combining dot.
+fn convert_to_lowercase<'a>(text: &str, buffer: &'a mut String) -> Word<'a> {
+    buffer.clear();
+    buffer.extend(
+        text.chars()
+            .flat_map(|character| character.to_lowercase().next()),
+    );
+    Word::new(buffer)
+}
+
 /// An analyzer with buffers that are reused across texts.
 pub(crate) struct Tokenizer {
     analyzer: Analyzer,
@@ -58,19 +73,33 @@ impl Tokenizer {
     #[inline]
     pub fn tokenize(&mut self, text: &str, mut sink: impl FnMut(u32, Word)) -> u32 {
         let mut position = 0;
+        let split_unicode_words: SplitUnicodeWords = match self.analyzer {
+            Analyzer::StandardV1 | Analyzer::EnglishV1 => unicode_v1::split_words,
+            Analyzer::Standard | Analyzer::English => unicode::split_words,
+        };
         match self.analyzer {
-            Analyzer::Standard => split_words(text, &mut self.word_buffer, &mut |word| {
-                sink(position, word);
-                position += 1;
-            }),
-            Analyzer::English => {
-                let mut stem = String::new();
-                split_words(text, &mut self.word_buffer, &mut |word| {
-                    if english::filter_word(word.text, &mut self.stem_buffer, &mut stem) {
-                        sink(position, Word::new(&stem));
-                    }
+            Analyzer::Standard | Analyzer::StandardV1 => split_words(
+                text,
+                &mut self.word_buffer,
+                split_unicode_words,
+                &mut |word| {
+                    sink(position, word);
                     position += 1;
-                });
+                },
+            ),
+            Analyzer::English | Analyzer::EnglishV1 => {
+                let mut stem = String::new();
+                split_words(
+                    text,
+                    &mut self.word_buffer,
+                    split_unicode_words,
+                    &mut |word| {
+                        if english::filter_word(word.text, &mut self.stem_buffer, &mut stem) {
+                            sink(position, Word::new(&stem));
+                        }
+                        position += 1;
+                    },
+                );
             }
         }
         position
@@ -80,18 +109,23 @@ impl Tokenizer {
 /// Passes the lowercased words of `text` to `sink`. No word spans a space, so only the space-delimited chunks that
 /// contain a non-ASCII character take the slow path.
 #[inline]
-fn split_words(mut text: &str, buffer: &mut Vec<u8>, sink: &mut impl FnMut(Word)) {
+fn split_words(
+    mut text: &str,
+    buffer: &mut Vec<u8>,
+    split_unicode_words: SplitUnicodeWords,
+    sink: &mut impl FnMut(Word),
+) {
     if text.is_ascii() {
-        return ascii::split_words(text, buffer, sink);
+        return ascii::split_words(text, buffer, split_unicode_words, sink);
     }
     while let Some(offset) = text.bytes().position(|byte| !byte.is_ascii()) {
         let start = text[..offset].rfind(' ').unwrap_or(0);
         let end = text[offset..]
             .find(' ')
             .map_or(text.len(), |length| offset + length);
-        ascii::split_words(&text[..start], buffer, sink);
-        unicode::split_words(&text[start..end], sink);
+        ascii::split_words(&text[..start], buffer, split_unicode_words, sink);
+        split_unicode_words(&text[start..end], sink);
         text = &text[end..];
     }
-    ascii::split_words(text, buffer, sink);
+    ascii::split_words(text, buffer, split_unicode_words, sink);
 }

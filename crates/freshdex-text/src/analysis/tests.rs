@@ -27,9 +27,42 @@ fn standard_analyzer_produces_opensearch_tokens() {
         ),
         ("a👍🏽b 🇩🇪 # ½ €5\r\n\u{feff}x", "a 👍🏽 b 🇩🇪 5 x"),
         ("x 🏽 \u{e49}", "x 🏽 \u{e49}"),
+        ("5★ ♡♡ ♪x ☆\u{fe0f} ❤\u{fe0e}", "5 ★ ♡ ♡ ♪ x ❤"),
         (" \t-- ", ""),
     ] {
         assert_eq!(list_tokens(Analyzer::Standard, text).join(" "), expected);
+    }
+}
+
+#[test]
+fn analyzer_of_stored_definition_without_version_drops_pictographs() {
+    for (name, expected) in [
+        ("Standard", "5 stars"),
+        ("English", "5 star"),
+        ("EnglishV2", "5 ★ star"),
+    ] {
+        let analyzer = serde_json::from_value(name.into()).unwrap();
+        assert_eq!(list_tokens(analyzer, "5★ stars").join(" "), expected);
+    }
+}
+
+/// Fails if an update of the Unicode libraries changes a token. Those of version 2 equal the tokens of OpenSearch 3.5.
+#[test]
+fn tokens_of_every_character_are_stable() {
+    for (analyzer, expected) in [
+        (Analyzer::StandardV1, 27087648442697149),
+        (Analyzer::Standard, 17438174616734309465),
+    ] {
+        let mut tokenizer = Tokenizer::new(analyzer);
+        let mut hash = 0;
+        // The other planes are unassigned or private.
+        for character in ('\0'..='\u{3ffff}').chain('\u{e0000}'..='\u{e0fff}') {
+            let text = format!("{character} a{character}b 1{character}2");
+            tokenizer.tokenize(&text, |_, word| {
+                hash = xxhash_rust::xxh3::xxh3_64_with_seed(word.text.as_bytes(), hash);
+            });
+        }
+        assert_eq!(hash, expected, "{analyzer:?}");
     }
 }
 

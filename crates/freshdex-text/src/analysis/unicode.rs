@@ -1,109 +1,112 @@
 //! Words of arbitrary Unicode text, as Lucene's `StandardTokenizer` and `LowerCaseFilter` produce them.
 //!
-//! The boundaries are those of UAX #29, except that a run of a Southeast Asian script is one word.
+//! A word is the longest match of a grammar over character classes: UAX #29 for letters and digits, and UTS #51 for
+//! emoji. A character that starts no match is skipped.
 
-use icu_properties::props::{
-    Emoji, EmojiModifier, ExtendedPictographic, LineBreak, Script, WordBreak,
-};
-use icu_properties::{CodePointMapData, CodePointSetData};
-use unicode_segmentation::UnicodeSegmentation;
+use std::sync::LazyLock;
 
-use super::{MAX_TOKEN_LENGTH, Word};
+use regex_automata::dfa::{Automaton, StartKind, dense};
+use regex_automata::util::primitives::StateID;
+use regex_automata::{Anchored, MatchKind};
 
-const COMBINING_KEYCAP: char = '\u{20e3}';
+use super::character_class::CharacterClasses;
+use super::{MAX_TOKEN_LENGTH, Word, convert_to_lowercase};
+
+static SCANNER: LazyLock<Scanner> = LazyLock::new(Scanner::new);
 
 /// Passes the lowercased words of `text` to `sink`.
 #[inline(never)]
 pub fn split_words(mut text: &str, sink: &mut dyn FnMut(Word)) {
+    let scanner = &*SCANNER;
     let mut word = String::new();
-    while !text.is_empty() {
-        // Lucene scans at most `MAX_TOKEN_LENGTH` code units at a time. This also keeps the total time linear.
-        let mut segment = find_first_segment(truncate_text(text, 4 * MAX_TOKEN_LENGTH));
-        if segment.len() > MAX_TOKEN_LENGTH - 2 {
-            segment = find_first_segment(truncate_to_token_length(text));
+    while let Some(first) = text.chars().next() {
+        let length_bytes = scanner.match_word(text);
+        if length_bytes > 0 {
+            sink(convert_to_lowercase(&text[..length_bytes], &mut word));
         }
-        if is_word(segment) {
-            word.clear();
-            // Java maps each code point to one code point, so U+0130 becomes `i` without a combining dot.
-            word.extend(
-                segment
-                    .chars()
-                    .flat_map(|character| character.to_lowercase().next()),
-            );
-            sink(Word::new(&word));
-        } else if let Some(offset) = segment.find(is_standalone_mark) {
-            segment = &segment[..offset];
-        }
-        text = &text[segment.len()..];
+        text = &text[length_bytes.max(first.len_utf8())..];
     }
 }
 
-fn truncate_text(text: &str, length_bytes: usize) -> &str {
-    &text[..text.floor_char_boundary(length_bytes)]
+/// Returns a regular expression over the classes of [`CharacterClasses`].
+fn build_grammar() -> String {
+    // Combining marks and format characters belong to the character before them.
+    let with_marks = |classes: &str| format!("(?:[{classes}][xszkgcmte]*)");
+    let letter = with_marks("AHL");
+    let hebrew = with_marks("H");
+    let digit = with_marks("ND");
+    let connector = with_marks("U");
+    let letters = format!("{letter}(?:{}{letter})*", with_marks("abq"));
+    let digits = format!("{digit}(?:{}{digit})*", with_marks("nbq"));
+    let quoted_hebrew = format!(
+        "{hebrew}(?:{}|{}{hebrew})",
+        with_marks("q"),
+        with_marks("d")
+    );
+    let part = format!(
+        "(?:{}+|(?:{letters}|{digits}|{quoted_hebrew})+)",
+        with_marks("K")
+    );
+    let word = format!("{connector}*{part}(?:{connector}+{part})*{connector}*");
+
+    // In an emoji, a presentation selector ends the marks.
+    let marks = "[xszkgcm]*";
+    let element = format!("(?:z*[PL]{marks}e?|m{marks})");
+    let emoji = format!("{element}(?:(?:z{element})*|g+c)");
+    let keycap = format!("[Dh]{marks}e?k{marks}");
+    let flag = format!("{}{{2}}", with_marks("R"));
+
+    let southeast_asian = format!("{}+", with_marks("Ss"));
+    let ideograph = with_marks("I");
+    [word, emoji, keycap, flag, southeast_asian, ideograph].join("|")
 }
 
-fn truncate_to_token_length(text: &str) -> &str {
-    let mut length = 0;
-    let end = text.find(|character: char| {
-        length += character.len_utf16();
-        length > MAX_TOKEN_LENGTH
-    });
-    &text[..end.unwrap_or(text.len())]
+struct Scanner {
+    classes: CharacterClasses,
+    automaton: dense::DFA<Vec<u32>>,
+    start_state: StateID,
 }
 
-fn find_first_segment(text: &str) -> &str {
-    let mut end = 0;
-    for segment in text.split_word_bounds() {
-        if end > 0 && !segment.starts_with(is_southeast_asian) {
-            break;
-        }
-        end += segment.len();
-        if !segment.starts_with(is_southeast_asian) {
-            break;
+impl Scanner {
+    fn new() -> Self {
+        let config = dense::Config::new()
+            .match_kind(MatchKind::All)
+            .start_kind(StartKind::Anchored);
+        let automaton = dense::Builder::new()
+            .configure(config)
+            .build(&build_grammar())
+            .expect("the grammar is valid");
+        Self {
+            classes: CharacterClasses::new(),
+            start_state: automaton
+                .universal_start_state(Anchored::Yes)
+                .expect("the grammar has no look-around"),
+            automaton,
         }
     }
-    &text[..end]
-}
 
-fn is_southeast_asian(character: char) -> bool {
-    CodePointMapData::<LineBreak>::new().get(character) == LineBreak::ComplexContext
-}
-
-/// Returns whether a character extends the previous one under UAX #29, but starts a word after a separator in Lucene.
-fn is_standalone_mark(character: char) -> bool {
-    is_southeast_asian(character) || CodePointSetData::new::<EmojiModifier>().contains(character)
-}
-
-fn is_word(segment: &str) -> bool {
-    let is_letter_or_digit = |character| {
-        matches!(
-            CodePointMapData::<WordBreak>::new().get(character),
-            WordBreak::ALetter | WordBreak::HebrewLetter | WordBreak::Numeric | WordBreak::Katakana
-        )
-    };
-    let is_ideograph = |character| {
-        matches!(
-            CodePointMapData::<Script>::new().get(character),
-            Script::Han | Script::Hiragana
-        )
-    };
-    segment.contains(is_letter_or_digit)
-        || segment.starts_with(is_ideograph)
-        || segment.starts_with(is_standalone_mark)
-        || is_emoji(segment)
-}
-
-fn is_emoji(segment: &str) -> bool {
-    let mut characters = segment.chars();
-    let Some(first) = characters.next() else {
-        return false;
-    };
-    let is_regional_indicator = |character| {
-        CodePointMapData::<WordBreak>::new().get(character) == WordBreak::RegionalIndicator
-    };
-    if is_regional_indicator(first) {
-        return characters.any(is_regional_indicator);
+    /// Returns the size in bytes of the word at the start of `text`, or 0. Like Lucene, it reads at most
+    /// [`MAX_TOKEN_LENGTH`] code units.
+    #[inline]
+    fn match_word(&self, text: &str) -> usize {
+        let mut state = self.start_state;
+        let mut code_unit_count = 0;
+        let mut length_bytes = 0;
+        for (offset, character) in text.char_indices() {
+            state = self
+                .automaton
+                .next_state(state, self.classes.get_class(character));
+            code_unit_count += character.len_utf16();
+            if self.automaton.is_dead_state(state) || code_unit_count > MAX_TOKEN_LENGTH {
+                break;
+            }
+            if self
+                .automaton
+                .is_match_state(self.automaton.next_eoi_state(state))
+            {
+                length_bytes = offset + character.len_utf8();
+            }
+        }
+        length_bytes
     }
-    CodePointSetData::new::<ExtendedPictographic>().contains(first)
-        || CodePointSetData::new::<Emoji>().contains(first) && segment.contains(COMBINING_KEYCAP)
 }
