@@ -7,6 +7,7 @@
 //! A request passes through `server` (HTTP, control endpoints), `faults` (what to inject), `s3` (the S3 operations)
 //! and `disk` (storage).
 
+mod checksum;
 mod config;
 mod connection;
 mod disk;

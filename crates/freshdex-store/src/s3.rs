@@ -11,6 +11,7 @@ use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::sync::Notify;
 
 use crate::Stats;
+use crate::checksum::ChecksumVerifier;
 use crate::disk::{Attributes, CommitError, Condition, Disk, Extent, ListEntry, Mutation, Object};
 use crate::multipart::Uploads;
 
@@ -133,6 +134,7 @@ impl Backend {
         &self,
         body: Option<StreamingBlob>,
         size: Option<i64>,
+        headers: &http::HeaderMap,
     ) -> S3Result<Option<Arc<Extent>>> {
         let size = size.ok_or_else(|| s3_error!(MissingContentLength))?;
         if size > MAX_BODY_SIZE_BYTES {
@@ -142,16 +144,16 @@ impl Backend {
             ));
         }
         let Some(body) = body else { return Ok(None) };
-        let extent = match self
-            .disk
-            .get_packs()
-            .write_body(body.map_err(TransferError::Client))
-            .await
-        {
+        let mut verifier = ChecksumVerifier::new(headers);
+        let chunks = body
+            .inspect_ok(|chunk| verifier.add_chunk(chunk))
+            .map_err(TransferError::Client);
+        let extent = match self.disk.get_packs().write_body(chunks).await {
             Ok(extent) => extent,
             Err(TransferError::Client(error)) => return Err(s3_error!(IncompleteBody, "{error}")),
             Err(TransferError::Disk(error)) => return Err(report_disk_error(&error)),
         };
+        verifier.verify_checksums()?;
         self.stats.lock().bytes_written += extent.as_ref().map_or(0, |extent| extent.get_size());
         Ok(extent)
     }
@@ -166,7 +168,10 @@ impl S3 for Backend {
         let input = request.input;
         let name = self.get_object_name(&input.bucket, &input.key)?;
         let condition = parse_write_condition(input.if_match, input.if_none_match)?;
-        let extents = Vec::from_iter(self.write_body(input.body, input.content_length).await?);
+        let extent = self
+            .write_body(input.body, input.content_length, &request.headers)
+            .await?;
+        let extents = Vec::from_iter(extent);
         wait_for_effect_time(&request.extensions).await;
         let attributes = Attributes::new(input.content_type, input.metadata);
         let e_tag = Some(ETag::Strong(attributes.etag.clone()));
@@ -402,7 +407,9 @@ impl S3 for Backend {
             self.get_object_name(&input.bucket, &input.key)?,
             input.upload_id,
         );
-        let extent = self.write_body(input.body, input.content_length).await?;
+        let extent = self
+            .write_body(input.body, input.content_length, &request.headers)
+            .await?;
         // A part has no effect time: a late duplicate would replace the ETag of its own retry.
         let etag = self
             .uploads

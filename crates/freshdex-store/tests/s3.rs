@@ -590,3 +590,30 @@ async fn request_during_a_hang_completes_when_the_outage_ends() {
     fixture.set_faults("{}").await;
     put.await.unwrap();
 }
+
+#[tokio::test]
+async fn put_is_refused_unless_the_body_has_the_checksum_of_its_header() {
+    let fixture = Fixture::start().await;
+    for (header, checksum) in [
+        ("x-amz-checksum-crc32", "y/Q5Jg=="),
+        ("x-amz-checksum-crc32c", "4waSgw=="),
+        ("x-amz-checksum-crc64nvme", "rosUhgp5mIg="),
+        ("x-amz-checksum-sha1", "98O8HYCOBHMq32eZZczDTKeuNEE="),
+        (
+            "x-amz-checksum-sha256",
+            "FeKw08M4keuw8e9gnsQZQgwg4yDOlMZfvIwzEkSOsiU=",
+        ),
+        ("content-md5", "JfnnlDI7RTiF9RgfG2JNCw=="),
+    ] {
+        let mut headers = http::HeaderMap::new();
+        headers.insert(header, checksum.parse().unwrap());
+        let options = object_store::ClientOptions::new().with_default_headers(headers);
+        let builder = configure_client(&fixture.store).with_client_options(options);
+        let client = builder.with_allow_http(true).build().unwrap();
+        let path = Path::from(header);
+        let error = client.put(&path, "123456788".into()).await.unwrap_err();
+        assert!(error.to_string().contains("BadDigest"), "{error}");
+        assert_eq!(fixture.get_text(header).await, None);
+        client.put(&path, "123456789".into()).await.unwrap();
+    }
+}

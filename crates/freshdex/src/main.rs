@@ -8,6 +8,7 @@ mod logging;
 mod node;
 mod process;
 mod status;
+mod store_client;
 
 use std::process::ExitCode;
 

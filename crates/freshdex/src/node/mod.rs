@@ -1,7 +1,5 @@
 //! `freshdex node`: one process of a cluster.
 
-mod store_client;
-
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -18,8 +16,8 @@ use freshdex_runtime::{Executor, Threads};
 use freshdex_wal::Store;
 use tokio::net::{TcpListener, TcpSocket};
 
-use self::store_client::{StoreLocation, create_clients};
 use crate::process::listen_for_stop_signal;
+use crate::store_client::{ClientFactory, StoreOptions};
 
 const LISTEN_BACKLOG: u32 = 8192;
 
@@ -29,19 +27,8 @@ pub struct NodeArgs {
     #[arg(long, env = "FRESHDEX_NODE_ID", value_name = "ID")]
     node_id: String,
 
-    /// The bucket and prefix that hold all of the cluster's data
-    #[arg(long, env = "FRESHDEX_STORE", value_name = "s3://BUCKET/PREFIX")]
-    store: StoreLocation,
-
-    /// An S3-compatible server to use instead of AWS. Repeat it, in the same order on every node, to spread the
-    /// objects over several servers
-    #[arg(
-        long,
-        env = "FRESHDEX_STORE_ENDPOINTS",
-        value_name = "URL",
-        value_delimiter = ','
-    )]
-    store_endpoint: Vec<String>,
+    #[command(flatten)]
+    store: StoreOptions,
 
     /// The address for HTTP clients
     #[arg(
@@ -179,15 +166,7 @@ async fn run_node(
     core_count: NonZeroUsize,
 ) -> anyhow::Result<()> {
     let (runtime, control) = (threads.get_runtime(), threads.get_handle(Executor::Control));
-    let counters = Arc::default();
-    let create_store = || {
-        anyhow::Ok(Store::new(
-            create_clients(&args.store, &args.store_endpoint)?,
-            runtime.clone(),
-            Arc::clone(&counters),
-        ))
-    };
-    let (control_store, transfer_store) = (create_store()?, create_store()?);
+    let mut client_factory = ClientFactory::new(&args.store)?;
     let http_listener = bind_listener("--listen", args.listen)?;
     let peer_listener = {
         let _guard = control.enter();
@@ -195,6 +174,19 @@ async fn run_node(
     };
 
     let mut stop_signal = Box::pin(listen_for_stop_signal()?);
+    tokio::select! {
+        result = client_factory.probe_endpoints() => result?,
+        () = &mut stop_signal => return Ok(()),
+    }
+    let counters = Arc::default();
+    let create_store = || {
+        anyhow::Ok(Store::new(
+            client_factory.create_clients()?,
+            runtime.clone(),
+            Arc::clone(&counters),
+        ))
+    };
+    let (control_store, transfer_store) = (create_store()?, create_store()?);
     let load_identity = {
         let (store, runtime) = (control_store.clone(), runtime.clone());
         control.spawn(async move { ClusterIdentity::load_or_create(&store, &runtime).await })

@@ -1,0 +1,125 @@
+//! Finds out at start how an endpoint verifies uploads and deletes objects.
+//!
+//! A store ignores a checksum header that it does not know, so only the refusal of an altered body proves that it
+//! verifies one.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use http::StatusCode;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as ConfigKey, Checksum};
+use object_store::path::Path;
+use object_store::{Error as StoreError, ObjectStore, ObjectStoreExt, PutOptions};
+
+use super::build_client;
+use super::transport::{AlteredBody, Refusal};
+
+const PROBE_BODY: &str = "0";
+const ALTERED_PROBE_BODY: &str = "1";
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const ATTEMPTS_PER_WARNING: usize = 10;
+
+/// Returns `builder` with the cheapest checksum that the store verifies, and a way to delete that it supports.
+pub(super) async fn adapt_builder(
+    builder: &AmazonS3Builder,
+    prefix: &Path,
+) -> Result<AmazonS3Builder> {
+    let path = Path::parse(format!(
+        "{prefix}/cluster/probes/{:016x}",
+        rand::random::<u64>()
+    ))?;
+    let (builder, client) = select_checksum(builder, &path).await?;
+    // A server that does not know DeleteObjects can answer 404 too.
+    let is_unsupported =
+        |error: &StoreError| is_denied(error) || Refusal::find_cause(error).is_some();
+    let Err(bulk_error) = retry_request(|| client.delete(&path), is_unsupported).await else {
+        return Ok(builder);
+    };
+    let builder = builder.with_disable_bulk_delete(true);
+    let client = build_client(builder.clone())?;
+    let deletion = retry_request(|| client.delete(&path), is_denied).await;
+    deletion.context("the object store refuses both DeleteObjects and DeleteObject")?;
+    tracing::info!(%bulk_error, "the object store refuses DeleteObjects; deleting objects one by one");
+    Ok(builder)
+}
+
+/// Returns the ways to have an upload verified, in ascending order of CPU cost.
+fn list_candidates(builder: &AmazonS3Builder) -> Vec<AmazonS3Builder> {
+    if builder.get_config_value(&ConfigKey::Checksum).is_some() {
+        return vec![builder.clone()];
+    }
+    vec![
+        builder.clone().with_checksum_algorithm(Checksum::CRC64NVME),
+        builder.clone().with_checksum_algorithm(Checksum::SHA256),
+        builder.clone().with_unsigned_payload(false),
+    ]
+}
+
+async fn select_checksum(
+    builder: &AmazonS3Builder,
+    path: &Path,
+) -> Result<(AmazonS3Builder, AmazonS3)> {
+    let mut unverified_candidate = None;
+    let mut last_result = Ok(());
+    for candidate in list_candidates(builder) {
+        let client = build_client(candidate.clone())?;
+        let mut altered_options = PutOptions::default();
+        altered_options
+            .extensions
+            .insert(AlteredBody(ALTERED_PROBE_BODY));
+        let (intact_result, altered_result) = tokio::join!(
+            put_probe(&client, path, PutOptions::default()),
+            put_probe(&client, path, altered_options),
+        );
+        match (&intact_result, altered_result) {
+            (Ok(()), Err(_)) => return Ok((candidate, client)),
+            (Ok(()), Ok(())) => _ = unverified_candidate.get_or_insert((candidate, client)),
+            (Err(_), _) => last_result = intact_result,
+        }
+    }
+    let Some(candidate) = unverified_candidate else {
+        let error = last_result.expect_err("every candidate was refused");
+        return Err(error).context("the object store refuses uploads");
+    };
+    tracing::warn!(
+        "the object store verifies no checksum, so it can store an upload that was damaged in transit"
+    );
+    Ok(candidate)
+}
+
+async fn put_probe(client: &AmazonS3, path: &Path, options: PutOptions) -> Result<(), StoreError> {
+    let send_put = || client.put_opts(path, PROBE_BODY.into(), options.clone());
+    retry_request(send_put, is_refused).await
+}
+
+/// A 404 is not final, because the bucket may be created later.
+fn is_refused(error: &StoreError) -> bool {
+    Refusal::find_cause(error).is_some_and(|refusal| refusal.status != StatusCode::NOT_FOUND)
+}
+
+fn is_denied(error: &StoreError) -> bool {
+    is_refused(error) || matches!(error, StoreError::PermissionDenied { .. })
+}
+
+/// Repeats a request until it succeeds, or fails with an error for which `is_final` holds.
+async fn retry_request<T, F: Future<Output = Result<T, StoreError>>>(
+    send_request: impl Fn() -> F,
+    is_final: impl Fn(&StoreError) -> bool,
+) -> Result<(), StoreError> {
+    let mut attempt_count = 0;
+    loop {
+        let error: anyhow::Error = match tokio::time::timeout(ATTEMPT_TIMEOUT, send_request()).await
+        {
+            Ok(Ok(_)) => return Ok(()),
+            Ok(Err(error)) if is_final(&error) => return Err(error),
+            Ok(Err(error)) => error.into(),
+            Err(timeout) => timeout.into(),
+        };
+        if attempt_count % ATTEMPTS_PER_WARNING == 0 {
+            tracing::warn!(%error, "object store request failed; retrying");
+        }
+        attempt_count += 1;
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
