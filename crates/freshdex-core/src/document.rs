@@ -13,7 +13,7 @@ use crate::json::{
     JsonMembers, JsonReader, JsonValue, check_unique_keys, create_duplicate_key_error, decode_text,
 };
 use crate::mapping::{MAX_FIELD_COUNT, METADATA_FIELDS};
-use crate::operation::{MemberName, MembersEncoder, SourceValue};
+use crate::operation::{MemberName, MembersEncoder, SemanticsVersion, SourceValue};
 use crate::schema::{FieldKind, MemberId};
 use crate::value::{
     DOTTED_KEY_ERROR_SUFFIX, create_dotted_key_error, create_strict_error, extract_field_values,
@@ -113,7 +113,13 @@ fn read_members(
         }
         *word |= bit;
         let push_value = |value: SourceValue<'_>| {
-            extract_field_values(schema, member_id, value, |_, _| {})?;
+            extract_field_values(
+                schema,
+                member_id,
+                value,
+                SemanticsVersion::CURRENT,
+                |_, _| {},
+            )?;
             encoder.push_member(MemberName::Mapped(member_id), value);
             Ok(())
         };

@@ -8,6 +8,7 @@ pub mod error;
 pub mod export;
 pub mod json;
 pub mod mapping;
+pub mod number;
 pub mod operation;
 pub mod prefetch;
 pub mod query;

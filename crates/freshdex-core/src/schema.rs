@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::date::DateFormat;
+use crate::mapping::restore_date_formats;
 
 /// A shard's number within its index.
 pub type ShardId = u32;
@@ -15,6 +18,7 @@ pub type MemberId = u16;
 
 /// Everything that `PUT /{index}` fixes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct IndexDefinition {
     pub name: String,
     /// `None` until the cluster chooses a count at creation; see [`Self::get_shard_count`].
@@ -28,6 +32,20 @@ pub struct IndexDefinition {
     pub schema: Schema,
     /// The `mappings` object as `GET /{index}/_mapping` returns it.
     pub mappings_json: String,
+}
+
+impl Serialize for IndexDefinition {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for IndexDefinition {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut definition = Self::deserialize(deserializer)?;
+        restore_date_formats(&mut definition).map_err(serde::de::Error::custom)?;
+        Ok(definition)
+    }
 }
 
 impl IndexDefinition {
@@ -104,9 +122,24 @@ pub struct Field {
     pub is_indexed: bool,
     /// The mapping's `doc_values`. Always false for text and vector fields.
     pub has_doc_values: bool,
+    /// The mapping's `format` of a date.
+    #[serde(default)]
+    pub date_format: Option<Box<DateFormat>>,
 }
 
 impl Field {
+    pub fn get_date_format(&self) -> &DateFormat {
+        self.date_format
+            .as_deref()
+            .unwrap_or_else(|| DateFormat::get_default())
+    }
+
+    /// Returns whether this is a date in which a JSON integer is not that many milliseconds.
+    #[inline]
+    pub fn converts_integers(&self) -> bool {
+        (self.date_format.as_ref()).is_some_and(|format| !format.reads_numbers_as_millis())
+    }
+
     /// Returns whether the field has a column in the row directory, for filters, sorts and aggregations.
     pub fn is_attribute(&self) -> bool {
         !matches!(self.kind, FieldKind::Text { .. } | FieldKind::Vector { .. })

@@ -1,9 +1,12 @@
 //! Search requests and their results.
 
+use std::ops::Bound;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::query::Query;
+use crate::schema::FieldKind;
 use crate::value::Scalar;
 use crate::{Error, ErrorKind, FieldId, Result, Version};
 
@@ -30,6 +33,29 @@ pub struct SortKey {
     pub is_descending: bool,
     /// `missing: _first`. Otherwise rows without a value sort last in both directions.
     pub is_missing_first: bool,
+}
+
+impl SortKey {
+    /// Returns whether a missing value sorts like the highest value, and not like the lowest.
+    pub fn is_missing_highest(&self) -> bool {
+        self.is_descending == self.is_missing_first
+    }
+
+    /// Returns the integer that a hit shows for a missing value of type `kind`. A cursor cannot tell it from the same
+    /// value in a row, so such a row ties with the rows without a value, as in OpenSearch.
+    #[inline]
+    pub fn get_missing_integer(&self, kind: FieldKind) -> Option<i64> {
+        let highest = match kind {
+            FieldKind::Integer | FieldKind::Boolean => i32::MAX.into(),
+            FieldKind::Long | FieldKind::Date => i64::MAX,
+            _ => return None,
+        };
+        Some(if self.is_missing_highest() {
+            highest
+        } else {
+            -highest - 1
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -143,10 +169,12 @@ pub enum TermsOrder {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AggregationRange {
     pub key: Option<String>,
-    /// Inclusive.
+    /// The inclusive edge that the response shows.
     pub from: Option<f64>,
-    /// Exclusive.
+    /// The exclusive edge that the response shows.
     pub to: Option<f64>,
+    /// The indexed values in the bucket, as in [`Query::Range`]. `None` if there can be none.
+    pub bounds: Option<(Bound<Scalar>, Bound<Scalar>)>,
 }
 
 /// The part of [`Statistics`] that the response shows.

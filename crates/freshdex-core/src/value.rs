@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 
 use crate::date::{Rounding, parse_date};
 use crate::json::{JsonValue, write_float, write_integer, write_string};
-use crate::operation::SourceValue;
+use crate::number::{Decimal, parse_integer_through_float, round_half_up, truncate_float};
+use crate::operation::{SemanticsVersion, SourceValue};
 use crate::schema::{Field, FieldInput, FieldKind, MemberId, VectorSpace};
 use crate::{Error, FieldId, Result, Schema};
 
@@ -47,12 +48,14 @@ pub enum FieldValue<'a> {
 /// Coerces the value of a mapped member and passes each value of each of its fields to `sink`, in document order.
 ///
 /// A field receives no value for `null`, and several for an array. A vector field is always a whole member, whose
-/// value is [`SourceValue::Vector`] or `null`.
+/// value is [`SourceValue::Vector`] or `null`. In an index that has logged operations of an earlier `semantics`, each
+/// later one accepts their values too.
 #[inline]
 pub fn extract_field_values<'a>(
     schema: &Schema,
     member_id: MemberId,
     value: SourceValue<'a>,
+    semantics: SemanticsVersion,
     mut sink: impl FnMut(FieldId, FieldValue<'a>),
 ) -> Result<()> {
     let Some(member) = schema.members.get(usize::from(member_id)) else {
@@ -68,6 +71,7 @@ pub fn extract_field_values<'a>(
             &inputs,
             0,
             &JsonValue::parse_text(json)?,
+            semantics,
             &mut sink,
         );
     }
@@ -77,7 +81,9 @@ pub fn extract_field_values<'a>(
         }
         let field = schema.get_field(input.field_id);
         let field_value = match (value, field.kind) {
-            (SourceValue::Integer(integer), FieldKind::Long | FieldKind::Date) => {
+            (SourceValue::Integer(integer), FieldKind::Long | FieldKind::Date)
+                if !field.converts_integers() =>
+            {
                 Some(FieldValue::Integer(integer))
             }
             (SourceValue::Integer(integer), FieldKind::Integer)
@@ -85,9 +91,9 @@ pub fn extract_field_values<'a>(
             {
                 Some(FieldValue::Integer(integer))
             }
-            (SourceValue::Integer(integer), _) => coerce_integer(field, integer)?,
+            (SourceValue::Integer(integer), _) => coerce_integer(field, integer, semantics)?,
             (SourceValue::String(text) | SourceValue::Json(text), _) => {
-                coerce_text(field, Cow::Borrowed(text))?
+                coerce_string(field, Cow::Borrowed(text), semantics)?
             }
             (SourceValue::Vector(bytes), _) => {
                 validate_vector(field, decode_vector(bytes))?;
@@ -108,6 +114,7 @@ fn extract_json_values<'a>(
     inputs: &[&FieldInput],
     depth: usize,
     value: &JsonValue<'a>,
+    semantics: SemanticsVersion,
     sink: &mut dyn FnMut(FieldId, FieldValue<'a>),
 ) -> Result<()> {
     let Some(first_input) = inputs.first() else {
@@ -122,7 +129,7 @@ fn extract_json_values<'a>(
             ) =>
         {
             return elements.iter().try_for_each(|value| {
-                extract_json_values(schema, name, inputs, depth, value, sink)
+                extract_json_values(schema, name, inputs, depth, value, semantics, sink)
             });
         }
         JsonValue::Object(members) if first_input.path.len() > depth => {
@@ -141,7 +148,7 @@ fn extract_json_values<'a>(
                 } else if !children.is_empty() && first_segment != key {
                     return Err(create_dotted_key_error(key));
                 }
-                extract_json_values(schema, key, &children, depth + 1, value, sink)?;
+                extract_json_values(schema, key, &children, depth + 1, value, semantics, sink)?;
             }
             return Ok(());
         }
@@ -159,10 +166,10 @@ fn extract_json_values<'a>(
     for input in inputs {
         let field = schema.get_field(input.field_id);
         let field_value = match (value, field.kind) {
-            (JsonValue::Number(_), FieldKind::Date) => Some(FieldValue::Integer(
-                parse_integer(&text).ok_or_else(|| create_value_error(field, &text))?,
-            )),
-            _ => coerce_text(field, text.clone())?,
+            (JsonValue::Number(_), FieldKind::Date) => {
+                Some(coerce_date_number(field, &text, semantics)?)
+            }
+            _ => coerce_string(field, text.clone(), semantics)?,
         };
         if let Some(field_value) = field_value {
             sink(input.field_id, field_value);
@@ -171,20 +178,61 @@ fn extract_json_values<'a>(
     Ok(())
 }
 
-fn coerce_integer<'a>(field: &Field, integer: i64) -> Result<Option<FieldValue<'a>>> {
+fn coerce_integer<'a>(
+    field: &Field,
+    integer: i64,
+    semantics: SemanticsVersion,
+) -> Result<Option<FieldValue<'a>>> {
+    let mut buffer = itoa::Buffer::new();
+    let text = buffer.format(integer);
     match field.kind {
-        FieldKind::Float | FieldKind::Double | FieldKind::ScaledFloat { .. } => {
-            coerce_float(field.kind, integer as f64)
-                .map(Some)
-                .ok_or_else(|| create_value_error(field, &integer.to_string()))
+        FieldKind::Keyword { .. } | FieldKind::Text { .. } => {
+            coerce_string(field, Cow::Owned(text.to_owned()), semantics)
         }
-        _ => coerce_text(field, Cow::Owned(integer.to_string())),
+        _ => parse_number(field, text, semantics),
     }
 }
 
-/// Coerces the text of a JSON scalar to the type of `field`. `None` is a missing value.
+fn coerce_date_number<'a>(
+    field: &Field,
+    text: &str,
+    semantics: SemanticsVersion,
+) -> Result<FieldValue<'a>> {
+    let millis = match semantics {
+        SemanticsVersion::V1 => parse_integer_through_float(text),
+        _ => field.get_date_format().parse_number(text, Rounding::Down),
+    };
+    millis
+        .map(FieldValue::Integer)
+        .ok_or_else(|| create_value_error(field, text))
+}
+
+/// Coerces a JSON string, number or boolean to the type of `field`, as in a document. `None` is a missing value.
+pub fn coerce_scalar<'a>(
+    field: &Field,
+    value: &'a JsonValue<'_>,
+) -> Result<Option<FieldValue<'a>>> {
+    let text = value.expect_text(&field.name)?;
+    match (value, field.kind) {
+        (JsonValue::Number(_), FieldKind::Date) => {
+            coerce_date_number(field, text, SemanticsVersion::CURRENT).map(Some)
+        }
+        _ => coerce_text(field, text.into()),
+    }
+}
+
+/// Like [`coerce_scalar`], for the text of a JSON string.
 #[inline]
 pub fn coerce_text<'a>(field: &Field, text: Cow<'a, str>) -> Result<Option<FieldValue<'a>>> {
+    coerce_string(field, text, SemanticsVersion::CURRENT)
+}
+
+#[inline]
+fn coerce_string<'a>(
+    field: &Field,
+    text: Cow<'a, str>,
+    semantics: SemanticsVersion,
+) -> Result<Option<FieldValue<'a>>> {
     match field.kind {
         FieldKind::Keyword {
             ignore_above: Some(limit),
@@ -195,56 +243,62 @@ pub fn coerce_text<'a>(field: &Field, text: Cow<'a, str>) -> Result<Option<Field
             Err(create_value_error(field, &text))
         }
         FieldKind::Keyword { .. } | FieldKind::Text { .. } => Ok(Some(FieldValue::String(text))),
-        _ => parse_number(field, &text),
+        _ => parse_number(field, &text, semantics),
     }
 }
 
-fn parse_number<'a>(field: &Field, text: &str) -> Result<Option<FieldValue<'a>>> {
+fn parse_number<'a>(
+    field: &Field,
+    text: &str,
+    semantics: SemanticsVersion,
+) -> Result<Option<FieldValue<'a>>> {
     let text = text.trim_ascii();
     let value = match field.kind {
         FieldKind::Keyword { .. } | FieldKind::Text { .. } | FieldKind::Vector { .. } => None,
         FieldKind::Boolean if text.eq_ignore_ascii_case("true") => Some(FieldValue::Integer(1)),
         FieldKind::Boolean => (text.is_empty() || text.eq_ignore_ascii_case("false"))
             .then_some(FieldValue::Integer(0)),
-        FieldKind::Date => parse_date(text, Rounding::Down).map(FieldValue::Integer),
-        _ if text.is_empty() => return Ok(None),
-        FieldKind::Integer => parse_integer(text)
-            .filter(|&value| i32::try_from(value).is_ok())
+        _ if text.is_empty() && field.kind != FieldKind::Date => return Ok(None),
+        _ if semantics == SemanticsVersion::V1 => parse_number_v1(field.kind, text),
+        FieldKind::Date => {
+            (field.get_date_format().parse_text(text, Rounding::Down)).map(FieldValue::Integer)
+        }
+        FieldKind::Integer | FieldKind::Long => Decimal::parse_text(text)
+            .and_then(|number| create_integer(field.kind, number.truncate_to_i64()?)),
+        FieldKind::Float => (text.parse::<f32>().ok()).and_then(|float| create_float(float.into())),
+        FieldKind::Double => text.parse().ok().and_then(create_float),
+        FieldKind::ScaledFloat { scaling_factor } => (text.parse::<f64>().ok())
+            .and_then(|float| round_half_up(float * scaling_factor))
             .map(FieldValue::Integer),
-        FieldKind::Long => parse_integer(text).map(FieldValue::Integer),
-        FieldKind::Float | FieldKind::Double | FieldKind::ScaledFloat { .. } => text
-            .parse()
-            .ok()
-            .and_then(|float| coerce_float(field.kind, float)),
     };
     value
         .map(Some)
         .ok_or_else(|| create_value_error(field, text))
 }
 
-/// Parses an integer, and truncates a fraction.
-pub(crate) fn parse_integer(text: &str) -> Option<i64> {
-    text.parse()
-        .ok()
-        .or_else(|| truncate_float(text.parse().ok()?))
-}
-
-fn truncate_float(float: f64) -> Option<i64> {
-    (float.abs() < i64::MAX as f64).then_some(float as i64)
-}
-
-fn coerce_float<'a>(kind: FieldKind, float: f64) -> Option<FieldValue<'a>> {
-    let rounded = match kind {
+/// The conversion of [`SemanticsVersion::V1`], which ignores a date's `format` and rounds through an `f64`.
+#[cold]
+fn parse_number_v1<'a>(kind: FieldKind, text: &str) -> Option<FieldValue<'a>> {
+    let parse_float = || text.parse::<f64>().ok();
+    match kind {
+        FieldKind::Date => parse_date(text, Rounding::Down).map(FieldValue::Integer),
+        FieldKind::Float => create_float((parse_float()? as f32).into()),
+        FieldKind::Double => create_float(parse_float()?),
         FieldKind::ScaledFloat { scaling_factor } => {
-            return truncate_float((float * scaling_factor + 0.5).floor()).map(FieldValue::Integer);
+            truncate_float((parse_float()? * scaling_factor + 0.5).floor()).map(FieldValue::Integer)
         }
-        FieldKind::Float => f64::from(float as f32),
-        _ => float,
-    };
+        _ => create_integer(kind, parse_integer_through_float(text)?),
+    }
+}
+
+fn create_integer<'a>(kind: FieldKind, integer: i64) -> Option<FieldValue<'a>> {
+    let is_in_range = kind != FieldKind::Integer || i32::try_from(integer).is_ok();
+    is_in_range.then_some(FieldValue::Integer(integer))
+}
+
+fn create_float<'a>(float: f64) -> Option<FieldValue<'a>> {
     // Adding zero turns -0.0 into 0.0, so that equal values have equal bits.
-    rounded
-        .is_finite()
-        .then_some(FieldValue::Float(rounded + 0.0))
+    float.is_finite().then_some(FieldValue::Float(float + 0.0))
 }
 
 /// Iterates over unaligned little-endian `f32` components.
@@ -344,7 +398,10 @@ pub fn create_value_error(field: &Field, text: &str) -> Error {
             "a number within the range of the type"
         }
         FieldKind::Boolean => "true or false",
-        FieldKind::Date => "an ISO 8601 date or epoch milliseconds",
+        FieldKind::Date => match &field.date_format {
+            Some(format) => &format!("a date in the format [{}]", format.get_text()),
+            None => "an ISO 8601 date or epoch milliseconds",
+        },
         FieldKind::Vector { .. } => "an array of numbers",
     };
     Error::invalid_request(format!(

@@ -2,9 +2,11 @@
 
 use freshdex_core::document::encode_document;
 use freshdex_core::mapping::parse_index_definition;
-use freshdex_core::operation::{MemberDecoder, MemberName, MembersEncoder, SourceValue};
+use freshdex_core::operation::{
+    MemberDecoder, MemberName, MembersEncoder, SemanticsVersion, SourceValue,
+};
 use freshdex_core::value::{extract_field_values, merge_source_values};
-use freshdex_core::{Result, Schema};
+use freshdex_core::{IndexDefinition, Result, Schema};
 
 const PROPERTIES: &str = r#"{"k":{"type":"keyword"},"i":{"type":"integer"},"f":{"type":"float"},"b":{"type":"boolean"},
     "s":{"type":"scaled_float","scaling_factor":100},"d":{"type":"date"},"v":{"type":"knn_vector","dimension":1},
@@ -27,13 +29,21 @@ fn encode_members(schema: &Schema, document: &str) -> Result<Vec<u8>> {
 }
 
 fn describe_field_values(schema: &Schema, document: &str) -> Result<String> {
+    describe_with_semantics(schema, document, SemanticsVersion::CURRENT)
+}
+
+fn describe_with_semantics(
+    schema: &Schema,
+    document: &str,
+    semantics: SemanticsVersion,
+) -> Result<String> {
     let mut values = Vec::new();
     for member in MemberDecoder::new(&encode_members(schema, document)?) {
         if let (MemberName::Mapped(member_id), value) = member.unwrap() {
             let sink = |field_id, value| {
                 values.push(format!("{}={value:?}", schema.get_field(field_id).name))
             };
-            extract_field_values(schema, member_id, value, sink).unwrap();
+            extract_field_values(schema, member_id, value, semantics, sink).unwrap();
         }
     }
     Ok(values.join(" "))
@@ -184,6 +194,7 @@ fn merge_of_any_two_valid_values_is_valid() {
             &schema,
             schema.find_member("o").unwrap(),
             SourceValue::Json(&merged),
+            SemanticsVersion::CURRENT,
             |_, _| {},
         );
         assert_eq!(result, Ok(()), "{merged}");
@@ -223,10 +234,7 @@ fn unsupported_mapping_is_refused_by_name() {
             r#""a":{"type":"text","search_analyzer":"english"}"#,
             "search_analyzer",
         ),
-        (
-            r#""a":{"type":"date","format":"epoch_second"}"#,
-            "epoch_second",
-        ),
+        (r#""a":{"type":"date","format":"week_date"}"#, "week_date"),
         (r#""a":{"type":"scaled_float"}"#, "needs [scaling_factor]"),
         (
             r#""a":{"type":"knn_vector","dimension":16001}"#,
@@ -292,6 +300,78 @@ fn settings_are_parsed_in_flat_and_nested_form() {
         assert_error(
             parse_index_definition("index", format!(r#"{{"settings":{settings}}}"#).as_bytes()),
             cause,
+        );
+    }
+}
+
+#[test]
+fn numbers_are_rounded_once_and_logged_operations_keep_their_rounding() {
+    let schema = parse_schema("false", PROPERTIES).unwrap();
+    for (document, expected_v1, expected_v2) in [
+        (
+            r#"{"o":{"x":9007199254740993.0}}"#,
+            "o.x=Integer(9007199254740992)",
+            "o.x=Integer(9007199254740993)",
+        ),
+        (
+            r#"{"i":"2.99999999999999999"}"#,
+            "i=Integer(3)",
+            "i=Integer(2)",
+        ),
+        (
+            r#"{"f":16777217.000000001}"#,
+            "f=Float(16777216.0)",
+            "f=Float(16777218.0)",
+        ),
+        (
+            r#"{"s":45035996273704.97}"#,
+            "s=Integer(4503599627370498)",
+            "s=Integer(4503599627370497)",
+        ),
+    ] {
+        let actual = [SemanticsVersion::V1, SemanticsVersion::V2]
+            .map(|semantics| describe_with_semantics(&schema, document, semantics).unwrap());
+        assert_eq!(actual, [expected_v1, expected_v2]);
+    }
+}
+
+#[test]
+fn stored_definition_without_date_formats_gets_them_and_still_accepts_the_default_forms() {
+    let body = br#"{"mappings":{"properties":{"a":{"type":"date","format":"epoch_millis"},
+        "o":{"properties":{"b":{"type":"keyword","fields":{"day":{"type":"date","format":"yyyy-MM-dd"}}}}}}}}"#;
+    let reload_definition = |definition: &IndexDefinition| -> IndexDefinition {
+        serde_json::from_slice(&serde_json::to_vec(definition).unwrap()).unwrap()
+    };
+    let mut definition = parse_index_definition("index", body).unwrap();
+    assert_eq!(reload_definition(&definition), definition);
+    let document = r#"{"a":["2026","1970-01-02"],"o":{"b":5}}"#;
+    assert_error(
+        describe_field_values(&definition.schema, document),
+        "format [epoch_millis]",
+    );
+
+    definition
+        .schema
+        .fields
+        .iter_mut()
+        .for_each(|field| field.date_format = None);
+    let restored = reload_definition(&definition);
+    assert_eq!(reload_definition(&restored), restored);
+    let schema = &restored.schema;
+    assert_eq!(
+        schema.fields[2].get_date_format().format_millis(5),
+        "1970-01-01"
+    );
+    assert!(!schema.fields.iter().any(|field| field.converts_integers()));
+    for (semantics, millis) in [
+        (SemanticsVersion::V1, 1_767_225_600_000_i64),
+        (SemanticsVersion::V2, 2026),
+    ] {
+        assert_eq!(
+            describe_with_semantics(schema, document, semantics).unwrap(),
+            format!(
+                r#"a=Integer({millis}) a=Integer(86400000) o.b=String("5") o.b.day=Integer(5)"#
+            )
         );
     }
 }

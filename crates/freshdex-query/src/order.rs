@@ -56,7 +56,7 @@ pub(crate) fn has_descending_ties(sort_keys: &[SortKey]) -> bool {
 }
 
 /// Compares two values of one sort key. The order is total, because extreme boosts can make a score NaN.
-pub(crate) fn compare_scalars(left: &Scalar, right: &Scalar) -> Ordering {
+fn compare_scalars(left: &Scalar, right: &Scalar) -> Ordering {
     match (left, right) {
         (Scalar::Float(left), Scalar::Float(right)) => left.total_cmp(right),
         _ => left.partial_cmp(right).unwrap_or(Ordering::Equal),

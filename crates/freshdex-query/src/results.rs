@@ -2,11 +2,13 @@
 
 use std::cmp::Ordering;
 
+use bytes::Bytes;
 use freshdex_core::query::Query;
 use freshdex_core::search::{AggregationResult, SearchRequest, SortValue};
 use freshdex_core::{Result, RowId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::Budget;
 use crate::aggregation::merge_aggregations;
 use crate::order::{compare_sort_values, get_sort_keys};
 
@@ -30,8 +32,8 @@ pub struct ShardResult {
     pub(crate) hits: Vec<RankedRow>,
     pub(crate) match_count: u64,
     pub(crate) max_score: Option<f32>,
-    /// Partial results: buckets in ascending key order, before ordering, limits and gap filling.
-    pub(crate) aggregations: Vec<AggregationResult>,
+    /// The encoded partial results.
+    pub(crate) aggregations: Bytes,
 }
 
 impl ShardResult {
@@ -74,17 +76,18 @@ pub fn merge_results(
     hits.truncate((u64::from(request.offset) + u64::from(request.limit)).min(match_limit) as usize);
     hits.drain(..hits.len().min(request.offset as usize));
 
-    let partial_aggregations = shard_results
-        .into_iter()
-        .map(|result| result.aggregations)
-        .collect();
+    let partial_aggregations = shard_results.iter().map(|result| &result.aggregations[..]);
     Ok(MergedResult {
         hits,
         match_count: match_count
             .min(match_limit)
             .min(request.count_limit.saturating_add(1)),
         max_score,
-        aggregations: merge_aggregations(&request.aggregations, partial_aggregations)?,
+        aggregations: merge_aggregations(
+            &request.aggregations,
+            partial_aggregations,
+            &Budget::unlimited(),
+        )?,
     })
 }
 

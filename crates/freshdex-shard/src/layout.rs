@@ -324,6 +324,7 @@ impl Layout {
                     !has_text && input.path.is_empty() && fields.contains(&input.field_id)
                 })
                 .map(|input| input.field_id)
+                .filter(|&field_id| !schema.get_field(field_id).converts_integers())
                 .find(|&field_id| self.get_field(field_id).members.len() == 1);
             let group = if has_text {
                 TEXT_FAMILY

@@ -1,13 +1,18 @@
 //! Parses `aggs`.
 
+use std::ops::Bound;
+
 use freshdex_core::date::Rounding;
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::create_unsupported_error;
-use freshdex_core::schema::{Field, FieldKind};
+use freshdex_core::number::Decimal;
+use freshdex_core::schema::FieldKind;
 use freshdex_core::search::{Aggregation, AggregationKind, AggregationRange, Metric, TermsOrder};
+use freshdex_core::value::create_value_error;
 use freshdex_core::{Error, Result, Schema};
 
-use super::date_math::parse_date_value;
+use super::date_math::RequestClock;
+use super::operand::{Operand, OperandParser};
 use super::query::{Options, expect_single_member};
 use super::sort::{find_column, parse_is_descending};
 use crate::limits::{
@@ -19,13 +24,15 @@ const DEFAULT_TERMS_SIZE: u32 = 10;
 
 pub(super) fn parse_aggregations(
     schema: &Schema,
+    clock: &RequestClock,
     aggregations: &JsonValue<'_>,
 ) -> Result<Vec<Aggregation>> {
-    parse_level(schema, aggregations, 1, &mut 0)
+    parse_level(schema, clock, aggregations, 1, &mut 0)
 }
 
 fn parse_level(
     schema: &Schema,
+    clock: &RequestClock,
     level: &JsonValue<'_>,
     depth: usize,
     total_count: &mut usize,
@@ -47,7 +54,7 @@ fn parse_level(
         let ([(aggregation_type, options)], 0 | 1) = (&types[..], children.len()) else {
             return Err(body.create_type_error(name, "one aggregation type with optional [aggs]"));
         };
-        let parse_kind: fn(&Field, &mut Options<'_, '_>) -> Result<AggregationKind> =
+        let parse_kind: fn(OperandParser<'_>, &mut Options<'_, '_>) -> Result<AggregationKind> =
             match *aggregation_type {
                 "terms" => parse_terms,
                 "range" => parse_range,
@@ -70,11 +77,11 @@ fn parse_level(
                 aggregation_type,
             ));
         }
-        let kind = parse_kind(field, &mut options)?;
+        let kind = parse_kind(OperandParser::new(field, clock), &mut options)?;
         options.take_default("keyed", "false")?;
         options.check_all_taken()?;
         let children = children.first().map_or(Ok(Vec::new()), |(_, level)| {
-            parse_level(schema, level, depth + 1, total_count)
+            parse_level(schema, clock, level, depth + 1, total_count)
         })?;
         if matches!(kind, AggregationKind::Metric(_)) && !children.is_empty() {
             return Err(create_unsupported_error("aggs", aggregation_type));
@@ -97,14 +104,13 @@ fn take_minimum_row_count(options: &mut Options<'_, '_>, default: u64) -> Result
     })
 }
 
-fn parse_terms(_: &Field, options: &mut Options<'_, '_>) -> Result<AggregationKind> {
+fn parse_terms(_: OperandParser<'_>, options: &mut Options<'_, '_>) -> Result<AggregationKind> {
     // Counts are exact, so the options that trade accuracy for speed have no effect.
-    options.take_hints(&[
-        "shard_size",
-        "shard_min_doc_count",
-        "execution_hint",
-        "collect_mode",
-    ]);
+    options.take_hints(&["shard_size", "execution_hint", "collect_mode"]);
+    // A higher value would discard a shard's rare terms, whose rows OpenSearch then does not count.
+    if let Some(value) = options.take_optional("shard_min_doc_count") {
+        value.expect_integer("shard_min_doc_count", 0..=1)?;
+    }
     options.take_default("show_term_doc_count_error", "false")?;
     let size = options.take_optional("size");
     Ok(AggregationKind::Terms {
@@ -134,7 +140,31 @@ fn parse_terms_order(order: &JsonValue<'_>) -> Result<TermsOrder> {
     }
 }
 
-fn parse_range(field: &Field, options: &mut Options<'_, '_>) -> Result<AggregationKind> {
+/// Returns the number that the response shows for an edge of a range, and the operand that rows are compared with.
+fn parse_edge(
+    operands: OperandParser<'_>,
+    key: &str,
+    value: &JsonValue<'_>,
+) -> Result<(f64, Operand)> {
+    let text = value.expect_text(key)?;
+    let operand = match (operands.field.kind, value) {
+        (FieldKind::Date, JsonValue::String(_)) => {
+            let millis = operands.parse_date(value, Rounding::Down)?;
+            return Ok((millis as f64, operands.parse_operand(value)?));
+        }
+        // As in OpenSearch, a number is an indexed value here: milliseconds in any format, or 0 and 1.
+        (FieldKind::Date | FieldKind::Boolean, _) => Decimal::parse_text(text)
+            .ok_or_else(|| create_value_error(operands.field, text))?
+            .into(),
+        _ => operands.parse_operand(value)?,
+    };
+    Ok((value.expect_float(key)?, operand))
+}
+
+fn parse_range(
+    operands: OperandParser<'_>,
+    options: &mut Options<'_, '_>,
+) -> Result<AggregationKind> {
     let elements = options.take_required("ranges")?.expect_array("ranges")?;
     check_limit("ranges", elements.len(), MAX_RANGE_COUNT)?;
     if elements.is_empty() {
@@ -143,16 +173,16 @@ fn parse_range(field: &Field, options: &mut Options<'_, '_>) -> Result<Aggregati
     let mut ranges = Vec::with_capacity(elements.len());
     for element in elements {
         let mut range = Options::new("ranges", element)?;
-        let mut take_edge = |key| {
-            let parse_edge = |value| match field.kind {
-                FieldKind::Date => {
-                    parse_date_value(field, value, Rounding::Down).map(|millis| millis as f64)
-                }
-                _ => value.expect_float(key),
+        let mut take_edge = |key, is_lower| -> Result<_> {
+            let Some(value) = range.take_optional(key) else {
+                return Ok((None, Some(Bound::Unbounded)));
             };
-            range.take_optional(key).map(parse_edge).transpose()
+            let (number, operand) = parse_edge(operands, key, value)?;
+            let is_inclusive = is_lower;
+            Ok((Some(number), operand.into_bound(is_lower, is_inclusive)))
         };
-        let (from, to) = (take_edge("from")?, take_edge("to")?);
+        let (from, lower) = take_edge("from", true)?;
+        let (to, upper) = take_edge("to", false)?;
         let key = range
             .take_optional("key")
             .map(|key| key.expect_text("key").map(str::to_owned))
@@ -163,7 +193,12 @@ fn parse_range(field: &Field, options: &mut Options<'_, '_>) -> Result<Aggregati
             MAX_NAME_BYTES,
         )?;
         range.check_all_taken()?;
-        ranges.push(AggregationRange { key, from, to });
+        ranges.push(AggregationRange {
+            key,
+            from,
+            to,
+            bounds: lower.zip(upper),
+        });
     }
     let get_edges = |range: &AggregationRange| {
         (
@@ -179,7 +214,7 @@ fn parse_range(field: &Field, options: &mut Options<'_, '_>) -> Result<Aggregati
     Ok(AggregationKind::Range { ranges })
 }
 
-fn parse_histogram(_: &Field, options: &mut Options<'_, '_>) -> Result<AggregationKind> {
+fn parse_histogram(_: OperandParser<'_>, options: &mut Options<'_, '_>) -> Result<AggregationKind> {
     let interval_value = options.take_required("interval")?;
     let interval =
         Some(interval_value.expect_float("interval")?).filter(|interval| *interval > 0.0);

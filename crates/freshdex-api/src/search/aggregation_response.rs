@@ -1,8 +1,7 @@
 //! Writes the results of aggregations.
 
 use freshdex_core::Schema;
-use freshdex_core::date::format_date;
-use freshdex_core::schema::FieldKind;
+use freshdex_core::schema::{Field, FieldKind};
 use freshdex_core::search::{
     Aggregation, AggregationKind, AggregationRange, AggregationResult, Metric, Statistics,
 };
@@ -20,9 +19,9 @@ pub(super) fn write_aggregations(
     has_typed_keys: bool,
 ) {
     for (aggregation, result) in aggregations.iter().zip(results) {
-        let field_kind = schema.get_field(aggregation.field_id).kind;
+        let field = schema.get_field(aggregation.field_id);
         if has_typed_keys {
-            let type_name = get_type_name(&aggregation.kind, field_kind);
+            let type_name = get_type_name(&aggregation.kind, field.kind);
             output
                 .push_separator()
                 .push_string(&format!("{type_name}#{}", aggregation.name));
@@ -32,7 +31,7 @@ pub(super) fn write_aggregations(
         output.push_raw(":{");
         match (result, &aggregation.kind) {
             (AggregationResult::Statistics(statistics), AggregationKind::Metric(metric)) => {
-                write_metric(output, field_kind, *metric, statistics);
+                write_metric(output, field, *metric, statistics);
             }
             (AggregationResult::Statistics(_), _) => {}
             (
@@ -51,9 +50,9 @@ pub(super) fn write_aggregations(
                     output.push_separator().push_raw(r#"{"key":"#);
                     match kind {
                         AggregationKind::Range { ranges } if index < ranges.len() => {
-                            write_range_key(output, field_kind, &ranges[index]);
+                            write_range_key(output, field, &ranges[index]);
                         }
-                        _ => write_bucket_key(output, field_kind, &bucket.key),
+                        _ => write_bucket_key(output, field, &bucket.key),
                     }
                     output
                         .push_raw(r#","doc_count":"#)
@@ -93,16 +92,16 @@ fn get_type_name(kind: &AggregationKind, field_kind: FieldKind) -> &'static str 
 }
 
 /// Returns the `_as_string` form that a date or a boolean has.
-fn format_as_string(field_kind: FieldKind, value: f64) -> Option<String> {
-    match field_kind {
-        FieldKind::Date => Some(format_date(value as i64)),
+fn format_as_string(field: &Field, value: f64) -> Option<String> {
+    match field.kind {
+        FieldKind::Date => Some(field.get_date_format().format_millis(value as i64)),
         FieldKind::Boolean => Some((value != 0.0).to_string()),
         _ => None,
     }
 }
 
-fn write_as_string(output: &mut JsonBuffer, field_kind: FieldKind, name: &str, value: Option<f64>) {
-    if let Some(text) = value.and_then(|value| format_as_string(field_kind, value)) {
+fn write_as_string(output: &mut JsonBuffer, name: &str, text: Option<String>) {
+    if let Some(text) = text {
         output
             .push_raw(",\"")
             .push_raw(name)
@@ -111,34 +110,38 @@ fn write_as_string(output: &mut JsonBuffer, field_kind: FieldKind, name: &str, v
     }
 }
 
-fn write_number(output: &mut JsonBuffer, field_kind: FieldKind, name: &str, value: Option<f64>) {
-    output
-        .push_separator()
-        .push_string(name)
-        .push_raw(":")
-        .push_f64(value);
-    write_as_string(output, field_kind, name, value);
-}
-
-fn write_bucket_key(output: &mut JsonBuffer, field_kind: FieldKind, key: &Scalar) {
-    let number = match key {
-        Scalar::Integer(integer) => Some(*integer as f64),
-        Scalar::Float(float) => Some(*float),
-        Scalar::String(_) => None,
+fn write_number(output: &mut JsonBuffer, field: &Field, name: &str, value: Option<f64>) {
+    output.push_separator().push_string(name).push_raw(":");
+    // A sum can overflow, and `null` would mean that there is no value.
+    match value {
+        Some(f64::INFINITY) => output.push_string("Infinity"),
+        Some(f64::NEG_INFINITY) => output.push_string("-Infinity"),
+        Some(value) if value.is_nan() => output.push_string("NaN"),
+        _ => output.push_f64(value),
     };
     write_as_string(
-        write_scalar(output, field_kind, key),
-        field_kind,
-        "key",
-        number,
+        output,
+        name,
+        value.and_then(|value| format_as_string(field, value)),
     );
 }
 
-fn write_range_key(output: &mut JsonBuffer, field_kind: FieldKind, range: &AggregationRange) {
-    let format_edge = |edge: Option<f64>| match edge {
-        Some(edge) => {
-            format_as_string(field_kind, edge).unwrap_or_else(|| format_java_double(edge))
+fn write_bucket_key(output: &mut JsonBuffer, field: &Field, key: &Scalar) {
+    let text = match (key, field.kind) {
+        (Scalar::Integer(millis), FieldKind::Date) => {
+            Some(field.get_date_format().format_millis(*millis))
         }
+        (Scalar::Integer(integer), _) => format_as_string(field, *integer as f64),
+        (Scalar::Float(float), _) => format_as_string(field, *float),
+        (Scalar::String(_), _) => None,
+    };
+    write_scalar(output, field.kind, key);
+    write_as_string(output, "key", text);
+}
+
+fn write_range_key(output: &mut JsonBuffer, field: &Field, range: &AggregationRange) {
+    let format_edge = |edge: Option<f64>| match edge {
+        Some(edge) => format_as_string(field, edge).unwrap_or_else(|| format_java_double(edge)),
         None => "*".to_owned(),
     };
     match &range.key {
@@ -153,7 +156,7 @@ fn write_range_key(output: &mut JsonBuffer, field_kind: FieldKind, range: &Aggre
         .into_iter()
         .filter(|(_, edge)| edge.is_some())
     {
-        write_number(output, field_kind, name, edge);
+        write_number(output, field, name, edge);
     }
 }
 
@@ -170,12 +173,7 @@ fn format_java_double(value: f64) -> String {
     }
 }
 
-fn write_metric(
-    output: &mut JsonBuffer,
-    field_kind: FieldKind,
-    metric: Metric,
-    statistics: &Statistics,
-) {
+fn write_metric(output: &mut JsonBuffer, field: &Field, metric: Metric, statistics: &Statistics) {
     let Statistics {
         value_count,
         min,
@@ -189,23 +187,22 @@ fn write_metric(
         Metric::Max => max,
         Metric::Sum => Some(sum),
         Metric::Average => average,
+        Metric::Stats if value_count == 0 => {
+            output.push_raw(r#""count":0,"min":null,"max":null,"avg":null,"sum":0.0"#);
+            return;
+        }
         Metric::Stats => {
             output.push_raw(r#""count":"#).push_integer(value_count);
-            let field_kind = if value_count > 0 {
-                field_kind
-            } else {
-                FieldKind::Double
-            };
             for (name, value) in [
                 ("min", min),
                 ("max", max),
                 ("avg", average),
                 ("sum", Some(sum)),
             ] {
-                write_number(output, field_kind, name, value);
+                write_number(output, field, name, value);
             }
             return;
         }
     };
-    write_number(output, field_kind, "value", value);
+    write_number(output, field, "value", value);
 }

@@ -2,90 +2,22 @@
 
 use std::ops::Bound;
 
-use freshdex_core::date::Rounding;
+use freshdex_core::date::DateFormat;
 use freshdex_core::json::JsonValue;
-use freshdex_core::mapping::{check_date_format, create_unsupported_error};
+use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::query::Query;
 use freshdex_core::schema::{Field, FieldKind};
 use freshdex_core::source_filter::matches_wildcard;
-use freshdex_core::value::{FieldValue, Scalar, coerce_text, create_value_error};
+use freshdex_core::value::Scalar;
 use freshdex_core::{Error, FieldId, Result};
 
-use super::date_math::parse_date_value;
+use super::operand::{Operand, OperandParser};
 use super::query::{
     Options, QueryParser, apply_boost, expect_pattern, expect_single_member, is_searchable,
     match_any, parse_boost,
 };
 use crate::limits::{MAX_TERM_COUNT, check_limit};
 use crate::metrics::RequestClass;
-
-/// A value of a query, in the domain of a field's indexed values.
-enum Operand {
-    /// The lowest indexed integer that is not below the value, and the highest one that is not above it. For a
-    /// fraction `first > last`; for a date without a time they are the day's first and last millisecond.
-    Integers {
-        first: i128,
-        last: i128,
-    },
-    Exact(Scalar),
-}
-
-fn parse_operand(field: &Field, value: &JsonValue<'_>) -> Result<Operand> {
-    let text = value.expect_text(&field.name)?;
-    match field.kind {
-        FieldKind::Keyword { .. } => Ok(Operand::Exact(Scalar::String(text.to_owned()))),
-        FieldKind::Integer | FieldKind::Long => match text.parse::<i64>() {
-            Ok(integer) => Ok(Operand::Integers {
-                first: integer.into(),
-                last: integer.into(),
-            }),
-            Err(_) => {
-                let float = value.expect_float(&field.name)?.clamp(-1e30, 1e30);
-                Ok(Operand::Integers {
-                    first: float.ceil() as i128,
-                    last: float.floor() as i128,
-                })
-            }
-        },
-        FieldKind::Date => Ok(Operand::Integers {
-            first: parse_date_value(field, value, Rounding::Down)?.into(),
-            last: parse_date_value(field, value, Rounding::Up)?.into(),
-        }),
-        // These types round the value as they round a document's.
-        FieldKind::Boolean
-        | FieldKind::Float
-        | FieldKind::Double
-        | FieldKind::ScaledFloat { .. } => match coerce_text(field, text.into())? {
-            Some(FieldValue::Integer(integer)) => Ok(Operand::Integers {
-                first: integer.into(),
-                last: integer.into(),
-            }),
-            Some(FieldValue::Float(float)) => Ok(Operand::Exact(Scalar::Float(float))),
-            _ => Err(create_value_error(field, text)),
-        },
-        FieldKind::Text { .. } | FieldKind::Vector { .. } => Err(create_field_type_error(field)),
-    }
-}
-
-/// Returns the lower or upper bound of a range. An integer bound is always inclusive. `None` excludes every value.
-fn parse_bound(
-    field: &Field,
-    value: &JsonValue<'_>,
-    is_lower: bool,
-    is_inclusive: bool,
-) -> Result<Option<Bound<Scalar>>> {
-    let integer = match (parse_operand(field, value)?, is_lower, is_inclusive) {
-        (Operand::Exact(scalar), _, true) => return Ok(Some(Bound::Included(scalar))),
-        (Operand::Exact(scalar), _, false) => return Ok(Some(Bound::Excluded(scalar))),
-        (Operand::Integers { first, .. }, true, true) => first.max(i64::MIN.into()),
-        (Operand::Integers { last, .. }, true, false) => (last + 1).max(i64::MIN.into()),
-        (Operand::Integers { last, .. }, false, true) => last.min(i64::MAX.into()),
-        (Operand::Integers { first, .. }, false, false) => (first - 1).min(i64::MAX.into()),
-    };
-    Ok(i64::try_from(integer)
-        .ok()
-        .map(|integer| Bound::Included(Scalar::Integer(integer))))
-}
 
 fn create_range(
     field_id: FieldId,
@@ -154,31 +86,34 @@ impl QueryParser<'_> {
                 minimum_match_count: 1,
             });
         }
-        Ok(match parse_operand(field, value)? {
-            Operand::Exact(scalar) => Query::Terms {
-                field_id,
-                values: vec![scalar],
+        Ok(
+            match OperandParser::new(field, self.clock).parse_operand(value)? {
+                Operand::Exact(scalar) => Query::Terms {
+                    field_id,
+                    values: vec![scalar],
+                },
+                Operand::Integers { first, last } => {
+                    let to_bound = |integer| {
+                        i64::try_from(integer)
+                            .ok()
+                            .map(|integer| Bound::Included(Scalar::Integer(integer)))
+                    };
+                    create_range(field_id, to_bound(first), to_bound(last))
+                }
             },
-            Operand::Integers { first, last } => {
-                let to_bound = |integer| {
-                    i64::try_from(integer)
-                        .ok()
-                        .map(|integer| Bound::Included(Scalar::Integer(integer)))
-                };
-                create_range(field_id, to_bound(first), to_bound(last))
-            }
-        })
+        )
     }
 
     pub(super) fn parse_terms(&mut self, body: &JsonValue<'_>) -> Result<Query> {
         let mut fields = body
             .expect_object("terms")?
-            .filter(|(key, _)| *key != "boost");
+            .filter(|(key, value)| *key != "boost" || matches!(value, JsonValue::Array(_)));
         let (Some((name, values)), None) = (fields.next(), fields.next()) else {
             return Err(body.create_type_error("terms", "an object with exactly one field"));
         };
         let values = values.expect_array(name)?;
-        let factor = body.find_member("boost").map_or(Ok(1.0), parse_boost)?;
+        let boost = body.find_member("boost").filter(|_| name != "boost");
+        let factor = boost.map_or(Ok(1.0), parse_boost)?;
         if name == "_id" {
             return Ok(apply_boost(parse_keys(values)?, factor));
         }
@@ -210,9 +145,19 @@ impl QueryParser<'_> {
             return Err(create_field_type_error(field));
         }
         let mut options = Options::new("range", body)?;
-        options
-            .take_optional("format")
-            .map_or(Ok(()), check_date_format)?;
+        let format = options.take_optional("format");
+        let format = format
+            .map(|format| DateFormat::compile_text(format.expect_text("format")?))
+            .transpose()?;
+        let mut operands = OperandParser::new(field, self.clock);
+        if let Some(format) = &format {
+            operands.dates.format = format;
+        }
+        let parse_bound = |value, is_lower, is_inclusive| {
+            Ok(operands
+                .parse_operand(value)?
+                .into_bound(is_lower, is_inclusive))
+        };
         let mut take_bound =
             |is_lower, [inclusive_key, exclusive_key, legacy_key, legacy_flag_key]: [&str; 4]| {
                 let legacy_flag = options.take_optional(legacy_flag_key);
@@ -222,11 +167,9 @@ impl QueryParser<'_> {
                     .map(|key| options.take_optional(key))
                 {
                     [None, None, None] => Ok(Some(Bound::Unbounded)),
-                    [Some(value), None, None] => parse_bound(field, value, is_lower, true),
-                    [None, Some(value), None] => parse_bound(field, value, is_lower, false),
-                    [None, None, Some(value)] => {
-                        parse_bound(field, value, is_lower, is_legacy_inclusive)
-                    }
+                    [Some(value), None, None] => parse_bound(value, is_lower, true),
+                    [None, Some(value), None] => parse_bound(value, is_lower, false),
+                    [None, None, Some(value)] => parse_bound(value, is_lower, is_legacy_inclusive),
                     _ => Err(Error::invalid_request(format!(
                         "[range] of field [{name}] accepts only one of [{inclusive_key}, {exclusive_key}, {legacy_key}]"
                     ))),

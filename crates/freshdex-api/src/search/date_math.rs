@@ -1,36 +1,58 @@
 //! Date values of queries, with OpenSearch's date math in UTC: `now-7d/d`, `2026-01-31||+1M`.
 
-use freshdex_core::Result;
-use freshdex_core::date::{Rounding, parse_date};
+use freshdex_core::date::{DateFormat, Rounding, convert_to_date_time, convert_to_millis};
 use freshdex_core::json::JsonValue;
-use freshdex_core::schema::Field;
-use freshdex_core::value::create_value_error;
+use freshdex_core::{Error, Result};
 use jiff::civil::DateTime;
-use jiff::tz::Offset;
 use jiff::{Span, Timestamp};
 
-/// Returns `value` in milliseconds since the Unix epoch.
-pub(super) fn parse_date_value(
-    field: &Field,
-    value: &JsonValue<'_>,
-    rounding: Rounding,
-) -> Result<i64> {
-    let text = value.expect_text(&field.name)?;
-    let millis = if let (JsonValue::Number(_), Ok(millis)) = (value, text.parse()) {
-        Some(millis)
-    } else if let Some(expression) = text.strip_prefix("now") {
-        evaluate_expression(Timestamp::now().as_millisecond(), expression, rounding)
-    } else if let Some((anchor, expression)) = text.split_once("||") {
-        parse_date(anchor, Rounding::Down)
-            .and_then(|millis| evaluate_expression(millis, expression, rounding))
-    } else {
-        parse_date(text, rounding)
-    };
-    millis.ok_or_else(|| create_value_error(field, text))
+/// Reads the dates of one search.
+#[derive(Clone, Copy)]
+pub(super) struct DateParser<'a> {
+    pub format: &'a DateFormat,
+    pub clock: &'a RequestClock,
+}
+
+/// The value of `now`, which is the same throughout a request.
+#[derive(Default)]
+pub(super) struct RequestClock(std::cell::OnceCell<i64>);
+
+impl RequestClock {
+    fn get_millis(&self) -> i64 {
+        *self.0.get_or_init(|| Timestamp::now().as_millisecond())
+    }
+}
+
+impl DateParser<'_> {
+    /// Returns `value` in milliseconds since the Unix epoch.
+    pub fn parse_value(
+        self,
+        field_name: &str,
+        value: &JsonValue<'_>,
+        rounding: Rounding,
+    ) -> Result<i64> {
+        let text = value.expect_text(field_name)?;
+        let millis = if let JsonValue::Number(_) = value {
+            self.format.parse_number(text, rounding)
+        } else if let Some(expression) = text.strip_prefix("now") {
+            evaluate_expression(self.clock.get_millis(), expression, rounding)
+        } else if let Some((anchor, expression)) = text.split_once("||") {
+            (self.format.parse_text(anchor, Rounding::Down))
+                .and_then(|millis| evaluate_expression(millis, expression, rounding))
+        } else {
+            self.format.parse_text(text, rounding)
+        };
+        millis.ok_or_else(|| {
+            Error::invalid_request(format!(
+                "failed to parse field [{field_name}]: expected a date in the format [{}], found [{text:.100}]",
+                self.format.get_text()
+            ))
+        })
+    }
 }
 
 fn evaluate_expression(anchor_millis: i64, expression: &str, rounding: Rounding) -> Option<i64> {
-    let mut date_time = Offset::UTC.to_datetime(Timestamp::from_millisecond(anchor_millis).ok()?);
+    let mut date_time = convert_to_date_time(anchor_millis)?;
     for step in expression.split_inclusive(char::is_alphabetic) {
         let (operator, operand) = step.split_at_checked(1)?;
         let (digits, unit) = operand.split_at_checked(operand.len().checked_sub(1)?)?;
@@ -57,7 +79,7 @@ fn evaluate_expression(anchor_millis: i64, expression: &str, rounding: Rounding)
             _ => return None,
         };
     }
-    Some(Offset::UTC.to_timestamp(date_time).ok()?.as_millisecond())
+    Some(convert_to_millis(date_time))
 }
 
 fn create_span(unit: &str) -> Option<Span> {
@@ -92,7 +114,7 @@ fn truncate_date_time(date_time: DateTime, unit: &str) -> Option<DateTime> {
 
 #[cfg(test)]
 mod tests {
-    use freshdex_core::date::format_date;
+    use freshdex_core::date::{format_date, parse_date};
 
     use super::*;
 

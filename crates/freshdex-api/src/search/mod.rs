@@ -6,6 +6,7 @@ mod aggregation;
 mod aggregation_response;
 mod attribute_query;
 mod date_math;
+mod operand;
 mod query;
 mod request;
 mod response;

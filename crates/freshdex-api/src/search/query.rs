@@ -6,6 +6,7 @@ use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::schema::Field;
 use freshdex_core::{Error, FieldId, Result, Schema};
 
+use super::date_math::RequestClock;
 use crate::limits::{MAX_CLAUSE_COUNT, MAX_NAME_BYTES, check_limit};
 use crate::metrics::RequestClass;
 
@@ -14,6 +15,7 @@ const MAX_BOOST: f64 = 1e9;
 
 pub(super) struct QueryParser<'a> {
     pub schema: &'a Schema,
+    pub clock: &'a RequestClock,
     /// The most expensive class among the parsed clauses.
     pub class: RequestClass,
     clause_count: usize,
@@ -225,9 +227,10 @@ pub(super) fn parse_minimum_should_match(
 }
 
 impl<'a> QueryParser<'a> {
-    pub fn new(schema: &'a Schema) -> Self {
+    pub fn new(schema: &'a Schema, clock: &'a RequestClock) -> Self {
         Self {
             schema,
+            clock,
             class: RequestClass::Filter,
             clause_count: 0,
         }

@@ -10,6 +10,7 @@ use freshdex_core::{Error, Result, Schema};
 
 use super::ResponseFormat;
 use super::aggregation::parse_aggregations;
+use super::date_math::RequestClock;
 use super::query::{QueryParser, expect_pattern};
 use super::sort::{parse_search_after, parse_sort, parse_sort_parameter};
 use crate::limits::{MAX_PATTERN_COUNT, check_limit};
@@ -35,16 +36,17 @@ pub fn parse_search_body(schema: &Schema, body: &[u8]) -> Result<SearchRequest> 
 /// Parses a `_search`. A URL parameter overrides the body.
 pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Result<Search> {
     let body = parse_optional_object(body)?;
+    let clock = &RequestClock::default();
     let mut search = Search::new();
     for (key, value) in body
         .expect_object("request body")?
         .filter(|(_, value)| !matches!(value, JsonValue::Null))
     {
         match key {
-            "query" => search.set_query(schema, value)?,
+            "query" => search.set_query(schema, clock, value)?,
             "sort" => search.request.sort = parse_sort(schema, value)?,
             "aggs" | "aggregations" if search.request.aggregations.is_empty() => {
-                search.request.aggregations = parse_aggregations(schema, value)?;
+                search.request.aggregations = parse_aggregations(schema, clock, value)?;
             }
             "_source" => apply_source_option(&mut search.request.source_filter, key, value, false)?,
             "search_after" => {}
@@ -92,7 +94,7 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
             ));
         }
         Some(values) => {
-            request.search_after = Some(parse_search_after(schema, &request.sort, values)?)
+            request.search_after = Some(parse_search_after(schema, clock, &request.sort, values)?)
         }
     }
     if search.format.is_total_integer && request.count_limit > 0 {
@@ -110,7 +112,7 @@ pub fn parse_count_body(schema: &Schema, body: &[u8]) -> Result<Search> {
     (search.request.limit, search.request.count_limit) = (0, u64::MAX);
     for (key, value) in parse_optional_object(body)?.expect_object("request body")? {
         match key {
-            "query" => search.set_query(schema, value)?,
+            "query" => search.set_query(schema, &RequestClock::default(), value)?,
             _ => return Err(create_unsupported_error(key, "_count")),
         }
     }
@@ -146,8 +148,13 @@ impl Search {
         }
     }
 
-    fn set_query(&mut self, schema: &Schema, query: &JsonValue<'_>) -> Result<()> {
-        let mut parser = QueryParser::new(schema);
+    fn set_query(
+        &mut self,
+        schema: &Schema,
+        clock: &RequestClock,
+        query: &JsonValue<'_>,
+    ) -> Result<()> {
+        let mut parser = QueryParser::new(schema, clock);
         self.request.query = parser.parse_query(query)?;
         self.class = parser.class;
         Ok(())

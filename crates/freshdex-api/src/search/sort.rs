@@ -1,15 +1,18 @@
 //! `sort`, and the sort values that hits show and `search_after` sends back.
 //!
-//! Invariant: parsing a written sort value gives the original one, also for a missing value.
+//! Invariant: parsing a written sort value gives the original one, also for a missing value. An integer that
+//! equals the text of a missing value ties with it; see [`SortKey::get_missing_integer`].
 
 use freshdex_core::date::Rounding;
 use freshdex_core::json::JsonValue;
+use freshdex_core::number::Decimal;
 use freshdex_core::schema::{Field, FieldKind};
 use freshdex_core::search::{SortKey, SortTarget, SortValue};
 use freshdex_core::value::{FieldValue, Scalar, coerce_text, create_value_error};
 use freshdex_core::{Error, FieldId, Result, Schema};
 
-use super::date_math::parse_date_value;
+use super::date_math::RequestClock;
+use super::operand::OperandParser;
 use super::query::{Options, find_field};
 use crate::limits::{MAX_SORT_KEY_COUNT, check_limit};
 use crate::response::JsonBuffer;
@@ -100,27 +103,18 @@ pub(super) fn parse_is_descending(order: &JsonValue<'_>) -> Result<bool> {
     }
 }
 
-/// Returns the JSON text that OpenSearch shows for a missing value: the extreme of the type at which it sorts.
-fn get_missing_text(kind: FieldKind, key: SortKey) -> &'static str {
-    let (lowest, highest) = match kind {
-        FieldKind::Integer | FieldKind::Boolean => ("-2147483648", "2147483647"),
-        FieldKind::Long | FieldKind::Date => ("-9223372036854775808", "9223372036854775807"),
-        FieldKind::Float | FieldKind::Double | FieldKind::ScaledFloat { .. } => {
-            (r#""-Infinity""#, r#""Infinity""#)
-        }
-        FieldKind::Keyword { .. } | FieldKind::Text { .. } | FieldKind::Vector { .. } => {
-            ("null", "null")
-        }
-    };
-    if key.is_descending == key.is_missing_first {
-        highest
+/// Returns the string that OpenSearch shows for a missing floating-point value.
+fn get_missing_float_text(key: SortKey) -> &'static str {
+    if key.is_missing_highest() {
+        "Infinity"
     } else {
-        lowest
+        "-Infinity"
     }
 }
 
 pub(super) fn parse_search_after(
     schema: &Schema,
+    clock: &RequestClock,
     keys: &[SortKey],
     values: &JsonValue<'_>,
 ) -> Result<Vec<SortValue>> {
@@ -134,11 +128,16 @@ pub(super) fn parse_search_after(
     }
     keys.iter()
         .zip(elements)
-        .map(|(key, value)| parse_sort_value(schema, *key, value))
+        .map(|(key, value)| parse_sort_value(schema, clock, *key, value))
         .collect()
 }
 
-fn parse_sort_value(schema: &Schema, key: SortKey, value: &JsonValue<'_>) -> Result<SortValue> {
+fn parse_sort_value(
+    schema: &Schema,
+    clock: &RequestClock,
+    key: SortKey,
+    value: &JsonValue<'_>,
+) -> Result<SortValue> {
     let field = match key.target {
         SortTarget::Key => {
             return Ok(Some(Scalar::String(
@@ -155,17 +154,21 @@ fn parse_sort_value(schema: &Schema, key: SortKey, value: &JsonValue<'_>) -> Res
         return Ok(None);
     }
     let text = value.expect_text("search_after")?;
-    let missing_text = get_missing_text(field.kind, key).trim_matches('"');
+    let integer = Decimal::parse_text(text).and_then(Decimal::truncate_to_i64);
+    let is_missing = match key.get_missing_integer(field.kind) {
+        Some(missing) if integer.is_some() => integer == Some(missing),
+        // JavaScript rounds the extremes of a 64-bit integer to a double, which is outside of the type.
+        Some(missing) => text.parse() == Ok(missing as f64),
+        None => text == get_missing_float_text(key),
+    };
     Ok(Some(match field.kind {
         FieldKind::Keyword { .. } => Scalar::String(text.to_owned()),
-        _ if text == missing_text => return Ok(None),
-        // JavaScript rounds the extremes of a 64-bit integer to a double, which is outside of the type.
-        FieldKind::Long | FieldKind::Date
-            if text.parse::<i64>().is_err() && text.parse::<f64>() == missing_text.parse() =>
-        {
-            return Ok(None);
-        }
-        FieldKind::Date => Scalar::Integer(parse_date_value(field, value, Rounding::Down)?),
+        _ if is_missing => return Ok(None),
+        // A hit shows milliseconds, whatever the field's format.
+        FieldKind::Date => Scalar::Integer(match (value, integer) {
+            (JsonValue::Number(_), Some(millis)) => millis,
+            _ => OperandParser::new(field, clock).parse_date(value, Rounding::Down)?,
+        }),
         FieldKind::Boolean if matches!(text, "0" | "1") => Scalar::Integer((text == "1").into()),
         _ => match coerce_text(field, text.into())? {
             Some(FieldValue::Integer(integer)) => Scalar::Integer(integer),
@@ -187,7 +190,11 @@ pub(super) fn write_sort_value(
         SortTarget::Field(field_id) => schema.get_field(field_id).kind,
     };
     match (value, kind) {
-        (None, _) => output.push_raw(get_missing_text(kind, key)),
+        (None, FieldKind::Keyword { .. }) => output.push_raw("null"),
+        (None, _) => match key.get_missing_integer(kind) {
+            Some(integer) => output.push_integer(integer),
+            None => output.push_string(get_missing_float_text(key)),
+        },
         (Some(Scalar::Float(float)), FieldKind::Float) => output.push_f32(*float as f32),
         (Some(scalar), _) => write_scalar(output, kind, scalar),
     };

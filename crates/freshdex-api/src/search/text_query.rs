@@ -1,11 +1,11 @@
 //! Parses the full-text queries: `match`, `match_phrase` and `multi_match`.
 
-use freshdex_core::Result;
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::query::Query;
-use freshdex_core::schema::FieldKind;
+use freshdex_core::schema::{Analyzer, FieldKind};
 use freshdex_core::source_filter::matches_wildcard;
+use freshdex_core::{Error, FieldId, Result};
 
 use super::query::{
     Options, QueryParser, apply_boost, expect_pattern, expect_single_member, is_searchable,
@@ -69,7 +69,8 @@ impl QueryParser<'_> {
         let (mut options, text) = Options::with_main_value(query_type, "query", body)?;
         let match_options =
             MatchOptions::take_from(&mut options, text, query_type == "match_phrase")?;
-        options.finish_query(self.create_match_query(name, &match_options)?)
+        let query = self.create_match_query(name, &match_options)?;
+        options.finish_query(query.unwrap_or(Query::MatchNone))
     }
 
     pub(super) fn parse_multi_match(&mut self, mut options: Options<'_, '_>) -> Result<Query> {
@@ -98,6 +99,7 @@ impl QueryParser<'_> {
             .filter(|patterns| !patterns.is_empty())
             .unwrap_or(&all_fields);
         self.count_clauses(patterns.len())?;
+        let is_leniency_explicit = options.take_optional("lenient").is_some();
         let mut factors_by_name = Vec::<(&str, f32)>::new();
         for pattern in patterns {
             let pattern = expect_pattern(pattern, "fields")?;
@@ -105,7 +107,7 @@ impl QueryParser<'_> {
                 Some((pattern, boost)) => (pattern, parse_boost(&JsonValue::Number(boost))?),
                 None => (pattern, 1.0),
             };
-            match_options.is_lenient |= pattern == "*";
+            match_options.is_lenient |= pattern == "*" && !is_leniency_explicit;
             let mut add_field = |name| match factors_by_name
                 .iter_mut()
                 .find(|(existing, _)| *existing == name)
@@ -127,13 +129,25 @@ impl QueryParser<'_> {
                 add_field(pattern);
             }
         }
+        if factors_by_name.is_empty() {
+            return Err(Error::invalid_request(format!(
+                "field {:.300} of [multi_match] is not in the mapping, or is not searchable",
+                JsonValue::Array(patterns.to_vec())
+            )));
+        }
         let mut queries = Vec::with_capacity(factors_by_name.len());
+        let mut has_searched_field = false;
         for (name, factor) in factors_by_name {
             self.count_clauses(1)?;
-            match self.create_match_query(name, &match_options)? {
-                Query::MatchNone => {}
-                query => queries.push(apply_boost(query, factor.min(f32::MAX))),
-            }
+            let query = self.create_match_query(name, &match_options)?;
+            has_searched_field |= query.is_some();
+            let query = query.filter(|query| !matches!(query, Query::MatchNone));
+            queries.extend(query.map(|query| apply_boost(query, factor.min(f32::MAX))));
+        }
+        if !has_searched_field && !is_leniency_explicit {
+            return Err(Error::invalid_request(format!(
+                "[multi_match] finds no field in the mapping whose type can hold {text:.100}"
+            )));
         }
         let tie_breaker = parse_tie_breaker(&mut options, default_tie_breaker)?;
         options.finish_query(match queries.len() {
@@ -145,19 +159,33 @@ impl QueryParser<'_> {
         })
     }
 
-    fn create_match_query(&mut self, name: &str, options: &MatchOptions<'_, '_>) -> Result<Query> {
+    /// Returns `None` if a lenient query has a text that the field's type cannot hold.
+    fn create_match_query(
+        &mut self,
+        name: &str,
+        options: &MatchOptions<'_, '_>,
+    ) -> Result<Option<Query>> {
         if name == "_id" {
-            return self.create_term_query(name, options.text);
+            return self.create_term_query(name, options.text).map(Some);
         }
         let (field_id, field) = self.find_searchable_field(name)?;
-        let FieldKind::Text { analyzer } = field.kind else {
-            let query = self.create_term_query(name, options.text);
-            return if options.is_lenient {
-                query.or(Ok(Query::MatchNone))
-            } else {
-                query
-            };
-        };
+        if let FieldKind::Text { analyzer } = field.kind {
+            return self
+                .create_text_query(field_id, analyzer, options)
+                .map(Some);
+        }
+        match self.create_term_query(name, options.text) {
+            Err(_) if options.is_lenient => Ok(None),
+            query => query.map(Some),
+        }
+    }
+
+    fn create_text_query(
+        &mut self,
+        field_id: FieldId,
+        analyzer: Analyzer,
+        options: &MatchOptions<'_, '_>,
+    ) -> Result<Query> {
         self.raise_class(RequestClass::Keyword);
         let mut tokens = Vec::new();
         freshdex_text::analyze(

@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
 use freshdex_core::operation::{
     MemberDecoder, MemberName, OperationDecoder, OperationKind, OperationResult, OperationStatus,
+    SemanticsVersion,
 };
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::{
@@ -77,7 +78,14 @@ fn format_members(schema: &Schema, members: MemberDecoder<'_>) -> String {
         let name = match name {
             MemberName::Unmapped(name) => name,
             MemberName::Mapped(member_id) => {
-                extract_field_values(schema, member_id, value, |_, _| {}).unwrap();
+                extract_field_values(
+                    schema,
+                    member_id,
+                    value,
+                    SemanticsVersion::CURRENT,
+                    |_, _| {},
+                )
+                .unwrap();
                 &schema.members[usize::from(member_id)].name
             }
         };

@@ -317,7 +317,7 @@ fn invalid_or_unsupported_query_is_refused_by_name() {
         (json!({"term": {"note": "x"}}), "[note] is not searchable"),
         (
             json!({"term": {"price": "cheap"}}),
-            "[price] must be a finite number",
+            "[price]: expected a 32-bit integer",
         ),
         (json!({"term": {"price": null}}), "[price] must be"),
         (json!({"term": {"active": 1}}), "true or false"),
@@ -349,14 +349,25 @@ fn invalid_or_unsupported_query_is_refused_by_name() {
             json!({"range": {"price": {"gt": 1, "gte": 2}}}),
             "only one of",
         ),
-        (json!({"range": {"updated": {"gt": "soon"}}}), "ISO 8601"),
+        (
+            json!({"range": {"updated": {"gt": "soon"}}}),
+            "format [strict_date_optional_time||epoch_millis]",
+        ),
         (
             json!({"range": {"updated": {"gt": 1, "time_zone": "+01:00"}}}),
             "[time_zone]",
         ),
         (
-            json!({"range": {"updated": {"gt": 1, "format": "epoch_second"}}}),
+            json!({"range": {"updated": {"gt": 1, "format": "week_date"}}}),
             "[format]",
+        ),
+        (
+            json!({"multi_match": {"query": "x", "fields": ["name*", "note*"]}}),
+            r#"["name*","note*"] of [multi_match] is not in the mapping"#,
+        ),
+        (
+            json!({"multi_match": {"query": "x", "lenient": false}}),
+            "failed to parse field [price]",
         ),
         (json!({"prefix": {"price": 1}}), "[price] does not support"),
         (

@@ -4,7 +4,8 @@ mod properties;
 
 use std::time::Duration;
 
-pub use self::properties::{check_date_format, parse_vector_space};
+pub use self::properties::parse_vector_space;
+pub(crate) use self::properties::restore_date_formats;
 use crate::json::{JsonValue, decode_text};
 use crate::timestamp::MAX_SHARD_COUNT;
 use crate::{Error, IndexDefinition, Result};

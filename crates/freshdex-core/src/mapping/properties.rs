@@ -4,30 +4,14 @@
 //! neither feeds nor is fed by another field. Fields and members are numbered in the order of the mapping.
 
 use super::{MAX_FIELD_COUNT, MAX_VECTOR_DIMENSION, METADATA_FIELDS, create_unsupported_error};
+use crate::date::DateFormat;
 use crate::json::JsonValue;
 use crate::schema::{Analyzer, Field, FieldInput, FieldKind, Member, VectorSpace};
-use crate::{Error, FieldId, Result, Schema};
+use crate::{Error, FieldId, IndexDefinition, Result, Schema};
 
 const MAX_PATH_LENGTH: usize = 20;
 const MAX_FIELD_NAME_BYTES: usize = 1024;
 const MAX_INPUT_COUNT: usize = 10_000;
-
-/// The `format`s whose values the default date parser reads with the same meaning.
-const DATE_FORMATS: [&str; 13] = [
-    "strict_date_optional_time",
-    "strict_date_optional_time_nanos",
-    "date_optional_time",
-    "epoch_millis",
-    "strict_date",
-    "date",
-    "strict_date_time",
-    "date_time",
-    "strict_date_time_no_millis",
-    "yyyy-MM-dd",
-    "yyyy-MM-dd HH:mm:ss",
-    "yyyy/MM/dd",
-    "yyyy/MM/dd HH:mm:ss",
-];
 
 /// A leaf of the source.
 struct Leaf {
@@ -258,6 +242,7 @@ fn parse_field(name: &str, mapping: &JsonValue<'_>) -> Result<Field> {
         kind,
         is_indexed: true,
         has_doc_values: supports_doc_values,
+        date_format: None,
     };
     for (key, value) in mapping.expect_object(name)? {
         match (key, kind) {
@@ -284,7 +269,10 @@ fn parse_field(name: &str, mapping: &JsonValue<'_>) -> Result<Field> {
             ("data_type", FieldKind::Vector { .. }) if value.expect_text(key)? == "float" => {}
             ("coerce", _) if value.expect_boolean(key)? => {}
             ("ignore_malformed", _) if !value.expect_boolean(key)? => {}
-            ("format", FieldKind::Date) => check_date_format(value)?,
+            ("format", FieldKind::Date) => {
+                field.date_format =
+                    Some(Box::new(DateFormat::compile_text(value.expect_text(key)?)?));
+            }
             _ => return Err(create_unsupported_error(&format!("{key}: {value}"), name)),
         }
     }
@@ -364,17 +352,33 @@ pub fn parse_vector_space(value: &JsonValue<'_>) -> Result<VectorSpace> {
     }
 }
 
-/// Accepts a date `format` whose alternatives the default date parser reads with the same meaning.
-pub fn check_date_format(value: &JsonValue<'_>) -> Result<()> {
-    if value
-        .expect_text("format")?
-        .split("||")
-        .all(|format| DATE_FORMATS.contains(&format))
-    {
+/// Completes a definition of format version 1, which has the `format` of a date only in its `mappings_json`.
+pub(crate) fn restore_date_formats(definition: &mut IndexDefinition) -> Result<()> {
+    let fields = &definition.schema.fields;
+    let has_formats = fields.iter().any(|field| field.date_format.is_some());
+    if has_formats || !definition.mappings_json.contains(r#""format":""#) {
         return Ok(());
     }
-    Err(value.create_type_error(
-        "format",
-        &format!("a combination of [{}]", DATE_FORMATS.join(", ")),
-    ))
+    let mappings = JsonValue::parse_text(&definition.mappings_json)?;
+    restore_formats_below(&mut definition.schema, "", &mappings)
+}
+
+fn restore_formats_below(schema: &mut Schema, prefix: &str, parent: &JsonValue<'_>) -> Result<()> {
+    let children = parent
+        .find_member("properties")
+        .or(parent.find_member("fields"));
+    let Some(JsonValue::Object(children)) = children else {
+        return Ok(());
+    };
+    for (key, mapping) in children {
+        let name = format!("{prefix}{key}");
+        if let Some(field_id) = schema.find_field(&name)
+            && let Some(JsonValue::String(text)) = mapping.find_member("format")
+        {
+            let format = DateFormat::compile_with_default_forms(text)?;
+            schema.fields[usize::from(field_id)].date_format = Some(Box::new(format));
+        }
+        restore_formats_below(schema, &format!("{name}."), mapping)?;
+    }
+    Ok(())
 }

@@ -2,37 +2,42 @@
 //!
 //! Rows are read in ascending order, so a floating-point sum does not depend on the plan or the replica.
 
-use std::cmp::Reverse;
-
-use foldhash::HashMap;
-use freshdex_core::search::{Aggregation, AggregationKind, AggregationResult, Bucket, TermsOrder};
-use freshdex_core::value::Scalar;
+use bytes::Bytes;
+use freshdex_core::search::{Aggregation, AggregationKind, AggregationRange, TermsOrder};
 use freshdex_core::{Error, Result, RowId};
 use freshdex_shard::KeywordId;
 
-use super::MAX_PARTIAL_BUCKET_COUNT;
-use super::values::{Bucketing, compute_statistics, count_ranges, visit_bucket_keys};
+use super::counts::{BucketCount, BucketCounter};
+use super::histogram::Histogram;
+use super::merge::compare_terms;
+use super::partial::{BucketKey, PartialStatistics, PartialWriter};
+use super::values::{Bucketing, compute_statistics, count_ranges, list_range_rows};
+use super::{BUCKET_NANOS, MAX_PARTIAL_BYTES};
 use crate::context::SearchContext;
 use crate::filter::Filter;
 use crate::filter::access::AccessPlan;
-use crate::filter::attribute::Attribute;
-use crate::row_set::RowSet;
+use crate::filter::attribute::{Attribute, AttributeFilter, Interval};
+use crate::rank::top_buffer::TopBuffer;
+use crate::row_set::{BATCH_ROW_COUNT, RowSet};
 
-/// Bucket keys below this bound are counted in an array, all others in a hash map.
-const MIN_ARRAY_KEY_BOUND: usize = 4096;
+const EMPTY_INTERVAL: Interval = (0, -1);
 
-/// Returns one partial result per aggregation over `rows`.
+/// Estimated cost of starting an aggregation, which a child pays for each bucket of its parent.
+const AGGREGATION_NANOS: u64 = 100;
+
+/// Returns the encoded list of partial results over `rows`.
 pub(crate) fn collect_aggregations(
     context: SearchContext<'_>,
     aggregations: &[Aggregation],
     rows: &RowSet,
-) -> Result<Vec<AggregationResult>> {
+) -> Result<Bytes> {
     aggregations.iter().try_for_each(validate_children)?;
-    Collector {
+    let mut collector = Collector {
         context,
-        bucket_count: 0,
-    }
-    .collect_list(aggregations, rows)
+        output: PartialWriter::default(),
+    };
+    collector.collect_list(aggregations, rows)?;
+    Ok(collector.output.0.into())
 }
 
 /// Refuses empty `terms` buckets below another aggregation: a shard without the parent bucket could not list them.
@@ -52,234 +57,227 @@ fn validate_children(parent: &Aggregation) -> Result<()> {
         })
 }
 
-struct Collector<'a> {
-    context: SearchContext<'a>,
-    /// Buckets produced so far, at all levels.
-    bucket_count: u64,
+fn create_aggregation_error(aggregation: &Aggregation, problem: &str) -> Error {
+    Error::invalid_request(format!("aggregation [{}] {problem}", aggregation.name))
 }
 
-impl Collector<'_> {
-    fn collect_list(
-        &mut self,
-        aggregations: &[Aggregation],
-        rows: &RowSet,
-    ) -> Result<Vec<AggregationResult>> {
-        aggregations
-            .iter()
-            .map(|aggregation| self.collect_aggregation(aggregation, rows))
-            .collect()
+#[inline]
+fn get_term<'a>(attribute: &Attribute<'a>, cell: i64) -> BucketKey<'a> {
+    match attribute.dictionary {
+        Some(_) => BucketKey::String(attribute.get_keyword(cell).unwrap_or_default()),
+        None if attribute.is_float() => BucketKey::Float(cell),
+        None => BucketKey::Integer(cell),
+    }
+}
+
+struct Collector<'a> {
+    context: SearchContext<'a>,
+    output: PartialWriter,
+}
+
+impl<'a> Collector<'a> {
+    fn collect_list(&mut self, aggregations: &[Aggregation], rows: &RowSet) -> Result<()> {
+        for aggregation in aggregations {
+            self.context.budget.charge_work(AGGREGATION_NANOS)?;
+            let start = self.output.start_partial();
+            self.collect_aggregation(aggregation, rows)?;
+            self.output.finish_partial(start);
+        }
+        Ok(())
     }
 
-    fn collect_aggregation(
-        &mut self,
-        aggregation: &Aggregation,
-        rows: &RowSet,
-    ) -> Result<AggregationResult> {
+    fn collect_aggregation(&mut self, aggregation: &Aggregation, rows: &RowSet) -> Result<()> {
+        let budget = self.context.budget;
         let attribute = Attribute::open(self.context.snapshot, aggregation.field_id)?;
-        let report_invalid = |problem: String| {
-            Err(Error::invalid_request(format!(
-                "aggregation [{}] {problem}",
-                aggregation.name
-            )))
-        };
         let bucketing = match aggregation.kind {
             AggregationKind::Terms { .. } => Bucketing::Terms,
             _ if attribute.dictionary.is_some() => {
-                return report_invalid(format!(
+                let problem = format!(
                     "needs a numeric field, but [{}] is a keyword field",
                     attribute.name
-                ));
+                );
+                return Err(create_aggregation_error(aggregation, &problem));
             }
-            AggregationKind::Range { ref ranges } => Bucketing::Ranges(ranges),
+            AggregationKind::Range { ref ranges } => {
+                return self.collect_ranges(aggregation, attribute, ranges, rows);
+            }
             AggregationKind::Histogram {
                 interval, offset, ..
-            } if interval > 0.0 => Bucketing::Histogram { interval, offset },
+            } if interval > 0.0 => Bucketing::Histogram(Histogram { interval, offset }),
             AggregationKind::Histogram { interval, .. } => {
-                return report_invalid(format!("needs a positive interval, not {interval}"));
+                let problem = format!("needs a positive interval, not {interval}");
+                return Err(create_aggregation_error(aggregation, &problem));
             }
             AggregationKind::Metric(_) => {
-                return compute_statistics(attribute, rows, self.context.budget)
-                    .map(AggregationResult::Statistics);
+                let statistics = compute_statistics(attribute, rows, budget)?;
+                self.output
+                    .write_value(&PartialStatistics::from(statistics));
+                return Ok(());
             }
         };
+        self.collect_buckets(
+            aggregation,
+            BucketCounter {
+                attribute,
+                bucketing,
+                budget,
+            },
+            rows,
+        )
+    }
 
-        let mut counts = self.count_buckets(attribute, &bucketing, rows)?;
-        let mut other_row_count = 0;
-        if let AggregationKind::Terms {
-            bucket_limit,
-            order,
-            minimum_row_count,
-        } = aggregation.kind
-        {
-            if minimum_row_count == 0 {
-                self.add_unmatched_terms(attribute, &mut counts)?;
+    fn collect_ranges(
+        &mut self,
+        aggregation: &Aggregation,
+        attribute: Attribute<'a>,
+        ranges: &[AggregationRange],
+        rows: &RowSet,
+    ) -> Result<()> {
+        let budget = self.context.budget;
+        budget.charge_work(ranges.len() as u64 * BUCKET_NANOS)?;
+        let convert_range = |range: &AggregationRange| match &range.bounds {
+            Some((lower, upper)) => {
+                AttributeFilter::from_range(attribute, lower.as_ref(), upper.as_ref(), budget)
+                    .map(|filter| filter.get_hull())
             }
-            other_row_count = self.prune_terms(
-                attribute,
-                bucket_limit as usize,
-                order,
-                minimum_row_count,
-                &mut counts,
-            );
-        }
-        self.bucket_count += counts.len() as u64;
-        if self.bucket_count > MAX_PARTIAL_BUCKET_COUNT {
-            let bucket_count = self.bucket_count;
-            return report_invalid(format!(
-                "needs {bucket_count} buckets on one shard, above the limit of {MAX_PARTIAL_BUCKET_COUNT}"
-            ));
-        }
-
-        if let Some(dictionary) = attribute.dictionary {
-            counts
-                .iter()
-                .for_each(|&(key, _)| dictionary.prefetch_address(key as KeywordId));
-            counts
-                .iter()
-                .for_each(|&(key, _)| dictionary.prefetch_value(key as KeywordId));
-        }
-        let mut bucket_rows: HashMap<i64, Vec<RowId>> = HashMap::default();
-        let has_children = !aggregation.children.is_empty();
-        if has_children && !matches!(bucketing, Bucketing::Ranges(_)) {
-            bucket_rows.extend(
-                counts
-                    .iter()
-                    .map(|&(key, row_count)| (key, Vec::with_capacity(row_count as usize))),
-            );
-            visit_bucket_keys(
-                attribute,
-                &bucketing,
-                rows,
-                self.context.budget,
-                |row_id, key| {
-                    bucket_rows
-                        .entry(key)
-                        .and_modify(|row_ids| row_ids.push(row_id));
-                },
+            None => Ok(EMPTY_INTERVAL),
+        };
+        let intervals = ranges
+            .iter()
+            .map(convert_range)
+            .collect::<Result<Vec<_>>>()?;
+        let row_counts = count_ranges(attribute, &intervals, rows, budget)?;
+        let other_row_count = 0_u64;
+        self.output.write_value(&other_row_count);
+        for (position, row_count) in (0..)
+            .zip(row_counts)
+            .filter(|&(_, row_count)| row_count > 0)
+        {
+            // Ranges may overlap, so only one range's rows are held at a time.
+            let row_ids = match aggregation.children[..] {
+                [] => Vec::new(),
+                _ => list_range_rows(attribute, intervals[position as usize], rows, budget)?,
+            };
+            self.write_bucket(
+                aggregation,
+                BucketKey::Integer(position),
+                row_count,
+                &row_ids,
             )?;
         }
-        let build_bucket = |(key, row_count): (i64, u32)| {
-            self.context.budget.charge_work(100)?;
-            let mut row_ids = bucket_rows.remove(&key).unwrap_or_default();
-            if has_children && let Bucketing::Ranges(ranges) = bucketing {
-                // Ranges may overlap, so only one range's rows are held at a time.
-                let range = Bucketing::Ranges(&ranges[key as usize..][..1]);
-                visit_bucket_keys(attribute, &range, rows, self.context.budget, |row_id, _| {
-                    row_ids.push(row_id)
-                })?;
-            }
-            let rows = RowSet::Sparse(row_ids);
-            let key = if let Bucketing::Terms = bucketing {
-                attribute.decode_cell(key)
-            } else {
-                Scalar::Integer(key)
-            };
-            Ok(Bucket {
-                key,
-                row_count: row_count.into(),
-                children: self.collect_list(&aggregation.children, &rows)?,
-            })
-        };
-        Ok(AggregationResult::Buckets {
-            buckets: counts
-                .into_iter()
-                .map(build_bucket)
-                .collect::<Result<_>>()?,
-            other_row_count,
-        })
-    }
-
-    /// Returns the key and row count of each nonempty bucket, by ascending key.
-    fn count_buckets(
-        &self,
-        attribute: Attribute<'_>,
-        bucketing: &Bucketing<'_>,
-        rows: &RowSet,
-    ) -> Result<Vec<(i64, u32)>> {
-        if let Bucketing::Ranges(ranges) = bucketing {
-            let counts = (0..).zip(count_ranges(attribute, ranges, rows, self.context.budget)?);
-            return Ok(counts.filter(|&(_, row_count)| row_count > 0).collect());
-        }
-        let key_bound = attribute
-            .dictionary
-            .map_or(MIN_ARRAY_KEY_BOUND, |dictionary| {
-                dictionary.get_id_bound() as usize
-            });
-        let mut small_key_counts = vec![0_u32; key_bound.min(16 * rows.get_row_count())];
-        let mut other_counts: HashMap<i64, u32> = HashMap::default();
-        visit_bucket_keys(attribute, bucketing, rows, self.context.budget, |_, key| {
-            match small_key_counts.get_mut(key as usize) {
-                Some(row_count) => *row_count += 1,
-                None => *other_counts.entry(key).or_default() += 1,
-            }
-        })?;
-        let mut counts: Vec<_> = (0..)
-            .zip(small_key_counts)
-            .filter(|&(_, row_count)| row_count > 0)
-            .collect();
-        counts.extend(other_counts);
-        counts.sort_unstable();
-        Ok(counts)
-    }
-
-    /// Adds an empty bucket for each value that only rows outside the matches have.
-    fn add_unmatched_terms(
-        &self,
-        attribute: Attribute<'_>,
-        counts: &mut Vec<(i64, u32)>,
-    ) -> Result<()> {
-        let all_rows = AccessPlan::new(self.context, &Filter::ALL).collect_matches()?;
-        counts.extend(
-            self.count_buckets(attribute, &Bucketing::Terms, &all_rows)?
-                .into_iter()
-                .map(|(key, _)| (key, 0)),
-        );
-        counts.sort_by_key(|&(key, _)| key);
-        counts.dedup_by_key(|&mut (key, _)| key);
         Ok(())
+    }
+
+    /// Collects a `terms` or `histogram` aggregation.
+    fn collect_buckets(
+        &mut self,
+        aggregation: &Aggregation,
+        counter: BucketCounter<'a>,
+        rows: &RowSet,
+    ) -> Result<()> {
+        let attribute = &counter.attribute;
+        let mut counts = match aggregation.kind {
+            AggregationKind::Terms {
+                minimum_row_count: 0,
+                ..
+            } => {
+                let all_rows = AccessPlan::new(self.context, &Filter::ALL).collect_matches()?;
+                counter.count_with_empty_buckets(rows, &all_rows)?
+            }
+            _ => counter.count_buckets(rows)?,
+        };
+        let other_row_count = self.prune_terms(attribute, &aggregation.kind, &mut counts)?;
+        self.output.write_value(&other_row_count);
+        let child_count = aggregation.children.len() as u64;
+        let bucket_nanos = BUCKET_NANOS + child_count * AGGREGATION_NANOS;
+        counter
+            .budget
+            .reserve_work(counts.len() as u64 * bucket_nanos)?;
+        let grouped_rows = match child_count {
+            0 => Vec::new(),
+            _ => counter.group_rows(rows, &counts)?,
+        };
+        let mut remaining_rows = &grouped_rows[..];
+        for counts in counts.chunks(BATCH_ROW_COUNT) {
+            counter
+                .budget
+                .charge_work(counts.len() as u64 * BUCKET_NANOS)?;
+            if let Some(dictionary) = attribute.dictionary {
+                let ids = counts.iter().map(|&(key, _)| key as KeywordId);
+                ids.clone().for_each(|id| dictionary.prefetch_address(id));
+                ids.for_each(|id| dictionary.prefetch_value(id));
+            }
+            for &(key, row_count) in counts {
+                let key = match counter.bucketing {
+                    Bucketing::Terms => get_term(attribute, key),
+                    Bucketing::Histogram(_) => BucketKey::Integer(key),
+                };
+                let row_ids = remaining_rows
+                    .split_off(..row_count as usize)
+                    .unwrap_or_default();
+                self.write_bucket(aggregation, key, row_count, row_ids)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// `row_ids` is only read if the aggregation has children.
+    #[inline]
+    fn write_bucket(
+        &mut self,
+        aggregation: &Aggregation,
+        key: BucketKey<'_>,
+        row_count: u32,
+        row_ids: &[RowId],
+    ) -> Result<()> {
+        if self.output.0.len() > MAX_PARTIAL_BYTES {
+            let problem =
+                format!("exceeds the limit of {MAX_PARTIAL_BYTES} bytes of buckets on one shard");
+            return Err(create_aggregation_error(aggregation, &problem));
+        }
+        self.output.write_value(&(key, row_count));
+        if aggregation.children.is_empty() {
+            return Ok(());
+        }
+        self.collect_list(&aggregation.children, &RowSet::Sparse(row_ids.to_vec()))
     }
 
     /// Removes the terms that cannot be in the response whatever other shards hold, and returns their row count.
     fn prune_terms(
         &self,
-        attribute: Attribute<'_>,
-        bucket_limit: usize,
-        order: TermsOrder,
-        minimum_row_count: u64,
-        counts: &mut Vec<(i64, u32)>,
-    ) -> u64 {
-        let is_local_order_final = match order {
-            TermsOrder::CountDescending => {
-                self.context.snapshot.get_definition().get_shard_count() == 1
+        attribute: &Attribute<'_>,
+        kind: &AggregationKind,
+        counts: &mut Vec<BucketCount>,
+    ) -> Result<u64> {
+        let &AggregationKind::Terms {
+            bucket_limit,
+            order,
+            minimum_row_count,
+        } = kind
+        else {
+            return Ok(0);
+        };
+        let is_only_shard = self.context.snapshot.get_definition().get_shard_count() == 1;
+        let is_local_order_final =
+            is_only_shard || order != TermsOrder::CountDescending && minimum_row_count <= 1;
+        if !is_local_order_final || counts.len() <= bucket_limit as usize {
+            return Ok(0);
+        }
+        let compare = |left: &BucketCount, right: &BucketCount| {
+            compare_terms(order, left.1.cmp(&right.1), || {
+                get_term(attribute, left.0).cmp(&get_term(attribute, right.0))
+            })
+        };
+        let mut first_terms = TopBuffer::new(bucket_limit as usize);
+        let mut total_row_count = 0;
+        for &(key, row_count) in counts.iter() {
+            self.context.budget.charge_work(BUCKET_NANOS)?;
+            if u64::from(row_count) >= minimum_row_count {
+                total_row_count += u64::from(row_count);
+                first_terms.offer_item((key, row_count), compare);
             }
-            TermsOrder::KeyAscending | TermsOrder::KeyDescending => minimum_row_count <= 1,
-        };
-        if !is_local_order_final || counts.len() <= bucket_limit {
-            return 0;
         }
-        let sum_counts = |counts: &[(i64, u32)]| -> u64 {
-            let row_counts = counts.iter().map(|&(_, row_count)| u64::from(row_count));
-            row_counts
-                .filter(|&row_count| row_count >= minimum_row_count)
-                .sum()
-        };
-        let total_row_count = sum_counts(counts);
-        if order == TermsOrder::CountDescending {
-            // Strings are read only for the terms that tie with the last one.
-            let &mut (_, last_count) = counts
-                .select_nth_unstable_by_key(bucket_limit, |count| Reverse(count.1))
-                .1;
-            counts.retain(|&(_, row_count)| row_count >= last_count);
-        }
-        let get_value = |key| (attribute.get_keyword(key), key);
-        counts.select_nth_unstable_by(bucket_limit, |left, right| match order {
-            TermsOrder::CountDescending => Reverse(left.1)
-                .cmp(&Reverse(right.1))
-                .then_with(|| get_value(left.0).cmp(&get_value(right.0))),
-            TermsOrder::KeyAscending => get_value(left.0).cmp(&get_value(right.0)),
-            TermsOrder::KeyDescending => get_value(right.0).cmp(&get_value(left.0)),
-        });
-        counts.truncate(bucket_limit);
-        total_row_count - sum_counts(counts)
+        *counts = first_terms.into_sorted_items(compare);
+        Ok(total_row_count - counts.iter().map(|count| u64::from(count.1)).sum::<u64>())
     }
 }

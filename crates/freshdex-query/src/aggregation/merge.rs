@@ -1,178 +1,235 @@
 //! Merges the shards' partial aggregation results into final ones.
 //!
-//! A partial result has the type of a final one. Its buckets are all nonempty buckets of the shard (less those
-//! that provably cannot be returned), and a histogram bucket's key is its integer index, so that keys of different
-//! shards compare exactly. Counts are therefore exact on any number of shards.
+//! A partial result has all nonempty buckets of its shard, less those that provably cannot be returned. Counts are
+//! therefore exact on any number of shards.
 
-use foldhash::{HashMap, HashMapExt};
+use std::cmp::Ordering;
+use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
+
+use foldhash::HashMap;
 use freshdex_core::search::{
     Aggregation, AggregationKind, AggregationResult, Bucket, Statistics, TermsOrder,
 };
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, Result};
 
-use super::{EMPTY_STATISTICS, MAX_BUCKET_COUNT};
-use crate::order::compare_scalars;
+use super::histogram::Histogram;
+use super::partial::{BucketKey, PartialBucket, PartialReader, PartialStatistics};
+use super::values::CompensatedSum;
+use super::{BUCKET_NANOS, EMPTY_STATISTICS, MAX_BUCKET_COUNT};
+use crate::Budget;
+use crate::rank::top_buffer::TopBuffer;
 
-/// Merges `partial_results`, which holds one result per aggregation for each shard.
-pub(crate) fn merge_aggregations(
+/// The buckets of this many encoded bytes fit a hash map in the L2 cache.
+const PARTITION_BYTES: usize = 256 << 10;
+
+/// A bucket's key, and its row count on all shards.
+type BucketTotal<'a> = (BucketKey<'a>, u64);
+
+/// Merges `partial_lists`, which holds the encoded partial results of each shard.
+pub(crate) fn merge_aggregations<'a>(
     aggregations: &[Aggregation],
-    partial_results: Vec<Vec<AggregationResult>>,
+    partial_lists: impl Iterator<Item = &'a [u8]>,
+    budget: &Budget<'_>,
 ) -> Result<Vec<AggregationResult>> {
-    Merger { bucket_count: 0 }.merge_list(aggregations, partial_results)
+    if aggregations.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut merger = Merger {
+        budget,
+        bucket_count: 0,
+    };
+    merger.merge_list(aggregations, partial_lists.map(PartialReader).collect())
 }
 
-/// A bucket's parts from all shards.
-struct BucketParts {
-    key: Scalar,
-    row_count: u64,
-    children: Vec<Vec<AggregationResult>>,
-}
-
-impl BucketParts {
-    fn new(key: Scalar) -> Self {
-        Self {
-            key,
-            row_count: 0,
-            children: Vec::new(),
-        }
+/// Orders two `terms` buckets, given the ascending order of their counts and of their keys.
+#[inline]
+pub(super) fn compare_terms(
+    order: TermsOrder,
+    count_order: Ordering,
+    compare_keys: impl FnOnce() -> Ordering,
+) -> Ordering {
+    match order {
+        TermsOrder::CountDescending => count_order.reverse().then_with(compare_keys),
+        TermsOrder::KeyAscending => compare_keys(),
+        TermsOrder::KeyDescending => compare_keys().reverse(),
     }
 }
 
-struct Merger {
+struct Merger<'b> {
+    budget: &'b Budget<'b>,
     /// Buckets in the response so far, at all levels.
     bucket_count: u64,
 }
 
-impl Merger {
+impl Merger<'_> {
     fn merge_list(
         &mut self,
         aggregations: &[Aggregation],
-        partial_results: Vec<Vec<AggregationResult>>,
+        mut lists: Vec<PartialReader<'_>>,
     ) -> Result<Vec<AggregationResult>> {
-        let mut shards: Vec<_> = partial_results.into_iter().map(Vec::into_iter).collect();
-        (aggregations.iter())
-            .map(|aggregation| {
-                self.merge_aggregation(aggregation, shards.iter_mut().filter_map(Iterator::next))
-            })
-            .collect()
+        let mut results = Vec::with_capacity(aggregations.len());
+        for aggregation in aggregations {
+            self.budget
+                .charge_work(BUCKET_NANOS * (1 + lists.len() as u64))?;
+            let partials = lists
+                .iter_mut()
+                .map(PartialReader::read_partial)
+                .collect::<Result<_>>()?;
+            results.push(match aggregation.kind {
+                AggregationKind::Metric(_) => {
+                    AggregationResult::Statistics(merge_statistics(partials)?)
+                }
+                _ => self.merge_buckets(aggregation, partials)?,
+            });
+        }
+        Ok(results)
     }
 
-    fn merge_aggregation(
+    fn merge_buckets(
         &mut self,
         aggregation: &Aggregation,
-        partial_results: impl Iterator<Item = AggregationResult>,
+        mut partials: Vec<PartialReader<'_>>,
     ) -> Result<AggregationResult> {
-        let mut statistics = EMPTY_STATISTICS;
-        let mut partial_buckets = Vec::new();
         let mut other_row_count = 0;
-        for partial_result in partial_results {
-            match partial_result {
-                AggregationResult::Statistics(partial) => add_statistics(&mut statistics, &partial),
-                AggregationResult::Buckets {
-                    buckets,
-                    other_row_count: omitted_row_count,
-                } => {
-                    partial_buckets.extend(buckets);
-                    other_row_count += omitted_row_count;
-                }
-            }
+        for partial in &mut partials {
+            other_row_count += partial.read_value::<u64>()?;
         }
-        let mut buckets = group_by_key(partial_buckets);
-        let compare_keys =
-            |left: &BucketParts, right: &BucketParts| compare_scalars(&left.key, &right.key);
-        if !matches!(aggregation.kind, AggregationKind::Terms { .. }) {
-            buckets.sort_unstable_by(compare_keys);
+        let totals = self.select_buckets(aggregation, &partials, &mut other_row_count)?;
+        self.check_bucket_count(aggregation, totals.len() as u64)?;
+        self.bucket_count += totals.len() as u64;
+
+        let mut child_lists = HashMap::<_, Vec<_>>::default();
+        if !aggregation.children.is_empty() {
+            child_lists.extend(totals.iter().map(|&(key, _)| (key, Vec::new())));
+            self.visit_partial_buckets(aggregation, &partials, |bucket| {
+                if let Some(lists) = child_lists.get_mut(&bucket.key) {
+                    lists.push(bucket.children);
+                }
+            })?;
         }
-        match aggregation.kind {
-            AggregationKind::Metric(_) => return Ok(AggregationResult::Statistics(statistics)),
-            AggregationKind::Terms {
-                bucket_limit,
-                order,
-                minimum_row_count,
-            } => {
-                buckets.retain(|bucket| bucket.row_count >= minimum_row_count);
-                let compare = |left: &BucketParts, right: &BucketParts| match order {
-                    TermsOrder::CountDescending => right
-                        .row_count
-                        .cmp(&left.row_count)
-                        .then_with(|| compare_keys(left, right)),
-                    TermsOrder::KeyAscending => compare_keys(left, right),
-                    TermsOrder::KeyDescending => compare_keys(right, left),
-                };
-                if buckets.len() > bucket_limit as usize {
-                    buckets.select_nth_unstable_by(bucket_limit as usize, compare);
-                    other_row_count += buckets
-                        .drain(bucket_limit as usize..)
-                        .map(|bucket| bucket.row_count)
-                        .sum::<u64>();
-                }
-                buckets.sort_unstable_by(compare);
-            }
-            AggregationKind::Range { ref ranges } => {
-                buckets = self.fill_gaps(aggregation, buckets, 0, ranges.len() as i64 - 1)?;
-            }
-            AggregationKind::Histogram {
-                interval,
-                offset,
-                minimum_row_count,
-            } => {
-                buckets.retain(|bucket| bucket.row_count >= minimum_row_count);
-                if let (0, Some(first), Some(last)) =
-                    (minimum_row_count, buckets.first(), buckets.last())
-                {
-                    let (first_index, last_index) =
-                        (get_bucket_index(first), get_bucket_index(last));
-                    buckets = self.fill_gaps(aggregation, buckets, first_index, last_index)?;
-                }
-                for bucket in &mut buckets {
-                    bucket.key = Scalar::Float(get_bucket_index(bucket) as f64 * interval + offset);
-                }
-            }
-        }
-        self.check_bucket_count(aggregation, buckets.len() as u64)?;
-        self.bucket_count += buckets.len() as u64;
-        let merge_bucket = |BucketParts {
-                                key,
-                                row_count,
-                                children,
-                            }| {
-            Ok(Bucket {
-                key,
+        let mut buckets = Vec::with_capacity(totals.len());
+        for (key, row_count) in totals {
+            let lists = child_lists.remove(&key).unwrap_or_default();
+            buckets.push(Bucket {
+                key: convert_key(aggregation, key)?,
                 row_count,
-                children: self.merge_list(&aggregation.children, children)?,
-            })
-        };
-        let buckets = buckets
-            .into_iter()
-            .map(merge_bucket)
-            .collect::<Result<_>>()?;
+                children: self.merge_list(&aggregation.children, lists)?,
+            });
+        }
         Ok(AggregationResult::Buckets {
             buckets,
             other_row_count,
         })
     }
 
-    /// Returns one bucket for each index of `first_index..=last_index`.
-    fn fill_gaps(
+    /// Returns the buckets of the response in order, and adds the rows of the terms that are cut off to `other_row_count`.
+    fn select_buckets<'a>(
         &self,
         aggregation: &Aggregation,
-        buckets: Vec<BucketParts>,
-        first_index: i64,
-        last_index: i64,
-    ) -> Result<Vec<BucketParts>> {
-        self.check_bucket_count(
-            aggregation,
-            last_index.saturating_sub(first_index).saturating_add(1) as u64,
-        )?;
-        let mut buckets = buckets.into_iter().peekable();
-        let take_bucket = |index| {
-            let key = Scalar::Integer(index);
-            buckets
-                .next_if(|bucket| bucket.key == key)
-                .unwrap_or_else(|| BucketParts::new(key))
+        partials: &[PartialReader<'a>],
+        other_row_count: &mut u64,
+    ) -> Result<Vec<BucketTotal<'a>>> {
+        // One bucket more than a response can have is enough to fail it.
+        let response_limit = MAX_BUCKET_COUNT as u32 + 1;
+        let (bucket_limit, order, minimum_row_count) = match aggregation.kind {
+            AggregationKind::Terms {
+                bucket_limit,
+                order,
+                minimum_row_count,
+            } => (bucket_limit, order, minimum_row_count),
+            AggregationKind::Histogram {
+                minimum_row_count, ..
+            } => (response_limit, TermsOrder::KeyAscending, minimum_row_count),
+            _ => (response_limit, TermsOrder::KeyAscending, 0),
         };
-        Ok((first_index..=last_index).map(take_bucket).collect())
+        let compare = |left: &BucketTotal<'_>, right: &BucketTotal<'_>| {
+            compare_terms(order, left.1.cmp(&right.1), || left.0.cmp(&right.0))
+        };
+        let mut first_buckets = TopBuffer::new(bucket_limit as usize);
+        self.visit_totals(aggregation, partials, |(key, row_count)| {
+            if row_count >= minimum_row_count {
+                *other_row_count += row_count;
+                first_buckets.offer_item((key, row_count), compare);
+            }
+        })?;
+        let totals = first_buckets.into_sorted_items(compare);
+        *other_row_count -= totals.iter().map(|(_, row_count)| row_count).sum::<u64>();
+        match (&aggregation.kind, totals.first(), totals.last()) {
+            (AggregationKind::Range { ranges }, ..) => {
+                self.fill_gaps(aggregation, totals, 0..=ranges.len() as i64 - 1)
+            }
+            (
+                AggregationKind::Histogram {
+                    minimum_row_count: 0,
+                    ..
+                },
+                Some(&(BucketKey::Integer(first), _)),
+                Some(&(BucketKey::Integer(last), _)),
+            ) => self.fill_gaps(aggregation, totals, first..=last),
+            _ => Ok(totals),
+        }
+    }
+
+    #[inline]
+    fn visit_partial_buckets<'a>(
+        &self,
+        aggregation: &Aggregation,
+        partials: &[PartialReader<'a>],
+        mut visit: impl FnMut(PartialBucket<'a>),
+    ) -> Result<()> {
+        for mut partial in partials.iter().copied() {
+            while let Some(bucket) = partial.read_bucket(aggregation.children.len())? {
+                self.budget.charge_work(BUCKET_NANOS)?;
+                visit(bucket);
+            }
+        }
+        Ok(())
+    }
+
+    /// Visits each distinct key once, in no particular order. The keys are first partitioned by their hash.
+    fn visit_totals<'a>(
+        &self,
+        aggregation: &Aggregation,
+        partials: &[PartialReader<'a>],
+        mut visit: impl FnMut(BucketTotal<'a>),
+    ) -> Result<()> {
+        let size_bytes: usize = partials.iter().map(|partial| partial.0.len()).sum();
+        let partition_count = (size_bytes / PARTITION_BYTES).next_power_of_two();
+        let mut partitions = vec![Vec::new(); partition_count];
+        let hasher = foldhash::quality::RandomState::default();
+        self.visit_partial_buckets(aggregation, partials, |bucket| {
+            let hash = if partition_count == 1 {
+                0
+            } else {
+                hasher.hash_one(bucket.key)
+            };
+            partitions[hash as usize & (partition_count - 1)].push((bucket.key, bucket.row_count));
+        })?;
+        let mut totals = HashMap::default();
+        for partition in partitions {
+            self.budget
+                .charge_work(partition.len() as u64 * BUCKET_NANOS)?;
+            for (key, row_count) in partition {
+                *totals.entry(key).or_default() += u64::from(row_count);
+            }
+            totals.drain().for_each(&mut visit);
+        }
+        Ok(())
+    }
+
+    /// Returns one bucket for each of `indexes`.
+    fn fill_gaps<'a>(
+        &self,
+        aggregation: &Aggregation,
+        totals: Vec<BucketTotal<'a>>,
+        indexes: RangeInclusive<i64>,
+    ) -> Result<Vec<BucketTotal<'a>>> {
+        self.check_bucket_count(aggregation, indexes.end().abs_diff(*indexes.start() - 1))?;
+        let mut totals = totals.into_iter().peekable();
+        let take_bucket = |key| totals.next_if(|total| total.0 == key).unwrap_or((key, 0));
+        Ok(indexes.map(BucketKey::Integer).map(take_bucket).collect())
     }
 
     fn check_bucket_count(&self, aggregation: &Aggregation, added_count: u64) -> Result<()> {
@@ -188,61 +245,36 @@ impl Merger {
     }
 }
 
-fn get_bucket_index(bucket: &BucketParts) -> i64 {
-    if let Scalar::Integer(index) = bucket.key {
-        index
-    } else {
-        0
-    }
-}
-
-/// A bucket key in a form that can be hashed. All keys of an aggregation have one type.
-#[derive(PartialEq, Eq, Hash)]
-enum HashableKey<'a> {
-    Bits(u64),
-    String(&'a str),
-}
-
-/// Returns one element per distinct key, in order of first appearance. Sorting thousands of terms to return ten would
-/// cost more than counting them did.
-fn group_by_key(partial_buckets: Vec<Bucket>) -> Vec<BucketParts> {
-    let mut indexes_by_key = HashMap::with_capacity(partial_buckets.len());
-    let group_indexes: Vec<usize> = (partial_buckets.iter())
-        .map(|bucket| {
-            let key = match &bucket.key {
-                Scalar::Integer(integer) => HashableKey::Bits(*integer as u64),
-                Scalar::Float(float) => HashableKey::Bits(float.to_bits()),
-                Scalar::String(string) => HashableKey::String(string),
-            };
-            let next_index = indexes_by_key.len();
-            *indexes_by_key.entry(key).or_insert(next_index)
-        })
-        .collect();
-    let mut groups: Vec<BucketParts> = Vec::with_capacity(indexes_by_key.len());
-    for (
-        Bucket {
-            key,
-            row_count,
-            children,
+fn convert_key(aggregation: &Aggregation, key: BucketKey<'_>) -> Result<Scalar> {
+    let (
+        &AggregationKind::Histogram {
+            interval, offset, ..
         },
-        group_index,
-    ) in partial_buckets.into_iter().zip(group_indexes)
-    {
-        if group_index == groups.len() {
-            groups.push(BucketParts::new(key));
-        }
-        let group = &mut groups[group_index];
-        group.row_count += row_count;
-        if !children.is_empty() {
-            group.children.push(children);
-        }
+        BucketKey::Integer(index),
+    ) = (&aggregation.kind, key)
+    else {
+        return Ok(key.into());
+    };
+    let key = Histogram { interval, offset }.get_key(index);
+    if !key.is_finite() {
+        return Err(Error::invalid_request(format!(
+            "aggregation [{}] has a value whose bucket of [interval] {interval:e} is outside of the range of a double",
+            aggregation.name
+        )));
     }
-    groups
+    Ok(Scalar::Float(key))
 }
 
-fn add_statistics(total: &mut Statistics, partial: &Statistics) {
-    total.value_count += partial.value_count;
-    total.min = total.min.min(partial.min);
-    total.max = total.max.max(partial.max);
-    total.sum += partial.sum;
+fn merge_statistics(partials: Vec<PartialReader<'_>>) -> Result<Statistics> {
+    let mut total = EMPTY_STATISTICS;
+    let mut sum = CompensatedSum::default();
+    for mut partial in partials {
+        let partial = Statistics::from(partial.read_value::<PartialStatistics>()?);
+        total.value_count += partial.value_count;
+        total.min = total.min.min(partial.min);
+        total.max = total.max.max(partial.max);
+        sum.add_term(partial.sum);
+    }
+    total.sum = sum.get_total();
+    Ok(total)
 }

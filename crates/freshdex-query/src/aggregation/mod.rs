@@ -1,7 +1,10 @@
 //! Aggregations: each shard reads its matches' columns, and the gateway merges the partial results exactly.
 
 mod collect;
+mod counts;
+mod histogram;
 mod merge;
+mod partial;
 mod values;
 
 pub(crate) use collect::collect_aggregations;
@@ -11,8 +14,11 @@ pub(crate) use merge::merge_aggregations;
 /// The most buckets of one response, at all levels together.
 pub const MAX_BUCKET_COUNT: u64 = 65_535;
 
-/// The most buckets of one shard's partial results. Exact `terms` counts need every distinct value of each shard.
-const MAX_PARTIAL_BUCKET_COUNT: u64 = 1 << 20;
+/// The largest partial results of one shard. Exact `terms` counts need every distinct value of each shard.
+const MAX_PARTIAL_BYTES: usize = 256 << 20;
+
+/// Estimated cost of encoding, decoding or ranking one bucket.
+const BUCKET_NANOS: u64 = 30;
 
 const EMPTY_STATISTICS: Statistics = Statistics {
     value_count: 0,

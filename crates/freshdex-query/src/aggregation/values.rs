@@ -1,26 +1,28 @@
 //! The passes of aggregations over a column. They work on flat batches of values, so that their loops vectorize.
 
-use std::ops::Range;
-
 use freshdex_core::schema::FieldKind;
-use freshdex_core::search::{AggregationRange, Statistics};
+use freshdex_core::search::Statistics;
 use freshdex_core::{Result, RowId};
 use freshdex_shard::{Cell, MISSING_CELL, MULTIPLE_CELL, decode_float};
 
 use super::EMPTY_STATISTICS;
+use super::histogram::{Histogram, convert_to_index};
 use crate::Budget;
-use crate::filter::attribute::Attribute;
+use crate::filter::attribute::{Attribute, Interval};
 use crate::row_set::RowSet;
 use crate::simd::run_vectorized;
 
 /// Bounds the memory of a batch of rows with many values each.
 const MAX_BATCH_VALUE_COUNT: usize = 4096;
 
-/// Maps a value to the keys of its buckets: the cell itself, a range's position or a histogram bucket's index.
-pub(super) enum Bucketing<'a> {
+/// Estimated cost of one value that is not read directly from a cell.
+const VALUE_NANOS: u64 = 3;
+
+/// Maps a value to the key of its bucket: the cell itself, or a histogram bucket's index.
+#[derive(Clone, Copy)]
+pub(super) enum Bucketing {
     Terms,
-    Ranges(&'a [AggregationRange]),
-    Histogram { interval: f64, offset: f64 },
+    Histogram(Histogram),
 }
 
 /// Converts a value of a numeric attribute to the user's units.
@@ -31,32 +33,6 @@ fn convert_to_number(kind: FieldKind, value: i64) -> f64 {
         FieldKind::ScaledFloat { scaling_factor } => value as f64 / scaling_factor,
         _ => value as f64,
     }
-}
-
-/// Replaces `numbers` with `transform` of [`convert_to_number`] of each of `values`.
-#[inline(always)]
-fn convert_values(
-    kind: FieldKind,
-    values: &[i64],
-    numbers: &mut Vec<f64>,
-    transform: impl Fn(f64) -> f64,
-) {
-    numbers.resize(values.len(), 0.0);
-    let pairs = numbers.iter_mut().zip(values);
-    // Each arm has a constant kind, so its loop has no branch.
-    run_vectorized(|| match kind {
-        FieldKind::Float | FieldKind::Double => {
-            pairs.for_each(|(number, &value)| {
-                *number = transform(convert_to_number(FieldKind::Double, value))
-            });
-        }
-        FieldKind::ScaledFloat { .. } => {
-            pairs.for_each(|(number, &value)| *number = transform(convert_to_number(kind, value)))
-        }
-        _ => pairs.for_each(|(number, &value)| {
-            *number = transform(convert_to_number(FieldKind::Long, value))
-        }),
-    });
 }
 
 /// Visits the values of `rows` in ascending row order: `visit(row_ids, values)` gets parallel slices, in which a row is
@@ -88,43 +64,48 @@ fn visit_values(
                 values.push(value);
             });
             if values.len() >= MAX_BATCH_VALUE_COUNT {
+                if budget
+                    .charge_work(values.len() as u64 * VALUE_NANOS)
+                    .is_err()
+                {
+                    return;
+                }
                 visit(&value_rows, &values, has_repeated_row);
                 value_rows.clear();
                 values.clear();
             }
         }
-        visit(&value_rows, &values, has_repeated_row);
+        if budget
+            .charge_work(values.len() as u64 * VALUE_NANOS)
+            .is_ok()
+        {
+            visit(&value_rows, &values, has_repeated_row);
+        }
     })
 }
 
-/// Returns the row count of each range. The column is read once, and the comparisons have no branches.
+/// Returns the row count of each interval. The column is read once, and the comparisons have no branches.
 pub(super) fn count_ranges(
     attribute: Attribute<'_>,
-    ranges: &[AggregationRange],
+    intervals: &[Interval],
     rows: &RowSet,
     budget: &Budget<'_>,
 ) -> Result<Vec<u32>> {
-    let (mut counts, mut numbers) = (vec![0; ranges.len()], Vec::new());
+    let mut counts = vec![0; intervals.len()];
     visit_values(
         attribute,
         rows,
         budget,
         |row_ids, values, has_repeated_row| {
-            convert_values(attribute.kind, values, &mut numbers, |number| number);
-            for (count, bounds) in counts.iter_mut().zip(ranges.iter().map(convert_to_bounds)) {
-                if budget.charge_work(numbers.len() as u64).is_err() {
+            for (count, &(lower, upper)) in counts.iter_mut().zip(intervals) {
+                if budget.charge_work(values.len() as u64).is_err() {
                     return;
                 }
-                let is_member = |number: f64| (bounds.start <= number) & (number < bounds.end);
+                let count_member = |&value: &i64| u64::from((lower <= value) & (value <= upper));
                 *count += if has_repeated_row {
-                    list_members(row_ids, &numbers, &bounds).count() as u32
+                    list_members(row_ids, values, (lower, upper)).count() as u32
                 } else {
-                    run_vectorized(|| {
-                        numbers
-                            .iter()
-                            .map(|&number| u64::from(is_member(number)))
-                            .sum::<u64>()
-                    }) as u32
+                    run_vectorized(|| values.iter().map(count_member).sum::<u64>()) as u32
                 };
             }
         },
@@ -132,22 +113,29 @@ pub(super) fn count_ranges(
     Ok(counts)
 }
 
-fn convert_to_bounds(range: &AggregationRange) -> Range<f64> {
-    range.from.unwrap_or(f64::NEG_INFINITY)..range.to.unwrap_or(f64::INFINITY)
+/// Returns those of `rows` that have a value in `interval`.
+pub(super) fn list_range_rows(
+    attribute: Attribute<'_>,
+    interval: Interval,
+    rows: &RowSet,
+    budget: &Budget<'_>,
+) -> Result<Vec<RowId>> {
+    let mut members = Vec::new();
+    visit_values(attribute, rows, budget, |row_ids, values, _| {
+        members.extend(list_members(row_ids, values, interval));
+    })?;
+    Ok(members)
 }
 
-/// Iterates once over each of `row_ids` that has one of `numbers` in `bounds`.
+/// Iterates once over each of `row_ids` that has one of `values` in the interval.
 fn list_members(
     row_ids: &[RowId],
-    numbers: &[f64],
-    bounds: &Range<f64>,
+    values: &[i64],
+    (lower, upper): Interval,
 ) -> impl Iterator<Item = RowId> {
     let mut last_row = None;
-    let members = row_ids
-        .iter()
-        .zip(numbers)
-        .filter(|(_, number)| bounds.contains(number));
-    members
+    (row_ids.iter().zip(values))
+        .filter(move |(_, value)| (lower..=upper).contains(value))
         .map(|(&row_id, _)| row_id)
         .filter(move |&row_id| last_row.replace(row_id) != Some(row_id))
 }
@@ -156,40 +144,27 @@ fn list_members(
 #[inline]
 pub(super) fn visit_bucket_keys(
     attribute: Attribute<'_>,
-    bucketing: &Bucketing<'_>,
+    bucketing: Bucketing,
     rows: &RowSet,
     budget: &Budget<'_>,
     mut visit: impl FnMut(RowId, i64),
 ) -> Result<()> {
-    let mut numbers = Vec::new();
+    let mut quotients = Vec::new();
     visit_values(
         attribute,
         rows,
         budget,
-        |row_ids, values, has_repeated_row| match *bucketing {
+        |row_ids, values, has_repeated_row| match bucketing {
             Bucketing::Terms => visit_distinct_keys(
                 row_ids,
                 values.iter().copied(),
                 has_repeated_row,
                 &mut visit,
             ),
-            Bucketing::Histogram { interval, offset } => {
-                convert_values(attribute.kind, values, &mut numbers, |number| {
-                    ((number - offset) / interval).floor()
-                });
-                visit_distinct_keys(
-                    row_ids,
-                    numbers.iter().map(|&index| index as i64),
-                    has_repeated_row,
-                    &mut visit,
-                );
-            }
-            Bucketing::Ranges(ranges) => {
-                convert_values(attribute.kind, values, &mut numbers, |number| number);
-                for (position, range) in (0..).zip(ranges) {
-                    list_members(row_ids, &numbers, &convert_to_bounds(range))
-                        .for_each(|row_id| visit(row_id, position));
-                }
+            Bucketing::Histogram(histogram) => {
+                histogram.compute_quotients(attribute.kind, values, &mut quotients);
+                let indexes = quotients.iter().copied().map(convert_to_index);
+                visit_distinct_keys(row_ids, indexes, has_repeated_row, &mut visit);
             }
         },
     )
@@ -213,13 +188,41 @@ fn visit_distinct_keys(
     }
 }
 
+/// A floating-point sum that keeps its rounding errors, so that they do not grow with the number of terms.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CompensatedSum {
+    sum: f64,
+    error: f64,
+}
+
+impl CompensatedSum {
+    /// Knuth's TwoSum, which has no branch.
+    #[inline]
+    pub fn add_term(&mut self, term: f64) {
+        let sum = self.sum + term;
+        let rounded_term = sum - self.sum;
+        self.error += (self.sum - (sum - rounded_term)) + (term - rounded_term);
+        self.sum = sum;
+    }
+
+    pub fn get_total(self) -> f64 {
+        // After an overflow the error is NaN.
+        if self.error.is_finite() {
+            self.sum + self.error
+        } else {
+            self.sum
+        }
+    }
+}
+
 pub(super) fn compute_statistics(
     attribute: Attribute<'_>,
     rows: &RowSet,
     budget: &Budget<'_>,
 ) -> Result<Statistics> {
     let (mut value_count, mut min, mut max) = (0, i64::MAX, i64::MIN);
-    let (mut integer_sum, mut float_sum) = (0_i128, 0.0);
+    let mut integer_sum = 0_i128;
+    let mut float_sum = CompensatedSum::default();
     visit_values(attribute, rows, budget, |_, values, _| {
         value_count += values.len() as u64;
         // The halves of the values are summed apart, which cannot overflow and vectorizes.
@@ -235,9 +238,9 @@ pub(super) fn compute_statistics(
         (min, max, high_sum, low_sum) =
             run_vectorized(|| values.iter().fold((min, max, 0, 0), add_value));
         if attribute.is_float() {
-            float_sum = values
+            values
                 .iter()
-                .fold(float_sum, |sum, &value| sum + decode_float(value));
+                .for_each(|&value| float_sum.add_term(decode_float(value)));
         } else {
             integer_sum += (i128::from(high_sum) << 32) + i128::from(low_sum);
         }
@@ -245,7 +248,7 @@ pub(super) fn compute_statistics(
     let sum = match attribute.kind {
         _ if value_count == 0 => return Ok(EMPTY_STATISTICS),
         FieldKind::ScaledFloat { scaling_factor } => integer_sum as f64 / scaling_factor,
-        _ => integer_sum as f64 + float_sum,
+        _ => integer_sum as f64 + float_sum.get_total(),
     };
     Ok(Statistics {
         value_count,

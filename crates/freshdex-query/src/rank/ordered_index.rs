@@ -108,7 +108,7 @@ pub(crate) fn rank_by_ordered_index<'a>(
         // This index has no entry for a row without a value.
         let is_complete = !(allows_missing && sort_key.is_missing_first)
             && scan.offer_range(None, (lower, upper), ranker)?
-            && (!allows_missing || ranker.is_full());
+            && (!allows_missing || ranker.get_threshold_number().is_some());
         if !is_complete {
             ranker.clear_rows();
         }

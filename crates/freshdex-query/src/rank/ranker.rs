@@ -84,7 +84,7 @@ impl<'a> Ranker<'a> {
         let search_after = request
             .search_after
             .as_ref()
-            .map(|values| encode_search_after(&sources, values))
+            .map(|values| encode_search_after(sort_keys, &sources, values))
             .transpose()?;
         Ok(Self {
             snapshot,
@@ -126,6 +126,12 @@ impl<'a> Ranker<'a> {
             SortSource::Attribute(attribute) if attribute.dictionary.is_none() => Some(attribute),
             _ => None,
         }
+    }
+
+    /// Returns the number that ties with a missing value of the first sort key.
+    #[inline]
+    fn get_missing_number(&self) -> Option<i64> {
+        self.sort_keys[0].get_missing_integer(self.get_numeric_sort_attribute()?.kind)
     }
 
     /// Returns the first sort value that a further hit has to precede or equal, if that is a number.
@@ -229,7 +235,8 @@ impl<'a> Ranker<'a> {
     /// Like [`Self::offer_row`] without a score, for a row whose first sort value is known to be `number`.
     #[inline]
     pub(super) fn offer_row_with_number(&mut self, row_id: RowId, number: i64) -> bool {
-        self.insert_row(row_id, 0.0, None, Some(SortCell::Number(number)))
+        let cell = (Some(number) != self.get_missing_number()).then_some(SortCell::Number(number));
+        self.insert_row(row_id, 0.0, None, cell)
     }
 
     fn insert_row(
@@ -279,7 +286,7 @@ impl<'a> Ranker<'a> {
             Some(_) => attribute.get_keyword(value).map(SortCell::String),
             None => Some(SortCell::Number(value)),
         };
-        match attribute.column.get_cell(row_id) {
+        let cell = match attribute.column.get_cell(row_id) {
             MISSING_CELL => None,
             MULTIPLE_CELL => {
                 let values = attribute.column.get_values(row_id);
@@ -291,7 +298,8 @@ impl<'a> Ranker<'a> {
                 }
             }
             value => convert_value(value),
-        }
+        };
+        cell.filter(|&cell| !ties_with_missing(&self.sort_keys[key_index], attribute, cell))
     }
 
     /// Returns the hits in order, and the best score if the first sort key is the descending score.
@@ -329,6 +337,11 @@ impl<'a> Ranker<'a> {
     }
 }
 
+#[inline]
+fn ties_with_missing(key: &SortKey, attribute: &Attribute<'_>, cell: SortCell<'_>) -> bool {
+    matches!(cell, SortCell::Number(number) if Some(number) == key.get_missing_integer(attribute.kind))
+}
+
 fn get_first_number(cells: &SortCells<'_>) -> Option<i64> {
     if let Some(SortCell::Number(number)) = cells[0] {
         Some(number)
@@ -361,6 +374,7 @@ fn compare_candidates(
 }
 
 fn encode_search_after<'a>(
+    sort_keys: &[SortKey],
     sources: &[SortSource<'a>],
     values: &'a [SortValue],
 ) -> Result<SortCells<'a>> {
@@ -386,12 +400,13 @@ fn encode_search_after<'a>(
             "search_after value {value:?} does not have the type of its sort key"
         ))),
     };
-    (sources.iter().zip(values))
-        .map(|(source, value)| {
-            value
-                .as_ref()
-                .map(|value| encode_value(source, value))
-                .transpose()
+    (sort_keys.iter().zip(sources).zip(values))
+        .map(|((key, source), value)| {
+            let cell = value.as_ref().map(|value| encode_value(source, value));
+            Ok(cell.transpose()?.filter(|&cell| match source {
+                SortSource::Attribute(attribute) => !ties_with_missing(key, attribute, cell),
+                _ => true,
+            }))
         })
         .collect()
 }

@@ -168,16 +168,17 @@ pub fn get_sort_value(sort_key: &SortKey, key: &str, row: &Row, score: f32) -> S
     match sort_key.target {
         SortTarget::Score => Some(Scalar::Float(score.into())),
         SortTarget::Key => Some(Scalar::String(key.to_owned())),
-        SortTarget::Field(field_id) if sort_key.is_descending => row
-            .get_values(field_id)
-            .iter()
-            .cloned()
-            .max_by(compare_scalars),
-        SortTarget::Field(field_id) => row
-            .get_values(field_id)
-            .iter()
-            .cloned()
-            .min_by(compare_scalars),
+        SortTarget::Field(field_id) => {
+            let values = row.get_values(field_id).iter().cloned();
+            let value = if sort_key.is_descending {
+                values.max_by(compare_scalars)
+            } else {
+                values.min_by(compare_scalars)
+            };
+            let kind = DEFINITION.schema.get_field(field_id).kind;
+            let missing = sort_key.get_missing_integer(kind).map(Scalar::Integer);
+            if value == missing { None } else { value }
+        }
     }
 }
 
@@ -283,9 +284,11 @@ pub fn evaluate_aggregation(
         }
         AggregationKind::Range { ref ranges } => (ranges.iter().zip(0..))
             .map(|(range, position)| {
-                let bounds = range.from.unwrap_or(f64::MIN)..range.to.unwrap_or(f64::MAX);
                 build_bucket(Scalar::Integer(position), &|value| {
-                    bounds.contains(&convert_to_number(value))
+                    range
+                        .bounds
+                        .as_ref()
+                        .is_some_and(|bounds| bounds.contains(value))
                 })
             })
             .collect(),
@@ -295,18 +298,20 @@ pub fn evaluate_aggregation(
             minimum_row_count,
         } => {
             let compute_index =
-                |value: &Scalar| ((convert_to_number(value) - offset) / interval).floor() as i64;
-            let mut indexes: Vec<i64> = list_values(rows).iter().map(compute_index).collect();
-            indexes.sort_unstable();
+                |value: &Scalar| ((convert_to_number(value) - offset) / interval).floor();
+            let mut indexes: Vec<f64> = list_values(rows).iter().map(compute_index).collect();
+            indexes.sort_unstable_by(f64::total_cmp);
             indexes.dedup();
             if let (0, Some(&first), Some(&last)) =
                 (minimum_row_count, indexes.first(), indexes.last())
             {
-                indexes = (first..=last).collect();
+                indexes = (first as i64..=last as i64)
+                    .map(|index| index as f64)
+                    .collect();
             }
             (indexes.into_iter())
                 .map(|index| {
-                    build_bucket(Scalar::Float(index as f64 * interval + offset), &|value| {
+                    build_bucket(Scalar::Float(index * interval + offset), &|value| {
                         compute_index(value) == index
                     })
                 })

@@ -432,8 +432,14 @@ impl Generator {
             _ => AggregationKind::Range {
                 ranges: self.generate_list(1, 3, |this| AggregationRange {
                     key: None,
-                    from: this.choose_item(&[None, Some(0.0), Some(2.5)]),
-                    to: this.choose_item(&[None, Some(3.0), Some(15.0)]),
+                    from: None,
+                    to: None,
+                    bounds: match this.generate_range(field_name) {
+                        Query::Range { lower, upper, .. } if this.rng.random_ratio(9, 10) => {
+                            Some((lower, upper))
+                        }
+                        _ => None,
+                    },
                 }),
             },
         };

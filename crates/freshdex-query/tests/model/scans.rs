@@ -1,5 +1,6 @@
 //! Scans of many spans, at a snapshot that later writes have changed, and the indexes of single numeric fields.
 
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -195,6 +196,10 @@ fn aggregations_equal_model_for_sparse_and_dense_matches() {
         key: None,
         from: Some(1.0),
         to: Some(700.0),
+        bounds: Some((
+            Bound::Included(Scalar::Integer(1)),
+            Bound::Excluded(Scalar::Integer(700)),
+        )),
     }];
     let numeric_kinds = [
         AggregationKind::Metric(Metric::Stats),

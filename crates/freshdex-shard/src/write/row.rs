@@ -6,7 +6,9 @@
 use std::borrow::Cow;
 
 use bumpalo::Bump;
-use freshdex_core::operation::{MemberDecoder, MemberName, MembersEncoder, SourceValue};
+use freshdex_core::operation::{
+    MemberDecoder, MemberName, MembersEncoder, SemanticsVersion, SourceValue,
+};
 use freshdex_core::schema::MemberId;
 use freshdex_core::value::{FieldValue, extract_field_values, is_object, merge_source_values};
 use freshdex_core::{EntryId, FieldId, IndexDefinition, Result, RowId, Timestamp};
@@ -245,11 +247,17 @@ impl RowWriter {
                 .next()
                 .transpose()?;
             if let Some((_, value)) = stored_member {
-                extract_field_values(schema, member_id, value, |id, value| {
-                    change
-                        .values
-                        .extend((id == field_id).then_some((id, value)));
-                })?;
+                extract_field_values(
+                    schema,
+                    member_id,
+                    value,
+                    SemanticsVersion::CURRENT,
+                    |id, value| {
+                        change
+                            .values
+                            .extend((id == field_id).then_some((id, value)));
+                    },
+                )?;
             } else if let Some(value) = read_mirror(
                 schema,
                 (view, context.sources),
@@ -257,11 +265,17 @@ impl RowWriter {
                 member_id,
                 change.arena,
             )? {
-                extract_field_values(schema, member_id, value, |id, value| {
-                    change
-                        .values
-                        .extend((id == field_id).then(|| (id, convert_to_owned(value))));
-                })?;
+                extract_field_values(
+                    schema,
+                    member_id,
+                    value,
+                    SemanticsVersion::CURRENT,
+                    |id, value| {
+                        change
+                            .values
+                            .extend((id == field_id).then(|| (id, convert_to_owned(value))));
+                    },
+                )?;
             }
         }
         Ok(())
@@ -517,12 +531,18 @@ impl<'a> Change<'a> {
         );
         let mut has_mirror_value = false;
         if !member.fields.is_empty() {
-            extract_field_values(schema, member_id, value, |field_id, field_value| {
-                if context.layout.get_field(field_id).target != FieldTarget::None {
-                    has_mirror_value |= member.mirror_field == Some(field_id);
-                    self.values.push((field_id, field_value));
-                }
-            })?;
+            extract_field_values(
+                schema,
+                member_id,
+                value,
+                SemanticsVersion::CURRENT,
+                |field_id, field_value| {
+                    if context.layout.get_field(field_id).target != FieldTarget::None {
+                        has_mirror_value |= member.mirror_field == Some(field_id);
+                        self.values.push((field_id, field_value));
+                    }
+                },
+            )?;
         }
         Ok(has_mirror_value
             && member

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use freshdex_core::document::encode_document;
-use freshdex_core::operation::{MemberDecoder, MemberName, MembersEncoder, OperationKind};
+use freshdex_core::operation::{
+    MemberDecoder, MemberName, MembersEncoder, OperationKind, SemanticsVersion,
+};
 use freshdex_core::schema::FieldKind;
 use freshdex_core::value::{FieldValue, extract_field_values};
 use freshdex_core::{EntryId, FieldId, RowId, Schema};
@@ -38,21 +40,27 @@ fn extract_values(schema: &Schema, source: &Value) -> ExpectedValues {
         let MemberName::Mapped(member_id) = name else {
             continue;
         };
-        let result = extract_field_values(schema, member_id, value, |field_id, value| {
-            let is_text = matches!(schema.get_field(field_id).kind, FieldKind::Text { .. });
-            let values = expected.attributes.entry(field_id).or_default();
-            match value {
-                FieldValue::String(text) if is_text => expected
-                    .words
-                    .extend(text.split_whitespace().map(String::from)),
-                FieldValue::String(keyword) if values.contains(&hash_keyword(&keyword)) => {}
-                FieldValue::String(keyword) => values.push(hash_keyword(&keyword)),
-                FieldValue::Integer(integer) => values.push(integer),
-                FieldValue::Float(float) => values.push(encode_float(float)),
-                FieldValue::Vector(vector) => expected.vector = Some(vector.into_owned()),
-            }
-            values.sort_unstable();
-        });
+        let result = extract_field_values(
+            schema,
+            member_id,
+            value,
+            SemanticsVersion::CURRENT,
+            |field_id, value| {
+                let is_text = matches!(schema.get_field(field_id).kind, FieldKind::Text { .. });
+                let values = expected.attributes.entry(field_id).or_default();
+                match value {
+                    FieldValue::String(text) if is_text => expected
+                        .words
+                        .extend(text.split_whitespace().map(String::from)),
+                    FieldValue::String(keyword) if values.contains(&hash_keyword(&keyword)) => {}
+                    FieldValue::String(keyword) => values.push(hash_keyword(&keyword)),
+                    FieldValue::Integer(integer) => values.push(integer),
+                    FieldValue::Float(float) => values.push(encode_float(float)),
+                    FieldValue::Vector(vector) => expected.vector = Some(vector.into_owned()),
+                }
+                values.sort_unstable();
+            },
+        );
         result.unwrap();
     }
     expected

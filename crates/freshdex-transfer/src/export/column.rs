@@ -16,7 +16,7 @@ use arrow_schema::Field as ArrowField;
 use freshdex_core::Schema;
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::schema::{Field, FieldKind};
-use freshdex_core::value::{FieldValue, coerce_text};
+use freshdex_core::value::{FieldValue, coerce_scalar};
 
 /// Collects the values of one member, or of one object or leaf within a member.
 pub enum ColumnBuilder {
@@ -247,19 +247,7 @@ impl ScalarBuilder {
 
     fn append_value(&mut self, value: &JsonValue<'_>) {
         let text = value.get_scalar_text();
-        let coerce_value = || match (value, self.field.kind) {
-            // The number 2026 is milliseconds, and the string is a year.
-            (JsonValue::Number(number), FieldKind::Date) => coerce_text(
-                &Field {
-                    kind: FieldKind::Long,
-                    name: String::new(),
-                    ..self.field
-                },
-                (*number).into(),
-            )
-            .ok()?,
-            _ => coerce_text(&self.field, text?.into()).ok()?,
-        };
+        let coerce_value = || coerce_scalar(&self.field, value).ok()?;
         let get_integer = || {
             if let FieldValue::Integer(integer) = coerce_value()? {
                 Some(integer)

@@ -9,3 +9,4 @@ mod overload;
 mod released_format;
 mod startup;
 mod storage;
+mod values;

@@ -1,8 +1,16 @@
-//! Dates as milliseconds since the Unix epoch, in OpenSearch's default `strict_date_optional_time||epoch_millis`.
+//! Dates as milliseconds since the Unix epoch. This module reads the forms of a field without a `format`.
 
+mod format;
+mod pattern;
+
+use jiff::SignedDuration;
+use jiff::civil::DateTime;
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
 
+pub use self::format::DateFormat;
+
+const EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
 const MILLIS_PER_DAY: i64 = 86_400_000;
 
 /// Which instant of an incomplete time of day is meant, such as `2026-01-02` or `2026-01-02T10:15`.
@@ -21,7 +29,7 @@ pub fn parse_date(text: &str, rounding: Rounding) -> Option<i64> {
         [_, _, _, _, b'-', _, _] => parse_iso_date(&format!("{text}-01"), rounding),
         [_, _, _, _, b'-', ..] => parse_iso_date(text, rounding),
         [_, _, _, _, b'/', _, _, b'/', ..] => parse_iso_date(&text.replacen('/', "-", 2), rounding),
-        _ => crate::value::parse_integer(text),
+        _ => crate::number::parse_integer_through_float(text),
     }
 }
 
@@ -30,11 +38,7 @@ fn parse_iso_date(text: &str, rounding: Rounding) -> Option<i64> {
         .ok()
         .filter(|pieces| pieces.time_zone_annotation().is_none())?;
     let date_time = pieces.date().to_datetime(pieces.time().unwrap_or_default());
-    let epoch = jiff::civil::DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
-    let since_epoch = date_time.duration_since(epoch);
-    let local_millis =
-        since_epoch.as_secs() * 1000 + i64::from(since_epoch.subsec_nanos().div_euclid(1_000_000));
-    let first_millis = local_millis
+    let first_millis = convert_to_millis(date_time)
         - i64::from(pieces.to_numeric_offset().unwrap_or(Offset::UTC).seconds()) * 1000;
     if rounding == Rounding::Down {
         return Some(first_millis);
@@ -55,10 +59,20 @@ fn parse_iso_date(text: &str, rounding: Rounding) -> Option<i64> {
     Some(first_millis + precision_millis - 1)
 }
 
-/// Formats `millis` as `2026-01-02T03:04:05.000Z`, or as an integer outside of the years -9999 to 9999.
+/// Returns the instant of `date_time` in UTC. Unlike `jiff::Timestamp`, this includes all of 9999-12-31.
+pub fn convert_to_millis(date_time: DateTime) -> i64 {
+    let since_epoch = date_time.duration_since(EPOCH);
+    since_epoch.as_secs() * 1000 + i64::from(since_epoch.subsec_nanos().div_euclid(1_000_000))
+}
+
+/// Reverses [`convert_to_millis`]. Returns `None` outside of the years -9999 to 9999.
+pub fn convert_to_date_time(millis: i64) -> Option<DateTime> {
+    EPOCH.checked_add(SignedDuration::from_millis(millis)).ok()
+}
+
+/// Formats `millis` as `2026-01-02T03:04:05.000Z`.
 pub fn format_date(millis: i64) -> String {
-    jiff::Timestamp::from_millisecond(millis)
-        .map_or_else(|_| millis.to_string(), |instant| format!("{instant:.3}"))
+    pattern::ISO_PATTERN.format_millis(millis)
 }
 
 #[cfg(test)]

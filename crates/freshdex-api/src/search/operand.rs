@@ -1,0 +1,111 @@
+//! Converts the values of a search to a field's indexed values.
+//!
+//! Invariant: terms, bounds of queries and edges of buckets are all converted here, and a number is rounded as in a
+//! document. So the bucket from `a` to `b` holds exactly the rows that `gte: a, lt: b` matches.
+
+use std::ops::Bound;
+
+use freshdex_core::Result;
+use freshdex_core::date::Rounding;
+use freshdex_core::json::JsonValue;
+use freshdex_core::number::Decimal;
+use freshdex_core::schema::{Field, FieldKind};
+use freshdex_core::value::{FieldValue, Scalar, coerce_text, create_value_error};
+
+use super::attribute_query::create_field_type_error;
+use super::date_math::{DateParser, RequestClock};
+
+/// A value of a search, in the domain of a field's indexed values.
+pub(super) enum Operand {
+    /// The lowest indexed integer that is not below the value, and the highest one that is not above it. For a
+    /// fraction `first > last`; for a date without a time they are the day's first and last millisecond.
+    Integers { first: i128, last: i128 },
+    /// A number beyond the range of a floating-point type is infinite.
+    Exact(Scalar),
+}
+
+impl From<Decimal> for Operand {
+    fn from(number: Decimal) -> Self {
+        Self::Integers {
+            first: number.ceiling,
+            last: number.floor,
+        }
+    }
+}
+
+impl Operand {
+    /// Returns the lower or upper bound of a range. An integer bound is always inclusive. `None` excludes every value.
+    pub fn into_bound(self, is_lower: bool, is_inclusive: bool) -> Option<Bound<Scalar>> {
+        let integer = match (self, is_lower, is_inclusive) {
+            (Self::Exact(scalar), _, true) => return Some(Bound::Included(scalar)),
+            (Self::Exact(scalar), _, false) => return Some(Bound::Excluded(scalar)),
+            (Self::Integers { first, .. }, true, true) => first.max(i64::MIN.into()),
+            (Self::Integers { last, .. }, true, false) => (last + 1).max(i64::MIN.into()),
+            (Self::Integers { last, .. }, false, true) => last.min(i64::MAX.into()),
+            (Self::Integers { first, .. }, false, false) => (first - 1).min(i64::MAX.into()),
+        };
+        Some(Bound::Included(Scalar::Integer(integer.try_into().ok()?)))
+    }
+}
+
+/// Reads the values of one field.
+#[derive(Clone, Copy)]
+pub(super) struct OperandParser<'a> {
+    pub field: &'a Field,
+    pub dates: DateParser<'a>,
+}
+
+impl<'a> OperandParser<'a> {
+    pub fn new(field: &'a Field, clock: &'a RequestClock) -> Self {
+        let format = field.get_date_format();
+        Self {
+            field,
+            dates: DateParser { format, clock },
+        }
+    }
+
+    pub fn parse_date(self, value: &JsonValue<'_>, rounding: Rounding) -> Result<i64> {
+        self.dates.parse_value(&self.field.name, value, rounding)
+    }
+
+    pub fn parse_operand(self, value: &JsonValue<'_>) -> Result<Operand> {
+        let field = self.field;
+        let text = value.expect_text(&field.name)?;
+        let parse_decimal = || {
+            Decimal::parse_text(text.trim_ascii()).ok_or_else(|| create_value_error(field, text))
+        };
+        Ok(match field.kind {
+            FieldKind::Keyword { .. } => Operand::Exact(Scalar::String(text.to_owned())),
+            FieldKind::Integer | FieldKind::Long => parse_decimal()?.into(),
+            FieldKind::Date => Operand::Integers {
+                first: self.parse_date(value, Rounding::Down)?.into(),
+                last: self.parse_date(value, Rounding::Up)?.into(),
+            },
+            FieldKind::Text { .. } | FieldKind::Vector { .. } => {
+                return Err(create_field_type_error(field));
+            }
+            _ => match coerce_text(field, text.into()) {
+                Ok(Some(FieldValue::Integer(integer))) => Operand::Integers {
+                    first: integer.into(),
+                    last: integer.into(),
+                },
+                Ok(Some(FieldValue::Float(float))) => Operand::Exact(Scalar::Float(float)),
+                Err(error) if field.kind == FieldKind::Boolean => return Err(error),
+                _ => create_out_of_range_operand(field.kind, parse_decimal()?.floor < 0),
+            },
+        })
+    }
+}
+
+/// Returns an operand below or above every value of a `float`, `double` or `scaled_float`.
+fn create_out_of_range_operand(kind: FieldKind, is_negative: bool) -> Operand {
+    let sign: i8 = if is_negative { -1 } else { 1 };
+    let integer = i128::from(sign) << i64::BITS;
+    match kind {
+        FieldKind::ScaledFloat { .. } => Operand::Integers {
+            first: integer,
+            last: integer,
+        },
+        _ => Operand::Exact(Scalar::Float(f64::from(sign) * f64::INFINITY)),
+    }
+}

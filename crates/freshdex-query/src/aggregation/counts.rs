@@ -1,0 +1,146 @@
+//! The row counts of one aggregation's buckets, and the rows of each bucket.
+
+use foldhash::HashMap;
+use freshdex_core::{Result, RowId};
+
+use super::BUCKET_NANOS;
+use super::values::{Bucketing, visit_bucket_keys};
+use crate::Budget;
+use crate::filter::attribute::Attribute;
+use crate::row_set::RowSet;
+
+/// Numeric keys below this bound are counted in an array, all others in a hash map.
+const ARRAY_KEY_BOUND: usize = 4096;
+
+/// Estimated cost of a new entry in a hash map that exceeds the CPU's caches.
+const INSERTION_NANOS: u64 = 60;
+
+/// A bucket's key and row count.
+pub(super) type BucketCount = (i64, u32);
+
+/// One `u32` per bucket key, initially zero.
+struct KeyTable {
+    small_keys: Vec<u32>,
+    other_keys: HashMap<i64, u32>,
+    /// The keys of `other_keys` in order of insertion, which unlike the map's own order is deterministic.
+    insertion_order: Vec<i64>,
+}
+
+impl KeyTable {
+    #[inline(always)]
+    fn get_or_insert(&mut self, key: i64, budget: &Budget<'_>) -> &mut u32 {
+        match self.small_keys.get_mut(key as usize) {
+            Some(value) => value,
+            None => self.other_keys.entry(key).or_insert_with(|| {
+                // The budget remembers a failure, and the scan ends after its current batch.
+                _ = budget.charge_work(INSERTION_NANOS);
+                self.insertion_order.push(key);
+                0
+            }),
+        }
+    }
+
+    #[inline(always)]
+    fn find_nonzero(&mut self, key: i64) -> Option<&mut u32> {
+        let value =
+            (self.small_keys.get_mut(key as usize)).or_else(|| self.other_keys.get_mut(&key));
+        value.filter(|value| **value > 0)
+    }
+}
+
+/// Assigns rows to the buckets of a `terms` or `histogram` aggregation.
+#[derive(Clone, Copy)]
+pub(super) struct BucketCounter<'a> {
+    pub attribute: Attribute<'a>,
+    pub bucketing: Bucketing,
+    pub budget: &'a Budget<'a>,
+}
+
+impl BucketCounter<'_> {
+    fn create_table(&self, rows: &RowSet) -> Result<KeyTable> {
+        let dictionary = self.attribute.dictionary;
+        let key_bound = dictionary.map_or(ARRAY_KEY_BOUND, |dictionary| {
+            dictionary.get_id_bound() as usize
+        });
+        let array_length = key_bound.min(16 * rows.get_row_count());
+        self.budget.charge_work(array_length as u64)?;
+        Ok(KeyTable {
+            small_keys: vec![0; array_length],
+            other_keys: HashMap::default(),
+            insertion_order: Vec::new(),
+        })
+    }
+
+    /// Returns each bucket that has one of `rows`.
+    pub fn count_buckets(&self, rows: &RowSet) -> Result<Vec<BucketCount>> {
+        let table = self.count_keys(rows)?;
+        let other_counts = table
+            .insertion_order
+            .iter()
+            .map(|key| (*key, table.other_keys[key]));
+        let small_counts = (0..)
+            .zip(table.small_keys)
+            .filter(|&(_, row_count)| row_count > 0);
+        let mut counts = Vec::new();
+        for count in small_counts.chain(other_counts) {
+            self.budget.charge_work(BUCKET_NANOS)?;
+            counts.push(count);
+        }
+        Ok(counts)
+    }
+
+    /// Returns each bucket that has one of `all_rows`, with its count of `rows`.
+    pub fn count_with_empty_buckets(
+        &self,
+        rows: &RowSet,
+        all_rows: &RowSet,
+    ) -> Result<Vec<BucketCount>> {
+        let mut table = self.count_keys(rows)?;
+        let mut counts = self.count_buckets(all_rows)?;
+        for (key, row_count) in &mut counts {
+            self.budget.charge_work(BUCKET_NANOS)?;
+            *row_count = table.find_nonzero(*key).map_or(0, |row_count| *row_count);
+        }
+        Ok(counts)
+    }
+
+    fn count_keys(&self, rows: &RowSet) -> Result<KeyTable> {
+        let mut table = self.create_table(rows)?;
+        visit_bucket_keys(
+            self.attribute,
+            self.bucketing,
+            rows,
+            self.budget,
+            |_, key| {
+                *table.get_or_insert(key, self.budget) += 1;
+            },
+        )?;
+        Ok(table)
+    }
+
+    /// Returns the rows of each bucket of `counts`, ascending, one bucket after the other.
+    pub fn group_rows(&self, rows: &RowSet, counts: &[BucketCount]) -> Result<Vec<RowId>> {
+        // Holds one more than the position of each bucket's next row.
+        let mut table = self.create_table(rows)?;
+        let mut total_count = 0;
+        for &(key, row_count) in counts {
+            self.budget.charge_work(BUCKET_NANOS)?;
+            *table.get_or_insert(key, self.budget) = total_count + 1;
+            total_count += row_count;
+        }
+        let mut row_ids = vec![0; total_count as usize];
+        visit_bucket_keys(
+            self.attribute,
+            self.bucketing,
+            rows,
+            self.budget,
+            |row_id, key| {
+                if let Some(position) = table.find_nonzero(key) {
+                    row_ids[*position as usize - 1] = row_id;
+                    *position += 1;
+                }
+            },
+        )?;
+        Ok(row_ids)
+    }
+}
