@@ -8,7 +8,7 @@ matches 2-3x faster with a bitmap, so the question was whether to cache the rule
 ## Options
 1. **Directory check.** No further state. A search calls it only for competitive candidates, in prefetched batches.
 2. **Cached bitmap.** Measured at its best: one bit per version, built once before the measurement and never updated.
-   It is in `crates/freshdex-query/examples/query_benchmark/liveness.rs`, not in the engine.
+   It is in `crates/freshdex-query/examples/query_benchmark/liveness.rs` at `9180795`.
 
 ## Measurements
 `query_benchmark --rows N --cache-dir DIR liveness` at `0d79d6c`: the reference keyword queries on a churned shard. Mean

@@ -236,7 +236,7 @@ impl<'a> Compiler<'a> {
                 ..self
             };
             return Ok(compiler
-                .compile_text(field_id, |searcher| searcher.prepare_prefix(prefix))?
+                .compile_text(field_id, |searcher| Ok(searcher.prepare_prefix(prefix)))?
                 .filter);
         }
         let attribute = Attribute::open(self.context.snapshot, field_id)?;
@@ -247,17 +247,15 @@ impl<'a> Compiler<'a> {
     fn compile_text(
         self,
         field_id: FieldId,
-        prepare_query: impl FnOnce(&TextSearcher<'a>) -> TextQuery<'a>,
+        prepare_query: impl FnOnce(TextSearcher<'a>) -> Result<TextQuery<'a>>,
     ) -> Result<CompiledQuery<'a>> {
         let name = &get_field(self.context.snapshot, field_id)?.name;
         let index = (self.context.snapshot.get_text_index(field_id)).ok_or_else(|| {
             Error::invalid_request(format!("field [{name}] is not an indexed text field"))
         })?;
         self.context.budget.charge_work(10_000)?;
-        let query = prepare_query(&TextSearcher::new(
-            index.get_sources(),
-            self.context.snapshot.get_version(),
-        ));
+        let budget = self.context.budget;
+        let query = prepare_query(index.create_searcher(|| budget.check_deadline().is_err()))?;
         let clause = Rc::new(TextClause::new(
             query,
             index.get_liveness(),

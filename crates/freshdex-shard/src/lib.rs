@@ -24,6 +24,7 @@ mod shard;
 mod sources;
 mod stored;
 mod table;
+mod text_removals;
 mod timeline;
 mod write;
 

@@ -1,6 +1,7 @@
 //! The shared half of a shard: snapshots, job planning and the handover of files.
 //!
-//! Lock order: `installation`, `tiers`, `timeline`. The last two are held only to copy or swap references.
+//! Lock order: `installation`, `text_removals`, `tiers`, `timeline`. The last two are held only to copy or swap
+//! references.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use crate::manifest::{FlushPoint, Tier};
 use crate::merge::JobPlanner;
 use crate::sources::{Source, SourceLists};
 use crate::table::Table;
+use crate::text_removals::{TextRemovals, mark_opened_files};
 use crate::timeline::Timeline;
 use crate::write::Memtables;
 use crate::{FileStore, Job, MergeGoal, ShardOptions, ShardWriter, Snapshot, TableManifest};
@@ -81,6 +83,7 @@ pub struct Shard {
     store: Arc<dyn FileStore>,
     planner: JobPlanner,
     installation: Mutex<()>,
+    pub(crate) text_removals: TextRemovals,
     tiers: Mutex<Tiers>,
     pub(crate) timeline: Mutex<Timeline>,
 }
@@ -140,6 +143,8 @@ impl ShardOpener {
         } = self;
         let flushed = table.manifest.flushed;
         let (mut directory_writer, remembered_deletes) = loader.finish_load(flushed.version)?;
+        let loaded_point = directory_writer.finish_batch(flushed.timestamp, flushed.version);
+        directory_writer.text_totals = mark_opened_files(&table, &loaded_point);
         let point = directory_writer.finish_batch(flushed.timestamp, flushed.version);
         let directory = directory_writer.get_directory().clone();
 
@@ -162,6 +167,7 @@ impl ShardOpener {
             }),
             store,
             installation: Mutex::new(()),
+            text_removals: TextRemovals::default(),
             timeline: Mutex::new(Timeline::new(point, tiers.list_sources())),
             tiers: Mutex::new(tiers),
         });
@@ -223,6 +229,9 @@ impl Shard {
             &*self.store,
             Some(&previous_table),
         )?;
+        let _text_removals =
+            self.text_removals
+                .mark_new_files(&self.timeline, &table, &previous_table);
         let mut tiers = self.tiers.lock();
         let flushed_count = match tiers
             .frozen

@@ -278,7 +278,7 @@ fn search_exhaustively(query: &TextQuery, mut rows: &Rows) -> Vec<ScoredEntry> {
         );
         ControlFlow::Continue(())
     };
-    query.for_each_match(true, &|| false, sink).unwrap();
+    query.for_each_match(true, sink).unwrap();
     matches.sort_by(|left, right| right.score.total_cmp(&left.score));
     matches
         .into_iter()
@@ -293,7 +293,7 @@ fn count_matches(query: &TextQuery, needs_scores: bool) -> usize {
         match_count += entries.len();
         ControlFlow::Continue(())
     };
-    query.for_each_match(needs_scores, &|| false, sink).unwrap();
+    query.for_each_match(needs_scores, sink).unwrap();
     match_count
 }
 
@@ -310,6 +310,20 @@ fn run_queries(corpus: &Corpus, sources: &[TextSource], query_count: u32, timing
         .map(|index| corpus.get_entry(index))
     {
         rows.versions[entry.row_id as usize] = entry.version;
+    }
+    let is_live = |entry: EntryId| rows.versions[entry.row_id as usize] == entry.version;
+    let mut field = FieldSnapshot {
+        sources,
+        version: u64::MAX,
+        live_totals: EntryTotals::default(),
+    };
+    for source in sources {
+        field.live_totals += mark_dead_entries(source, 0, |entries| {
+            entries
+                .iter()
+                .rev()
+                .fold(0, |mask, &entry| mask << 1 | u64::from(is_live(entry)))
+        });
     }
     for query_index in 0..query_count {
         let [title, _] = corpus.generate_words(rng.random_range(0..corpus.entry_count));
@@ -331,9 +345,13 @@ fn run_queries(corpus: &Corpus, sources: &[TextSource], query_count: u32, timing
         } else {
             ("OR", 1)
         };
-        let create_searcher = || TextSearcher::new(sources, u64::MAX);
-        let prepare_query = || create_searcher().prepare_match(&tokens, minimum_match_count as u32);
-        let search_top = |query: TextQuery| query.search_top(TOP_K, &mut &rows, &|| false).unwrap();
+        let create_searcher = || TextSearcher::new(field, is_live, || false);
+        let prepare_query = || {
+            create_searcher()
+                .prepare_match(&tokens, minimum_match_count as u32)
+                .unwrap()
+        };
+        let search_top = |query: TextQuery| query.search_top(TOP_K, &mut &rows).unwrap();
 
         let name = format!("top 10, {operator} of {}", tokens.len());
         let top = timings.measure_operation(&[&name, "top 10, reference mix"], 1, || {
@@ -346,9 +364,7 @@ fn run_queries(corpus: &Corpus, sources: &[TextSource], query_count: u32, timing
                     (&rows).accept_candidate(entry, score) && entry.row_id.is_multiple_of(100)
                 };
                 timings.measure_operation(&["top 10, 1% filter"], 1, || {
-                    prepare_query()
-                        .search_top(TOP_K, &mut filter, &|| false)
-                        .unwrap()
+                    prepare_query().search_top(TOP_K, &mut filter).unwrap()
                 });
                 assert_eq!(
                     top,
@@ -370,10 +386,10 @@ fn run_queries(corpus: &Corpus, sources: &[TextSource], query_count: u32, timing
                 let tokens: Vec<String> = title.into_iter().map(format_word).collect();
                 let phrase: Vec<_> = (0..2).zip(&tokens).collect();
                 timings.measure_operation(&["top 10, phrase of 2"], 1, || {
-                    search_top(create_searcher().prepare_phrase(&phrase))
+                    search_top(create_searcher().prepare_phrase(&phrase).unwrap())
                 });
                 timings.measure_operation(&["top 10, OR of whole title"], 1, || {
-                    search_top(create_searcher().prepare_match(&tokens, 1))
+                    search_top(create_searcher().prepare_match(&tokens, 1).unwrap())
                 });
             }
             None => {}

@@ -2,14 +2,16 @@
 //!
 //! A text field is a list of [`TextSource`]s that cover ascending version ranges. [`TextMemtableWriter`] appends to
 //! the newest one, [`write_segment`] flushes and merges adjacent ones, and [`TextSearcher`] queries them as one index.
-//! The index does not know which entries are dead: searches and merges get that from the caller.
+//! The caller decides which entries are dead. It marks them ([`mark_removed_entries`]) so that scores leave them out.
 
 mod analysis;
 mod bm25;
+mod budget;
 mod encoding;
 mod memtable;
 mod postings;
 mod prefetch;
+mod removal;
 mod search;
 mod segment;
 mod source;
@@ -18,6 +20,7 @@ mod term;
 pub use analysis::analyze;
 pub use bm25::{Bm25, FieldStatistics};
 pub use memtable::{TextMemtable, TextMemtableWriter};
-pub use search::{Candidates, EntryFilter, ScoredEntry, TextQuery, TextSearcher};
+pub use removal::{EntryTotals, mark_dead_entries, mark_removed_entries};
+pub use search::{Candidates, EntryFilter, FieldSnapshot, ScoredEntry, TextQuery, TextSearcher};
 pub use segment::{TextSegment, write_segment};
 pub use source::TextSource;

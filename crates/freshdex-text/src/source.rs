@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use freshdex_core::{EntryId, Version};
 
+use crate::removal::{EntryTotals, RemovalGroup};
 use crate::{FieldStatistics, TextMemtable, TextSegment};
 
 /// One element of a text field's source list.
@@ -78,6 +79,48 @@ impl TextSource {
             Self::Memtable(memtable) => memtable.get_statistics(entry_count),
             Self::Segment(segment) => segment.get_statistics(),
         }
+    }
+
+    /// Returns the totals of the same entries as [`Self::get_statistics`], dead ones included.
+    pub(crate) fn get_totals(&self, entry_count: u32) -> EntryTotals {
+        match self {
+            Self::Memtable(memtable) => memtable.get_totals(entry_count),
+            Self::Segment(segment) => segment.get_totals(),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_removal_group(&self, group_index: u32) -> &RemovalGroup {
+        match self {
+            Self::Memtable(memtable) => memtable.get_removal_group(group_index),
+            Self::Segment(segment) => &segment.get_removal_groups()[group_index as usize],
+        }
+    }
+
+    pub(crate) fn mark_entries(&self, group_index: u32, mask: u64, version: Version) {
+        self.get_removal_group(group_index)
+            .mark_entries(mask, version);
+    }
+
+    /// Returns an ordinal near that of the entry with `version`, or `None` if the source cannot have such an entry.
+    pub(crate) fn predict_ordinal(&self, version: Version) -> Option<u32> {
+        match self {
+            Self::Memtable(memtable) => self
+                .count_entries_through(version, memtable.get_entry_count())
+                .checked_sub(1),
+            Self::Segment(segment) => segment.predict_ordinal(version),
+        }
+    }
+
+    /// Searches linearly from `ordinal` for the entry with `version`.
+    pub(crate) fn find_ordinal_near(&self, ordinal: u32, version: Version) -> Option<u32> {
+        let get_version = |ordinal| self.get_entry(ordinal).version;
+        let closest = if get_version(ordinal) < version {
+            (ordinal..self.get_entry_count()).find(|&ordinal| get_version(ordinal) >= version)
+        } else {
+            (0..=ordinal).rfind(|&ordinal| get_version(ordinal) <= version)
+        };
+        closest.filter(|&ordinal| get_version(ordinal) == version)
     }
 
     /// Returns the number of entries, among the first `entry_count`, whose version is at most `version`.

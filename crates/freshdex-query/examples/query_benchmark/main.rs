@@ -2,7 +2,6 @@
 //!
 //! `cargo run --release -p freshdex-query --example query_benchmark -- --rows 2000000 --cache-dir /tmp/tables`
 
-mod liveness;
 mod shapes;
 mod table;
 
@@ -192,8 +191,5 @@ fn main() {
             format_samples(&samples),
             general_mean.unwrap_or_default()
         );
-    }
-    if is_selected("liveness") {
-        liveness::compare_liveness_checks(&snapshot, &mut generator, duration);
     }
 }

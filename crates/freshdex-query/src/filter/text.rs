@@ -176,17 +176,13 @@ impl<'a> TextClause<'a> {
         })
     }
 
-    /// Like [`Self::stream_matches`], with the dead entries.
+    /// Like [`Self::stream_matches`], with some dead entries.
     pub fn stream_entries(
         &self,
         needs_scores: bool,
         visit: impl FnMut(&[EntryId], &[f32]) -> ControlFlow<()>,
     ) -> Result<()> {
-        self.query.for_each_match(
-            needs_scores,
-            &|| self.context.budget.check_deadline().is_err(),
-            visit,
-        )
+        self.query.for_each_match(needs_scores, visit)
     }
 
     fn probe_row(&self, row_id: RowId) -> Option<f32> {

@@ -54,40 +54,36 @@ impl TextScan<'_, '_> {
         let (mut buffers, mut match_count, mut chunk_length) =
             (Buffers::default(), 0, FIRST_CHUNK_LENGTH);
         let (mut last_score, mut min_text_score) = (None, 0.0);
-        let is_cancelled = || self.context.budget.check_deadline().is_err();
-        self.clause
-            .query
-            .for_each_candidate(&is_cancelled, |candidates| {
-                if needs_count(match_count) {
-                    buffers.row_ids.clear();
-                    self.clause
-                        .liveness
-                        .append_live_rows(candidates.entries, &mut buffers.row_ids);
-                    self.residual.retain_matches(&mut buffers.row_ids);
-                    match_count += buffers.row_ids.len() as u64;
-                }
-                if has_top_search && !needs_count(match_count) {
-                    return f32::INFINITY;
-                }
-                let mut start = 0;
-                while start < candidates.entries.len() {
-                    let end = candidates.entries.len().min(start + chunk_length);
-                    self.select_competitive(
-                        candidates,
-                        start..end,
-                        get_last_score(ranker),
-                        &mut buffers,
-                    );
-                    self.offer_selected(candidates, ranker, &mut buffers);
-                    (start, chunk_length) = (end, chunk_length.saturating_add(end - start));
-                }
-                if !needs_count(match_count) && last_score != get_last_score(ranker) {
-                    last_score = get_last_score(ranker);
-                    min_text_score =
-                        last_score.map_or(0.0, |score| self.find_min_text_score(score));
-                }
-                min_text_score
-            })?;
+        self.clause.query.for_each_candidate(|candidates| {
+            if needs_count(match_count) {
+                buffers.row_ids.clear();
+                self.clause
+                    .liveness
+                    .append_live_rows(candidates.entries, &mut buffers.row_ids);
+                self.residual.retain_matches(&mut buffers.row_ids);
+                match_count += buffers.row_ids.len() as u64;
+            }
+            if has_top_search && !needs_count(match_count) {
+                return f32::INFINITY;
+            }
+            let mut start = 0;
+            while start < candidates.entries.len() {
+                let end = candidates.entries.len().min(start + chunk_length);
+                self.select_competitive(
+                    candidates,
+                    start..end,
+                    get_last_score(ranker),
+                    &mut buffers,
+                );
+                self.offer_selected(candidates, ranker, &mut buffers);
+                (start, chunk_length) = (end, chunk_length.saturating_add(end - start));
+            }
+            if !needs_count(match_count) && last_score != get_last_score(ranker) {
+                last_score = get_last_score(ranker);
+                min_text_score = last_score.map_or(0.0, |score| self.find_min_text_score(score));
+            }
+            min_text_score
+        })?;
         ranker.match_count = count_limit.map(|limit| match_count.min(limit.saturating_add(1)));
         let is_ranked = !has_top_search || needs_count(match_count);
         if !is_ranked {

@@ -103,7 +103,6 @@ pub(crate) fn rank_by_text_index<'a>(
         }
     }
     let has_final_scores = matches!(scorer, Scorer::Text(_));
-    let is_cancelled = || context.budget.check_deadline().is_err();
     let mut depth = if needs_one_round {
         ranker.hit_limit
     } else {
@@ -132,9 +131,7 @@ pub(crate) fn rank_by_text_index<'a>(
                 liveness: clause.liveness,
                 filter: &residual,
             };
-            let top_entries = clause
-                .query
-                .search_top(depth, &mut entry_filter, &is_cancelled)?;
+            let top_entries = clause.query.search_top(depth, &mut entry_filter)?;
             *bound = top_entries.get(depth - 1).map_or(0.0, |last| last.score);
             for hit in top_entries {
                 if has_final_scores {

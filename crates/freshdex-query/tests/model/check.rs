@@ -147,7 +147,7 @@ fn check_attribute_indexes(ShardView { snapshot, table }: &ShardView) {
     }
 }
 
-/// Checks that each text index has one live entry per row with a value.
+/// Checks that each text index has one live entry per row with a value, and that its statistics count no other.
 fn check_text_indexes(ShardView { snapshot, table }: &ShardView) {
     for field_id in ["text", "title"].map(get_field_id) {
         let index = snapshot.get_text_index(field_id).unwrap();
@@ -172,6 +172,33 @@ fn check_text_indexes(ShardView { snapshot, table }: &ShardView) {
             expected_rows.map(|(key, _)| key).collect::<Vec<_>>(),
             "text field {field_id}"
         );
+
+        let rows = table
+            .rows
+            .values()
+            .map(|row| row.list_tokens(field_id).concat());
+        let documents: Vec<_> = rows.filter(|tokens| !tokens.is_empty()).collect();
+        let searcher = index.create_searcher(|| false);
+        let statistics = searcher.get_statistics();
+        assert_eq!(statistics.document_count as usize, documents.len());
+        assert_eq!(statistics.token_count as usize, documents.concat().len());
+        for token in documents.iter().take(2).flatten() {
+            let expected = documents
+                .iter()
+                .filter(|tokens| tokens.contains(token))
+                .count();
+            let actual = searcher.count_documents(token).unwrap() as usize;
+            // Only a large table has lists that are sampled.
+            let tolerance = if documents.len() > 500 {
+                expected / 10
+            } else {
+                0
+            };
+            assert!(
+                actual.abs_diff(expected) <= tolerance,
+                "token {token}: {actual}, expected {expected}"
+            );
+        }
     }
 }
 

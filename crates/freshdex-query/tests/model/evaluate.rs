@@ -14,7 +14,7 @@ use freshdex_core::search::{
 };
 use freshdex_core::value::Scalar;
 use freshdex_shard::Snapshot;
-use freshdex_text::{Bm25, TextSearcher};
+use freshdex_text::Bm25;
 use freshdex_vector::ExactScorer;
 
 use crate::generate::DEFINITION;
@@ -142,15 +142,15 @@ fn score_phrase(snapshot: &Snapshot, field_id: FieldId, phrase: &[&str], row: &R
         .filter(|window| *window == phrase)
         .count();
     (frequency > 0).then(|| {
-        let searcher = TextSearcher::new(
-            snapshot.get_text_index(field_id).unwrap().get_sources(),
-            snapshot.get_version(),
-        );
+        let searcher = snapshot
+            .get_text_index(field_id)
+            .unwrap()
+            .create_searcher(|| false);
         let bm25 = Bm25::new(searcher.get_statistics());
         let weight = sum_scores(
             phrase
                 .iter()
-                .map(|token| bm25.compute_weight(searcher.get_document_frequency(token))),
+                .map(|token| bm25.compute_weight(searcher.count_documents(token).unwrap())),
         );
         bm25.compute_score(
             weight as f32,

@@ -194,3 +194,36 @@ fn count_of_dense_matches_equals_model_and_fails_at_once_only_if_they_exceed_the
     assert_eq!(count_matches(["red", "shoe"], 100), Ok(101));
     assert_eq!(count_matches(["lamp", "shoe"], u64::MAX), Ok(0));
 }
+
+#[test]
+fn replaced_versions_of_a_row_change_no_score() {
+    let create_write = |index: u32, title: &str| Write {
+        kind: OperationKind::Index,
+        key: format!("key-{index}"),
+        document: json!({"title": title}),
+    };
+    let mut harness = Harness::new(7, 200);
+    let titles = ["red", "shoe", "wool lamp", "desk lamp"];
+    let writes = (0..200).map(|index| create_write(index, titles[index as usize % 4]));
+    harness.apply_writes(&writes.collect::<Vec<_>>());
+    harness.apply_writes(&[create_write(0, "red shoe v0")]);
+    let request = build_request(build_title_match(&["red", "shoe"], 1), 10);
+    let list_hits = |harness: &Harness| {
+        run_search(
+            &[harness.get_view(Role::Owner)],
+            &request,
+            PlanHint::Cheapest,
+        )
+        .hits
+    };
+    let expected = list_hits(&harness);
+    for _ in 0..3 {
+        let writes = (1..500).map(|number| create_write(0, &format!("red shoe v{number}")));
+        harness.apply_writes(&writes.collect::<Vec<_>>());
+        assert_eq!(list_hits(&harness), expected);
+        harness.flush_memtables();
+        assert_eq!(list_hits(&harness), expected);
+    }
+    harness.restart_replica(Role::Owner);
+    assert_eq!(list_hits(&harness), expected);
+}

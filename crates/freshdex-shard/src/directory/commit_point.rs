@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use super::Directory;
 use crate::layout::ColumnId;
 use crate::memory::sync;
+use crate::text_removals::TextTotals;
 
 /// The state of a directory after one batch. The writer keeps a clone of every commit point, and frees what a later
 /// batch has unlinked only after it has become the last owner of this one.
@@ -22,6 +23,7 @@ pub struct CommitState {
     pub version: Version,
     pub row_count: u32,
     pub row_id_bound: RowId,
+    pub text_totals: TextTotals,
     pub directory: Arc<Directory>,
     /// Counts the batches that this process has applied.
     pub(super) batch_number: u64,

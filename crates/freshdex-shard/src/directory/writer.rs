@@ -19,6 +19,7 @@ use super::{
 };
 use crate::layout::{AttributeId, ColumnId, ColumnKind, KEY_COLUMN, Layout, STATE_COLUMN};
 use crate::memory::{HashTable, ThinBytes, sync};
+use crate::text_removals::TextTotals;
 
 /// Something that a batch unlinked and that older commit points may still read.
 #[expect(dead_code, reason = "dropping the fields frees them")]
@@ -32,6 +33,8 @@ pub enum Garbage {
 }
 
 pub struct DirectoryWriter {
+    /// Is copied to each commit point.
+    pub text_totals: TextTotals,
     directory: Arc<Directory>,
     /// The number of the batch that is being applied.
     batch_number: u64,
@@ -62,6 +65,7 @@ impl DirectoryWriter {
                 .collect(),
             directory: Arc::new(Directory::new(layout, row_id_bound as usize)),
             batch_number: 0,
+            text_totals: TextTotals::default(),
             version: 0,
             points: VecDeque::new(),
             row_count: 0,
@@ -355,6 +359,7 @@ impl DirectoryWriter {
             version,
             row_count: self.row_count,
             row_id_bound: self.row_id_bound,
+            text_totals: self.text_totals.clone(),
             directory: self.directory.clone(),
             batch_number: self.batch_number,
             restored_cells: Mutex::default(),

@@ -18,6 +18,7 @@ impl Snapshot {
         let records = (self.get_view(), self.get_row_id_bound());
         let (mut writer, _) = DirectoryLoader::new(self.context.directory.layout.clone(), records)
             .finish_load(self.point.version)?;
+        writer.text_totals = self.point.text_totals.clone();
         let point = writer.finish_batch(self.point.timestamp, self.point.version);
         let (definition, directory) = (
             self.context.definition.clone(),

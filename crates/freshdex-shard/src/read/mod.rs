@@ -8,7 +8,7 @@ mod row_reader;
 use std::sync::Arc;
 
 use freshdex_core::{EntryId, FieldId, IndexDefinition, RowId, Schema, Version};
-use freshdex_text::TextSource;
+use freshdex_text::{FieldSnapshot, TextSearcher, TextSource};
 use freshdex_vector::{VectorSource, VectorStore};
 
 pub use attribute_index::{AttributeIndex, IndexRanges, IndexScan};
@@ -163,7 +163,11 @@ impl Snapshot {
             return None;
         };
         Some(TextIndex {
-            sources: &self.sources.get_family(index).text,
+            field: FieldSnapshot {
+                sources: &self.sources.get_family(index).text,
+                version: self.point.version,
+                live_totals: self.point.text_totals[index],
+            },
             liveness: self.get_liveness(index),
         })
     }
@@ -188,14 +192,24 @@ impl Snapshot {
 /// The inverted index of one text field in a snapshot.
 #[derive(Clone, Copy)]
 pub struct TextIndex<'a> {
-    sources: &'a [TextSource],
+    field: FieldSnapshot<'a>,
     liveness: Liveness<'a>,
 }
 
 impl<'a> TextIndex<'a> {
     /// Returns the sources in ascending version order.
     pub fn get_sources(&self) -> &'a [TextSource] {
-        self.sources
+        self.field.sources
+    }
+
+    /// See [`TextSearcher::new`].
+    pub fn create_searcher(&self, is_cancelled: impl Fn() -> bool + 'a) -> TextSearcher<'a> {
+        let liveness = self.liveness;
+        TextSearcher::new(
+            self.field,
+            move |entry| liveness.is_live(entry),
+            is_cancelled,
+        )
     }
 
     pub fn get_liveness(&self) -> Liveness<'a> {

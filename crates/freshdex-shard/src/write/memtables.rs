@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use freshdex_core::EntryId;
 use freshdex_text::{TextMemtableWriter, TextSource};
 use freshdex_vector::{VectorMemtableWriter, VectorSource};
 
@@ -10,6 +11,7 @@ use crate::ordered::{OrderedMemtableWriter, OrderedSource};
 use crate::sources::Source;
 use crate::stored::{StoredMemtableWriter, StoredSource};
 use crate::table::Table;
+use crate::text_removals::TextChanges;
 
 enum MemtableWriter {
     Stored(StoredMemtableWriter),
@@ -19,13 +21,16 @@ enum MemtableWriter {
 }
 
 /// One memtable per family. The layout determines which accessor applies to a family id.
-pub struct Memtables(Vec<MemtableWriter>);
+pub struct Memtables {
+    writers: Vec<MemtableWriter>,
+    text_changes: TextChanges,
+}
 
 macro_rules! define_accessor {
     ($name:ident, $variant:ident, $writer:ty) => {
         #[inline]
         pub fn $name(&mut self, family_id: FamilyId) -> &mut $writer {
-            match &mut self.0[family_id] {
+            match &mut self.writers[family_id] {
                 MemtableWriter::$variant(writer) => writer,
                 _ => unreachable!("family {family_id} has another kind"),
             }
@@ -55,11 +60,14 @@ impl Memtables {
                         VectorMemtableWriter::new(files.get_quantizer().clone()),
                     )),
                 });
-        Self(writers.collect())
+        Self {
+            writers: writers.collect(),
+            text_changes: TextChanges::new(),
+        }
     }
 
     pub fn list_readers(&self) -> Arc<[Source]> {
-        let readers = self.0.iter().map(|writer| match writer {
+        let readers = self.writers.iter().map(|writer| match writer {
             MemtableWriter::Stored(writer) => {
                 Source::Stored(StoredSource::Memtable(writer.get_reader()))
             }
@@ -74,8 +82,28 @@ impl Memtables {
         readers.collect()
     }
 
+    pub fn append_text(&mut self, family_id: FamilyId, entry: EntryId, values: &[&str]) {
+        let MemtableWriter::Text(writer) = &mut self.writers[family_id] else {
+            unreachable!("family {family_id} is not a text index");
+        };
+        let changes = self.text_changes.entry(family_id).or_default();
+        changes.appended_totals += writer.append_entry(entry, values);
+    }
+
+    /// Must be called when a live entry of a text index is replaced or removed. Other families ignore it.
+    #[inline]
+    pub fn record_removal(&mut self, family_id: FamilyId, old_entry: EntryId) {
+        if let MemtableWriter::Text(_) = self.writers[family_id] {
+            let changes = self.text_changes.entry(family_id).or_default();
+            changes.removed_versions.push(old_entry.version);
+        }
+    }
+
+    pub fn take_text_changes(&mut self) -> TextChanges {
+        std::mem::take(&mut self.text_changes)
+    }
+
     define_accessor!(get_stored, Stored, StoredMemtableWriter);
     define_accessor!(get_ordered, Ordered, OrderedMemtableWriter);
-    define_accessor!(get_text, Text, TextMemtableWriter);
     define_accessor!(get_vector, Vector, VectorMemtableWriter);
 }

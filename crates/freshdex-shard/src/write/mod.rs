@@ -110,6 +110,12 @@ impl ShardWriter {
             }
         }
 
+        let _text_removals = shard.text_removals.commit_batch(
+            &shard.timeline,
+            self.rows.memtables.take_text_changes(),
+            self.version,
+            &mut self.rows.directory.text_totals,
+        );
         let point = self
             .rows
             .directory

@@ -393,9 +393,12 @@ impl RowWriter {
                         FieldValue::String(text) => Some(&**text),
                         _ => None,
                     });
+                    let liveness = self.directory.get_view().get_liveness(index);
+                    if let Some(old_entry) = liveness.get_entry(entry.row_id) {
+                        self.memtables.record_removal(index, old_entry);
+                    }
                     self.memtables
-                        .get_text(index)
-                        .append_entry(entry, &texts.collect::<SmallVec<[_; 8]>>());
+                        .append_text(index, entry, &texts.collect::<SmallVec<[_; 8]>>());
                     self.stage_entry(layout, index, entry);
                 }
             }
@@ -474,13 +477,9 @@ impl RowWriter {
     /// Leaves the row without a live entry in a family.
     #[inline]
     fn stage_removal(&mut self, layout: &Layout, family_id: FamilyId, entry: EntryId) {
-        if self
-            .directory
-            .get_view()
-            .get_liveness(family_id)
-            .get_entry(entry.row_id)
-            .is_some()
-        {
+        let liveness = self.directory.get_view().get_liveness(family_id);
+        if let Some(old_entry) = liveness.get_entry(entry.row_id) {
+            self.memtables.record_removal(family_id, old_entry);
             self.directory.stage_bits(
                 layout.families[family_id].stamp_column,
                 Stamp::new(entry.version, false).0,

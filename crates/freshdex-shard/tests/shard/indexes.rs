@@ -13,7 +13,6 @@ use freshdex_core::{EntryId, FieldId, RowId, Schema};
 use freshdex_shard::{
     AttributeIndex, MISSING_CELL, MULTIPLE_CELL, Snapshot, encode_float, hash_keyword,
 };
-use freshdex_text::TextSearcher;
 use itertools::Itertools;
 use serde_json::{Value, json};
 
@@ -183,17 +182,23 @@ fn verify_text_index(snapshot: &Snapshot, expected: &BTreeMap<RowId, ExpectedVal
     let index = snapshot
         .get_text_index(snapshot.get_schema().find_field("content").unwrap())
         .unwrap();
-    let searcher = TextSearcher::new(index.get_sources(), snapshot.get_version());
     for word in ["word0", "word1", "word2"] {
         let mut is_live = |entry: EntryId, _: f32| index.get_liveness().is_live(entry);
-        let hits = searcher
+        let hits = index
+            .create_searcher(|| false)
             .prepare_match(&[word], 1)
-            .search_top(10_000, &mut is_live, &|| false)
+            .unwrap()
+            .search_top(10_000, &mut is_live)
             .unwrap();
         let expected_rows = expected
             .iter()
             .filter(|(_, row)| row.words.contains(word))
             .map(|(row_id, _)| *row_id);
+        let document_frequency = index
+            .create_searcher(|| false)
+            .count_documents(word)
+            .unwrap();
+        assert_eq!(document_frequency as usize, expected_rows.clone().count());
         assert_eq!(
             hits.iter()
                 .map(|hit| hit.entry.row_id)

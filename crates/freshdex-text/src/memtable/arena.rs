@@ -19,6 +19,8 @@ const SIZE_CLASS_COUNT: u8 = (MAX_CHUNK_LENGTH / MIN_CHUNK_LENGTH).ilog2() as u8
 /// An occurrence is one word, `ordinal << POSITION_BITS | position`, or `ESCAPE`, ordinal and position.
 const POSITION_BITS: u32 = 10;
 const ESCAPE: u32 = u32::MAX;
+/// The cost of following a link, in words.
+const CHUNK_WORK: usize = 32;
 
 /// One token of one entry.
 #[derive(Clone, Copy)]
@@ -167,55 +169,74 @@ impl Arena {
 
     /// Returns the words of the list's chunks, last chunk first.
     #[inline]
-    fn list_chunks(&self, mut list: ListState) -> SmallVec<[&[AtomicU32]; 32]> {
+    fn list_chunks<E>(
+        &self,
+        mut list: ListState,
+        charge_work: impl Fn(usize) -> Result<(), E>,
+    ) -> Result<SmallVec<[&[AtomicU32]; 32]>, E> {
         let mut chunks = SmallVec::new();
         while let Some((chunk, rest)) = self.split_last_chunk(list) {
             chunks.push(chunk);
             list = rest;
+            charge_work(CHUNK_WORK)?;
         }
-        chunks
+        Ok(chunks)
     }
 
     /// Replaces the content of `ordinals` and `frequencies` with the postings of the list. Returns false, and leaves
     /// unspecified content, if the list has an escaped occurrence or a frequency above 255.
-    pub fn read_frequencies(
+    pub fn read_frequencies<E>(
         &self,
         list: ListState,
         ordinals: &mut Vec<u32>,
         frequencies: &mut Vec<u8>,
-    ) -> bool {
-        let chunks = self.list_chunks(list);
+        charge_work: impl Fn(usize) -> Result<(), E>,
+    ) -> Result<bool, E> {
+        let chunks = self.list_chunks(list, &charge_work)?;
+        ordinals.clear();
+        frequencies.clear();
         let word_count = chunks.iter().map(|chunk| chunk.len()).sum();
-        ordinals.resize(word_count, 0);
-        frequencies.resize(word_count, 0);
-        let (ordinal_slots, frequency_slots) = (&mut ordinals[..], &mut frequencies[..]);
+        ordinals.reserve(word_count);
+        frequencies.reserve(word_count);
         let (mut count, mut previous, mut frequency, mut is_exact) = (0, u32::MAX, 0u8, true);
         for chunk in chunks.iter().rev() {
+            charge_work(chunk.len())?;
+            ordinals.resize(count + chunk.len(), 0);
+            frequencies.resize(count + chunk.len(), 0);
+            let (ordinal_slots, frequency_slots) = (&mut ordinals[..], &mut frequencies[..]);
             // Repeated occurrences are unpredictable, so this loop has no branch for them.
             for word in chunk.iter().map(|word| word.load(Relaxed)) {
                 let ordinal = word >> POSITION_BITS;
                 count += usize::from(ordinal != previous);
                 frequency = select_unpredictable(ordinal == previous, frequency, 0).wrapping_add(1);
-                (
-                    ordinal_slots[count - 1],
-                    frequency_slots[count - 1],
-                    previous,
-                ) = (ordinal, frequency, ordinal);
+                ordinal_slots[count - 1] = ordinal;
+                frequency_slots[count - 1] = frequency;
+                previous = ordinal;
                 is_exact &= (word != ESCAPE) & (frequency != 0);
+            }
+            if !is_exact {
+                return Ok(false);
             }
         }
         ordinals.truncate(count);
         frequencies.truncate(count);
-        is_exact
+        Ok(true)
     }
 
     /// Replaces the content of `occurrences` with the list, in the order of appending.
-    pub fn read_occurrences(&self, list: ListState, occurrences: &mut Vec<Occurrence>) {
-        let chunks = self.list_chunks(list);
+    pub fn read_occurrences<E>(
+        &self,
+        list: ListState,
+        occurrences: &mut Vec<Occurrence>,
+        charge_work: impl Fn(usize) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let chunks = self.list_chunks(list, &charge_work)?;
         occurrences.clear();
         occurrences.reserve(chunks.iter().map(|chunk| chunk.len()).sum());
         let mut has_escape = false;
+        let mut resolved_count = 0;
         for chunk in chunks.iter().rev() {
+            charge_work(chunk.len())?;
             occurrences.extend(chunk.iter().map(|word| {
                 let word = word.load(Relaxed);
                 has_escape |= word == ESCAPE;
@@ -224,10 +245,13 @@ impl Arena {
                     position: word % (1 << POSITION_BITS),
                 }
             }));
+            resolved_count = match has_escape {
+                true => resolve_escapes(occurrences, resolved_count),
+                false => occurrences.len(),
+            };
+            has_escape = resolved_count < occurrences.len();
         }
-        if has_escape {
-            resolve_escapes(occurrences);
-        }
+        Ok(())
     }
 
     /// Stores a term, which has at most 765 bytes, and returns its address.
@@ -257,26 +281,28 @@ impl Arena {
     }
 }
 
-/// Replaces each three elements that were decoded from `ESCAPE`, ordinal and position with their one occurrence.
+/// Replaces each three elements from index `start` on that were decoded from `ESCAPE`, ordinal and position with their
+/// one occurrence. Returns the index of an incomplete triple at the end, or else the new length.
 #[cold]
-fn resolve_escapes(occurrences: &mut Vec<Occurrence>) {
-    let decoded = std::mem::take(occurrences);
+fn resolve_escapes(occurrences: &mut Vec<Occurrence>, start: usize) -> usize {
     let encode_word =
-        |occurrence: &Occurrence| occurrence.ordinal << POSITION_BITS | occurrence.position;
-    let mut remaining = &decoded[..];
+        |occurrence: Occurrence| occurrence.ordinal << POSITION_BITS | occurrence.position;
+    let mut input_index = start;
+    let mut output_index = start;
     loop {
-        let occurrence;
-        (occurrence, remaining) = match remaining {
-            [first, ordinal, position, rest @ ..] if encode_word(first) == ESCAPE => (
-                Occurrence {
-                    ordinal: encode_word(ordinal),
-                    position: encode_word(position),
-                },
-                rest,
-            ),
-            [first, rest @ ..] => (*first, rest),
-            [] => return,
+        let (occurrence, word_count) = match occurrences[input_index..] {
+            [first, ..] if encode_word(first) != ESCAPE => (first, 1),
+            [_, ordinal, position, ..] => {
+                let ordinal = encode_word(ordinal);
+                let position = encode_word(position);
+                (Occurrence { ordinal, position }, 3)
+            }
+            _ => break,
         };
-        occurrences.push(occurrence);
+        occurrences[output_index] = occurrence;
+        input_index += word_count;
+        output_index += 1;
     }
+    occurrences.drain(output_index..input_index);
+    output_index
 }

@@ -21,6 +21,7 @@ pub use writer::TextMemtableWriter;
 
 use crate::FieldStatistics;
 use crate::encoding::load_prefix;
+use crate::removal::{EntryTotals, RemovalGroup};
 use crate::term::Term;
 
 const INITIAL_SLOT_COUNT: usize = 16;
@@ -32,6 +33,7 @@ struct EntryRecord {
     /// The statistics of this entry and all earlier ones.
     document_count: AtomicU32,
     token_count: AtomicU64,
+    rounded_token_count: AtomicU64,
 }
 
 /// The read side of an in-memory index. See [`TextMemtableWriter`].
@@ -39,6 +41,7 @@ pub struct TextMemtable {
     entry_count: AtomicU32,
     entries: PagedArray<EntryRecord>,
     norms: PagedArray<AtomicU8>,
+    removal_groups: PagedArray<RemovalGroup>,
     term_table: ArcSwap<TermTable>,
     arena: Arena,
 }
@@ -49,6 +52,7 @@ impl TextMemtable {
             entry_count: AtomicU32::new(0),
             entries: PagedArray::new(),
             norms: PagedArray::new(),
+            removal_groups: PagedArray::new(),
             term_table: ArcSwap::from_pointee(TermTable::new(INITIAL_SLOT_COUNT)),
             arena: Arena::new(),
         }
@@ -61,7 +65,9 @@ impl TextMemtable {
 
     /// Returns the heap memory of the index.
     pub fn get_size_bytes(&self) -> u64 {
-        let entries_size_bytes = self.entries.get_size_bytes() + self.norms.get_size_bytes();
+        let entries_size_bytes = self.entries.get_size_bytes()
+            + self.norms.get_size_bytes()
+            + self.removal_groups.get_size_bytes();
         let terms_size_bytes =
             self.term_table.load().get_size_bytes() + self.arena.get_size_bytes();
         (size_of::<Self>() + entries_size_bytes + terms_size_bytes) as u64
@@ -92,6 +98,23 @@ impl TextMemtable {
                     token_count: record.token_count.load(Relaxed),
                 }
             })
+    }
+
+    /// Returns the totals of the first `entry_count` entries.
+    pub(crate) fn get_totals(&self, entry_count: u32) -> EntryTotals {
+        let Some(ordinal) = entry_count.checked_sub(1) else {
+            return EntryTotals::default();
+        };
+        let record = self.entries.get_element(ordinal);
+        EntryTotals {
+            document_count: record.document_count.load(Relaxed).into(),
+            rounded_token_count: record.rounded_token_count.load(Relaxed),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_removal_group(&self, group_index: u32) -> &RemovalGroup {
+        self.removal_groups.get_element(group_index)
     }
 
     pub(crate) fn prefetch_term(&self, term: &[u8]) {
@@ -132,31 +155,38 @@ impl TextMemtable {
 
     /// Reads the postings of a list in the first `entry_count` entries, without positions. Returns false if the list
     /// needs [`Self::read_occurrences`] instead.
-    pub(crate) fn read_frequencies(
+    pub(crate) fn read_frequencies<E>(
         &self,
         list: ListState,
         entry_count: u32,
         ordinals: &mut Vec<u32>,
         frequencies: &mut Vec<u8>,
-    ) -> bool {
-        let is_exact = self.arena.read_frequencies(list, ordinals, frequencies);
+        charge_work: impl Fn(usize) -> Result<(), E>,
+    ) -> Result<bool, E> {
+        let is_exact = self
+            .arena
+            .read_frequencies(list, ordinals, frequencies, charge_work)?;
         while ordinals.pop_if(|ordinal| *ordinal >= entry_count).is_some() {}
         frequencies.truncate(ordinals.len());
-        is_exact
+        Ok(is_exact)
     }
 
     /// Replaces the content of `occurrences` with those of a list in the first `entry_count` entries.
-    pub(crate) fn read_occurrences(
+    /// `charge_work` gets the length of each chunk that is read, and can abort the read.
+    pub(crate) fn read_occurrences<E>(
         &self,
         list: ListState,
         entry_count: u32,
         occurrences: &mut Vec<Occurrence>,
-    ) {
-        self.arena.read_occurrences(list, occurrences);
+        charge_work: impl Fn(usize) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.arena
+            .read_occurrences(list, occurrences, charge_work)?;
         while occurrences
             .pop_if(|occurrence| occurrence.ordinal >= entry_count)
             .is_some()
         {}
+        Ok(())
     }
 }
 

@@ -10,9 +10,9 @@ use freshdex_core::schema::Analyzer;
 use super::TextMemtable;
 use super::arena::{Allocator, Occurrence};
 use super::term_table::{TermKey, TermTable};
-use crate::FieldStatistics;
 use crate::analysis::Tokenizer;
 use crate::bm25::encode_norm;
+use crate::removal::{EntryTotals, GROUP_LENGTH};
 
 /// The number of positions between two values, so that no phrase spans them (`position_increment_gap`).
 const POSITION_GAP: u32 = 100;
@@ -34,7 +34,8 @@ pub struct TextMemtableWriter {
     term_table: Arc<TermTable>,
     term_count: usize,
     allocator: Allocator,
-    statistics: FieldStatistics,
+    totals: EntryTotals,
+    token_count: u64,
     tokenizer: Tokenizer,
     tokens: Vec<Token>,
     long_terms: Vec<u8>,
@@ -48,7 +49,8 @@ impl TextMemtableWriter {
             memtable,
             term_count: 0,
             allocator: Allocator::default(),
-            statistics: FieldStatistics::default(),
+            totals: EntryTotals::default(),
+            token_count: 0,
             tokenizer: Tokenizer::new(analyzer),
             tokens: Vec::new(),
             long_terms: Vec::new(),
@@ -59,29 +61,35 @@ impl TextMemtableWriter {
         Arc::clone(&self.memtable)
     }
 
-    /// Indexes the `values` of one entry. Its version must exceed that of every earlier entry.
-    pub fn append_entry(&mut self, entry: EntryId, values: &[&str]) {
+    /// Indexes the `values` of one entry, and returns its totals. Its version must exceed that of every earlier entry.
+    pub fn append_entry(&mut self, entry: EntryId, values: &[&str]) -> EntryTotals {
         let ordinal = self.memtable.entry_count.load(Relaxed);
         debug_assert!(ordinal == 0 || self.memtable.get_entry(ordinal - 1).version < entry.version);
         self.tokenize_values(values);
         self.insert_tokens(ordinal);
-        self.statistics.document_count += u64::from(!self.tokens.is_empty());
-        self.statistics.token_count += self.tokens.len() as u64;
+        let norm = encode_norm(self.tokens.len() as u32);
+        let entry_totals = EntryTotals::from_norm(norm);
+        self.totals += entry_totals;
+        self.token_count += self.tokens.len() as u64;
 
         let record = self.memtable.entries.get_element(ordinal);
         record.version.store(entry.version, Relaxed);
         record.row_id.store(entry.row_id, Relaxed);
         record
             .document_count
-            .store(self.statistics.document_count as u32, Relaxed);
+            .store(self.totals.document_count as u32, Relaxed);
+        record.token_count.store(self.token_count, Relaxed);
         record
-            .token_count
-            .store(self.statistics.token_count, Relaxed);
+            .rounded_token_count
+            .store(self.totals.rounded_token_count, Relaxed);
         self.memtable
             .norms
             .get_element(ordinal)
-            .store(encode_norm(self.tokens.len() as u32), Relaxed);
+            .store(norm, Relaxed);
+        // Allocates the group, so that the memtable's size does not depend on its readers.
+        self.memtable.get_removal_group(ordinal / GROUP_LENGTH);
         self.memtable.entry_count.store(ordinal + 1, Release);
+        entry_totals
     }
 
     /// Fills `tokens` and prefetches their slots, so that the cache misses of one entry overlap.

@@ -44,6 +44,12 @@ impl<'a> Cursor<'a> {
         self.index >= self.postings.get_posting_count()
     }
 
+    /// Advances over the blocks whose ordinals are all below `ordinal`, which must be between 1 and the entry count.
+    pub fn skip_blocks_before(&mut self, ordinal: u32) {
+        let index = self.postings.find_bucket_start(ordinal - 1);
+        self.index = self.index.max(index - index % BLOCK_LENGTH);
+    }
+
     /// Returns the ordinal of posting `index`, which must not decrease between calls.
     #[inline(always)]
     fn read_ordinal(&mut self, index: usize) -> u32 {

@@ -22,8 +22,9 @@ pub use layout::{PADDING_BYTES, WINDOW_BITS};
 pub use positions::PositionReader;
 pub use probe::Hits;
 
+use crate::budget::Budget;
 use crate::encoding::view_array;
-use crate::prefetch::prefetch_range;
+use crate::prefetch::{prefetch_element, prefetch_range};
 
 /// The size of the start of a list that a lookup prefetches.
 const PREFETCHED_BYTES: usize = 512;
@@ -85,17 +86,38 @@ impl<'a> Postings<'a> {
         }
     }
 
+    /// Requests what [`Self::get_ordinal`] reads.
+    #[inline]
+    pub fn prefetch_ordinal(&self, index: usize) {
+        let ordinal_bytes = if self.is_sparse() { 4 } else { 2 };
+        prefetch_element(&self.bytes, self.layout.ordinals + index * ordinal_bytes);
+    }
+
+    /// Returns the ordinal of posting `index`.
+    #[inline]
+    pub fn get_ordinal(&self, index: usize) -> u32 {
+        if self.is_sparse() {
+            return u32::from_le_bytes(self.get_whole_ordinals()[index]);
+        }
+        let is_entered = |start: &[u8; 4]| u32::from_le_bytes(*start) as usize <= index;
+        let window = self.get_window_starts().partition_point(is_entered) as u32 - 1;
+        window << WINDOW_BITS | u32::from(u16::from_le_bytes(self.get_low_ordinals()[index]))
+    }
+
     /// Returns the frequency of posting `index`, whose entry has `norm`.
     #[inline]
-    pub fn get_frequency(&self, index: usize, norm: u8, scale: ImpactScale) -> u32 {
+    pub fn get_frequency(
+        &self,
+        index: usize,
+        norm: u8,
+        scale: ImpactScale,
+        budget: &Budget,
+    ) -> u32 {
+        let read_frequency =
+            || positions::read_frequency(PositionReader::new(self, budget).seek_posting(index)).0;
         scale
             .decode_frequency(self.get_impacts()[index], norm)
-            .unwrap_or_else(|| {
-                positions::read_positions(
-                    &mut PositionReader::new(self).seek_posting(index),
-                    |_| {},
-                )
-            })
+            .unwrap_or_else(read_frequency)
     }
 
     /// Returns the encoded positions of all postings.

@@ -5,6 +5,7 @@ use wide::u8x16;
 
 use super::Postings;
 use super::layout::BLOCK_LENGTH;
+use crate::budget::Budget;
 use crate::encoding::{read_array, read_varint, write_varint};
 use crate::prefetch::prefetch_element;
 
@@ -12,6 +13,8 @@ use crate::prefetch::prefetch_element;
 const FREQUENCY_MARKER: u8 = 0xff;
 /// Precedes a position delta of at least this value, as a varint.
 const LARGE_DELTA_MARKER: u8 = 0xfe;
+/// The number of bytes that are searched for a marker at once.
+const CHUNK_BYTES: usize = 32;
 
 /// Appends the ascending `positions` of one posting.
 #[inline]
@@ -33,15 +36,21 @@ pub fn write_positions(output: &mut Vec<u8>, positions: impl ExactSizeIterator<I
     }
 }
 
+/// Returns the frequency of the posting at the start of `bytes`, and the offset of its first position.
+#[inline]
+pub fn read_frequency(bytes: &[u8]) -> (u32, usize) {
+    if bytes[0] != FREQUENCY_MARKER {
+        return (1, 0);
+    }
+    let mut offset = 1;
+    let frequency = read_varint(bytes, &mut offset) as u32;
+    (frequency, offset)
+}
+
 /// Passes the positions of the posting at the start of `bytes` to `sink`, advances `bytes` and returns the frequency.
 #[inline]
 pub fn read_positions(bytes: &mut &[u8], mut sink: impl FnMut(u32)) -> u32 {
-    let mut offset = 0;
-    let mut frequency = 1;
-    if bytes[0] == FREQUENCY_MARKER {
-        offset = 1;
-        frequency = read_varint(bytes, &mut offset) as u32;
-    }
+    let (frequency, mut offset) = read_frequency(bytes);
     let mut position = 0;
     for _ in 0..frequency {
         let byte = bytes[offset];
@@ -70,6 +79,8 @@ pub struct PositionReader<'a> {
     /// The positions of the list, followed by padding.
     bytes: &'a [u8],
     has_one_byte_per_posting: bool,
+    /// Is charged for long postings that a seek skips.
+    budget: &'a Budget<'a>,
     /// The last posting that was sought, and its offset in `bytes`.
     index: usize,
     offset: usize,
@@ -77,7 +88,7 @@ pub struct PositionReader<'a> {
 
 impl<'a> PositionReader<'a> {
     #[inline]
-    pub fn new(postings: &'a Postings<'a>) -> Self {
+    pub fn new(postings: &'a Postings<'a>, budget: &'a Budget<'a>) -> Self {
         let Postings { bytes, layout, .. } = postings;
         Self {
             block_offsets: bytes[layout.position_offsets..layout.positions]
@@ -85,6 +96,7 @@ impl<'a> PositionReader<'a> {
                 .0,
             bytes: &bytes[layout.positions..],
             has_one_byte_per_posting: postings.has_single_occurrences(),
+            budget,
             index: 0,
             offset: 0,
         }
@@ -116,36 +128,67 @@ impl<'a> PositionReader<'a> {
         let is_continued = (block_start.0 <= self.index) & (self.index <= index);
         let (first_index, offset) =
             std::hint::select_unpredictable(is_continued, (self.index, self.offset), block_start);
-        (self.index, self.offset) = (
-            index,
-            skip_postings(self.bytes, offset, index - first_index),
-        );
+        self.offset = skip_postings(self.bytes, offset, index - first_index, self.budget);
+        self.index = index;
         &self.bytes[self.offset..]
     }
+}
+
+/// Returns a mask of the markers among the [`CHUNK_BYTES`] bytes at `offset`, in which the next bit is set too.
+#[inline(always)]
+fn find_markers(bytes: &[u8], offset: usize) -> u64 {
+    let chunk: [u8; CHUNK_BYTES] = read_array(bytes, offset);
+    chunk
+        .as_chunks::<16>()
+        .0
+        .iter()
+        .rev()
+        .fold(1, |mask, &lanes| {
+            let is_marker =
+                (u8x16::new(lanes) | u8x16::splat(1)).cmp_eq(u8x16::splat(FREQUENCY_MARKER));
+            mask << 16 | u64::from(is_marker.move_mask() as u16)
+        })
+}
+
+/// Returns the offset after the posting at `start`.
+#[cold]
+fn skip_long_posting(bytes: &[u8], start: usize, budget: &Budget) -> usize {
+    let (frequency, header_bytes) = read_frequency(&bytes[start..]);
+    let mut offset = start + header_bytes;
+    let mut remaining_count = frequency as usize;
+    let mut step_count = 0;
+    while remaining_count > 0 {
+        let plain_count = find_markers(bytes, offset).trailing_zeros() as usize;
+        let skipped_count = plain_count.clamp(1, remaining_count);
+        offset += skipped_count;
+        remaining_count -= skipped_count;
+        if plain_count == 0 {
+            read_varint(bytes, &mut offset);
+        }
+        step_count += 1;
+    }
+    // The budget retains the error.
+    let _ = budget.charge_work(step_count);
+    offset
 }
 
 /// Returns the offset of the posting that is `skipped_count` postings after the one at `offset`. Up to the next marker,
 /// each byte is a posting.
 #[inline(always)]
-fn skip_postings(bytes: &[u8], mut offset: usize, mut skipped_count: usize) -> usize {
-    const CHUNK_BYTES: usize = 32;
+fn skip_postings(
+    bytes: &[u8],
+    mut offset: usize,
+    mut skipped_count: usize,
+    budget: &Budget,
+) -> usize {
     loop {
-        let chunk: [u8; CHUNK_BYTES] = read_array(bytes, offset);
-        let marker_mask = chunk
-            .as_chunks::<16>()
-            .0
-            .iter()
-            .rev()
-            .fold(1, |mask, &lanes| {
-                let is_marker =
-                    (u8x16::new(lanes) | u8x16::splat(1)).cmp_eq(u8x16::splat(FREQUENCY_MARKER));
-                mask << 16 | u64::from(is_marker.move_mask() as u16)
-            });
+        let marker_mask = find_markers(bytes, offset);
         let plain_count = marker_mask.trailing_zeros() as usize;
         if skipped_count <= plain_count {
             return offset + skipped_count;
         }
-        (offset, skipped_count) = (offset + plain_count, skipped_count - plain_count);
+        offset += plain_count;
+        skipped_count -= plain_count;
         if plain_count == CHUNK_BYTES {
             continue;
         }
@@ -157,9 +200,7 @@ fn skip_postings(bytes: &[u8], mut offset: usize, mut skipped_count: usize) -> u
         if marker == FREQUENCY_MARKER && u32::from(frequency) <= later_markers.trailing_zeros() {
             offset += 2 + usize::from(frequency);
         } else {
-            let mut rest = &bytes[offset..];
-            read_positions(&mut rest, |_| {});
-            offset = bytes.len() - rest.len();
+            offset = skip_long_posting(bytes, offset, budget);
         }
     }
 }
@@ -205,7 +246,8 @@ mod tests {
             encoder.finish_list(200, &mut bytes);
             bytes.extend([*[0, FREQUENCY_MARKER].choose(rng).unwrap(); PADDING_BYTES]);
             let postings = Postings::new(bytes.into(), 200);
-            let mut reader = PositionReader::new(&postings);
+            let budget = Budget::new(|| false);
+            let mut reader = PositionReader::new(&postings, &budget);
             for index in
                 (0..expected.len()).chain((0..100).map(|_| rng.random_range(0..expected.len())))
             {

@@ -1,8 +1,12 @@
 //! A batch of one term's postings, narrowed by probing the lists of the other terms.
 
+use freshdex_core::Result;
+
 use super::TextSearcher;
 use super::phrase::PhraseMatcher;
 use super::term_query::TermQuery;
+use super::view::SourceView;
+use crate::budget::Budget;
 use crate::postings::{BATCH_CAPACITY, Cursor, Hits, PositionReader, Postings};
 use crate::prefetch::prefetch_element;
 
@@ -65,16 +69,17 @@ impl Batch {
     }
 
     /// Advances `cursor`, which reads the list of `clauses[0]`, and keeps the visible entries that match and whose bound
-    /// reaches `threshold`. Without a threshold, no impact is read and the bounds are arbitrary. Returns the work done,
-    /// in postings.
+    /// reaches `threshold`. Without a threshold, no impact is read and the bounds are arbitrary. Drops nearly all dead
+    /// entries.
     pub fn fill_from_cursor(
         &mut self,
         cursor: &mut Cursor,
         query: &TermQuery,
         clauses: &[Clause],
-        visible_count: u32,
+        view: &SourceView,
         threshold: Option<f32>,
-    ) -> usize {
+        budget: &Budget,
+    ) -> Result<()> {
         let lead = &clauses[0];
         if let Some(threshold) = threshold {
             // The cast saturates. A lead that cannot reach the threshold with the highest impact passes few postings.
@@ -87,14 +92,15 @@ impl Batch {
             self.length = cursor.read_ordinals(&mut self.ordinals);
         }
         let mut work = self.length;
-        if self
-            .get_ordinals()
-            .last()
-            .is_some_and(|&ordinal| ordinal >= visible_count)
-        {
-            self.length = self
-                .get_ordinals()
-                .partition_point(|&ordinal| ordinal < visible_count);
+        if let Some(&last_ordinal) = self.get_ordinals().last() {
+            if last_ordinal >= view.visible_count {
+                let is_visible = |&ordinal: &u32| ordinal < view.visible_count;
+                self.length = self.get_ordinals().partition_point(is_visible);
+            } else if !cursor.is_exhausted()
+                && let Some(end) = view.find_end_of_dead_groups(last_ordinal)
+            {
+                cursor.skip_blocks_before(end);
+            }
         }
         let requires_all = lead.multiplicity + lead.later_match_count == query.minimum_match_count;
         if !requires_all {
@@ -115,11 +121,23 @@ impl Batch {
                 self.add_hits(clause, min_match_count, min_bound.unwrap_or(0.0));
             }
         }
+        self.remove_dead_entries(view);
         if query.phrase_weight.is_some() && self.length > 0 {
             work += self.length * clauses.len() * POSITION_WORK;
-            self.retain_phrases(query, clauses);
+            self.retain_phrases(query, clauses, budget);
         }
-        work
+        budget.charge_work(work)
+    }
+
+    fn remove_dead_entries(&mut self, view: &SourceView) {
+        let mut length = 0;
+        for index in 0..self.length {
+            let ordinal = self.ordinals[index];
+            self.ordinals[length] = ordinal;
+            self.bounds[length] = self.bounds[index];
+            length += usize::from(!view.is_known_dead(ordinal));
+        }
+        self.length = length;
     }
 
     /// Applies the hits of a clause that every match contains.
@@ -153,13 +171,13 @@ impl Batch {
     }
 
     /// Keeps the entries in which the terms form the phrase.
-    fn retain_phrases(&mut self, query: &TermQuery, clauses: &[Clause]) {
+    fn retain_phrases(&mut self, query: &TermQuery, clauses: &[Clause], budget: &Budget) {
         self.posting_indexes.clear();
         for clause in clauses {
             clause
                 .postings
                 .find_postings(&self.ordinals[..self.length], &mut self.hits);
-            let reader = PositionReader::new(clause.postings);
+            let reader = PositionReader::new(clause.postings, budget);
             self.hits
                 .get_posting_indexes()
                 .iter()
@@ -167,8 +185,11 @@ impl Batch {
             self.posting_indexes
                 .extend_from_slice(self.hits.get_posting_indexes());
         }
-        let mut matcher =
-            PhraseMatcher::new(&query.terms, clauses.iter().map(|clause| clause.postings));
+        let mut matcher = PhraseMatcher::new(
+            &query.terms,
+            clauses.iter().map(|clause| clause.postings),
+            budget,
+        );
         let mut length = 0;
         for index in 0..self.length {
             let get_posting_index =

@@ -7,12 +7,11 @@ use freshdex_core::{EntryId, Result};
 
 use super::TextSearcher;
 use super::batch::Batch;
-use super::budget::Budget;
 use super::scan::MATCH_WORK;
 use super::term_query::TermQuery;
 use crate::postings::Cursor;
 
-/// A block of matches, dead entries included.
+/// A block of matches, which can include dead entries.
 pub struct Candidates<'a> {
     pub entries: &'a [EntryId],
     /// Parallel to `entries`. For a candidate with a score, at least that score.
@@ -41,7 +40,6 @@ impl TermQuery<'_> {
     pub fn visit_candidates(
         &self,
         searcher: &TextSearcher,
-        mut budget: Budget,
         sink: &mut dyn FnMut(&Candidates) -> f32,
     ) -> Result<()> {
         let (mut batch, mut clauses, mut entries, mut threshold) =
@@ -53,15 +51,16 @@ impl TermQuery<'_> {
                 }
                 let mut cursor = Cursor::new(clauses[0].postings);
                 while !cursor.is_exhausted() && clauses[0].compute_max_bound() >= threshold {
-                    let work = batch.fill_from_cursor(
+                    batch.fill_from_cursor(
                         &mut cursor,
                         self,
                         &clauses,
-                        view.visible_count,
+                        view,
                         Some(threshold),
-                    );
+                        &searcher.budget,
+                    )?;
                     let (ordinals, bounds) = (batch.get_ordinals(), batch.get_bounds());
-                    budget.charge_work(work + ordinals.len() * MATCH_WORK)?;
+                    searcher.budget.charge_work(ordinals.len() * MATCH_WORK)?;
                     if !ordinals.is_empty() {
                         entries.clear();
                         view.source.prefetch_entries(ordinals);
@@ -80,6 +79,6 @@ impl TermQuery<'_> {
                 }
             }
         }
-        Ok(())
+        searcher.budget.check_never_cancelled()
     }
 }

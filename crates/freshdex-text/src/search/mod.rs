@@ -4,9 +4,9 @@
 //! it does not depend on which source holds the entry or on which algorithm finds it.
 
 mod batch;
-mod budget;
 mod candidates;
 mod collector;
+mod frequency;
 mod phrase;
 mod prefix_query;
 mod query;
@@ -15,8 +15,9 @@ mod searcher;
 mod term_query;
 mod top;
 mod transcoder;
+mod view;
 
 pub use candidates::Candidates;
 pub use collector::{EntryFilter, ScoredEntry};
 pub use query::TextQuery;
-pub use searcher::TextSearcher;
+pub use searcher::{FieldSnapshot, TextSearcher};

@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use super::term_query::Term;
+use crate::budget::Budget;
 use crate::postings::positions::{read_positions, read_single_position};
 use crate::postings::{PositionReader, Postings};
 
@@ -10,18 +11,26 @@ use crate::postings::{PositionReader, Postings};
 pub struct PhraseMatcher<'a> {
     /// Per term: its positions in the phrase and in the entries.
     terms: SmallVec<[(&'a [u32], PositionReader<'a>); 4]>,
+    budget: &'a Budget<'a>,
 }
 
 impl<'a> PhraseMatcher<'a> {
-    pub fn new(terms: &'a [Term], lists: impl Iterator<Item = &'a Postings<'a>>) -> Self {
-        let open_term =
-            |(term, postings): (&'a Term, _)| (&term.positions[..], PositionReader::new(postings));
+    pub fn new(
+        terms: &'a [Term],
+        lists: impl Iterator<Item = &'a Postings<'a>>,
+        budget: &'a Budget<'a>,
+    ) -> Self {
+        let open_term = |(term, postings): (&'a Term, _)| {
+            (&term.positions[..], PositionReader::new(postings, budget))
+        };
         Self {
             terms: terms.iter().zip(lists).map(open_term).collect(),
+            budget,
         }
     }
 
-    /// `get_posting_index` returns the entry's posting in the list of the term with the given index.
+    /// `get_posting_index` returns the entry's posting in the list of the term with the given index. The result is
+    /// arbitrary once the budget has failed.
     #[inline]
     pub fn count_occurrences(&mut self, get_posting_index: impl Fn(usize) -> usize) -> u32 {
         // Usually each term occurs once, in the entry and in the phrase.
@@ -42,6 +51,9 @@ impl<'a> PhraseMatcher<'a> {
     }
 
     fn count_repeated_occurrences(&mut self, get_posting_index: &dyn Fn(usize) -> usize) -> u32 {
+        if self.budget.check_never_cancelled().is_err() {
+            return 0;
+        }
         // The positions at which the phrase can start, given the terms checked so far.
         let mut starts = SmallVec::<[i64; 8]>::new();
         for (term_index, (offsets, reader)) in self.terms.iter_mut().enumerate() {
@@ -55,18 +67,19 @@ impl<'a> PhraseMatcher<'a> {
                     continue;
                 }
                 let (candidates, mut next_index, mut kept_count) = (&mut starts[..], 0, 0);
-                read_positions(&mut { encoded }, |position| {
+                let frequency = read_positions(&mut { encoded }, |position| {
                     let start = compute_start(position);
                     while let Some(&candidate) = candidates
                         .get(next_index)
                         .filter(|&&candidate| candidate <= start)
                     {
                         candidates[kept_count] = candidate;
-                        (next_index, kept_count) =
-                            (next_index + 1, kept_count + usize::from(candidate == start));
+                        next_index += 1;
+                        kept_count += usize::from(candidate == start);
                     }
                 });
-                if kept_count == 0 {
+                let work = starts.len() + frequency as usize;
+                if self.budget.charge_work(work).is_err() || kept_count == 0 {
                     return 0;
                 }
                 starts.truncate(kept_count);

@@ -5,9 +5,9 @@ use std::sync::OnceLock;
 
 use freshdex_core::Result;
 
-use super::budget::Budget;
-use super::searcher::SourceView;
+use super::view::SourceView;
 use crate::TextSource;
+use crate::budget::Budget;
 use crate::postings::WINDOW_BITS;
 
 /// If a segment has more terms with the prefix, the estimate assumes that all its entries match.
@@ -47,7 +47,7 @@ impl PrefixQuery {
         &self,
         source_index: usize,
         view: &SourceView,
-        budget: &mut Budget,
+        budget: &Budget,
     ) -> Result<&[u64]> {
         if let Some(bitmap) = self.matches[source_index].get() {
             return Ok(bitmap);
@@ -58,14 +58,18 @@ impl PrefixQuery {
             TextSource::Memtable(memtable) => {
                 let mut occurrences = Vec::new();
                 for (_, list) in memtable.list_terms(&self.prefix) {
-                    memtable.read_occurrences(list, view.visible_count, &mut occurrences);
+                    memtable.read_occurrences(
+                        list,
+                        view.visible_count,
+                        &mut occurrences,
+                        |work| budget.charge_work(work),
+                    )?;
                     for ordinal in occurrences
                         .iter()
                         .map(|occurrence| occurrence.ordinal as usize)
                     {
                         bitmap[ordinal / 64] |= 1 << (ordinal % 64);
                     }
-                    budget.charge_work(occurrences.len())?;
                 }
             }
             TextSource::Segment(segment) => {

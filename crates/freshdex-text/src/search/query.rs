@@ -4,7 +4,6 @@ use std::ops::ControlFlow;
 
 use freshdex_core::{EntryId, Result, Version};
 
-use super::budget::Budget;
 use super::collector::Collector;
 use super::prefix_query::PrefixQuery;
 use super::scan::{Interruption, MatchWriter};
@@ -19,7 +18,6 @@ const MAX_PRUNED_LEAD_COUNT: usize = 24;
 pub(super) enum Matcher<'a> {
     Terms(TermQuery<'a>),
     Prefix(PrefixQuery),
-    All,
 }
 
 /// A query with its dictionary lookups done. It can be evaluated repeatedly, and all methods give the same scores.
@@ -40,10 +38,9 @@ impl TextQuery<'_> {
         entry_count.min(match &self.matcher {
             Matcher::Terms(query) => query.terms[..query.count_leads()]
                 .iter()
-                .map(|term| term.document_frequency)
+                .map(|term| term.posting_count)
                 .sum(),
             Matcher::Prefix(query) => query.estimated_match_count,
-            Matcher::All => entry_count,
         })
     }
 
@@ -57,38 +54,30 @@ impl TextQuery<'_> {
             }
             Matcher::Terms(query) if query.minimum_match_count > 1 => 0,
             Matcher::Prefix(_) => 0,
-            Matcher::Terms(_) | Matcher::All => self.estimate_match_count(),
+            Matcher::Terms(_) => self.estimate_match_count(),
         }
     }
 
     /// Returns the best `limit` matches that `filter` accepts, by descending score and then by ascending version.
-    ///
-    /// Fails with `DeadlineExceeded` if `is_cancelled`, which is polled about every 100 µs, returns true.
     pub fn search_top(
         &self,
         limit: usize,
         filter: &mut impl EntryFilter,
-        is_cancelled: &dyn Fn() -> bool,
     ) -> Result<Vec<ScoredEntry>> {
         if limit == 0 {
             return Ok(Vec::new());
         }
         let mut collector = Collector::new(limit, filter);
-        self.collect_top(&mut collector, is_cancelled)?;
+        self.collect_top(&mut collector)?;
         Ok(collector.into_sorted_entries())
     }
 
-    fn collect_top(
-        &self,
-        collector: &mut Collector,
-        is_cancelled: &dyn Fn() -> bool,
-    ) -> Result<()> {
+    fn collect_top(&self, collector: &mut Collector) -> Result<()> {
         if let Some(query) = self.get_pruned_query() {
-            return TopSearch::new(&self.searcher, query, collector, Budget::new(is_cancelled))
-                .run_passes();
+            return TopSearch::new(&self.searcher, query, collector).run_passes();
         }
         let has_constant_score = !matches!(self.matcher, Matcher::Terms(_));
-        self.for_each_match(true, is_cancelled, |entries, scores| {
+        self.for_each_match(true, |entries, scores| {
             entries
                 .iter()
                 .zip(scores)
@@ -102,19 +91,18 @@ impl TextQuery<'_> {
         })
     }
 
-    /// Passes all matches, dead entries included, to `sink` in blocks, in ascending order of version, until it breaks.
+    /// Passes all live matches and some dead ones to `sink` in blocks, in ascending order of version, until it breaks.
     ///
-    /// The second argument of `sink` has the scores, or is empty if `needs_scores` is false. Fails like
-    /// [`Self::search_top`].
+    /// The second argument of `sink` has the scores, or is empty if `needs_scores` is false.
     pub fn for_each_match(
         &self,
         needs_scores: bool,
-        is_cancelled: &dyn Fn() -> bool,
+
         mut sink: impl FnMut(&[EntryId], &[f32]) -> ControlFlow<()>,
     ) -> Result<()> {
         match self.scan_sources(&mut MatchWriter::new(
             needs_scores,
-            Budget::new(is_cancelled),
+            &self.searcher.budget,
             &mut sink,
         )) {
             Ok(()) | Err(Interruption::StoppedBySink) => Ok(()),
@@ -123,17 +111,13 @@ impl TextQuery<'_> {
     }
 
     fn scan_sources(&self, writer: &mut MatchWriter) -> Result<(), Interruption> {
-        if let Matcher::Terms(query) = &self.matcher {
-            return query.scan_sources(&self.searcher, writer);
-        }
+        let query = match &self.matcher {
+            Matcher::Terms(query) => return query.scan_sources(&self.searcher, writer),
+            Matcher::Prefix(query) => query,
+        };
         for (source_index, view) in self.searcher.views.iter().enumerate() {
-            if let Matcher::Prefix(query) = &self.matcher {
-                let matches = query.get_matches(source_index, view, &mut writer.budget)?;
-                writer.add_bitmap(view, 0, matches, CONSTANT_SCORE)?;
-            } else {
-                (0..view.visible_count)
-                    .try_for_each(|ordinal| writer.add_match(view, ordinal, CONSTANT_SCORE))?;
-            }
+            let matches = query.get_matches(source_index, view, writer.budget)?;
+            writer.add_bitmap(view, 0, matches, CONSTANT_SCORE)?;
             writer.flush_block(view)?;
         }
         Ok(())
@@ -154,20 +138,15 @@ impl TextQuery<'_> {
     }
 
     /// Passes blocks of matches with bounds on their scores to `sink`, which returns a threshold that never decreases.
-    /// Every match whose score reaches the final threshold is passed with that score exactly once. Fails like
-    /// [`Self::search_top`].
+    /// Every live match whose score reaches the final threshold is passed with that score exactly once.
     ///
     /// # Panics
     /// If [`Self::count_candidate_passes`] returns `None`.
-    pub fn for_each_candidate(
-        &self,
-        is_cancelled: &dyn Fn() -> bool,
-        mut sink: impl FnMut(&Candidates) -> f32,
-    ) -> Result<()> {
+    pub fn for_each_candidate(&self, mut sink: impl FnMut(&Candidates) -> f32) -> Result<()> {
         let query = self
             .get_pruned_query()
             .expect("count_candidate_passes has returned a count");
-        query.visit_candidates(&self.searcher, Budget::new(is_cancelled), &mut sink)
+        query.visit_candidates(&self.searcher, &mut sink)
     }
 
     /// Returns the score of the entry with this version, or `None` if there is none or it does not match.
@@ -188,12 +167,11 @@ impl TextQuery<'_> {
             Matcher::Terms(query) => query.score_ordinal(&self.searcher, source_index, ordinal, 0),
             Matcher::Prefix(query) => {
                 let matches = query
-                    .get_matches(source_index, view, &mut Budget::new(&|| false))
+                    .get_matches(source_index, view, &self.searcher.budget)
                     .ok()?;
                 (matches[ordinal as usize / 64] >> (ordinal % 64) & 1 == 1)
                     .then_some(CONSTANT_SCORE)
             }
-            Matcher::All => Some(CONSTANT_SCORE),
         }
     }
 }

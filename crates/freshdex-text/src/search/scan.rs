@@ -7,9 +7,9 @@ use freshdex_core::{EntryId, Error};
 
 use super::TextSearcher;
 use super::batch::Batch;
-use super::budget::Budget;
-use super::searcher::SourceView;
 use super::term_query::{TermQuery, score_term};
+use super::view::SourceView;
+use crate::budget::Budget;
 use crate::postings::{BATCH_CAPACITY, Cursor, Postings, WINDOW_BITS};
 
 const BLOCK_LENGTH: usize = 256;
@@ -38,7 +38,7 @@ pub type Sink<'a> = dyn FnMut(&[EntryId], &[f32]) -> ControlFlow<()> + 'a;
 
 /// Groups matches into blocks for a sink.
 pub struct MatchWriter<'a> {
-    pub budget: Budget<'a>,
+    pub budget: &'a Budget<'a>,
     needs_scores: bool,
     sink: &'a mut Sink<'a>,
     ordinals: Vec<u32>,
@@ -48,7 +48,7 @@ pub struct MatchWriter<'a> {
 }
 
 impl<'a> MatchWriter<'a> {
-    pub fn new(needs_scores: bool, budget: Budget<'a>, sink: &'a mut Sink<'a>) -> Self {
+    pub fn new(needs_scores: bool, budget: &'a Budget<'a>, sink: &'a mut Sink<'a>) -> Self {
         Self {
             budget,
             needs_scores,
@@ -68,6 +68,9 @@ impl<'a> MatchWriter<'a> {
         ordinal: u32,
         score: f32,
     ) -> Result<(), Interruption> {
+        if view.is_known_dead(ordinal) {
+            return Ok(());
+        }
         view.source.prefetch_entry(ordinal);
         self.ordinals.push(ordinal);
         if self.needs_scores {
@@ -89,7 +92,15 @@ impl<'a> MatchWriter<'a> {
             .zip(words.chunks(CHUNK_WORD_COUNT))
         {
             self.flush_full_block(view)?;
-            let ordinals = list_set_bits(first_word, words, &mut self.buffer);
+            let mut live_words = [0; CHUNK_WORD_COUNT];
+            for ((live_word, &word), word_index) in
+                live_words.iter_mut().zip(words).zip(first_word..)
+            {
+                if word != 0 {
+                    *live_word = word & !view.get_dead_mask(word_index);
+                }
+            }
+            let ordinals = list_set_bits(first_word, &live_words, &mut self.buffer);
             view.source.prefetch_entries(ordinals);
             self.ordinals.extend_from_slice(ordinals);
             while self
@@ -161,13 +172,14 @@ impl TermQuery<'_> {
             return (1, 0);
         };
         let postings = clauses[0].postings;
-        batch.fill_from_cursor(
-            &mut Cursor::new(postings),
-            self,
-            &clauses,
-            searcher.views[index].visible_count,
-            None,
-        );
+        let mut cursor = Cursor::new(postings);
+        let view = &searcher.views[index];
+        if batch
+            .fill_from_cursor(&mut cursor, self, &clauses, view, None, &searcher.budget)
+            .is_err()
+        {
+            return (1, 0);
+        }
         (
             postings.get_posting_count().min(BATCH_CAPACITY) as u64,
             batch.get_ordinals().len() as u64,
@@ -189,21 +201,17 @@ impl TermQuery<'_> {
         }
         let mut cursor = Cursor::new(clauses[0].postings);
         while !cursor.is_exhausted() {
-            let work =
-                batch.fill_from_cursor(&mut cursor, self, &clauses, view.visible_count, None);
+            batch.fill_from_cursor(&mut cursor, self, &clauses, view, None, writer.budget)?;
             let ordinals = batch.get_ordinals();
-            writer.budget.charge_work(work)?;
             // A block waits for one batch, during which its entries arrive.
             writer.flush_full_block(view)?;
             view.source.prefetch_entries(ordinals);
             if writer.needs_scores {
-                let score_match = |&ordinal| self.score_ordinal(searcher, source_index, ordinal, 0);
-                writer.scores.extend(
-                    ordinals
-                        .iter()
-                        .map(score_match)
-                        .map(|score| score.expect("a batch holds matches")),
-                );
+                for &ordinal in ordinals {
+                    let score = self.score_ordinal(searcher, source_index, ordinal, 0);
+                    writer.budget.charge_work(self.terms.len())?;
+                    writer.scores.push(score.expect("a batch holds matches"));
+                }
             }
             writer.ordinals.extend_from_slice(ordinals);
         }
@@ -287,9 +295,10 @@ impl TermQuery<'_> {
                         *score += score_term(
                             searcher,
                             term,
-                            postings.get_frequency(index, norm, view.impact_scale),
+                            postings.get_frequency(index, norm, view.impact_scale, writer.budget),
                             norm,
                         );
+                        writer.budget.check_never_cancelled()?;
                     }
                     work += 1;
                 }

@@ -1,23 +1,36 @@
 //! Resolves tokens to posting lists and weights.
 
-use freshdex_core::Version;
-use smallvec::{SmallVec, smallvec};
+use std::rc::Rc;
 
+use freshdex_core::{EntryId, Result, Version};
+use smallvec::SmallVec;
+
+use super::frequency::SegmentLists;
 use super::prefix_query::PrefixQuery;
 use super::query::{Matcher, TextQuery};
-use super::term_query::{Term, TermQuery};
+use super::term_query::{Term, TermCounts, TermQuery};
 use super::transcoder::{ListUsage, Transcoder};
+use super::view::SourceView;
+use crate::budget::Budget;
 use crate::encoding::hash_term;
-use crate::postings::{ImpactScale, Postings};
-use crate::{Bm25, FieldStatistics, TextSource};
+use crate::postings::Postings;
+use crate::{Bm25, EntryTotals, FieldStatistics, TextSource};
 
-/// A source as of the searcher's snapshot.
+/// The cost of looking up one term in one source, in postings.
+const LOOKUP_WORK: usize = 16;
+
+/// The list of each token in each source, token by token.
+type TermLists<'a> = Vec<Option<Postings<'a>>>;
+
+/// One text field in one snapshot.
 #[derive(Clone, Copy)]
-pub(super) struct SourceView<'a> {
-    pub source: &'a TextSource,
-    /// Entries from this ordinal on never match.
-    pub visible_count: u32,
-    pub impact_scale: ImpactScale,
+pub struct FieldSnapshot<'a> {
+    /// In ascending order of version.
+    pub sources: &'a [TextSource],
+    /// Entries above this version never match. No segment may have one.
+    pub version: Version,
+    /// The totals of the entries that are live at `version`. All others up to that version must be marked.
+    pub live_totals: EntryTotals,
 }
 
 /// The entries of one text field up to a version.
@@ -25,78 +38,86 @@ pub(super) struct SourceView<'a> {
 pub struct TextSearcher<'a> {
     pub(super) views: Vec<SourceView<'a>>,
     pub(super) bm25: Bm25,
-    statistics: FieldStatistics,
+    pub(super) budget: Budget<'a>,
+    pub(super) is_live: Rc<dyn Fn(EntryId) -> bool + 'a>,
+    pub(super) statistics: FieldStatistics,
+    /// The number of entries with at least one token, dead ones included.
+    pub(super) stored_document_count: u64,
 }
 
 impl<'a> TextSearcher<'a> {
-    /// `sources` must be in ascending order of version. Entries above `visible_version` never match.
-    pub fn new(sources: &'a [TextSource], visible_version: Version) -> Self {
-        let mut views = Vec::with_capacity(sources.len());
-        for source in sources.iter().rev() {
+    /// `is_live` decides about the entries that were marked at about the time of the snapshot.
+    ///
+    /// `is_cancelled` is polled about every 100 µs. Once it has returned true, the methods of the searcher and of its
+    /// query fail with `DeadlineExceeded`, and those without a `Result` return arbitrary values.
+    pub fn new(
+        field: FieldSnapshot<'a>,
+        is_live: impl Fn(EntryId) -> bool + 'a,
+        is_cancelled: impl Fn() -> bool + 'a,
+    ) -> Self {
+        let mut views = Vec::with_capacity(field.sources.len());
+        let mut stored_totals = EntryTotals::default();
+        let mut stored_token_count = 0;
+        for source in field.sources.iter().rev() {
             let mut visible_count = source.get_entry_count();
             // If a later source has a visible entry, all entries of this one are visible.
             if views.is_empty() {
-                visible_count = source.count_entries_through(visible_version, visible_count);
+                visible_count = source.count_entries_through(field.version, visible_count);
             }
-            let impact_scale = match source {
-                TextSource::Memtable(memtable) => ImpactScale::new(
-                    memtable
-                        .get_statistics(visible_count)
-                        .compute_average_length(),
-                ),
-                TextSource::Segment(segment) => segment.get_impact_scale(),
-            };
             if visible_count > 0 {
-                views.push(SourceView {
-                    source,
-                    visible_count,
-                    impact_scale,
-                });
+                views.push(SourceView::new(source, visible_count, field.version));
+                stored_totals += source.get_totals(visible_count);
+                stored_token_count += source.get_statistics(visible_count).token_count;
             }
         }
         views.reverse();
-        let statistics = views
-            .iter()
-            .map(|view| view.source.get_statistics(view.visible_count))
-            .sum();
+        // Only rounded lengths are stored, so the live entries are assumed to have lost the same share as all entries.
+        let token_count = u128::from(stored_token_count)
+            * u128::from(field.live_totals.rounded_token_count)
+            / u128::from(stored_totals.rounded_token_count.max(1));
+        let statistics = FieldStatistics {
+            document_count: field.live_totals.document_count,
+            token_count: token_count as u64,
+        };
         Self {
             views,
             bm25: Bm25::new(statistics),
+            budget: Budget::new(is_cancelled),
+            is_live: Rc::new(is_live),
             statistics,
+            stored_document_count: stored_totals.document_count,
         }
     }
 
-    /// Returns the statistics that scores use. Like Lucene's, they include dead entries until a merge drops them.
+    /// Returns the statistics of the live entries.
     pub fn get_statistics(&self) -> FieldStatistics {
         self.statistics
     }
 
-    /// Returns the number of entries that contain `token`, counted as in [`Self::get_statistics`].
-    pub fn get_document_frequency(&self, token: &str) -> u64 {
-        self.find_lists(&[token], ListUsage::default()).1[0]
+    /// Returns the number of live entries that contain `token`. For a long list with dead entries, it is an estimate.
+    pub fn count_documents(&self, token: &str) -> Result<u64> {
+        let (_, counts) = self.find_lists(&[token], ListUsage::default())?;
+        Ok(counts[0].live_count)
     }
 
     /// Matches entries with at least `minimum_match_count` of `tokens`. A repeated token counts and scores repeatedly.
     pub fn prepare_match(
-        &self,
+        self,
         tokens: &[impl AsRef<str>],
         minimum_match_count: u32,
-    ) -> TextQuery<'a> {
+    ) -> Result<TextQuery<'a>> {
         let usage = ListUsage {
             needs_positions: false,
             requires_all_terms: minimum_match_count as usize >= tokens.len(),
         };
         let (terms, lists) =
-            self.resolve_terms(tokens.iter().map(|token| (0, token.as_ref())), usage);
-        self.build_query(Matcher::Terms(TermQuery::new_match(
-            terms,
-            lists,
-            minimum_match_count,
-        )))
+            self.resolve_terms(tokens.iter().map(|token| (0, token.as_ref())), usage)?;
+        let query = TermQuery::new_match(terms, lists, minimum_match_count);
+        Ok(self.build_query(Matcher::Terms(query)))
     }
 
     /// Matches entries that have `tokens` at the given relative positions.
-    pub fn prepare_phrase(&self, tokens: &[(u32, impl AsRef<str>)]) -> TextQuery<'a> {
+    pub fn prepare_phrase(self, tokens: &[(u32, impl AsRef<str>)]) -> Result<TextQuery<'a>> {
         let usage = ListUsage {
             needs_positions: true,
             requires_all_terms: true,
@@ -106,26 +127,19 @@ impl<'a> TextSearcher<'a> {
                 .iter()
                 .map(|(position, token)| (*position, token.as_ref())),
             usage,
-        );
-        self.build_query(Matcher::Terms(TermQuery::new_phrase(terms, lists)))
+        )?;
+        Ok(self.build_query(Matcher::Terms(TermQuery::new_phrase(terms, lists))))
     }
 
     /// Matches entries with a token that starts with `prefix`. Every score is 1.
-    pub fn prepare_prefix(&self, prefix: &str) -> TextQuery<'a> {
-        self.build_query(Matcher::Prefix(PrefixQuery::new(
-            prefix.as_bytes(),
-            &self.views,
-        )))
+    pub fn prepare_prefix(self, prefix: &str) -> TextQuery<'a> {
+        let query = PrefixQuery::new(prefix.as_bytes(), &self.views);
+        self.build_query(Matcher::Prefix(query))
     }
 
-    /// Matches every entry, also those without a token. Every score is 1.
-    pub fn prepare_all(&self) -> TextQuery<'a> {
-        self.build_query(Matcher::All)
-    }
-
-    fn build_query(&self, matcher: Matcher<'a>) -> TextQuery<'a> {
+    fn build_query(self, matcher: Matcher<'a>) -> TextQuery<'a> {
         TextQuery {
-            searcher: self.clone(),
+            searcher: self,
             matcher,
         }
     }
@@ -135,32 +149,31 @@ impl<'a> TextSearcher<'a> {
         &self,
         tokens: impl Iterator<Item = (u32, &'t str)>,
         usage: ListUsage,
-    ) -> (Vec<Term>, Vec<Option<Postings<'a>>>) {
+    ) -> Result<(Vec<Term>, TermLists<'a>)> {
         let mut tokens: SmallVec<[_; 4]> = tokens.collect();
         tokens.sort_unstable_by_key(|&(position, token)| (token, position));
         let groups = tokens.chunk_by(|left, right| left.1 == right.1);
         let distinct_tokens: SmallVec<[_; 4]> = groups.clone().map(|group| group[0].1).collect();
-        let (lists, document_frequencies) = self.find_lists(&distinct_tokens, usage);
+        let (lists, counts) = self.find_lists(&distinct_tokens, usage)?;
         let terms = groups.enumerate().map(|(index, group)| {
             let first_list = index * self.views.len();
-            let document_frequency = document_frequencies[index];
             Term {
                 positions: group.iter().map(|&(position, _)| position).collect(),
-                weight: self.bm25.compute_weight(document_frequency),
-                document_frequency,
+                weight: self.bm25.compute_weight(counts[index].live_count),
+                posting_count: counts[index].posting_count,
                 first_list,
             }
         });
-        (terms.collect(), lists)
+        Ok((terms.collect(), lists))
     }
 
-    /// Returns the list of each token in each source, token by token, and each token's document frequency. The lookups
-    /// proceed in stages, so that the cache misses of each stage overlap.
+    /// Returns the lists and the counts of `tokens`. The lookups proceed in stages, so that the cache misses of each
+    /// stage overlap.
     fn find_lists(
         &self,
         tokens: &[&str],
         usage: ListUsage,
-    ) -> (Vec<Option<Postings<'a>>>, SmallVec<[u64; 4]>) {
+    ) -> Result<(TermLists<'a>, SmallVec<[TermCounts; 4]>)> {
         let terms: SmallVec<[_; 4]> = tokens
             .iter()
             .map(|token| (token.as_bytes(), hash_term(token.as_bytes())))
@@ -188,18 +201,16 @@ impl<'a> TextSearcher<'a> {
                     .inspect(Postings::prefetch_start),
             }
         }));
-        let mut document_frequencies: SmallVec<[u64; 4]> = smallvec![0; terms.len()];
-        for (sum, term_lists) in document_frequencies
-            .iter_mut()
-            .zip(lists.chunks(self.views.len().max(1)))
-        {
-            *sum = term_lists
-                .iter()
-                .flatten()
-                .map(|postings| postings.get_posting_count() as u64)
-                .sum();
-        }
-        let mut transcoder = Transcoder::new(usage);
+        let count_term = |index: usize| {
+            let segment_lists = SegmentLists::new(self, &lists[index * self.views.len()..]);
+            TermCounts {
+                posting_count: segment_lists.posting_count,
+                live_count: segment_lists.estimate_live_count(),
+            }
+        };
+        let mut counts: SmallVec<[_; 4]> = (0..terms.len()).map(count_term).collect();
+        self.budget.charge_work(lists.len() * LOOKUP_WORK)?;
+        let mut transcoder = Transcoder::new(self, usage);
         for (source_index, view) in self.views.iter().enumerate() {
             let TextSource::Memtable(memtable) = view.source else {
                 continue;
@@ -208,12 +219,16 @@ impl<'a> TextSearcher<'a> {
                 memtable,
                 view,
                 terms.iter().map(|term| term.0),
-                |index, frequency, postings| {
-                    document_frequencies[index] += frequency as u64;
+                |index, live_count, postings| {
+                    counts[index].posting_count += live_count;
+                    counts[index].live_count += live_count;
                     lists[index * self.views.len() + source_index] = postings;
                 },
-            );
+            )?;
         }
-        (lists, document_frequencies)
+        for counts in &mut counts {
+            counts.live_count = counts.live_count.min(self.statistics.document_count);
+        }
+        Ok((lists, counts))
     }
 }

@@ -6,12 +6,21 @@ use super::TextSearcher;
 use super::phrase::PhraseMatcher;
 use crate::postings::Postings;
 
+/// The number of entries that contain a term.
+#[derive(Clone, Copy, Default)]
+pub struct TermCounts {
+    /// Includes the dead entries of segments.
+    pub posting_count: u64,
+    /// The document frequency.
+    pub live_count: u64,
+}
+
 /// A distinct token of a query.
 pub struct Term {
     /// One per occurrence in the query. The values matter only in a phrase.
     pub positions: SmallVec<[u32; 2]>,
     pub weight: f32,
-    pub document_frequency: u64,
+    pub posting_count: u64,
     /// The index in `lists` of the term's list in the first source.
     pub first_list: usize,
 }
@@ -23,7 +32,7 @@ impl Term {
 }
 
 pub struct TermQuery<'a> {
-    /// In ascending order of document frequency.
+    /// In ascending order of posting count.
     pub terms: Vec<Term>,
     lists: Vec<Option<Postings<'a>>>,
     /// The sum of multiplicities that a match reaches.
@@ -38,8 +47,8 @@ impl<'a> TermQuery<'a> {
         lists: Vec<Option<Postings<'a>>>,
         minimum_match_count: u32,
     ) -> Self {
-        terms.retain(|term| term.document_frequency > 0);
-        terms.sort_by_key(|term| term.document_frequency);
+        terms.retain(|term| term.posting_count > 0);
+        terms.sort_by_key(|term| term.posting_count);
         Self {
             terms,
             lists,
@@ -107,7 +116,7 @@ impl<'a> TermQuery<'a> {
         let norm = view.source.get_norm(ordinal);
         if let Some(weight) = self.phrase_weight {
             let frequency = self
-                .count_phrases(source_index, ordinal)
+                .count_phrases(searcher, source_index, ordinal)
                 .filter(|&frequency| frequency > 0)?;
             return Some(
                 searcher
@@ -126,7 +135,7 @@ impl<'a> TermQuery<'a> {
                 score += score_term(
                     searcher,
                     term,
-                    postings.get_frequency(index, norm, view.impact_scale),
+                    postings.get_frequency(index, norm, view.impact_scale, &searcher.budget),
                     norm,
                 );
                 match_count += term.get_multiplicity();
@@ -136,7 +145,12 @@ impl<'a> TermQuery<'a> {
     }
 
     /// Returns the number of occurrences of the phrase in an entry, or `None` if the entry lacks a term.
-    fn count_phrases(&self, source_index: usize, ordinal: u32) -> Option<u32> {
+    fn count_phrases(
+        &self,
+        searcher: &TextSearcher,
+        source_index: usize,
+        ordinal: u32,
+    ) -> Option<u32> {
         // A term without postings was removed from `terms`, which leaves no lead.
         self.count_leads().checked_sub(1)?;
         let find_posting = |term| self.get_postings(term, source_index)?.find_posting(ordinal);
@@ -150,7 +164,7 @@ impl<'a> TermQuery<'a> {
             .iter()
             .filter_map(|term| self.get_postings(term, source_index));
         Some(
-            PhraseMatcher::new(&self.terms, lists)
+            PhraseMatcher::new(&self.terms, lists, &searcher.budget)
                 .count_occurrences(|term_index| posting_indexes[term_index]),
         )
     }

@@ -14,7 +14,6 @@
 use freshdex_core::Result;
 
 use super::batch::{Batch, Clause};
-use super::budget::Budget;
 use super::collector::Collector;
 use super::term_query::TermQuery;
 use super::{ScoredEntry, TextSearcher};
@@ -40,7 +39,6 @@ pub struct TopSearch<'a, 'c> {
     searcher: &'a TextSearcher<'a>,
     query: &'a TermQuery<'a>,
     collector: &'a mut Collector<'c>,
-    budget: Budget<'a>,
     clauses: Vec<Clause<'a>>,
     pending: Vec<Candidate>,
     /// The threshold derived from bounds, during a speculative pass.
@@ -52,7 +50,6 @@ impl<'a, 'c> TopSearch<'a, 'c> {
         searcher: &'a TextSearcher<'a>,
         query: &'a TermQuery<'a>,
         collector: &'a mut Collector<'c>,
-        budget: Budget<'a>,
     ) -> Self {
         let (clauses, pending) = (
             Vec::with_capacity(query.terms.len()),
@@ -62,7 +59,6 @@ impl<'a, 'c> TopSearch<'a, 'c> {
             searcher,
             query,
             collector,
-            budget,
             clauses,
             pending,
             assumed_threshold: None,
@@ -142,14 +138,14 @@ impl<'a, 'c> TopSearch<'a, 'c> {
                 && !self.can_only_tie(lead, source_index)
             {
                 let threshold = Some(self.get_threshold());
-                let work = batch.fill_from_cursor(
+                batch.fill_from_cursor(
                     &mut cursor,
                     self.query,
                     &self.clauses,
-                    view.visible_count,
+                    view,
                     threshold,
-                );
-                self.budget.charge_work(work)?;
+                    &self.searcher.budget,
+                )?;
                 let mut threshold = self.get_threshold();
                 for (&ordinal, &bound) in batch.get_ordinals().iter().zip(batch.get_bounds()) {
                     if bound >= threshold {
@@ -241,7 +237,9 @@ impl<'a, 'c> TopSearch<'a, 'c> {
                         .get_entry(ordinal);
                     self.collector.add_candidate(ScoredEntry { score, entry });
                 }
-                self.budget.charge_work(VERIFICATION_WORK)?;
+                searcher
+                    .budget
+                    .charge_work(VERIFICATION_WORK + query.terms.len())?;
             }
             self.collector.filter_candidates();
             self.discard_uncompetitive();

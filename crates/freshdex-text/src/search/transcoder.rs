@@ -1,13 +1,15 @@
 //! Converts a memtable's lists to the segment format, so that each search algorithm exists once.
 //!
-//! If a query requires all its terms, a list keeps only the entries that the shorter lists have. Only its document
-//! frequency needs the others.
+//! A list keeps only live entries, and if a query requires all its terms, only those that the shorter lists have. Only
+//! its document frequency needs the others.
 
 use std::borrow::Cow;
 
+use freshdex_core::Result;
 use smallvec::SmallVec;
 
-use super::searcher::SourceView;
+use super::TextSearcher;
+use super::view::SourceView;
 use crate::TextMemtable;
 use crate::memtable::{ListState, Occurrence, group_by_entry};
 use crate::postings::positions::write_positions;
@@ -23,8 +25,8 @@ pub struct ListUsage {
     pub requires_all_terms: bool,
 }
 
-#[derive(Default)]
-pub struct Transcoder {
+pub struct Transcoder<'s> {
+    searcher: &'s TextSearcher<'s>,
     usage: ListUsage,
     encoder: PostingsEncoder,
     occurrences: Vec<Occurrence>,
@@ -33,11 +35,15 @@ pub struct Transcoder {
     is_filtered: bool,
 }
 
-impl Transcoder {
-    pub fn new(usage: ListUsage) -> Self {
+impl<'s> Transcoder<'s> {
+    pub fn new(searcher: &'s TextSearcher<'s>, usage: ListUsage) -> Self {
         Self {
+            searcher,
             usage,
-            ..Self::default()
+            encoder: PostingsEncoder::default(),
+            occurrences: Vec::new(),
+            common_ordinals: Vec::new(),
+            is_filtered: false,
         }
     }
 
@@ -47,8 +53,8 @@ impl Transcoder {
         memtable: &TextMemtable,
         view: &SourceView,
         terms: impl ExactSizeIterator<Item = &'t [u8]>,
-        mut sink: impl FnMut(usize, usize, Option<Postings<'static>>),
-    ) {
+        mut sink: impl FnMut(usize, u64, Option<Postings<'static>>),
+    ) -> Result<()> {
         let term_count = terms.len();
         let mut lists: SmallVec<[_; 4]> = terms
             .enumerate()
@@ -61,17 +67,22 @@ impl Transcoder {
         self.common_ordinals.clear();
         self.is_filtered = self.usage.requires_all_terms && lists.len() < term_count;
         for (index, list) in lists {
-            let document_frequency = (!self.usage.needs_positions)
-                .then(|| self.add_postings_without_positions(memtable, list, view))
-                .flatten()
-                .unwrap_or_else(|| self.add_postings_with_positions(memtable, list, view));
+            let live_count = match self.usage.needs_positions {
+                true => None,
+                false => self.add_postings_without_positions(memtable, list, view)?,
+            };
+            let live_count = match live_count {
+                Some(live_count) => live_count,
+                None => self.add_postings_with_positions(memtable, list, view)?,
+            };
             if self.usage.requires_all_terms && term_count > 1 {
                 self.common_ordinals
                     .clone_from(self.encoder.get_buffers().0);
                 self.is_filtered = true;
             }
-            sink(index, document_frequency, self.finish_list(view));
+            sink(index, live_count, self.finish_list(view));
         }
+        Ok(())
     }
 
     fn finish_list(&mut self, view: &SourceView) -> Option<Postings<'static>> {
@@ -84,20 +95,26 @@ impl Transcoder {
         Some(Postings::new(Cow::Owned(bytes), view.visible_count))
     }
 
-    /// Returns the document frequency.
     fn add_postings_with_positions(
         &mut self,
         memtable: &TextMemtable,
         list: ListState,
         view: &SourceView,
-    ) -> usize {
+    ) -> Result<u64> {
         self.encoder.clear_postings();
-        memtable.read_occurrences(list, view.visible_count, &mut self.occurrences);
-        let (mut document_frequency, mut common_ordinals) =
-            (0, self.common_ordinals.iter().peekable());
+        let budget = &self.searcher.budget;
+        memtable.read_occurrences(list, view.visible_count, &mut self.occurrences, |work| {
+            budget.charge_work(work)
+        })?;
+        let mut live_count = 0;
+        let mut common_ordinals = self.common_ordinals.iter().peekable();
         for posting in group_by_entry(&self.occurrences) {
             let ordinal = posting[0].ordinal;
-            document_frequency += 1;
+            budget.charge_work(posting.len())?;
+            if !view.is_entry_live(ordinal, &*self.searcher.is_live) {
+                continue;
+            }
+            live_count += 1;
             while common_ordinals
                 .next_if(|&&common| common < ordinal)
                 .is_some()
@@ -110,7 +127,7 @@ impl Transcoder {
                 write_positions(self.encoder.add_posting(ordinal, impact), positions);
             }
         }
-        document_frequency
+        Ok(live_count)
     }
 
     /// Returns the document frequency, or `None` if an impact does not determine its frequency, which a search then
@@ -120,12 +137,20 @@ impl Transcoder {
         memtable: &TextMemtable,
         list: ListState,
         view: &SourceView,
-    ) -> Option<usize> {
+    ) -> Result<Option<u64>> {
         let (ordinals, impacts) = self.encoder.get_buffers();
-        if !memtable.read_frequencies(list, view.visible_count, ordinals, impacts) {
-            return None;
+        let charge_work = |work| self.searcher.budget.charge_work(work);
+        if !memtable.read_frequencies(list, view.visible_count, ordinals, impacts, charge_work)? {
+            return Ok(None);
         }
-        let document_frequency = ordinals.len();
+        let mut live_count = 0;
+        for index in 0..ordinals.len() {
+            ordinals[live_count] = ordinals[index];
+            impacts[live_count] = impacts[index];
+            live_count += usize::from(view.is_entry_live(ordinals[index], &*self.searcher.is_live));
+        }
+        ordinals.truncate(live_count);
+        impacts.truncate(live_count);
         if self.is_filtered {
             let (mut kept_count, mut index) = (0, 0);
             for &common in &self.common_ordinals {
@@ -148,10 +173,10 @@ impl Transcoder {
             );
             *impact = view.impact_scale.encode_impact(frequency, norm);
         }
-        (max_frequency == 0
+        let is_unambiguous = max_frequency == 0
             || view
                 .impact_scale
-                .is_unambiguous(max_frequency, min_norm..=max_norm))
-        .then_some(document_frequency)
+                .is_unambiguous(max_frequency, min_norm..=max_norm);
+        Ok(is_unambiguous.then_some(live_count as u64))
     }
 }

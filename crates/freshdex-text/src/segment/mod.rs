@@ -6,20 +6,24 @@
 mod dictionary;
 mod footer;
 mod renumbering;
+mod summary;
 mod writer;
 
 use std::borrow::Cow;
+use std::sync::OnceLock;
 
 use bytes::Bytes;
 use dictionary::{Dictionary, compute_dictionary_size_bytes};
 use footer::{FOOTER_BYTES, Footer};
-use freshdex_core::{EntryId, Error, Result};
+use freshdex_core::{EntryId, Error, Result, Version};
+use summary::EntrySummary;
 pub use writer::write_segment;
 
 use crate::FieldStatistics;
 use crate::encoding::{read_array, read_varint};
 use crate::postings::{ImpactScale, Postings};
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch_element};
+use crate::removal::{EntryTotals, GROUP_LENGTH, RemovalGroup};
 
 /// Version, row id and norm. They share a cache line because a search reads all three for each candidate.
 const ENTRY_BYTES: usize = 13;
@@ -28,6 +32,7 @@ const ENTRY_BYTES: usize = 13;
 pub struct TextSegment {
     bytes: Bytes,
     footer: Footer,
+    summary: OnceLock<EntrySummary>,
 }
 
 impl TextSegment {
@@ -53,7 +58,11 @@ impl TextSegment {
                  term_count {term_count}, terms_end {terms_end}"
             )));
         }
-        Ok(Self { bytes, footer })
+        Ok(Self {
+            bytes,
+            footer,
+            summary: OnceLock::new(),
+        })
     }
 
     pub fn get_entry_count(&self) -> u32 {
@@ -66,6 +75,29 @@ impl TextSegment {
 
     pub(crate) fn get_statistics(&self) -> FieldStatistics {
         self.footer.statistics
+    }
+
+    #[inline]
+    fn get_summary(&self) -> &EntrySummary {
+        self.summary.get_or_init(|| EntrySummary::new(self))
+    }
+
+    pub(crate) fn get_totals(&self) -> EntryTotals {
+        self.get_summary().totals
+    }
+
+    #[inline]
+    pub(crate) fn get_removal_groups(&self) -> &[RemovalGroup] {
+        &self.get_summary().removal_groups
+    }
+
+    /// Also requests the predicted entry and its marks.
+    pub(crate) fn predict_ordinal(&self, version: Version) -> Option<u32> {
+        let ordinal = self.get_summary().predict_ordinal(version)?;
+        let ordinal = ordinal.min(self.get_entry_count() - 1);
+        self.prefetch_entry(ordinal);
+        prefetch_element(self.get_removal_groups(), (ordinal / GROUP_LENGTH) as usize);
+        Some(ordinal)
     }
 
     pub(crate) fn get_impact_scale(&self) -> ImpactScale {

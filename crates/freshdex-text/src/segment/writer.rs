@@ -2,6 +2,7 @@
 //!
 //! Inputs cover ascending version ranges, so a term's output list is the filtered concatenation of its input lists.
 
+use std::convert::Infallible;
 use std::io;
 
 use super::dictionary::write_dictionary;
@@ -178,7 +179,13 @@ impl<'a> SegmentWriter<'a> {
                 list,
                 entry_count,
             } => {
-                memtable.read_occurrences(list, entry_count, &mut self.occurrences);
+                let ignore_work = |_| Ok::<_, Infallible>(());
+                let Ok(()) = memtable.read_occurrences(
+                    list,
+                    entry_count,
+                    &mut self.occurrences,
+                    ignore_work,
+                );
                 for posting in group_by_entry(&self.occurrences) {
                     if let (true, ordinal) = renumbering.map_ordinal(posting[0].ordinal) {
                         let impact = self

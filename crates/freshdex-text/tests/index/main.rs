@@ -1,12 +1,12 @@
 //! Checks the index against a naive model.
 
+mod cancellation;
+mod dead_entries;
 mod model;
-
-use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use freshdex_core::schema::Analyzer;
-use freshdex_core::{EntryId, ErrorKind, Version};
+use freshdex_core::{EntryId, Version};
 use freshdex_text::*;
 use model::*;
 use rand::prelude::*;
@@ -39,8 +39,7 @@ impl Index {
             };
             let values = generate(rng, ordinal);
             let values: Vec<&str> = values.iter().map(String::as_str).collect();
-            writer.append_entry(entry, &values);
-            Document::new(entry, &values)
+            Document::new(entry, writer.append_entry(entry, &values), &values)
         });
         let documents = documents.collect();
         self.documents.push(documents);
@@ -82,7 +81,7 @@ impl Index {
         vocabulary_size: u32,
         query_count: usize,
     ) {
-        // A segment with a visible entry contributes all its entries to the statistics.
+        // A snapshot sees a segment as a whole.
         let mut counted = Vec::new();
         for (source, documents) in self.sources.iter().zip(&self.documents) {
             let visible_count =
@@ -94,11 +93,19 @@ impl Index {
                 &documents[..visible_count]
             });
         }
-        let searcher = TextSearcher::new(&self.sources, visible_version);
+        let mut field = FieldSnapshot {
+            sources: &self.sources,
+            version: visible_version,
+            live_totals: EntryTotals::default(),
+        };
+        for document in &counted {
+            field.version = field.version.max(document.entry.version);
+            field.live_totals += document.totals;
+        }
+        let searcher = TextSearcher::new(field, |_| true, || false);
         for _ in 0..query_count {
             let query = generate_query(rng, &counted, vocabulary_size);
-            let mut expected = evaluate_query(&counted, &query);
-            expected.retain(|scored| scored.entry.version <= visible_version);
+            let expected = evaluate_query(&counted, &query);
             assert_results(rng, &searcher, &query, &expected, self.last_version);
         }
     }
@@ -193,10 +200,12 @@ fn top_search_returns_oldest_of_equal_scores_without_reading_the_rest() {
     }
     index.check_queries(rng, index.last_version, 3, 20);
     // The callback is first polled after the work of about 1,000 verified candidates.
-    let query = TextSearcher::new(&index.sources, Version::MAX).prepare_match(&["w1"], 1);
+    let query = TextSearcher::new(create_snapshot(&index.sources), |_| true, || true)
+        .prepare_match(&["w1"], 1)
+        .unwrap();
     assert_eq!(
         query
-            .search_top(10, &mut |_: EntryId, _: f32| true, &|| true)
+            .search_top(10, &mut |_: EntryId, _: f32| true)
             .unwrap()
             .len(),
         10
@@ -224,6 +233,7 @@ fn reader_sees_every_completed_append_while_writer_runs() {
     const ENTRY_COUNT: u32 = 30_000;
     let mut writer = TextMemtableWriter::new(Analyzer::Standard);
     let sources = [TextSource::Memtable(writer.get_reader())];
+    let totals_by_count = &std::sync::Mutex::new(vec![EntryTotals::default()]);
     std::thread::scope(|scope| {
         let writer_thread = scope.spawn(move || {
             for row_id in 1..=ENTRY_COUNT {
@@ -231,23 +241,34 @@ fn reader_sees_every_completed_append_while_writer_runs() {
                     "group{} unique{row_id} a_term_longer_than_a_slot_{row_id}",
                     row_id % 100
                 );
-                writer.append_entry(
+                let mut totals = writer.append_entry(
                     EntryId {
                         row_id,
                         version: row_id.into(),
                     },
                     &[&text],
                 );
+                let mut totals_by_count = totals_by_count.lock().unwrap();
+                totals += totals_by_count[row_id as usize - 1];
+                totals_by_count.push(totals);
             }
         });
         let mut is_finished = false;
         while !is_finished {
             is_finished = writer_thread.is_finished();
             let count = sources[0].get_entry_count();
-            let searcher = TextSearcher::new(&sources, count.into());
+            let Some(&live_totals) = totals_by_count.lock().unwrap().get(count as usize) else {
+                continue;
+            };
+            let field = FieldSnapshot {
+                sources: &sources,
+                version: count.into(),
+                live_totals,
+            };
+            let searcher = TextSearcher::new(field, |_| true, || false);
             assert_eq!(searcher.get_statistics().token_count, 3 * u64::from(count));
             assert_eq!(
-                searcher.get_document_frequency("group0"),
+                searcher.count_documents("group0").unwrap(),
                 u64::from(count / 100)
             );
             let tokens = [
@@ -259,43 +280,11 @@ fn reader_sees_every_completed_append_while_writer_runs() {
                 version: count.into(),
             }));
             assert_eq!(
-                list_matches(&searcher.prepare_match(&tokens, 2), false).0,
+                list_matches(&searcher.prepare_match(&tokens, 2).unwrap(), false).0,
                 expected
             );
         }
     });
-}
-
-#[test]
-fn search_stops_when_cancelled_or_when_sink_breaks() {
-    let rng = &mut StdRng::seed_from_u64(1);
-    let mut index = Index::default();
-    index.add_memtable(rng, 20_000, |_, _| vec!["red shoe".into()]);
-    let searcher = TextSearcher::new(&index.sources, Version::MAX);
-    let tokens = vec!["red".to_owned(), "shoe".to_owned()];
-    for query in [
-        Query::Match(tokens.clone(), 1),
-        Query::Match(tokens, 2),
-        Query::Prefix("s".into()),
-        Query::All,
-    ] {
-        let query = prepare_query(&searcher, &query);
-        let error = query
-            .search_top(10, &mut |_: EntryId, _: f32| false, &|| true)
-            .unwrap_err();
-        assert_eq!(error.kind, ErrorKind::DeadlineExceeded);
-        let error = query
-            .for_each_match(false, &|| true, |_, _| ControlFlow::Continue(()))
-            .unwrap_err();
-        assert_eq!(error.kind, ErrorKind::DeadlineExceeded);
-        let mut block_count = 0;
-        let sink = |_: &[EntryId], _: &[f32]| {
-            block_count += 1;
-            ControlFlow::Break(())
-        };
-        query.for_each_match(false, &|| false, sink).unwrap();
-        assert_eq!(block_count, 1);
-    }
 }
 
 #[test]
@@ -306,10 +295,14 @@ fn tokens_that_no_analyzer_produces_match_nothing() {
         index.add_memtable(rng, 1, |_, _| vec!["red".into()]);
     }
     index.merge_range(rng, 0..1, 1.0);
-    let searcher = TextSearcher::new(&index.sources, Version::MAX);
-    assert_eq!(searcher.get_document_frequency("red"), 2);
+    let searcher = TextSearcher::new(create_snapshot(&index.sources), |_| true, || false);
+    assert_eq!(searcher.count_documents("red").unwrap(), 2);
     for token in ["", "\0", "red\0", "Red", &"r".repeat(5000)] {
-        assert_eq!(searcher.get_document_frequency(token), 0, "token {token:?}");
+        assert_eq!(
+            searcher.count_documents(token).unwrap(),
+            0,
+            "token {token:?}"
+        );
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshdex_core::schema::Analyzer;
-use freshdex_core::{EntryId, Version};
+use freshdex_core::{EntryId, Result, Version};
 use freshdex_text::*;
 use rand::prelude::*;
 
@@ -15,18 +15,18 @@ pub enum Query {
     Match(Vec<String>, u32),
     Phrase(Vec<(u32, String)>),
     Prefix(String),
-    All,
 }
 
 /// The tokens of an entry by position.
 #[derive(Clone)]
 pub struct Document {
     pub entry: EntryId,
+    pub totals: EntryTotals,
     pub tokens: Vec<(u32, String)>,
 }
 
 impl Document {
-    pub fn new(entry: EntryId, values: &[&str]) -> Self {
+    pub fn new(entry: EntryId, totals: EntryTotals, values: &[&str]) -> Self {
         let (mut tokens, mut start) = (Vec::new(), 0);
         for value in values {
             start += 100
@@ -34,7 +34,11 @@ impl Document {
                     tokens.push((start + position, token.into()))
                 });
         }
-        Self { entry, tokens }
+        Self {
+            entry,
+            totals,
+            tokens,
+        }
     }
 
     fn count_token(&self, token: &str) -> u32 {
@@ -116,7 +120,6 @@ pub fn evaluate_query(documents: &[Document], query: &Query) -> Vec<ScoredEntry>
                 .iter()
                 .any(|(_, token)| token.starts_with(prefix))
                 .then_some(1.0),
-            Query::All => Some(1.0),
         };
         Some(ScoredEntry {
             score: score?,
@@ -126,14 +129,26 @@ pub fn evaluate_query(documents: &[Document], query: &Query) -> Vec<ScoredEntry>
     documents.iter().filter_map(score_document).collect()
 }
 
-pub fn prepare_query<'a>(searcher: &TextSearcher<'a>, query: &Query) -> TextQuery<'a> {
+/// Returns a snapshot of `sources` in which all entries are live.
+pub fn create_snapshot(sources: &[TextSource]) -> FieldSnapshot<'_> {
+    let mut live_totals = EntryTotals::default();
+    for source in sources {
+        live_totals += mark_dead_entries(source, 0, |_| u64::MAX);
+    }
+    FieldSnapshot {
+        sources,
+        version: Version::MAX,
+        live_totals,
+    }
+}
+
+pub fn prepare_query<'a>(searcher: TextSearcher<'a>, query: &Query) -> Result<TextQuery<'a>> {
     match query {
         Query::Match(tokens, minimum_match_count) => {
             searcher.prepare_match(tokens, *minimum_match_count)
         }
         Query::Phrase(tokens) => searcher.prepare_phrase(tokens),
-        Query::Prefix(prefix) => searcher.prepare_prefix(prefix),
-        Query::All => searcher.prepare_all(),
+        Query::Prefix(prefix) => Ok(searcher.prepare_prefix(prefix)),
     }
 }
 
@@ -144,7 +159,7 @@ pub fn list_matches(query: &TextQuery, needs_scores: bool) -> (Vec<EntryId>, Vec
         scores.extend_from_slice(block_scores);
         ControlFlow::Continue(())
     };
-    query.for_each_match(needs_scores, &|| false, sink).unwrap();
+    query.for_each_match(needs_scores, sink).unwrap();
     (entries, scores)
 }
 
@@ -156,7 +171,7 @@ pub fn assert_results(
     expected: &[ScoredEntry],
     last_version: Version,
 ) {
-    let prepared = prepare_query(searcher, query);
+    let prepared = prepare_query(searcher.clone(), query).unwrap();
     let (entries, scores): (Vec<_>, Vec<_>) = expected
         .iter()
         .map(|scored| (scored.entry, scored.score))
@@ -212,7 +227,7 @@ pub fn assert_results(
             .take(limit)
             .collect();
         assert_eq!(
-            prepared.search_top(limit, &mut filter, &|| false).unwrap(),
+            prepared.search_top(limit, &mut filter).unwrap(),
             top,
             "{query:?}, limit {limit}"
         );
@@ -239,7 +254,7 @@ fn assert_candidates(query: &TextQuery, ranked: &[ScoredEntry], threshold: f32) 
         }
         threshold
     };
-    query.for_each_candidate(&|| false, sink).unwrap();
+    query.for_each_candidate(sink).unwrap();
     listed.sort_by(|left, right| {
         right
             .score
@@ -264,8 +279,7 @@ pub fn generate_word(rng: &mut StdRng, vocabulary_size: u32) -> String {
 
 pub fn generate_query(rng: &mut StdRng, documents: &[Document], vocabulary_size: u32) -> Query {
     match rng.random_range(0..20) {
-        0 => Query::All,
-        1..3 => Query::Prefix(
+        0..3 => Query::Prefix(
             generate_word(rng, vocabulary_size)
                 .chars()
                 .take(rng.random_range(0..12))

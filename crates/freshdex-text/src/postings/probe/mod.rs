@@ -141,6 +141,15 @@ impl Postings<'_> {
         }
     }
 
+    /// Returns an index shortly before, or at, that of the first posting from `ordinal` on.
+    pub fn find_bucket_start(&self, ordinal: u32) -> usize {
+        if self.is_sparse() {
+            let is_before = |whole: &[u8; 4]| u32::from_le_bytes(*whole) < ordinal;
+            return self.get_whole_ordinals().partition_point(is_before);
+        }
+        self.get_tables().find_bucket(ordinal) as usize
+    }
+
     /// Returns the index of the posting of `ordinal`, which must be below the source's entry count.
     #[inline]
     pub fn find_posting(&self, ordinal: u32) -> Option<usize> {

@@ -1,0 +1,154 @@
+//! The in-memory bitmaps of dead entries, which keep those out of scores and let searches skip them.
+//!
+//! Invariants:
+//! 1. Before a snapshot can be taken, every entry of its sources that is dead in it is marked.
+//! 2. A group's `last_removal` is stored before its mask. If a reader's version is not below it, all entries in the mask
+//!    that it has loaded are dead in its snapshot. Otherwise it asks the row directory about the marked ones.
+
+use std::ops::{AddAssign, SubAssign};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use freshdex_core::{EntryId, Version};
+
+use crate::TextSource;
+use crate::bm25::decode_norm;
+
+/// The number of consecutive ordinals in a [`RemovalGroup`].
+pub const GROUP_LENGTH: u32 = u64::BITS;
+/// The number of removals whose cache misses overlap.
+const WINDOW_LENGTH: usize = 32;
+
+/// Sums over a set of entries that follow from their norms alone, so that a removal exactly undoes an append.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EntryTotals {
+    /// The number of entries with at least one token.
+    pub(crate) document_count: u64,
+    /// The sum of the token counts, each rounded down as in its norm.
+    pub(crate) rounded_token_count: u64,
+}
+
+impl EntryTotals {
+    pub(crate) fn from_norm(norm: u8) -> Self {
+        Self {
+            document_count: u64::from(norm > 0),
+            rounded_token_count: decode_norm(norm).into(),
+        }
+    }
+}
+
+impl AddAssign for EntryTotals {
+    fn add_assign(&mut self, other: Self) {
+        self.document_count += other.document_count;
+        self.rounded_token_count += other.rounded_token_count;
+    }
+}
+
+impl SubAssign for EntryTotals {
+    fn sub_assign(&mut self, other: Self) {
+        self.document_count -= other.document_count;
+        self.rounded_token_count -= other.rounded_token_count;
+    }
+}
+
+/// The marks of [`GROUP_LENGTH`] entries. It has one writer at a time.
+#[derive(Default)]
+#[repr(align(16))]
+pub struct RemovalGroup {
+    mask: AtomicU64,
+    /// A version from which on all entries in `mask` are dead.
+    last_removal: AtomicU64,
+}
+
+/// The marked entries of a group, as one snapshot sees them.
+#[derive(Clone, Copy, Default)]
+pub struct Marks {
+    pub mask: u64,
+    /// Whether some of the entries can have been removed after the snapshot.
+    pub has_later_removal: bool,
+}
+
+impl Marks {
+    /// Returns entries that are certainly dead.
+    #[inline]
+    pub fn get_dead_mask(self) -> u64 {
+        if self.has_later_removal { 0 } else { self.mask }
+    }
+}
+
+impl RemovalGroup {
+    /// `version` must not decrease between calls.
+    pub fn mark_entries(&self, mask: u64, version: Version) {
+        self.last_removal.store(version, Relaxed);
+        self.mask.store(self.mask.load(Relaxed) | mask, Release);
+    }
+
+    #[inline]
+    pub fn load_marks(&self, version: Version) -> Marks {
+        let mask = self.mask.load(Acquire);
+        Marks {
+            mask,
+            has_later_removal: self.last_removal.load(Relaxed) > version,
+        }
+    }
+}
+
+/// Marks the entries of `source` that are dead at `version`, and returns the totals of the others.
+///
+/// `find_live_entries` gets up to 64 entries and returns a mask with bit `i` set if entry `i` is live.
+pub fn mark_dead_entries(
+    source: &TextSource,
+    version: Version,
+    mut find_live_entries: impl FnMut(&[EntryId]) -> u64,
+) -> EntryTotals {
+    let entry_count = source.get_entry_count();
+    let mut live_totals = source.get_totals(entry_count);
+    let mut entries = Vec::new();
+    for start in (0..entry_count).step_by(GROUP_LENGTH as usize) {
+        let length = GROUP_LENGTH.min(entry_count - start);
+        entries.clear();
+        entries.extend((start..start + length).map(|ordinal| source.get_entry(ordinal)));
+        let mut dead_mask = !find_live_entries(&entries) & u64::MAX >> (GROUP_LENGTH - length);
+        if dead_mask != 0 {
+            source.mark_entries(start / GROUP_LENGTH, dead_mask, version);
+        }
+        while dead_mask != 0 {
+            let norm = source.get_norm(start + dead_mask.trailing_zeros());
+            live_totals -= EntryTotals::from_norm(norm);
+            dead_mask &= dead_mask - 1;
+        }
+    }
+    live_totals
+}
+
+/// Marks the entries with `entry_versions` as dead from `version` on, and returns their totals. Ignores the versions
+/// that no entry of `sources` has.
+pub fn mark_removed_entries(
+    sources: &[TextSource],
+    entry_versions: &[Version],
+    version: Version,
+) -> EntryTotals {
+    let mut totals = EntryTotals::default();
+    for window in entry_versions.chunks(WINDOW_LENGTH) {
+        let mut predictions = [None; WINDOW_LENGTH];
+        for (prediction, &entry_version) in predictions.iter_mut().zip(window) {
+            *prediction = sources
+                .iter()
+                .rev()
+                .find_map(|source| Some((source, source.predict_ordinal(entry_version)?)));
+        }
+        for (prediction, &entry_version) in predictions.into_iter().zip(window) {
+            if let Some((source, predicted_ordinal)) = prediction
+                && let Some(ordinal) = source.find_ordinal_near(predicted_ordinal, entry_version)
+            {
+                source.mark_entries(
+                    ordinal / GROUP_LENGTH,
+                    1 << (ordinal % GROUP_LENGTH),
+                    version,
+                );
+                totals += EntryTotals::from_norm(source.get_norm(ordinal));
+            }
+        }
+    }
+    totals
+}

@@ -1,0 +1,91 @@
+//! A source as of a searcher's snapshot.
+
+use freshdex_core::{EntryId, Version};
+
+use crate::TextSource;
+use crate::postings::ImpactScale;
+use crate::prefetch::prefetch_element;
+use crate::removal::{GROUP_LENGTH, Marks, RemovalGroup};
+
+#[derive(Clone, Copy)]
+pub struct SourceView<'a> {
+    pub source: &'a TextSource,
+    /// Entries from this ordinal on never match.
+    pub visible_count: u32,
+    pub impact_scale: ImpactScale,
+    version: Version,
+    /// Empty for a memtable, whose groups are not contiguous.
+    removal_groups: &'a [RemovalGroup],
+}
+
+impl<'a> SourceView<'a> {
+    pub fn new(source: &'a TextSource, visible_count: u32, version: Version) -> Self {
+        let (impact_scale, removal_groups) = match source {
+            TextSource::Memtable(memtable) => {
+                let statistics = memtable.get_statistics(visible_count);
+                (
+                    ImpactScale::new(statistics.compute_average_length()),
+                    &[][..],
+                )
+            }
+            TextSource::Segment(segment) => {
+                (segment.get_impact_scale(), segment.get_removal_groups())
+            }
+        };
+        Self {
+            source,
+            visible_count,
+            impact_scale,
+            version,
+            removal_groups,
+        }
+    }
+
+    #[inline]
+    fn load_marks(&self, group_index: u32) -> Marks {
+        match self.removal_groups.get(group_index as usize) {
+            Some(group) => group.load_marks(self.version),
+            None => self
+                .source
+                .get_removal_group(group_index)
+                .load_marks(self.version),
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_marks(&self, ordinal: u32) {
+        prefetch_element(self.removal_groups, (ordinal / GROUP_LENGTH) as usize);
+    }
+
+    /// Returns nearly all dead entries of a group, and no live one.
+    #[inline]
+    pub fn get_dead_mask(&self, group_index: u32) -> u64 {
+        self.load_marks(group_index).get_dead_mask()
+    }
+
+    /// Returns true for nearly every dead entry, and for no live one.
+    #[inline]
+    pub fn is_known_dead(&self, ordinal: u32) -> bool {
+        self.get_dead_mask(ordinal / GROUP_LENGTH) >> (ordinal % GROUP_LENGTH) & 1 == 1
+    }
+
+    /// Returns whether a visible entry is live. `is_live` decides what the marks leave open.
+    #[inline]
+    pub fn is_entry_live(&self, ordinal: u32, is_live: &dyn Fn(EntryId) -> bool) -> bool {
+        let marks = self.load_marks(ordinal / GROUP_LENGTH);
+        let is_marked = marks.mask >> (ordinal % GROUP_LENGTH) & 1 == 1;
+        if marks.has_later_removal & is_marked {
+            return is_live(self.source.get_entry(ordinal));
+        }
+        !is_marked
+    }
+
+    /// If the whole group of `ordinal` is dead, returns the first ordinal after it and the dead groups that follow it.
+    #[inline]
+    pub fn find_end_of_dead_groups(&self, ordinal: u32) -> Option<u32> {
+        let last_group = (ordinal / GROUP_LENGTH..self.visible_count / GROUP_LENGTH)
+            .take_while(|&group_index| self.get_dead_mask(group_index) == u64::MAX)
+            .last()?;
+        Some((last_group + 1) * GROUP_LENGTH)
+    }
+}

@@ -1,0 +1,204 @@
+//! The bounds of `docs/guarantees.md` on the effect of dead entries on scores, and their effect on the cost.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use freshdex_core::schema::Analyzer;
+use freshdex_core::{EntryId, Version};
+use freshdex_text::*;
+use rand::prelude::*;
+
+use crate::model::*;
+use crate::{Index, generate_text};
+
+/// Returns segments of equal size with one entry for each of `texts`. An entry's version is its index plus 1.
+fn create_segments(texts: &[String], segment_count: usize) -> Vec<TextSource> {
+    let mut version = 0;
+    let bitmap = vec![u64::MAX; texts.len() / 64 + 1];
+    let create_segment = |texts: &[String]| {
+        let mut writer = TextMemtableWriter::new(Analyzer::Standard);
+        for text in texts {
+            version += 1;
+            writer.append_entry(EntryId { row_id: 0, version }, &[text]);
+        }
+        merge_sources(&[(TextSource::Memtable(writer.get_reader()), &bitmap)])
+    };
+    texts
+        .chunks(texts.len().div_ceil(segment_count))
+        .map(create_segment)
+        .collect()
+}
+
+#[test]
+fn scores_equal_those_of_live_entries_alone_in_every_snapshot() {
+    for seed in 0..20 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut index = Index::default();
+        for source_index in 0..4 {
+            index.add_memtable(rng, 300, |rng, _| {
+                let word_count = rng.random_range(0..12);
+                vec![generate_text(rng, word_count, 40)]
+            });
+            if source_index < 2 {
+                index.merge_range(rng, source_index..source_index + 1, 1.0);
+            }
+        }
+        let mut documents = index.documents.concat();
+        let mut field = FieldSnapshot {
+            version: index.last_version,
+            ..create_snapshot(&index.sources)
+        };
+        let mut snapshots = vec![(field, documents.clone())];
+        for _ in 0..3 {
+            let start = rng.random_range(0..=documents.len());
+            let end = rng.random_range(start..=documents.len());
+            let probability = *[0.05, 0.6, 1.0].choose(rng).unwrap();
+            let removed = documents.extract_if(start..end, |_| rng.random_bool(probability));
+            let versions: Vec<_> = removed.map(|document| document.entry.version).collect();
+            field.version += 1;
+            field.live_totals -= mark_removed_entries(&index.sources, &versions, field.version);
+            snapshots.push((field, documents.clone()));
+        }
+        for (field, documents) in snapshots {
+            let versions: BTreeSet<_> = documents
+                .iter()
+                .map(|document| document.entry.version)
+                .collect();
+            let is_live = |entry: EntryId| versions.contains(&entry.version);
+            for _ in 0..8 {
+                let query = generate_query(rng, &documents, 40);
+                let mut expected = evaluate_query(&documents, &query);
+                let prepared =
+                    prepare_query(TextSearcher::new(field, is_live, || false), &query).unwrap();
+                let (entries, scores) = list_matches(&prepared, true);
+                let matches = entries
+                    .into_iter()
+                    .zip(scores)
+                    .map(|(entry, score)| ScoredEntry { score, entry });
+                assert!(
+                    matches
+                        .filter(|scored| is_live(scored.entry))
+                        .eq(expected.iter().copied()),
+                    "{query:?}"
+                );
+                let entries = list_matches(&prepared, false)
+                    .0
+                    .into_iter()
+                    .filter(|&entry| is_live(entry));
+                assert!(
+                    entries.eq(expected.iter().map(|scored| scored.entry)),
+                    "{query:?}"
+                );
+                expected.sort_by(|left, right| right.score.total_cmp(&left.score));
+                expected.truncate(10);
+                let top = prepared
+                    .search_top(10, &mut |entry, _: f32| is_live(entry))
+                    .unwrap();
+                assert_eq!(top, expected, "{query:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn sampled_document_frequencies_stay_within_their_bounds() {
+    const ENTRY_COUNT: u64 = 110_000;
+    let rng = &mut StdRng::seed_from_u64(1);
+    let patterns: [fn(u64) -> bool; 4] = [
+        |index| index < ENTRY_COUNT / 8,
+        |index| index % 2 == 0,
+        |index| index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 57 < 3,
+        |index| index / 1000 % 10 != 3,
+    ];
+    for is_dead in patterns {
+        let (dead_indexes, live_indexes): (Vec<u64>, Vec<u64>) =
+            (0..ENTRY_COUNT).partition(|&index| is_dead(index));
+        let mut texts = vec!["all".to_owned(); ENTRY_COUNT as usize];
+        let mut expected_counts = BTreeMap::from([("all".to_owned(), live_indexes.len())]);
+        for term in (0..150).map(|rank| format!("w{rank}")) {
+            let live_count = 2500f64.powf(rng.random()) as usize - 1;
+            // Half of the terms differ from the field by a small factor, which is the hardest case to detect.
+            let proportional_count = (live_count * dead_indexes.len() / live_indexes.len()) as f64;
+            let dead_count = match rng.random() {
+                true => proportional_count * rng.random_range(0.0..4.0),
+                false => 5000f64.powf(rng.random()),
+            };
+            for (indexes, count) in [
+                (&live_indexes, live_count),
+                (&dead_indexes, dead_count as usize),
+            ] {
+                for &index in indexes.choose_multiple(rng, count) {
+                    texts[index as usize] += &format!(" {term}");
+                }
+            }
+            expected_counts.insert(term, live_count);
+        }
+        let sources = create_segments(&texts, 3);
+        let mut field = create_snapshot(&sources);
+        let dead_versions: Vec<Version> = dead_indexes.iter().map(|index| index + 1).collect();
+        field.live_totals -= mark_removed_entries(&sources, &dead_versions, ENTRY_COUNT + 1);
+        let searcher = TextSearcher::new(field, |_| false, || false);
+        assert_eq!(
+            searcher.get_statistics().document_count,
+            live_indexes.len() as u64
+        );
+        let mut error_sum = 0.0;
+        for (term, &expected) in &expected_counts {
+            let actual = searcher.count_documents(term).unwrap() as usize;
+            assert!(
+                actual <= 2 * expected && expected <= 2 * actual,
+                "{term}: {actual}, expected {expected}"
+            );
+            error_sum += actual.abs_diff(expected) as f64 / expected.max(1) as f64;
+        }
+        let mean_error = error_sum / expected_counts.len() as f64;
+        assert!(mean_error < 0.05, "mean relative error {mean_error}");
+    }
+}
+
+#[test]
+fn average_length_is_within_an_eighth_of_that_of_live_entries() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    for _ in 0..30 {
+        let lengths: Vec<_> = (0..12)
+            .map(|_| 3000f64.powf(rng.random()) as usize)
+            .collect();
+        let texts: Vec<_> = lengths.iter().map(|&length| "a ".repeat(length)).collect();
+        let sources = create_segments(&texts, 2);
+        let mut field = create_snapshot(&sources);
+        let mut live_lengths: HashMap<Version, usize> = (1..).zip(lengths).collect();
+        for version in 1..=12 {
+            field.live_totals -= mark_removed_entries(&sources, &[version], 13);
+            live_lengths.remove(&version);
+            let statistics = TextSearcher::new(field, |_| false, || false).get_statistics();
+            let expected = live_lengths.values().sum::<usize>() as u64;
+            assert_eq!(statistics.document_count, live_lengths.len() as u64);
+            assert!(
+                statistics.token_count.abs_diff(expected) <= expected / 8,
+                "{statistics:?}, expected {expected}"
+            );
+        }
+    }
+}
+
+#[test]
+fn search_skips_oldest_entries_once_they_are_dead() {
+    let sources = create_segments(&vec!["red shoe".to_owned(); 120_000], 1);
+    let mut field = create_snapshot(&sources);
+    let dead_versions: Vec<Version> = (1..=60_000).collect();
+    field.live_totals -= mark_removed_entries(&sources, &dead_versions, 120_001);
+    for minimum_match_count in [1, 2] {
+        let poll_count = std::cell::Cell::new(0);
+        let is_cancelled = || poll_count.replace(poll_count.get() + 1) > 1;
+        let searcher = TextSearcher::new(field, |_| false, is_cancelled);
+        let query = searcher
+            .prepare_match(
+                &["red", "shoe"][..minimum_match_count],
+                minimum_match_count as u32,
+            )
+            .unwrap();
+        let top = query
+            .search_top(10, &mut |entry: EntryId, _: f32| entry.version > 60_000)
+            .unwrap();
+        assert!(top.iter().map(|hit| hit.entry.version).eq(60_001..=60_010));
+    }
+}
