@@ -224,7 +224,10 @@ impl Store {
         content: &Bytes,
         expected: Option<&UpdateVersion>,
     ) -> Result<PutOutcome<Bytes>, AttemptError> {
-        match self.send_get(path).await? {
+        // MinIO closes the connection after a conflict, so only a repeated GET succeeds, and not a repeated PUT.
+        let attempt = || self.send_get(path).err_into();
+        let schedule = self.get_schedule(content.len());
+        match self.run_attempts(path, schedule, attempt).await {
             Some(current) if current.value == content => Ok(PutOutcome::Written(current.version)),
             current if current.as_ref().map(|current| &current.version) == expected => {
                 Err(AttemptError::Contended)
