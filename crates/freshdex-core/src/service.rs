@@ -134,12 +134,26 @@ pub struct ClusterStatus {
     pub shards: Vec<ShardStatus>,
 }
 
+impl ClusterStatus {
+    /// Returns one line for each shard that has a [`ShardStatus::reason`].
+    pub fn list_reasons(&self) -> Vec<String> {
+        let describe_shard = |status: &ShardStatus| {
+            let ShardStatus { index, shard, .. } = status;
+            Some(format!("[{index}][{shard}] {}", status.reason.as_ref()?))
+        };
+        self.shards.iter().filter_map(describe_shard).collect()
+    }
+}
+
 /// One element of `GET /_freshdex/shards`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardStatus {
     pub index: String,
     pub shard: ShardId,
     pub health: Health,
+    /// Why a replica cannot open the shard or take it over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
     pub epoch: u64,
     pub owner: Option<String>,
     /// The standbys that answer queries.

@@ -55,7 +55,11 @@ fn format_status(status: &ClusterStatus) -> String {
             column.set_cell_alignment(CellAlignment::Right);
         }
     }
-    format!("{summary}\n{}\n", table.trim_fmt())
+    let reasons = status.list_reasons().into_iter();
+    let reasons: String = reasons
+        .map(|reason| format!("reason: {reason}\n"))
+        .collect();
+    format!("{summary}{reasons}\n{}\n", table.trim_fmt())
 }
 
 fn format_shard(shard: &ShardStatus) -> [String; TEXT_COLUMNS.len() + NUMBER_COLUMNS.len()] {
@@ -104,6 +108,7 @@ mod tests {
             index: "listings".into(),
             shard: 0,
             health: Health::Yellow,
+            reason: Some("object x is missing".into()),
             epoch: 3,
             owner: Some("a".into()),
             standbys: vec![],
@@ -129,6 +134,7 @@ health: yellow
 nodes: a, b
 coordinator: b (term 2)
 merges: paused
+reason: [listings][0] object x is missing
 
 INDEX     SHARD  HEALTH  OWNER  STANDBYS        EPOCH  ROWS  MEMTABLE     RUNS     BASE  MERGE LAG
 listings  0      yellow  a      b (recovering)      3  1500   0.0 MiB  0.0 MiB  1.5 MiB      4.0 s

@@ -185,7 +185,7 @@ fn create_health_response(status: &ClusterStatus, is_timed_out: bool) -> Respons
         .sum();
     let unassigned_count = shards.len() - owner_count;
     let total_count = active_count + recovering_count + unassigned_count;
-    let mut response = create_json_response(&json!({
+    let mut body = json!({
         "cluster_name": CLUSTER_NAME,
         "status": status.health,
         "timed_out": is_timed_out,
@@ -202,7 +202,12 @@ fn create_health_response(status: &ClusterStatus, is_timed_out: bool) -> Respons
         "number_of_in_flight_fetch": 0,
         "task_max_waiting_in_queue_millis": 0,
         "active_shards_percent_as_number": if total_count == 0 { 100.0 } else { 100.0 * active_count as f64 / total_count as f64 },
-    }));
+    });
+    let reasons = status.list_reasons();
+    if !reasons.is_empty() {
+        body["reasons"] = json!(reasons);
+    }
+    let mut response = create_json_response(&body);
     if is_timed_out {
         response.status = StatusCode::REQUEST_TIMEOUT;
     }

@@ -260,6 +260,7 @@ impl Service for MockService {
             .unwrap_or(Health::Green);
         let nodes = vec!["node-a".to_owned(), "node-b".to_owned()];
         let create_shard = |shard: usize| ShardStatus {
+            reason: None,
             index: "shop".to_owned(),
             shard: shard as u32,
             health,

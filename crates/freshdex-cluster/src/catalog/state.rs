@@ -89,6 +89,9 @@ pub(crate) struct Placement {
     pub standbys: Vec<NodeId>,
     /// A replica that is removed once its replacement answers queries.
     pub leaving: Option<NodeId>,
+    /// An owner has written the shard's manifest, so its absence is a loss.
+    #[serde(default)]
+    pub has_manifest: bool,
 }
 
 impl Placement {

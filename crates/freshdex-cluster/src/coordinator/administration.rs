@@ -229,10 +229,14 @@ impl Coordinator {
                 .map(|id| self.get_member_name(id))
                 .collect()
         };
+        let failures = &progress.shards[key.shard_id as usize].failures;
+        let reason =
+            (placement.list_replicas()).find_map(|replica| failures.get(&replica).cloned());
         ShardStatus {
             index: index.index.definition.name.clone(),
             shard: key.shard_id,
             health,
+            reason,
             epoch: placement.epoch,
             owner: placement.owner.map(|owner| self.get_member_name(owner)),
             standbys: list_names(standbys),

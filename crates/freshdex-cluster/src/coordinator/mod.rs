@@ -219,6 +219,11 @@ impl Coordinator {
                 from,
                 replica,
             );
+            if !placement.has_manifest && matches!(replica.owner, Some(OwnerReport::Active { .. }))
+            {
+                placement.has_manifest = true;
+                self.state.revision += 1;
+            }
             if matches!(replica.owner, Some(OwnerReport::Stopped { epoch }) if epoch == placement.epoch)
             {
                 placement.assign_owner(from, context.read_clock());

@@ -28,6 +28,7 @@ pub(super) struct ShardProgress {
     replicas: BTreeMap<NodeId, ReplicaProgress>,
     /// As last reported.
     pub states: BTreeMap<NodeId, ReplicaState>,
+    pub failures: BTreeMap<NodeId, String>,
     /// The newest epoch whose owner accepts prepares.
     active_epoch: Epoch,
     settled_through: Timestamp,
@@ -60,6 +61,10 @@ impl ShardProgress {
             return;
         }
         self.states.insert(from, report.state);
+        match &report.failure {
+            Some(failure) => self.failures.insert(from, failure.clone()),
+            None => self.failures.remove(&from),
+        };
         match report.applied {
             None => drop(self.replicas.remove(&from)),
             Some(watermark) if watermark.epoch == placement.epoch => {
@@ -119,6 +124,8 @@ impl ShardProgress {
         self.replicas
             .retain(|node_id, _| placement.has_replica(*node_id));
         self.states
+            .retain(|node_id, _| placement.has_replica(*node_id));
+        self.failures
             .retain(|node_id, _| placement.has_replica(*node_id));
         // Lag counts only while the best replica reports. An owner often fails slightly ahead of its standby, and
         // dropping the standby then would leave queries no replica until the takeover.

@@ -36,6 +36,8 @@ pub(super) struct Replica {
     last_writer_epoch: Epoch,
     engine: Option<Engine>,
     role: Role,
+    /// Why the replica last failed, until it has taken up its role.
+    failure: Option<String>,
     /// The current role's address.
     events: EventSender,
 }
@@ -76,6 +78,7 @@ impl Replica {
             last_writer_epoch: 0,
             engine: None,
             role: Role::New,
+            failure: None,
             events,
         }
     }
@@ -95,6 +98,9 @@ impl Replica {
     ) {
         self.events = EventSender::new(context, &self.events.host, self.events.key);
         self.role = create_role(self, context);
+        if matches!(self.role, Role::Standby { .. }) {
+            self.failure = None;
+        }
         context.schedule_report(Duration::ZERO);
     }
 
@@ -201,6 +207,7 @@ impl Replica {
             owner.stream.expect_returning_replica(context.now);
         }
         self.role = Role::Owner(owner);
+        self.failure = None;
     }
 
     pub(super) fn handle_event(
@@ -240,6 +247,7 @@ impl Replica {
             }
             (ReplicaEvent::Failed(error), _, failed_engine) => {
                 tracing::error!(shard = ?self.events.key, %error, "replica failed; retrying in {FAILURE_RETRY_DELAY:?}");
+                self.failure = Some(error.message);
                 if failed_engine.is_some() {
                     self.close_engine(context);
                 }
@@ -371,6 +379,7 @@ impl Replica {
             applied,
             pressure,
             owner,
+            failure: self.failure.clone(),
         }
     }
 

@@ -62,6 +62,8 @@ pub(crate) struct ReplicaReport {
     /// From 0 (no delay) to 1 (refuse writes).
     pub pressure: f32,
     pub owner: Option<OwnerReport>,
+    /// Why the replica last failed, until it has taken up its role.
+    pub failure: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
