@@ -5,9 +5,8 @@ use std::io::Read;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::buf::Reader;
 use bytes::{Buf, Bytes};
-use flate2::bufread::MultiGzDecoder;
+use flate2::bufread::{MultiGzDecoder, ZlibDecoder};
 use freshdex_core::Error;
 use http::StatusCode;
 use tokio::sync::Semaphore;
@@ -77,7 +76,7 @@ impl BodyReader {
             return Ok((Bytes::new(), None));
         }
         let declared_bytes = connection.get_declared_bytes();
-        let is_compressed = is_gzip(head.content_encoding)?;
+        let create_decoder = select_decoder(head.content_encoding)?;
         let mut reservation = BodyReservation {
             reservation: self.budget.create_reservation(),
             size_limit_bytes,
@@ -93,13 +92,13 @@ impl BodyReader {
             return Ok((bytes, None));
         }
         check_content_type(head.content_type.unwrap_or_default())?;
-        if !is_compressed {
+        let Some(create_decoder) = create_decoder else {
             return Ok((bytes, Some(reservation)));
-        }
+        };
         // The size after decompression is unknown, so a small body takes its first step here and the rest on a worker.
         let is_small = bytes.len() <= MAX_INLINE_BYTES;
         let mut inflater = Inflater {
-            decoder: MultiGzDecoder::new(bytes.reader()),
+            decoder: create_decoder(bytes),
             inflated: Vec::new(),
             reservation,
         };
@@ -151,8 +150,11 @@ async fn collect_parts(
     Ok(buffer.into())
 }
 
+type Decoder = Box<dyn Read + Send>;
+type CreateDecoder = fn(Bytes) -> Decoder;
+
 struct Inflater {
-    decoder: MultiGzDecoder<Reader<Bytes>>,
+    decoder: Decoder,
     inflated: Vec<u8>,
     reservation: BodyReservation,
 }
@@ -166,7 +168,7 @@ impl Inflater {
             .take(MAX_INLINE_BYTES as u64)
             .read_to_end(&mut self.inflated))
         .map_err(|error| {
-            ApiError::illegal_argument(format!("request body is not valid gzip: {error}"))
+            ApiError::illegal_argument(format!("request body is not valid gzip or zlib: {error}"))
         })?;
         self.reservation.reserve_bytes(self.inflated.len() as u64)?;
         Ok(step_bytes == MAX_INLINE_BYTES)
@@ -177,13 +179,15 @@ impl Inflater {
     }
 }
 
-fn is_gzip(content_encoding: Option<&str>) -> Result<bool, ApiError> {
+fn select_decoder(content_encoding: Option<&str>) -> Result<Option<CreateDecoder>, ApiError> {
     match content_encoding.map(str::to_ascii_lowercase).as_deref() {
-        None | Some("identity") => Ok(false),
-        Some("gzip" | "x-gzip") => Ok(true),
+        None | Some("identity") => Ok(None),
+        Some("gzip" | "x-gzip") => Ok(Some(|body| Box::new(MultiGzDecoder::new(body.reader())))),
+        Some("deflate" | "zlib") => Ok(Some(|body| Box::new(ZlibDecoder::new(body.reader())))),
         Some(encoding) => {
-            let reason =
-                format!("Content-Encoding [{encoding:.100}] is not supported, expected gzip");
+            let reason = format!(
+                "Content-Encoding [{encoding:.100}] is not supported, expected gzip or deflate"
+            );
             Err(ApiError::new(
                 StatusCode::UNSUPPORTED_MEDIA_TYPE,
                 "illegal_argument_exception",

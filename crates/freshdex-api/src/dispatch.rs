@@ -106,8 +106,7 @@ impl Api {
         *class = RequestClass::from_endpoint(endpoint);
         check_role(role, endpoint.get_required_role())?;
 
-        let parameters =
-            Parameters::parse_query(head.query, endpoint.list_parameters(), head.path)?;
+        let parameters = Parameters::parse_query(head.query, endpoint, head.path)?;
         let is_pretty = parameters.get_flag("pretty")?;
         let filter_path = parameters
             .find_text("filter_path")

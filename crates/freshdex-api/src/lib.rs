@@ -13,6 +13,7 @@ mod dispatch;
 mod error;
 mod filter_path;
 mod handlers;
+mod hints;
 mod limits;
 mod metrics;
 mod parameters;

@@ -6,22 +6,22 @@ use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::{Error, Result};
 
+use crate::hints::check_hint;
+use crate::route::Endpoint;
+
 /// Parameters that every endpoint accepts.
-const COMMON_PARAMETERS: [&str; 4] = ["pretty", "filter_path", "human", "error_trace"];
+const COMMON_PARAMETERS: [&str; 5] = ["pretty", "filter_path", "human", "error_trace", "format"];
 
 #[derive(Clone, Debug, Default)]
 pub struct Parameters(Vec<(&'static str, JsonValue<'static>)>);
 
 impl Parameters {
-    /// Decodes `query`, and refuses a name that is in none of the lists of `accepted_names`.
-    pub fn parse_query(
-        query: &str,
-        accepted_names: &[&[&'static str]],
-        path: &str,
-    ) -> Result<Self> {
+    /// Decodes `query`, and refuses a name or a hint that `endpoint` does not accept.
+    pub fn parse_query(query: &str, endpoint: Endpoint, path: &str) -> Result<Self> {
         let mut parameters = Self::default();
         for (name, value) in form_urlencoded::parse(query.as_bytes()) {
-            let mut candidates = accepted_names
+            let mut candidates = endpoint
+                .list_parameters()
                 .iter()
                 .copied()
                 .flatten()
@@ -34,9 +34,9 @@ impl Parameters {
                     "parameter [{name}] occurs twice"
                 )));
             }
-            parameters
-                .0
-                .push((name, JsonValue::String(Cow::Owned(value.into_owned()))));
+            let value = JsonValue::String(Cow::Owned(value.into_owned()));
+            check_hint(endpoint, name, &value)?;
+            parameters.0.push((name, value));
         }
         Ok(parameters)
     }
@@ -55,11 +55,22 @@ impl Parameters {
         self.find_value(name)?.get_scalar_text()
     }
 
-    /// Returns a boolean that is false if absent, and true if present without a value.
+    /// Returns a boolean, which is true if it is present without a value.
+    pub fn find_flag(&self, name: &str) -> Result<Option<bool>> {
+        self.find_value(name)
+            .map(|value| parse_flag(name, value))
+            .transpose()
+    }
+
+    /// Like [`Self::find_flag`], with false as the default.
     pub fn get_flag(&self, name: &str) -> Result<bool> {
-        match self.find_value(name) {
-            Some(value) if value.get_scalar_text() != Some("") => value.expect_boolean(name),
-            value => Ok(value.is_some()),
-        }
+        Ok(self.find_flag(name)? == Some(true))
+    }
+}
+
+pub fn parse_flag(name: &str, value: &JsonValue<'_>) -> Result<bool> {
+    match value.get_scalar_text() {
+        Some("") => Ok(true),
+        _ => value.expect_boolean(name),
     }
 }

@@ -20,6 +20,15 @@ pub const SEARCH_HINTS: &[&str] = &[
     "max_concurrent_searches",
     "max_concurrent_shard_requests",
     "pre_filter_shard_size",
+    "ccs_minimize_roundtrips",
+];
+
+/// How a list of index names is resolved. Java's clients send them with every request.
+pub const INDEX_OPTIONS: &[&str] = &[
+    "ignore_unavailable",
+    "allow_no_indices",
+    "expand_wildcards",
+    "ignore_throttled",
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +54,8 @@ pub enum Endpoint {
     ReadExportPage,
     CloseExport,
     GetInfo,
+    /// `OPTIONS`, which HAProxy sends to `/` as its health check.
+    ListMethods,
     GetHealth,
     GetReadiness,
     CatIndices,
@@ -142,11 +153,12 @@ fn match_segments<'a>(
         ("GET" | "POST", _, ["_flush"]) => Flush,
         ("POST", _, ["_forcemerge"]) => ForceMerge,
         ("GET", None, []) => GetInfo,
+        ("OPTIONS", None, [] | ["_cluster", "health"]) => ListMethods,
         ("GET", _, ["_cluster", "health"]) => GetHealth,
         ("GET", _, ["_cat", "indices"]) => CatIndices,
         ("GET", _, ["_cat", "shards"]) => CatShards,
         ("GET", None, ["metrics"]) => GetMetrics,
-        ("GET", None, ["_freshdex", "ready"]) => GetReadiness,
+        ("GET" | "OPTIONS", None, ["_freshdex", "ready"]) => GetReadiness,
         ("GET", None, ["_freshdex", "shards"]) => GetShards,
         ("GET", None, ["_freshdex", "stats"]) => GetStatistics,
         ("POST", None, ["_freshdex", "merges", "pause"]) => SetMergesPaused(true),
@@ -179,23 +191,30 @@ impl Endpoint {
             CreateIndex | DeleteIndex | UpdateSettings | Flush | ForceMerge
             | SetMergesPaused(_) => Role::Admin,
             GetDocument | GetSource | MultiGet | Search | MultiSearch | Count | GetIndex
-            | GetMapping | GetSettings | Refresh | GetInfo | GetHealth | GetReadiness
-            | CatIndices | CatShards | GetShards | GetStatistics | GetMetrics | OpenExport
-            | ReadExportPage | CloseExport | GetAsset(_) => Role::Read,
+            | GetMapping | GetSettings | Refresh | GetInfo | ListMethods | GetHealth
+            | GetReadiness | CatIndices | CatShards | GetShards | GetStatistics | GetMetrics
+            | OpenExport | ReadExportPage | CloseExport | GetAsset(_) => Role::Read,
         }
     }
 
     /// Returns the accepted URL parameters. The `_HINTS` cannot change a result here and have no effect.
     pub fn list_parameters(self) -> &'static [&'static [&'static str]] {
         use Endpoint::*;
-        const WRITE_HINTS: &[&str] = &["timeout", "wait_for_active_shards"];
+        const WRITE: &[&str] = &[
+            "refresh",
+            "timeout",
+            "wait_for_active_shards",
+            "require_alias",
+        ];
         const GET_HINTS: &[&str] = &["preference", "realtime", "refresh"];
         const ADMIN_HINTS: &[&str] = &[
             "timeout",
             "master_timeout",
             "cluster_manager_timeout",
-            "wait_for_active_shards",
             "local",
+            "flat_settings",
+            "include_defaults",
+            "include_type_name",
         ];
         const MERGE_HINTS: &[&str] = &[
             "force",
@@ -216,28 +235,33 @@ impl Endpoint {
             "timeout",
         ];
         const SEARCH_FORMAT: &[&str] = &["typed_keys", "rest_total_hits_as_int"];
+        const HEALTH: &[&str] = &[
+            "wait_for_status",
+            "wait_for_nodes",
+            "wait_for_active_shards",
+            "wait_for_no_initializing_shards",
+            "wait_for_no_relocating_shards",
+            "wait_for_events",
+            "level",
+        ];
         match self {
-            Bulk => &[&["refresh"], WRITE_HINTS],
-            WriteDocument(Action::Index | Action::Create) => {
-                &[&["refresh", "op_type"], CONDITION, WRITE_HINTS]
-            }
-            WriteDocument(Action::Update) => {
-                &[&["refresh", "retry_on_conflict"], CONDITION, WRITE_HINTS]
-            }
-            WriteDocument(Action::Delete) => &[&["refresh"], CONDITION, WRITE_HINTS],
+            Bulk => &[WRITE],
+            WriteDocument(Action::Index | Action::Create) => &[&["op_type"], CONDITION, WRITE],
+            WriteDocument(Action::Update) => &[&["retry_on_conflict"], CONDITION, WRITE],
+            WriteDocument(Action::Delete) => &[CONDITION, WRITE],
             GetDocument | GetSource | MultiGet => &[SOURCE, GET_HINTS],
-            Search => &[SOURCE, SEARCH, SEARCH_FORMAT, SEARCH_HINTS],
+            Search => &[SOURCE, SEARCH, SEARCH_FORMAT, SEARCH_HINTS, INDEX_OPTIONS],
             MultiSearch => &[SEARCH_FORMAT, SEARCH_HINTS],
-            Count => &[&["preference"]],
-            CreateIndex | UpdateSettings => &[ADMIN_HINTS],
-            DeleteIndex | GetIndex | GetMapping | GetSettings | Refresh => {
-                &[&["ignore_unavailable"], ADMIN_HINTS]
+            Count => &[&["preference"], INDEX_OPTIONS],
+            CreateIndex => &[&["wait_for_active_shards"], ADMIN_HINTS],
+            UpdateSettings | DeleteIndex | GetIndex | GetMapping | GetSettings | Refresh => {
+                &[INDEX_OPTIONS, ADMIN_HINTS]
             }
-            Flush | ForceMerge => &[&["ignore_unavailable"], MERGE_HINTS],
-            GetHealth => &[&["wait_for_status", "wait_for_nodes"], ADMIN_HINTS],
+            Flush | ForceMerge => &[INDEX_OPTIONS, MERGE_HINTS],
+            GetHealth => &[HEALTH, ADMIN_HINTS],
             CatIndices | CatShards => &[&["format", "v", "h", "bytes"], ADMIN_HINTS],
             OpenExport | ReadExportPage | CloseExport => &[],
-            GetInfo | GetReadiness | GetShards | GetStatistics | GetMetrics
+            GetInfo | ListMethods | GetReadiness | GetShards | GetStatistics | GetMetrics
             | SetMergesPaused(_) | GetAsset(_) => &[],
         }
     }

@@ -177,8 +177,14 @@ fn read_source_value(
     let string;
     push_value(match reader.peek_byte() {
         Some(b'"') => {
+            let start = reader.clone();
             string = reader.read_string()?;
-            SourceValue::String(&string)
+            if reader.has_unpaired_surrogate_since(&start) {
+                // Only the JSON text can return it in `_source`.
+                SourceValue::Json(reader.get_text_since(&start))
+            } else {
+                SourceValue::String(&string)
+            }
         }
         Some(b'-' | b'0'..=b'9') => {
             let (text, integer) = reader.read_number()?;

@@ -125,6 +125,9 @@ pub struct Field {
     /// The mapping's `format` of a date.
     #[serde(default)]
     pub date_format: Option<Box<DateFormat>>,
+    /// The JSON scalar that is indexed for a `null`.
+    #[serde(default)]
+    pub null_value: Option<String>,
 }
 
 impl Field {

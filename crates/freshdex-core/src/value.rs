@@ -45,11 +45,22 @@ pub enum FieldValue<'a> {
     Vector(Cow<'a, [u8]>),
 }
 
+impl FieldValue<'_> {
+    pub fn into_owned(self) -> FieldValue<'static> {
+        match self {
+            Self::Integer(integer) => FieldValue::Integer(integer),
+            Self::Float(float) => FieldValue::Float(float),
+            Self::String(text) => FieldValue::String(Cow::Owned(text.into_owned())),
+            Self::Vector(vector) => FieldValue::Vector(Cow::Owned(vector.into_owned())),
+        }
+    }
+}
+
 /// Coerces the value of a mapped member and passes each value of each of its fields to `sink`, in document order.
 ///
-/// A field receives no value for `null`, and several for an array. A vector field is always a whole member, whose
-/// value is [`SourceValue::Vector`] or `null`. In an index that has logged operations of an earlier `semantics`, each
-/// later one accepts their values too.
+/// A field receives its `null_value` or nothing for `null`, and several values for an array. A vector field is always
+/// a whole member, whose value is [`SourceValue::Vector`] or `null`. In an index that has logged operations of an
+/// earlier `semantics`, each later one accepts their values too.
 #[inline]
 pub fn extract_field_values<'a>(
     schema: &Schema,
@@ -121,7 +132,14 @@ fn extract_json_values<'a>(
         return Ok(());
     };
     let text = match value {
-        JsonValue::Null => return Ok(()),
+        JsonValue::Null => {
+            for input in inputs.iter().filter(|input| input.path.len() == depth) {
+                if let Some(value) = coerce_null_value(schema.get_field(input.field_id))? {
+                    sink(input.field_id, value);
+                }
+            }
+            return Ok(());
+        }
         JsonValue::Array(elements)
             if !matches!(
                 schema.get_field(first_input.field_id).kind,
@@ -176,6 +194,14 @@ fn extract_json_values<'a>(
         }
     }
     Ok(())
+}
+
+fn coerce_null_value<'a>(field: &Field) -> Result<Option<FieldValue<'a>>> {
+    let Some(json) = &field.null_value else {
+        return Ok(None);
+    };
+    let value = JsonValue::parse_text(json)?;
+    Ok(coerce_scalar(field, &value)?.map(FieldValue::into_owned))
 }
 
 fn coerce_integer<'a>(

@@ -375,3 +375,25 @@ fn stored_definition_without_date_formats_gets_them_and_still_accepts_the_defaul
         );
     }
 }
+
+#[test]
+fn null_is_indexed_as_null_value_and_binary_is_only_stored() {
+    let properties = r#"{"d":{"type":"date","null_value":2026},"b":{"type":"binary"},
+        "o":{"properties":{"k":{"type":"keyword","null_value":"none"}}}}"#;
+    let schema = parse_schema("strict", properties).unwrap();
+    for (document, expected) in [
+        (
+            r#"{"d":null,"o":{"k":["a",null]}}"#,
+            r#"d=Integer(2026) o.k=String("a") o.k=String("none")"#,
+        ),
+        (r#"{"d":[],"o":null}"#, ""),
+    ] {
+        assert_eq!(describe_field_values(&schema, document).unwrap(), expected);
+    }
+    assert!(!schema.fields[1].is_attribute());
+    encode_members(&schema, &format!(r#"{{"b":"{}"}}"#, "AAAA".repeat(10_000))).unwrap();
+    assert_error(
+        parse_schema("false", r#"{"i":{"type":"integer","null_value":"none"}}"#),
+        "found [none]",
+    );
+}

@@ -2,10 +2,10 @@
 
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use freshdex_core::Error;
-use freshdex_core::mapping::parse_duration;
+
 use freshdex_core::service::{ClusterStatus, Health};
 use freshdex_core::source_filter::matches_wildcard;
 use http::StatusCode;
@@ -13,6 +13,7 @@ use serde_json::json;
 use tokio::time::{sleep, timeout};
 
 use super::Request;
+use super::active_shards::{ActiveShards, count_active_replicas, parse_deadline};
 use crate::error::ApiError;
 use crate::metrics::{Report, format_prometheus};
 use crate::response::{Response, create_json_response, create_response};
@@ -21,7 +22,7 @@ use crate::response::{Response, create_json_response, create_response};
 const COMPATIBLE_VERSION: &str = "3.5.0";
 const CLUSTER_NAME: &str = "freshdex";
 const DEFAULT_HEALTH_TIMEOUT: Duration = Duration::from_secs(30);
-const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How long one cluster status may take where a response is due also without it.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -45,7 +46,13 @@ pub fn get_info(request: &Request<'_>) -> Response {
     }))
 }
 
-/// Answers when the `wait_for_` conditions hold, or with 408 after `timeout`.
+pub fn list_methods() -> Response {
+    let mut response = create_response(StatusCode::OK, "text/plain; charset=UTF-8", "");
+    response.extra_headers.push(("allow", "GET,HEAD".into()));
+    response
+}
+
+/// Answers when the named indexes exist and the `wait_for_` conditions hold, or with 408 after `timeout`.
 pub async fn get_health(request: &Request<'_>) -> Result<Response, ApiError> {
     let parameters = &request.parameters;
     let required_health = match parameters.find_text("wait_for_status") {
@@ -62,16 +69,29 @@ pub async fn get_health(request: &Request<'_>) -> Result<Response, ApiError> {
         .find_text("wait_for_nodes")
         .map(parse_node_counts)
         .transpose()?;
-    let wait_timeout = parameters
-        .find_text("timeout")
-        .map(|text| parse_duration("timeout", text))
-        .transpose()?;
+    let required_shards = ActiveShards::from_parameters(parameters)?;
+    let waits_for_recoveries = parameters.get_flag("wait_for_no_initializing_shards")?;
+    let deadline = parse_deadline(request, DEFAULT_HEALTH_TIMEOUT)?;
     let index_patterns = request
         .route
         .index_name
         .as_deref()
         .filter(|name| *name != "_all");
-    let has_condition = required_health.is_some() || required_node_counts.is_some();
+    let has_shard_condition =
+        required_shards.is_some() || waits_for_recoveries || index_patterns.is_some();
+    let has_condition =
+        required_health.is_some() || required_node_counts.is_some() || has_shard_condition;
+    let satisfies_shard_conditions = |status: &ClusterStatus| {
+        let shards = &status.shards;
+        let is_recovering = shards
+            .iter()
+            .any(|shard| !shard.recovering_standbys.is_empty());
+        // A node outside the cluster lists no nodes, and knows nothing about shards.
+        !status.nodes.is_empty()
+            && required_shards.is_none_or(|required| required.is_satisfied_by(shards))
+            && index_patterns.is_none_or(|patterns| has_named_indexes(status, patterns))
+            && !(waits_for_recoveries && is_recovering)
+    };
     loop {
         let status = fetch_status(request)
             .await
@@ -81,9 +101,9 @@ pub async fn get_health(request: &Request<'_>) -> Result<Response, ApiError> {
                 && required_node_counts
                     .as_ref()
                     .is_none_or(|counts| counts.contains(&status.nodes.len()))
+                && (!has_shard_condition || satisfies_shard_conditions(status))
         });
-        let is_timed_out =
-            request.start_time.elapsed() >= wait_timeout.unwrap_or(DEFAULT_HEALTH_TIMEOUT);
+        let is_timed_out = Instant::now() >= deadline;
         if is_satisfied || is_timed_out || !has_condition {
             return Ok(create_health_response(&status?, !is_satisfied));
         }
@@ -126,7 +146,13 @@ async fn fetch_status(request: &Request<'_>) -> freshdex_core::Result<ClusterSta
         .map_err(create_error)?
 }
 
-/// Restricts `status` to the indexes that match `patterns`. Without such an index, the health is red.
+/// Returns whether each of `patterns` that has no wildcard names an existing index.
+fn has_named_indexes(status: &ClusterStatus, patterns: &str) -> bool {
+    let mut names = patterns.split(',').filter(|pattern| !pattern.contains('*'));
+    names.all(|name| status.shards.iter().any(|shard| shard.index == name))
+}
+
+/// Restricts `status` to the indexes that match `patterns`. While a named index is missing, the health is red.
 fn select_indexes(mut status: ClusterStatus, patterns: Option<&str>) -> ClusterStatus {
     if let Some(patterns) = patterns {
         status.shards.retain(|shard| {
@@ -134,12 +160,13 @@ fn select_indexes(mut status: ClusterStatus, patterns: Option<&str>) -> ClusterS
                 .split(',')
                 .any(|pattern| matches_wildcard(pattern, &shard.index))
         });
-        status.health = status
-            .shards
-            .iter()
-            .map(|shard| shard.health)
-            .min()
-            .unwrap_or(Health::Red);
+        let lowest_health = status.shards.iter().map(|shard| shard.health).min();
+        let is_known = !status.nodes.is_empty() && has_named_indexes(&status, patterns);
+        status.health = if is_known {
+            lowest_health.unwrap_or(Health::Green)
+        } else {
+            Health::Red
+        };
     }
     status
 }
@@ -174,11 +201,7 @@ fn create_health_response(status: &ClusterStatus, is_timed_out: bool) -> Respons
         .iter()
         .filter(|shard| shard.health > Health::Red)
         .count();
-    let active_count = owner_count
-        + shards
-            .iter()
-            .map(|shard| shard.standbys.len())
-            .sum::<usize>();
+    let active_count = count_active_replicas(shards);
     let recovering_count: usize = shards
         .iter()
         .map(|shard| shard.recovering_standbys.len())

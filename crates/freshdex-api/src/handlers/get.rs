@@ -25,6 +25,8 @@ struct Entry {
     key: String,
     /// `None` for the filter of the URL.
     filter: Option<SourceFilter>,
+    /// Why the entry is not read.
+    error: Option<ApiError>,
 }
 
 type EntryResult = Result<Option<Document>, ApiError>;
@@ -158,7 +160,7 @@ async fn fetch_documents(
     }
 }
 
-/// Returns one result per entry. Only a missing index fails its entries instead of the request.
+/// Returns one result per entry. An unsupported entry or a missing index fails alone, and any other error fails all.
 async fn fetch_entries(
     api: &Api,
     entries: &[Entry],
@@ -166,16 +168,26 @@ async fn fetch_entries(
     quota: &mut SourceQuota<'_>,
 ) -> Result<Vec<EntryResult>, ApiError> {
     let mut positions_by_index = BTreeMap::<&str, Vec<usize>>::new();
+    let mut results = vec![Ok(None); entries.len()];
     for (position, entry) in entries.iter().enumerate() {
+        if let Some(error) = &entry.error {
+            results[position] = Err(error.clone());
+            continue;
+        }
         positions_by_index
             .entry(&entry.index_name)
             .or_default()
             .push(position);
     }
-    let (mut results, mut used_bytes) = (vec![Ok(None); entries.len()], 0);
+    let mut used_bytes = 0;
     for (index_name, positions) in positions_by_index {
         match api.find_index(Some(index_name)).await {
-            Err(error) if error.status == StatusCode::NOT_FOUND => {
+            Err(error)
+                if matches!(
+                    error.status,
+                    StatusCode::NOT_FOUND | StatusCode::BAD_REQUEST
+                ) =>
+            {
                 positions
                     .into_iter()
                     .for_each(|position| results[position] = Err(error.clone()));
@@ -214,7 +226,10 @@ fn parse_entries(body: &[u8], default_name: Option<&str>) -> Result<Vec<Entry>, 
                 entries.len() + 1,
                 MAX_MULTI_GET_COUNT,
             )?;
-            let (mut index_name, mut key, mut filter) = (default_name, None, None);
+            let mut index_name = default_name;
+            let mut key = None;
+            let mut filter = None;
+            let mut error = None;
             if list_name == "ids" {
                 key = Some(element.expect_text(list_name)?);
             } else {
@@ -228,6 +243,9 @@ fn parse_entries(body: &[u8], default_name: Option<&str>) -> Result<Vec<Entry>, 
                             value,
                             false,
                         )?,
+                        "routing" | "stored_fields" | "version" | "version_type" => {
+                            error = Some(create_unsupported_error(name, "_mget").into());
+                        }
                         _ => return Err(create_unsupported_error(name, "_mget").into()),
                     }
                 }
@@ -239,6 +257,7 @@ fn parse_entries(body: &[u8], default_name: Option<&str>) -> Result<Vec<Entry>, 
                 index_name: format!("{index_name:.300}"),
                 key: key.to_owned(),
                 filter,
+                error,
             });
         }
     }

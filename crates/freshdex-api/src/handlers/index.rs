@@ -3,10 +3,12 @@
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::mapping::{check_settings_update, parse_index_definition, validate_index_name};
 use freshdex_core::service::Index;
+use freshdex_core::{Error, ErrorKind};
 use http::StatusCode;
 use serde_json::{Value, json};
 
 use super::Request;
+use super::active_shards::{ActiveShards, wait_for_each_shard};
 use crate::error::ApiError;
 use crate::response::{JsonBuffer, Response, create_json_response};
 use crate::route::Endpoint;
@@ -22,18 +24,34 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
         .map_err(|error| ApiError::with_type("invalid_index_name_exception", error))?;
     let body = std::mem::take(&mut request.body);
     let size_bytes = body.len();
+    let parsed_name = name.clone();
     let parse = move || {
-        parse_index_definition(&name, &body)
+        parse_index_definition(&parsed_name, &body)
             .map_err(|error| ApiError::with_type("mapper_parsing_exception", error))
     };
-    let definition = request
-        .api
-        .body_reader
-        .run_sized_work(size_bytes, parse)
-        .await?;
-    let index = request.api.service.create_index(definition).await?;
+    let api = request.api;
+    let definition = match api.body_reader.run_sized_work(size_bytes, parse).await {
+        // Connectors create their index at every start, and continue only after this error.
+        Err(_) if api.service.find_index(&name).await.is_ok() => {
+            let reason = format!("index [{name}] already exists");
+            return Err(Error::new(ErrorKind::IndexAlreadyExists, reason).into());
+        }
+        result => result?,
+    };
+    let required_shards = ActiveShards::from_parameters(&request.parameters)?;
+    let copy_count = 1 + definition.replica_count.unwrap_or(1) as usize;
+    if matches!(required_shards, Some(ActiveShards::AtLeast(count)) if count > copy_count) {
+        return Err(ApiError::illegal_argument(format!(
+            "[wait_for_active_shards] exceeds the {copy_count} replicas of a shard"
+        )));
+    }
+    api.service.create_index(definition).await?;
+    let has_required_shards = match required_shards {
+        Some(required) => wait_for_each_shard(request, &name, required).await.is_ok(),
+        None => true,
+    };
     Ok(create_json_response(
-        &json!({"acknowledged": true, "shards_acknowledged": true, "index": index.definition.name}),
+        &json!({"acknowledged": true, "shards_acknowledged": has_required_shards, "index": name}),
     ))
 }
 

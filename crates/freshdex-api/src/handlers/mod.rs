@@ -1,9 +1,11 @@
 //! One function per endpoint. Each parses its request completely before it calls the service.
 
+mod active_shards;
 mod cat;
 mod cluster;
 mod export;
 mod get;
+
 mod index;
 mod search;
 mod write;
@@ -87,6 +89,7 @@ async fn run_endpoint(request: &mut Request<'_>) -> Result<Response, ApiError> {
             Box::pin(cluster::set_merges_paused(request, is_paused)).await
         }
         Endpoint::GetInfo => Ok(cluster::get_info(request)),
+        Endpoint::ListMethods => Ok(cluster::list_methods()),
         Endpoint::GetStatistics => Ok(cluster::get_statistics(request)),
         Endpoint::GetAsset(asset) => Ok(asset.to_response()),
     }
@@ -144,14 +147,14 @@ impl Request<'_> {
         for pattern in expression.split(',') {
             if pattern.contains('*') {
                 let is_match = |index: &Index| matches_wildcard(pattern, &index.definition.name);
-                indexes.extend(
-                    self.api
-                        .service
-                        .list_indexes()
-                        .await?
-                        .into_iter()
-                        .filter(is_match),
-                );
+                let mut matches = self.api.service.list_indexes().await?;
+                matches.retain(is_match);
+                if matches.is_empty()
+                    && self.parameters.find_flag("allow_no_indices")? == Some(false)
+                {
+                    return Err(Error::index_not_found(&format!("{pattern:.300}")).into());
+                }
+                indexes.extend(matches);
                 continue;
             }
             match self.api.find_index(Some(pattern)).await {

@@ -15,11 +15,12 @@ use super::Request;
 use crate::budget::SourceQuota;
 use crate::dispatch::Api;
 use crate::error::ApiError;
+use crate::hints::check_hint;
 use crate::limits::{MAX_MULTI_SEARCH_COUNT, MAX_RESPONSE_BYTES, check_limit};
 use crate::metrics::RequestClass;
 use crate::parameters::Parameters;
 use crate::response::{JsonBuffer, Response};
-use crate::route::SEARCH_HINTS;
+use crate::route::{Endpoint, INDEX_OPTIONS, SEARCH_HINTS};
 use crate::search::{ResponseFormat, Search, parse_count_body, parse_search};
 
 /// The searches of one `_msearch` that run at the same time.
@@ -76,7 +77,8 @@ pub async fn run_many_searches(request: &mut Request<'_>) -> Result<Response, Ap
         .run_sized_work(body.len(), move || split_searches(&body))
         .await?;
     let default_name = request.route.index_name.as_deref();
-    let run_entry = |(index_name, body): (Option<String>, Bytes)| async move {
+    let run_entry = |(header, body): (Header, Bytes)| async move {
+        let index_name = header?;
         let index = api
             .find_index(index_name.as_deref().or(default_name))
             .await?;
@@ -206,10 +208,13 @@ async fn search_with_timeout(
         .map_err(create_error)?
 }
 
-/// Returns the index name and the body of each search. A blank line is an empty header if a search follows directly.
-fn split_searches(body: &Bytes) -> Result<Vec<(Option<String>, Bytes)>, ApiError> {
-    let is_blank = |line: &str| line.trim_ascii().is_empty();
-    let mut lines = decode_text(body)?.lines().peekable();
+/// The index that a header of `_msearch` names, or why its search fails.
+type Header = Result<Option<String>, ApiError>;
+
+/// Returns the header and the body of each search. A blank line is an empty header if a search follows directly.
+fn split_searches(body: &Bytes) -> Result<Vec<(Header, Bytes)>, ApiError> {
+    let is_blank = |line: &[u8]| decode_text(line).is_ok_and(|text| text.trim_ascii().is_empty());
+    let mut lines = body.split(|&byte| byte == b'\n').peekable();
     let mut searches = Vec::new();
     while let Some(header) = lines.next() {
         if is_blank(header)
@@ -224,8 +229,8 @@ fn split_searches(body: &Bytes) -> Result<Vec<(Option<String>, Bytes)>, ApiError
             searches.len() + 1,
             MAX_MULTI_SEARCH_COUNT,
         )?;
-        let index_name = if is_blank(header) {
-            None
+        let header = if is_blank(header) {
+            Ok(None)
         } else {
             parse_header(header)?
         };
@@ -233,7 +238,7 @@ fn split_searches(body: &Bytes) -> Result<Vec<(Option<String>, Bytes)>, ApiError
         let search = search.ok_or_else(|| {
             ApiError::illegal_argument("the last header of [_msearch] has no search line")
         })?;
-        searches.push((index_name, body.slice_ref(search.as_bytes())));
+        searches.push((header, body.slice_ref(search)));
     }
     if searches.is_empty() {
         Err(ApiError::missing_body())
@@ -242,15 +247,25 @@ fn split_searches(body: &Bytes) -> Result<Vec<(Option<String>, Bytes)>, ApiError
     }
 }
 
-fn parse_header(line: &str) -> freshdex_core::Result<Option<String>> {
+/// Fails if `line` is not a header, because the lines after it could then be paired wrongly.
+fn parse_header(line: &[u8]) -> freshdex_core::Result<Header> {
     let mut index_name = None;
-    for (key, value) in JsonValue::parse_text(line)?.expect_object("_msearch header")? {
-        match (key, value.list_elements()) {
-            ("index", [name]) => index_name = Some(name.expect_text(key)?.to_owned()),
-            ("index", _) => return Err(value.create_type_error(key, "exactly one index")),
-            _ if SEARCH_HINTS.contains(&key) => {}
+    let mut first_error = None;
+    for (key, value) in
+        JsonValue::parse_text(decode_text(line)?)?.expect_object("_msearch header")?
+    {
+        let result = match (key, value.list_elements()) {
+            ("index", [name]) => name
+                .expect_text(key)
+                .map(|name| index_name = Some(name.to_owned())),
+            ("index", _) => Err(value.create_type_error(key, "exactly one index")),
+            ("routing", _) => Err(create_unsupported_error(key, "_msearch header")),
+            _ if SEARCH_HINTS.contains(&key) || INDEX_OPTIONS.contains(&key) => {
+                check_hint(Endpoint::MultiSearch, key, value)
+            }
             _ => return Err(create_unsupported_error(key, "_msearch header")),
-        }
+        };
+        first_error = first_error.or(result.err());
     }
-    Ok(index_name)
+    Ok(first_error.map_or(Ok(index_name), |error| Err(error.into())))
 }

@@ -9,6 +9,7 @@ use freshdex_core::service::Index;
 use http::StatusCode;
 
 use super::Request;
+use super::active_shards::{ActiveShards, wait_for_each_shard};
 use crate::error::ApiError;
 use crate::response::{JSON_CONTENT_TYPE, Response, create_response};
 use crate::scheduler::defer_completion;
@@ -94,6 +95,17 @@ async fn commit_batch(
         .sum();
     if operation_count == 0 {
         return Ok(Vec::new());
+    }
+    match ActiveShards::from_parameters(&request.parameters)? {
+        None | Some(ActiveShards::AtLeast(0 | 1)) => {}
+        Some(required) => {
+            Box::pin(wait_for_each_shard(
+                request,
+                &index.definition.name,
+                required,
+            ))
+            .await?
+        }
     }
     let results = defer_completion(Pin::new(&mut api.service.write_batch(index, shards))).await?;
     request.unconfirmed_index = None;

@@ -97,12 +97,15 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
             request.search_after = Some(parse_search_after(schema, clock, &request.sort, values)?)
         }
     }
-    if search.format.is_total_integer && request.count_limit > 0 {
-        request.count_limit = u64::MAX;
-    }
+    request.count_limit = match search.format.count_limit {
+        None => 0,
+        Some(_) if search.format.is_total_integer => u64::MAX,
+        // A limit of 0 still shows whether there is a match.
+        Some(limit) => limit.max(1),
+    };
     search.format.sort.clone_from(&request.sort);
     search.format.aggregations.clone_from(&request.aggregations);
-    search.format.count_limit = request.count_limit;
+
     Ok(search)
 }
 
@@ -142,7 +145,10 @@ impl Search {
         };
         Self {
             request,
-            format: ResponseFormat::default(),
+            format: ResponseFormat {
+                count_limit: Some(DEFAULT_COUNT_LIMIT),
+                ..ResponseFormat::default()
+            },
             class: RequestClass::Filter,
             timeout: None,
         }
@@ -166,12 +172,12 @@ impl Search {
             "size" => self.request.limit = value.expect_integer(key, 0..=MAX_RESULT_WINDOW)?,
             "from" => self.request.offset = value.expect_integer(key, 0..=MAX_RESULT_WINDOW)?,
             "track_total_hits" => {
-                self.request.count_limit = match value.get_scalar_text() {
-                    Some("-1") => 0,
+                self.format.count_limit = match value.get_scalar_text() {
+                    Some("-1") => None,
                     Some(text) if text.starts_with(char::is_numeric) => {
-                        value.expect_integer(key, 0..=u64::MAX)?
+                        Some(value.expect_integer(key, 0..=u64::MAX)?)
                     }
-                    _ => u64::from(value.expect_boolean(key)?) * u64::MAX,
+                    _ => value.expect_boolean(key)?.then_some(u64::MAX),
                 };
             }
             "version" => self.format.shows_version = value.expect_boolean(key)?,

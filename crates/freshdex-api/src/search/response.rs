@@ -14,7 +14,7 @@ use crate::response::JsonBuffer;
 pub struct ResponseFormat {
     pub(super) sort: Vec<SortKey>,
     pub(super) aggregations: Vec<Aggregation>,
-    pub(super) count_limit: u64,
+    pub(super) count_limit: Option<u64>,
     pub(super) shows_version: bool,
     pub(super) shows_sequence_number: bool,
     pub(super) has_typed_keys: bool,
@@ -46,13 +46,13 @@ impl ResponseFormat {
             .push_shards(definition.get_shard_count())
             .push_raw(r#","hits":{"#);
         match (self.count_limit, self.is_total_integer) {
-            (0, false) => output.push_raw(""),
-            (0, true) => output.push_raw(r#""total":-1,"#),
+            (None, false) => output.push_raw(""),
+            (None, true) => output.push_raw(r#""total":-1,"#),
             (_, true) => output
                 .push_raw(r#""total":"#)
                 .push_integer(response.match_count)
                 .push_raw(","),
-            (limit, false) => {
+            (Some(limit), false) => {
                 output
                     .push_raw(r#""total":{"value":"#)
                     .push_integer(response.match_count.min(limit));

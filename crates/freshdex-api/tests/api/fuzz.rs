@@ -184,8 +184,9 @@ fn json_parser_agrees_with_serde_json() {
                 );
                 return true;
             }
-            (Ok(_), Err(error)) => {
-                assert!(error.to_string().contains("number out of range"), "{error}")
+            // A `Value` holds neither a number beyond `f64` nor an unpaired surrogate, so only the syntax is checked.
+            (Ok(_), Err(_)) => {
+                serde_json::from_str::<serde::de::IgnoredAny>(text).unwrap();
             }
             (Err(error), Ok(_)) => assert!(error.message.contains("duplicate field"), "{error}"),
             (Err(_), Err(_)) => {}

@@ -75,8 +75,8 @@ async fn multi_get_refuses_invalid_body_and_never_returns_partial_result() {
         ("POST /shop/_mget", r#"{"docs":[{}]}"#, "[_id] is missing"),
         (
             "POST /shop/_mget",
-            r#"{"docs":[{"_id":1,"routing":1}]}"#,
-            "[routing]",
+            r#"{"docs":[{"_id":1,"unknown":1}]}"#,
+            "[unknown]",
         ),
         (
             "POST /shop/_mget",

@@ -7,6 +7,7 @@ mod fuzz;
 mod get;
 mod harness;
 mod mock_service;
+mod options;
 mod outdated_definition;
 mod protocol;
 mod query;

@@ -309,7 +309,7 @@ async fn multi_search_reports_errors_per_entry() {
     for (body, cause) in [
         ("", "required"),
         ("{}\n", "no search line"),
-        ("{\"routing\":1}\n{}", "[routing]"),
+        ("{\"unknown\":1}\n{}", "[unknown]"),
         (&"{}\n{}\n".repeat(257), "256"),
     ] {
         server

@@ -8,6 +8,8 @@ use crate::Error;
 /// The deepest accepted nesting of objects and arrays. It bounds every recursion over JSON.
 pub const MAX_NESTING_DEPTH: u32 = 64;
 
+const UNICODE_ESCAPE_BYTES: usize = r"\u0000".len();
+
 /// A syntax error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("invalid JSON at byte offset {offset}: expected {expected}")]
@@ -39,12 +41,18 @@ pub fn decode_text(bytes: &[u8]) -> crate::Result<&str> {
 pub struct JsonReader<'a> {
     text: &'a str,
     offset: usize,
+    /// The end of the last escape sequence that was half of a surrogate pair, or 0.
+    unpaired_surrogate_end: usize,
 }
 
 impl<'a> JsonReader<'a> {
     #[inline]
     pub fn new(text: &'a str) -> Self {
-        Self { text, offset: 0 }
+        Self {
+            text,
+            offset: 0,
+            unpaired_surrogate_end: 0,
+        }
     }
 
     /// Returns the text that is not consumed yet.
@@ -57,6 +65,12 @@ impl<'a> JsonReader<'a> {
     #[inline]
     pub fn get_text_since(&self, earlier: &Self) -> &'a str {
         &self.text[earlier.offset..self.offset]
+    }
+
+    /// Returns whether a string that was read since `earlier` was cloned from this reader had an unpaired surrogate.
+    #[inline]
+    pub fn has_unpaired_surrogate_since(&self, earlier: &Self) -> bool {
+        self.unpaired_surrogate_end > earlier.offset
     }
 
     /// Returns a syntax error at the current offset.
@@ -156,7 +170,7 @@ impl<'a> JsonReader<'a> {
         }
     }
 
-    /// Reads and unescapes a string.
+    /// Reads and unescapes a string. An unpaired surrogate, as a client leaves when it cuts an emoji, becomes U+FFFD.
     #[inline(always)]
     pub fn read_string(&mut self) -> Result<Cow<'a, str>, JsonError> {
         self.expect_byte(b'"', "a string")?;
@@ -205,15 +219,24 @@ impl<'a> JsonReader<'a> {
             Some(b'n') => '\n',
             Some(b'r') => '\r',
             Some(b't') => '\t',
-            _ => {
-                let code_units = std::iter::from_fn(|| self.read_code_unit());
-                let character = char::decode_utf16(code_units).next().and_then(Result::ok);
-                return character
-                    .ok_or_else(|| self.create_error("a valid escape sequence or surrogate pair"));
-            }
+            _ => return self.read_unicode_escape(),
         };
         self.offset += 2;
         Ok(character)
+    }
+
+    fn read_unicode_escape(&mut self) -> Result<char, JsonError> {
+        let start = self.offset;
+        match char::decode_utf16(std::iter::from_fn(|| self.read_code_unit())).next() {
+            Some(Ok(character)) => Ok(character),
+            Some(Err(_)) => {
+                // The decoder may have consumed the following escape sequence.
+                self.offset = start + UNICODE_ESCAPE_BYTES;
+                self.unpaired_surrogate_end = self.offset;
+                Ok(char::REPLACEMENT_CHARACTER)
+            }
+            None => Err(self.create_error("a valid escape sequence")),
+        }
     }
 
     fn read_code_unit(&mut self) -> Option<u16> {
@@ -223,7 +246,7 @@ impl<'a> JsonReader<'a> {
             .get(..4)
             .filter(|digits| !digits.starts_with('+'))?;
         let code_unit = u16::from_str_radix(digits, 16).ok()?;
-        self.offset += 6;
+        self.offset += UNICODE_ESCAPE_BYTES;
         Some(code_unit)
     }
 
@@ -361,21 +384,23 @@ mod tests {
     }
 
     #[test]
-    fn read_string_decodes_surrogate_pair_and_refuses_lone_surrogate() {
+    fn read_string_decodes_surrogate_pair_and_replaces_unpaired_surrogate() {
         assert_eq!(
             JsonReader::new(r#""a\ud83d\ude00\u00e9\n""#)
                 .read_string()
                 .unwrap(),
             "a😀é\n"
         );
-        for text in [
-            r#""\ud83d""#,
-            r#""\ude00""#,
-            r#""\ud83d\u0041""#,
-            r#""\u+041""#,
-            r#""\é""#,
-            "\"\n\"",
+        for (text, expected) in [
+            (r#""\ud83d""#, "\u{fffd}"),
+            (r#""\ude00a""#, "\u{fffd}a"),
+            (r#""\ud83d\ud83d\ude00\ud83d\u0041""#, "\u{fffd}😀\u{fffd}A"),
         ] {
+            let mut reader = JsonReader::new(text);
+            assert_eq!(reader.read_string().unwrap(), expected);
+            assert!(reader.has_unpaired_surrogate_since(&JsonReader::new(text)));
+        }
+        for text in [r#""\u+041""#, r#""\é""#, "\"\n\""] {
             assert!(JsonReader::new(text).read_string().is_err(), "{text}");
         }
     }

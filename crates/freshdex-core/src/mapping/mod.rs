@@ -98,7 +98,8 @@ pub fn check_settings_update(body: &JsonValue<'_>) -> Result<()> {
 }
 
 fn is_tuning_setting(key: &str) -> bool {
-    TUNING_SETTINGS.iter().any(|prefix| key.starts_with(prefix))
+    // A field's own `space_type` is the only way to choose its distance.
+    key != "knn.space_type" && TUNING_SETTINGS.iter().any(|prefix| key.starts_with(prefix))
 }
 
 /// Accepts only names that are safe as a segment of a URL, an object key and a file path.

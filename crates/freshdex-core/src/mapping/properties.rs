@@ -7,6 +7,7 @@ use super::{MAX_FIELD_COUNT, MAX_VECTOR_DIMENSION, METADATA_FIELDS, create_unsup
 use crate::date::DateFormat;
 use crate::json::JsonValue;
 use crate::schema::{Analyzer, Field, FieldInput, FieldKind, Member, VectorSpace};
+use crate::value::coerce_scalar;
 use crate::{Error, FieldId, IndexDefinition, Result, Schema};
 
 const MAX_PATH_LENGTH: usize = 20;
@@ -236,17 +237,23 @@ fn parse_field(name: &str, mapping: &JsonValue<'_>) -> Result<Field> {
             "is a [knn_vector], which must be a top-level field",
         ));
     }
-    let supports_doc_values = !is_vector && !matches!(kind, FieldKind::Text { .. });
+    // A `binary` is a string that is only stored.
+    let is_binary = mapping
+        .find_member("type")
+        .and_then(JsonValue::get_scalar_text)
+        == Some("binary");
+    let supports_doc_values = !is_vector && !is_binary && !matches!(kind, FieldKind::Text { .. });
     let mut field = Field {
         name: name.to_owned(),
         kind,
-        is_indexed: true,
+        is_indexed: !is_binary,
         has_doc_values: supports_doc_values,
         date_format: None,
+        null_value: None,
     };
     for (key, value) in mapping.expect_object(name)? {
         match (key, kind) {
-            ("index", _) => field.is_indexed = value.expect_boolean(key)?,
+            ("index", _) if !is_binary => field.is_indexed = value.expect_boolean(key)?,
             ("doc_values", _) if supports_doc_values => {
                 field.has_doc_values = value.expect_boolean(key)?
             }
@@ -254,10 +261,7 @@ fn parse_field(name: &str, mapping: &JsonValue<'_>) -> Result<Field> {
             ("fields" | "copy_to", _) if !is_vector => {}
             ("type" | "meta" | "store" | "eager_global_ordinals", _)
             | ("ignore_above" | "norms", FieldKind::Keyword { .. })
-            | (
-                "analyzer" | "index_prefixes" | "index_phrases" | "term_vector",
-                FieldKind::Text { .. },
-            )
+            | ("analyzer" | "index_prefixes" | "term_vector", FieldKind::Text { .. })
             | ("scaling_factor", FieldKind::ScaledFloat { .. })
             | (
                 "dimension" | "space_type" | "method" | "mode" | "compression_level",
@@ -267,6 +271,9 @@ fn parse_field(name: &str, mapping: &JsonValue<'_>) -> Result<Field> {
                 if parse_analyzer(value)? == analyzer => {}
             ("index_options", FieldKind::Text { .. }) if value.expect_text(key)? != "docs" => {}
             ("data_type", FieldKind::Vector { .. }) if value.expect_text(key)? == "float" => {}
+            // OpenSearch would score a phrase by its pairs of words.
+            ("index_phrases", FieldKind::Text { .. }) if !value.expect_boolean(key)? => {}
+            ("null_value", _) if supports_doc_values => field.null_value = parse_null_value(value)?,
             ("coerce", _) if value.expect_boolean(key)? => {}
             ("ignore_malformed", _) if !value.expect_boolean(key)? => {}
             ("format", FieldKind::Date) => {
@@ -276,7 +283,19 @@ fn parse_field(name: &str, mapping: &JsonValue<'_>) -> Result<Field> {
             _ => return Err(create_unsupported_error(&format!("{key}: {value}"), name)),
         }
     }
+    if let Some(json) = &field.null_value {
+        coerce_scalar(&field, &JsonValue::parse_text(json)?)?;
+    }
     Ok(field)
+}
+
+fn parse_null_value(value: &JsonValue<'_>) -> Result<Option<String>> {
+    match value {
+        JsonValue::Null => Ok(None),
+        _ => value
+            .expect_text("null_value")
+            .map(|_| Some(value.to_string())),
+    }
 }
 
 fn parse_field_kind(name: &str, mapping: &JsonValue<'_>) -> Result<FieldKind> {
@@ -299,6 +318,7 @@ fn parse_field_kind(name: &str, mapping: &JsonValue<'_>) -> Result<FieldKind> {
                 .map_or(Ok(Analyzer::Standard), parse_analyzer)?,
         },
         "integer" | "short" | "byte" => FieldKind::Integer,
+        "binary" => FieldKind::Keyword { ignore_above: None },
         "long" => FieldKind::Long,
         "float" => FieldKind::Float,
         "double" => FieldKind::Double,

@@ -1,0 +1,58 @@
+//! Parameters without effect. Each is accepted only with the values that cannot change an answer.
+
+use freshdex_core::Result;
+use freshdex_core::json::JsonValue;
+use freshdex_core::mapping::{create_unsupported_error, parse_duration};
+
+use crate::parameters::parse_flag;
+use crate::route::Endpoint;
+
+/// Fails if `name` is a hint of `endpoint`, and `value` is invalid or would change OpenSearch's answer.
+pub fn check_hint(endpoint: Endpoint, name: &str, value: &JsonValue<'_>) -> Result<()> {
+    let text = value.get_scalar_text().unwrap_or_default();
+    let is_accepted = match name {
+        // The others restrict a read to some shards or nodes.
+        "preference" => {
+            !text.starts_with('_')
+                || text.starts_with("_prefer_nodes:")
+                || matches!(
+                    text,
+                    "_local" | "_primary" | "_primary_first" | "_replica" | "_replica_first"
+                )
+        }
+        "expand_wildcards" => (value.list_elements().iter())
+            .flat_map(|element| element.get_scalar_text().unwrap_or_default().split(','))
+            .any(|state| matches!(state, "open" | "all")),
+        "format" => {
+            matches!(endpoint, Endpoint::CatIndices | Endpoint::CatShards)
+                || text.eq_ignore_ascii_case("json")
+        }
+        "level" => text == "cluster",
+        "ignore_unavailable" => !(parse_flag(name, value)? && endpoint.is_read()),
+        "require_alias" | "flat_settings" | "include_defaults" | "include_type_name" => {
+            !parse_flag(name, value)?
+        }
+        "allow_no_indices"
+        | "allow_partial_search_results"
+        | "ccs_minimize_roundtrips"
+        | "flush"
+        | "force"
+        | "ignore_throttled"
+        | "local"
+        | "realtime"
+        | "request_cache"
+        | "wait_for_no_relocating_shards"
+        | "wait_if_ongoing" => return parse_flag(name, value).map(drop),
+        "timeout" | "master_timeout" | "cluster_manager_timeout" if text != "-1" => {
+            return parse_duration(name, text).map(drop);
+        }
+        _ => true,
+    };
+    if !is_accepted {
+        return Err(create_unsupported_error(
+            &format!("{name}: {value}"),
+            "request parameters",
+        ));
+    }
+    Ok(())
+}
