@@ -6,7 +6,8 @@
 //! Encoding, with little-endian integers and `bytes` = u32 length + content:
 //! `operation = header:u8 condition:(tag:u8 [u64]) key:bytes members:bytes`,
 //! `member = id:u16 [name:bytes if id = 0xFFFF] tag:u8 (i64 | bytes)`.
-//! The header holds the [`OperationKind`] in bits 0-2 and the [`SemanticsVersion`] in bits 4-7.
+//! The header holds the [`OperationKind`] in bits 0-2, [`Operation::is_forced`] in bit 3 and the
+//! [`SemanticsVersion`] in bits 4-7.
 
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,7 @@ use crate::{Error, Result, Version};
 
 const UNMAPPED_MEMBER_ID: MemberId = MemberId::MAX;
 const KIND_MASK: u8 = 0b111;
+const FORCED_FLAG: u8 = 0b1000;
 const SEMANTICS_SHIFT: u32 = 4;
 
 /// The rules by which an operation was validated and by which every replica applies it.
@@ -25,6 +27,8 @@ const SEMANTICS_SHIFT: u32 = 4;
 #[repr(u8)]
 pub enum SemanticsVersion {
     V1 = 0,
+    /// Adds [`OperationStatus::Noop`], [`OperationStatus::RowTooLarge`] and [`OperationStatus::Overloaded`]. A later
+    /// operation never shortens the retention of a delete.
     V2 = 1,
 }
 
@@ -60,7 +64,8 @@ pub enum Condition {
     ExternalOrEqual(u64),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The order is that of the members in a stored payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum MemberName<'a> {
     Mapped(MemberId),
     Unmapped(&'a str),
@@ -84,6 +89,8 @@ pub enum SourceValue<'a> {
 pub struct Operation<'a> {
     pub semantics: SemanticsVersion,
     pub kind: OperationKind,
+    /// `detect_noop: false`: a patch that changes no value still takes a version.
+    pub is_forced: bool,
     pub condition: Condition,
     pub key: &'a str,
     /// The document or patch. Each name occurs at most once.
@@ -130,6 +137,11 @@ pub fn encode_operation<E>(
 pub fn set_operation_kind(encoded: &mut [u8], operation_offset: usize, kind: OperationKind) {
     let header = &mut encoded[operation_offset];
     *header = *header & !KIND_MASK | kind as u8;
+}
+
+/// Sets [`Operation::is_forced`] in the operation that starts at `operation_offset`.
+pub fn force_operation(encoded: &mut [u8], operation_offset: usize) {
+    encoded[operation_offset] |= FORCED_FLAG;
 }
 
 /// Replaces the semantics version of the operation that starts at `operation_offset`, to reproduce an older log.
@@ -253,6 +265,7 @@ impl<'a> OperationDecoder<'a> {
         Some(Operation {
             semantics,
             kind,
+            is_forced: header & FORCED_FLAG != 0,
             condition,
             key: self.0.read_string()?,
             members: MemberDecoder::new(self.0.read_bytes()?),
@@ -280,6 +293,11 @@ impl<'a> MemberDecoder<'a> {
 
     pub fn new(encoded: &'a [u8]) -> Self {
         Self(Reader(encoded))
+    }
+
+    /// Returns the size of the remaining members, including an upsert document.
+    pub fn get_encoded_bytes(&self) -> usize {
+        self.0.0.len()
     }
 
     /// Returns the members from which an [`OperationKind::Upsert`] creates a missing row.
@@ -329,15 +347,30 @@ pub enum OperationStatus {
     DocumentMissing,
     /// The condition failed, or a created row exists. Nothing changed.
     VersionConflict,
+    /// A patch that would change no value. Not an error. Nothing changed.
+    Noop,
+    /// The row's source would exceed [`crate::document::MAX_DOCUMENT_BYTES`]. Nothing changed.
+    RowTooLarge,
+    /// Earlier patches have filled the shard's memtables far beyond their own size. Nothing changed; retry with backoff.
+    Overloaded,
+}
+
+impl OperationStatus {
+    pub fn is_error(self) -> bool {
+        matches!(
+            self,
+            Self::DocumentMissing | Self::VersionConflict | Self::RowTooLarge | Self::Overloaded
+        )
+    }
 }
 
 /// What applying one operation did. Every replica computes the same result.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OperationResult {
     pub status: OperationStatus,
-    /// `_version` after the operation; for a conflict, the current one (0 if the row is missing).
+    /// `_version` after the operation; if nothing changed, the current one (0 if the row is missing).
     pub document_version: u64,
-    /// `_seq_no` after the operation; for a conflict, the current one (0 if the row is missing).
+    /// `_seq_no` after the operation; if nothing changed, the current one (0 if the row is missing).
     pub sequence_number: Version,
 }
 

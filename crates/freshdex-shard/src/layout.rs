@@ -3,7 +3,9 @@
 //! The assignment is a pure function of the schema and is part of the stored format. It decides what a patch pays
 //! for: only the families of the members that the patch names.
 
-use freshdex_core::operation::MemberName;
+use std::cmp::Ordering;
+
+use freshdex_core::operation::{MemberName, SourceValue};
 use freshdex_core::schema::{Analyzer, Field, FieldKind, MemberId, VectorSpace};
 use freshdex_core::{FieldId, Schema};
 use itertools::Itertools;
@@ -17,7 +19,8 @@ pub const STATE_COLUMN: ColumnId = 0;
 /// The address of the key of an existing row or of a remembered delete.
 pub const KEY_COLUMN: ColumnId = 1;
 pub const DOCUMENT_VERSION_COLUMN: ColumnId = 2;
-/// The timestamp at which a remembered delete expires.
+/// The steady time at which the last delete of the key expires. An existing row has it only while it is later than
+/// that of a new plain delete.
 pub const DELETE_EXPIRY_COLUMN: ColumnId = 3;
 
 /// The row records, from which the directory is rebuilt.
@@ -29,6 +32,21 @@ pub const UNMAPPED_FAMILY: FamilyId = 2;
 /// Other members are spread over this many groups per class. A member that is alone in its group is patched without
 /// a read, and the limit bounds the number of files per flush.
 const MAX_GROUPS_PER_CLASS: usize = 8;
+
+/// A row is *large* from the write that gives it a longer group or a longer mirrored keyword, until it is replaced.
+/// Exactly the large rows have a delta.
+pub const MAX_SMALL_GROUP_BYTES: usize = 2 << 10;
+const MAX_SMALL_KEYWORD_BYTES: usize = 512;
+
+/// The longest JSON text of one byte of an encoded member is that of a control character.
+pub const MAX_JSON_BYTES_PER_BYTE: usize = r"\u0000".len();
+/// The longest JSON text of a vector component, with its separator.
+pub const MAX_COMPONENT_JSON_BYTES: usize = 17;
+
+#[inline]
+pub fn is_small_mirror(value: SourceValue<'_>) -> bool {
+    !matches!(value, SourceValue::String(keyword) if keyword.len() > MAX_SMALL_KEYWORD_BYTES)
+}
 
 /// Further attributes are only scanned. Each index adds a file to every flush and has merges of its own.
 const MAX_SINGLE_FIELD_INDEX_COUNT: usize = 32;
@@ -142,8 +160,12 @@ pub struct Layout {
     pub attributes: Vec<Attribute>,
     pub fields: Vec<FieldLayout>,
     pub members: Vec<MemberLayout>,
-    /// The distinct stamp columns, without [`STATE_COLUMN`].
+    /// The distinct stamp columns, without [`STATE_COLUMN`] and that of `delta_family`.
     pub stamp_columns: Vec<ColumnId>,
+    /// The deltas of large rows. It is stored like a group, but no member is assigned to it.
+    pub delta_family: FamilyId,
+    /// An upper bound of the JSON text of a row without a delta.
+    pub max_small_source_bytes: usize,
 }
 
 impl Layout {
@@ -168,6 +190,10 @@ impl Layout {
         (0..schema.fields.len()).for_each(|field_id| layout.add_field(schema, field_id as FieldId));
         layout.add_attribute_indexes(schema);
         layout.add_members(schema);
+        layout.delta_family =
+            layout.add_family("deltas".into(), FamilyKind::Members { member_count: 0 });
+        layout.stamp_columns.pop();
+        layout.max_small_source_bytes = layout.bound_small_source(schema);
         layout
     }
 
@@ -191,7 +217,50 @@ impl Layout {
     pub fn list_groups(&self) -> impl Iterator<Item = FamilyId> {
         self.families
             .iter()
-            .positions(|family| matches!(family.kind, FamilyKind::Members { .. }))
+            .positions(|family| matches!(family.kind, FamilyKind::Members { member_count: 1.. }))
+    }
+
+    /// Orders members by group and, within a group, as in its payload.
+    #[inline]
+    pub fn compare_members(&self, left: MemberName<'_>, right: MemberName<'_>) -> Ordering {
+        (self.get_group(left), left).cmp(&(self.get_group(right), right))
+    }
+
+    pub fn has_target(&self, field_id: FieldId) -> bool {
+        self.get_field(field_id).target != FieldTarget::None
+    }
+
+    pub fn is_text_field(&self, field_id: FieldId) -> bool {
+        matches!(self.get_field(field_id).target, FieldTarget::Text { .. })
+    }
+
+    pub fn get_delta_column(&self) -> ColumnId {
+        self.families[self.delta_family].stamp_column
+    }
+
+    /// Iterates over the members whose mirror field is a keyword.
+    pub fn list_keyword_mirrors(&self) -> impl Iterator<Item = MemberId> {
+        let is_keyword = |field_id| matches!(self.get_field(field_id).target, FieldTarget::Attribute(id) if self.attributes[id].is_keyword);
+        let indexes = self
+            .members
+            .iter()
+            .positions(move |member| member.mirror_field.is_some_and(is_keyword));
+        indexes.map(|index| index as MemberId)
+    }
+
+    fn bound_small_source(&self, schema: &Schema) -> usize {
+        const MEMBER_JSON_BYTES: usize = r#""":-9223372036854775808,"#.len();
+        let name_bytes: usize = schema.members.iter().map(|member| member.name.len()).sum();
+        let group_bytes = self.list_groups().count() * MAX_SMALL_GROUP_BYTES;
+        let keyword_bytes = self.list_keyword_mirrors().count() * MAX_SMALL_KEYWORD_BYTES;
+        let count_components = |field: &Field| match field.kind {
+            FieldKind::Vector { dimension, .. } => dimension as usize,
+            _ => 0,
+        };
+        let component_count: usize = schema.fields.iter().map(count_components).sum();
+        (name_bytes + group_bytes + keyword_bytes) * MAX_JSON_BYTES_PER_BYTE
+            + schema.members.len() * MEMBER_JSON_BYTES
+            + component_count * MAX_COMPONENT_JSON_BYTES
     }
 
     fn add_column(&mut self, kind: ColumnKind) -> ColumnId {
@@ -313,12 +382,8 @@ impl Layout {
         let mut class_counters = [("stored", 0), ("fallback", 0)];
         for member in &schema.members {
             let all_fields = member.inputs.iter().map(|input| input.field_id).unique();
-            let fields: Vec<_> = all_fields
-                .filter(|&id| self.get_field(id).target != FieldTarget::None)
-                .collect();
-            let has_text = fields
-                .iter()
-                .any(|&id| matches!(self.get_field(id).target, FieldTarget::Text { .. }));
+            let fields: Vec<_> = all_fields.filter(|&id| self.has_target(id)).collect();
+            let has_text = fields.iter().any(|&id| self.is_text_field(id));
             let mirror_field = (member.inputs.iter())
                 .filter(|input| {
                     !has_text && input.path.is_empty() && fields.contains(&input.field_id)

@@ -42,4 +42,4 @@ pub use read::{
     AttributeIndex, IndexRanges, IndexScan, Row, RowReader, Snapshot, TextIndex, VectorIndex,
 };
 pub use shard::{Shard, ShardOpener, ShardStatistics};
-pub use write::ShardWriter;
+pub use write::{BatchTime, ShardWriter};

@@ -13,14 +13,17 @@ use serde::{Deserialize, Serialize};
 use crate::FileReference;
 use crate::merge::Reservation;
 
-/// Covers the manifest, the assignment of fields to families and the row record.
-const TABLE_FORMAT_VERSION: u32 = 1;
+/// Covers the manifest, the assignment of fields to families and the row record. Version 1 has no deltas.
+const TABLE_FORMAT_VERSION: u32 = 2;
 
 /// The durable state of a shard up to its flushed timestamp.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TableManifest {
     format_version: u32,
     pub(crate) flushed: FlushPoint,
+    /// See [`Self::get_unmeasured_version`].
+    #[serde(default)]
+    unmeasured_version: Version,
     pub(crate) families: BTreeMap<String, FamilyManifest>,
 }
 
@@ -29,6 +32,9 @@ pub struct TableManifest {
 pub(crate) struct FlushPoint {
     pub timestamp: Timestamp,
     pub version: Version,
+    /// `None` in format version 1, where it is `timestamp`.
+    #[serde(default)]
+    pub steady_time: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -164,6 +170,7 @@ impl Default for TableManifest {
         Self {
             format_version: TABLE_FORMAT_VERSION,
             flushed: FlushPoint::default(),
+            unmeasured_version: 0,
             families: BTreeMap::new(),
         }
     }
@@ -186,6 +193,20 @@ impl TableManifest {
         self.flushed.timestamp
     }
 
+    /// Returns the [`crate::BatchTime::steady_time`] at the flushed timestamp.
+    pub fn get_steady_time(&self) -> Timestamp {
+        self.flushed.steady_time.unwrap_or(self.flushed.timestamp)
+    }
+
+    /// Returns the last version that was flushed in format version 1. A row that has not changed since may be large
+    /// although it has no delta.
+    pub(crate) fn get_unmeasured_version(&self) -> Version {
+        match self.format_version {
+            1 => self.flushed.version,
+            _ => self.unmeasured_version,
+        }
+    }
+
     /// Returns the timestamp up to which all writes are in the base.
     pub fn get_merged_timestamp(&self) -> Timestamp {
         self.get_oldest_run_write()
@@ -202,9 +223,9 @@ impl TableManifest {
 
     pub(crate) fn verify_format_version(&self) -> Result<()> {
         match self.format_version {
-            TABLE_FORMAT_VERSION => Ok(()),
+            1..=TABLE_FORMAT_VERSION => Ok(()),
             version => Err(Error::internal(format!(
-                "table format version is {version}, expected {TABLE_FORMAT_VERSION}"
+                "table format version is {version}, expected 1 to {TABLE_FORMAT_VERSION}"
             ))),
         }
     }
@@ -217,7 +238,11 @@ impl TableManifest {
                 edit.required_flushed_timestamp, self.flushed.timestamp
             )));
         }
-        let mut manifest = self.clone();
+        let mut manifest = Self {
+            format_version: TABLE_FORMAT_VERSION,
+            unmeasured_version: self.get_unmeasured_version(),
+            ..self.clone()
+        };
         match &edit.change {
             TableChange::Flush { start, end, runs } => {
                 if *start != self.flushed {

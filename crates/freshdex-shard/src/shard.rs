@@ -18,13 +18,14 @@ use crate::sources::{Source, SourceLists};
 use crate::table::Table;
 use crate::text_removals::{TextRemovals, mark_opened_files};
 use crate::timeline::Timeline;
-use crate::write::Memtables;
+use crate::write::{Amplification, Memtables};
 use crate::{FileStore, Job, MergeGoal, ShardOptions, ShardWriter, Snapshot, TableManifest};
 
 /// The sizes that drive freezes, backpressure and status reports.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ShardStatistics {
     pub tiers: TierStatistics,
+    /// At least the excess of amplifying patches, which only a freeze resets.
     pub active_memtable_bytes: u64,
     /// The timestamp of the first batch since the last freeze.
     pub active_memtable_since: Option<Timestamp>,
@@ -86,6 +87,7 @@ pub struct Shard {
     pub(crate) text_removals: TextRemovals,
     tiers: Mutex<Tiers>,
     pub(crate) timeline: Mutex<Timeline>,
+    pub(crate) amplification: Amplification,
 }
 
 /// Opens a shard in three steps, of which the longest, [`Self::load_rows`], can run on several threads.
@@ -170,12 +172,12 @@ impl ShardOpener {
             text_removals: TextRemovals::default(),
             timeline: Mutex::new(Timeline::new(point, tiers.list_sources())),
             tiers: Mutex::new(tiers),
+            amplification: Amplification::default(),
         });
         let writer = ShardWriter::new(
             shard.clone(),
             directory_writer,
             memtables,
-            flushed,
             remembered_deletes,
         );
         Ok((shard, writer))
@@ -302,9 +304,10 @@ impl Shard {
             .or(generations().find_map(|item| item.oldest_write));
         tiers.merge_lag_seconds =
             oldest_write.map_or(0.0, |timestamp| now.duration_since(timestamp).as_secs_f64());
+        let active_bytes: u64 = active.memtables.iter().map(get_memtable_bytes).sum();
         ShardStatistics {
             tiers,
-            active_memtable_bytes: active.memtables.iter().map(get_memtable_bytes).sum(),
+            active_memtable_bytes: active_bytes.max(self.amplification.get_excess_bytes()),
             active_memtable_since: active.oldest_write,
             source_count,
         }

@@ -10,7 +10,7 @@ use freshdex_core::document::{check_document_size, read_document};
 use freshdex_core::json::{JsonError, JsonReader, JsonValue};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::operation::{
-    Condition, MembersEncoder, OperationKind, encode_operation, set_operation_kind,
+    Condition, MembersEncoder, OperationKind, encode_operation, force_operation, set_operation_kind,
 };
 use freshdex_core::service::ShardOperations;
 use freshdex_core::value::STRICT_ERROR_PREFIX;
@@ -188,6 +188,7 @@ fn encode_item(
         Action::Update => OperationKind::Update,
         Action::Delete => OperationKind::Delete,
     };
+    let mut detects_noop = true;
     encode_operation(output, kind, condition, key, |encoder| match action {
         Action::Delete => Ok(()),
         Action::Index | Action::Create => {
@@ -197,21 +198,25 @@ fn encode_item(
                 .map_err(SourceError::Item)
         }
         Action::Update => {
-            encode_update(schema, source, condition, encoder).map(|update_kind| kind = update_kind)
+            (kind, detects_noop) = encode_update(schema, source, condition, encoder)?;
+            Ok(())
         }
     })?;
     set_operation_kind(output, operation_offset, kind);
+    if !detects_noop {
+        force_operation(output, operation_offset);
+    }
     Ok(())
 }
 
-/// Encodes an update body, and returns whether it is an update or an upsert.
+/// Encodes an update body, and returns whether it is an update or an upsert, and its `detect_noop`.
 #[inline]
 fn encode_update(
     schema: &Schema,
     source: &str,
     condition: Condition,
     encoder: &mut MembersEncoder<'_>,
-) -> Result<OperationKind, SourceError> {
+) -> Result<(OperationKind, bool), SourceError> {
     check_document_size(source).map_err(SourceError::Item)?;
     // As in OpenSearch, a syntax error in an update body fails the request, and a value error fails the item.
     let classify_error = |error| {
@@ -219,6 +224,7 @@ fn encode_update(
     };
     let mut reader = JsonReader::new(source);
     let (mut has_patch, mut is_patch_upserted, mut upsert_reader) = (false, false, None);
+    let mut detects_noop = true;
     reader.read_object::<SourceError>(|reader, name| {
         if name == "doc" && !has_patch {
             has_patch = true;
@@ -229,7 +235,7 @@ fn encode_update(
         match name.as_ref() {
             "doc_as_upsert" => is_patch_upserted = value.expect_boolean(&name)?,
             "upsert" => upsert_reader = (value != JsonValue::Null).then_some(value_reader),
-            "detect_noop" => drop(value.expect_boolean(&name)?),
+            "detect_noop" => detects_noop = value.expect_boolean(&name)?,
             "_source" if value == JsonValue::Boolean(false) => {}
             "doc" => return Err(Error::invalid_request("duplicate field [doc]").into()),
             _ => {
@@ -256,11 +262,12 @@ fn encode_update(
         encoder.start_upsert_document();
         read_document(schema, &mut reader, encoder).map_err(SourceError::Item)?;
     }
-    Ok(if is_upsert {
+    let kind = if is_upsert {
         OperationKind::Upsert
     } else {
         OperationKind::Update
-    })
+    };
+    Ok((kind, detects_noop))
 }
 
 #[cold]

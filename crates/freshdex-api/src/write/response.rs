@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshdex_core::Error;
+use freshdex_core::document::MAX_DOCUMENT_BYTES;
 use freshdex_core::operation::{OperationResult, OperationStatus};
 use http::StatusCode;
 use smallvec::SmallVec;
@@ -90,7 +91,11 @@ impl Batch {
                 OperationStatus::Updated => (StatusCode::OK, "updated"),
                 OperationStatus::Deleted => (StatusCode::OK, "deleted"),
                 OperationStatus::NotFound => (StatusCode::NOT_FOUND, "not_found"),
-                OperationStatus::DocumentMissing | OperationStatus::VersionConflict => {
+                OperationStatus::Noop => (StatusCode::OK, "noop"),
+                OperationStatus::DocumentMissing
+                | OperationStatus::VersionConflict
+                | OperationStatus::RowTooLarge
+                | OperationStatus::Overloaded => {
                     visit(
                         item.action,
                         key,
@@ -120,12 +125,7 @@ impl Batch {
         elapsed: Duration,
     ) -> Result<Bytes, ApiError> {
         let has_errors = self.items.iter().any(|item| item.error.is_some())
-            || (results.iter().flatten()).any(|result| {
-                matches!(
-                    result.status,
-                    OperationStatus::DocumentMissing | OperationStatus::VersionConflict
-                )
-            });
+            || (results.iter().flatten()).any(|result| result.status.is_error());
         let item_bytes = if format.omits_successes == [true; 4] {
             0
         } else {
@@ -153,7 +153,7 @@ impl Batch {
             output.push_identity(&self.definition.name, key);
             match outcome {
                 Ok(success) => {
-                    write_success(&mut output, &success, format);
+                    write_success(&mut output, &success, format, true);
                     output
                         .push_raw(r#","status":"#)
                         .push_raw(success.status.as_str())
@@ -184,7 +184,7 @@ impl Batch {
         self.visit_outcomes(results, |_, key, outcome| {
             status = outcome.map_err(ApiError::clone).map(|success| {
                 output.push_identity(&self.definition.name, key);
-                write_success(&mut output, &success, format);
+                write_success(&mut output, &success, format, false);
                 success.status
             });
         })?;
@@ -194,7 +194,12 @@ impl Batch {
 }
 
 #[inline]
-fn write_success(output: &mut JsonBuffer, success: &Success, format: ResponseFormat) {
+fn write_success(
+    output: &mut JsonBuffer,
+    success: &Success,
+    format: ResponseFormat,
+    is_bulk_item: bool,
+) {
     output
         .push_raw(r#","_version":"#)
         .push_integer(success.result.document_version);
@@ -202,10 +207,14 @@ fn write_success(output: &mut JsonBuffer, success: &Success, format: ResponseFor
         .push_raw(r#","result":""#)
         .push_raw(success.result_name)
         .push_raw("\"");
-    if format.is_refresh_forced {
+    let is_noop = success.result.status == OperationStatus::Noop;
+    if format.is_refresh_forced && !is_noop {
         output.push_raw(r#","forced_refresh":true"#);
     }
-    output.push_raw(r#","_shards":{"total":1,"successful":1,"failed":0}"#);
+    output.push_raw(match is_noop && !is_bulk_item {
+        true => r#","_shards":{"total":0,"successful":0,"failed":0}"#,
+        false => r#","_shards":{"total":1,"successful":1,"failed":0}"#,
+    });
     output.push_sequence_number(success.result.sequence_number);
 }
 
@@ -221,6 +230,14 @@ fn create_item_error(action: Action, key: &str, result: OperationResult) -> ApiE
             "document_missing_exception",
             format!("[{key}]: document missing"),
         );
+    }
+    if status == OperationStatus::RowTooLarge {
+        return ApiError::illegal_argument(format!(
+            "[{key}]: the resulting document exceeds the limit of {MAX_DOCUMENT_BYTES} bytes"
+        ));
+    }
+    if status == OperationStatus::Overloaded {
+        return Error::overloaded(format!("[{key}]: earlier patches of large fields have filled the memtables of the shard; retry with backoff")).into();
     }
     let reason = if action == Action::Create {
         format!(

@@ -138,6 +138,13 @@ impl Table {
                 (OperationStatus::Created, Some(write.document.clone()))
             }
             (Index, Some(_)) => (OperationStatus::Updated, Some(write.document.clone())),
+            (Update | Upsert, Some(row))
+                if merge_patch(&row.source, &write.document) == row.source =>
+            {
+                assert_eq!(result.document_version, row.document_version, "{write:?}");
+                assert_eq!(result.sequence_number, row.sequence_number, "{write:?}");
+                (OperationStatus::Noop, None)
+            }
             (Update | Upsert, Some(row)) => (
                 OperationStatus::Updated,
                 Some(merge_patch(&row.source, &write.document)),

@@ -58,16 +58,15 @@ pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec
         return write_varint(output, view.read_bits(DELETE_EXPIRY_COLUMN, row_id));
     }
     write_varint(output, 0);
-    for &column_id in &layout.stamp_columns {
+    let encode_stamp = |column_id| {
         let stamp = view.read_stamp(column_id, row_id);
-        write_varint(
-            output,
-            if stamp.is_present() {
-                state.get_version() - stamp.get_version() + 1
-            } else {
-                0
-            },
-        );
+        match stamp.is_present() {
+            true => state.get_version() - stamp.get_version() + 1,
+            false => 0,
+        }
+    };
+    for &column_id in &layout.stamp_columns {
+        write_varint(output, encode_stamp(column_id));
     }
     for column in (0..layout.attributes.len()).map(|attribute_id| view.get_attribute(attribute_id))
     {
@@ -82,6 +81,15 @@ pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec
                 None => write_varint(output, ((value << 1) ^ (value >> 63)) as u64),
             }
         }
+    }
+    let suffix = [
+        encode_stamp(layout.get_delta_column()),
+        view.read_bits(DELETE_EXPIRY_COLUMN, row_id),
+    ];
+    if suffix != [0; 2] {
+        suffix
+            .into_iter()
+            .for_each(|value| write_varint(output, value));
     }
 }
 
@@ -124,12 +132,7 @@ pub(super) fn decode_record<'a>(
         return record.is_empty().then_some(RowKind::RememberedDelete);
     }
     for &column_id in &layout.stamp_columns {
-        if let Some(distance) = read_varint(&mut record)?.checked_sub(1) {
-            visit(RecordPart::Cell(
-                column_id,
-                Stamp::new(version.checked_sub(distance)?, true).0,
-            ));
-        }
+        read_stamp(&mut record, version, column_id, &mut visit)?;
     }
     for (attribute_id, attribute) in layout.attributes.iter().enumerate() {
         let value_count = read_varint(&mut record)? as usize;
@@ -145,5 +148,27 @@ pub(super) fn decode_record<'a>(
             });
         }
     }
+    if !record.is_empty() {
+        read_stamp(&mut record, version, layout.get_delta_column(), &mut visit)?;
+        visit(RecordPart::Cell(
+            DELETE_EXPIRY_COLUMN,
+            read_varint(&mut record)?,
+        ));
+    }
     record.is_empty().then_some(RowKind::Existing)
+}
+
+/// Calls `visit` with the next stamp of the record that was written at `version`, if it is present.
+#[inline(always)]
+fn read_stamp<'a>(
+    record: &mut &[u8],
+    version: Version,
+    column_id: ColumnId,
+    visit: &mut impl FnMut(RecordPart<'a>),
+) -> Option<()> {
+    if let Some(distance) = read_varint(record)?.checked_sub(1) {
+        let stamp = Stamp::new(version.checked_sub(distance)?, true);
+        visit(RecordPart::Cell(column_id, stamp.0));
+    }
+    Some(())
 }

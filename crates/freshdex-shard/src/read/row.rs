@@ -1,7 +1,7 @@
 //! Where the source members of a row are stored.
 //!
 //! A member is either in the payload of its group or *mirrored*: its source value equals the single value of one of
-//! its fields, and is read from that field's column or vector family.
+//! its fields, and is read from that field's column or vector family. The delta of a large row overrides both.
 
 use bumpalo::Bump;
 use freshdex_core::operation::{MemberName, SourceValue};
@@ -14,15 +14,6 @@ use crate::sources::SourceLists;
 use crate::{AttributeColumn, Cell, KeywordDictionary, KeywordId, MISSING_CELL, MULTIPLE_CELL};
 
 pub(crate) type SourceMember<'a> = (MemberName<'a>, SourceValue<'a>);
-
-/// Returns the sort key of a member in a group's payload.
-#[inline]
-pub(crate) fn get_member_order(name: MemberName<'_>) -> (MemberId, Option<&str>) {
-    match name {
-        MemberName::Mapped(member_id) => (member_id, None),
-        MemberName::Unmapped(name) => (MemberId::MAX, Some(name)),
-    }
-}
 
 /// Returns whether a field of `kind` that indexed `value` reproduces it exactly.
 #[inline]

@@ -7,13 +7,14 @@ use bumpalo::Bump;
 use freshdex_core::operation::{MemberDecoder, MemberName, SourceValue};
 use freshdex_core::schema::MemberId;
 use freshdex_core::{EntryId, Error, Result, RowId, Version};
+use itertools::{EitherOrBoth, Itertools};
 use smallvec::{SmallVec, smallvec};
 
 use super::Snapshot;
-use super::row::{Mirror, get_member_order, report_missing_entry};
+use super::row::{Mirror, SourceMember, read_group, report_missing_entry};
 use crate::layout::{DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, STATE_COLUMN, UNMAPPED_FAMILY};
 use crate::memory::prefetch_bytes;
-use crate::stored::{StoredSource, StoredSources};
+use crate::stored::{Delta, StoredSource, StoredSources};
 use crate::{Cell, KeywordId, MISSING_CELL};
 
 /// Rows whose cache misses overlap; their prefetched lines fit into the L1 cache.
@@ -120,7 +121,11 @@ impl<'a> RowReader<'a> {
             .for_each(prefetch_payload);
         self.prefetch_keywords(&cells, row_ids.len());
 
-        let (mut arena, mut payload_index) = (Bump::new(), 0);
+        let delta_family = view.get_layout().delta_family;
+        let has_deltas =
+            sources.get_family(delta_family).stored.has_entries() && !self.groups.is_empty();
+        let mut arena = Bump::new();
+        let mut payload_index = 0;
         for (row_index, &row_id) in row_ids.iter().enumerate() {
             let state = view.read_stamp(STATE_COLUMN, row_id);
             let key = view
@@ -151,7 +156,10 @@ impl<'a> RowReader<'a> {
                 payload_index += 1;
             }
             // The sort is stable, and the unmapped members are in order.
-            stored_members.sort_by_key(|&(name, _)| get_member_order(name).0);
+            stored_members.sort_by_key(|&(name, _)| match name {
+                MemberName::Mapped(member_id) => member_id,
+                MemberName::Unmapped(_) => MemberId::MAX,
+            });
 
             let (mut members, mut stored_members) =
                 (SmallVec::<[_; 16]>::new(), &stored_members[..]);
@@ -181,6 +189,14 @@ impl<'a> RowReader<'a> {
             {
                 members.push(member);
             }
+            if has_deltas {
+                let payload = read_group(view, sources, delta_family, row_id, &arena)?;
+                self.apply_delta(
+                    Delta::decode_payload(payload, &arena)?,
+                    &mut members,
+                    &arena,
+                )?;
+            }
             let document_version = view.read_bits(DOCUMENT_VERSION_COLUMN, row_id);
             visit(Row {
                 key,
@@ -188,6 +204,40 @@ impl<'a> RowReader<'a> {
                 sequence_number: state.get_version(),
                 members: &members,
             })?;
+        }
+        Ok(())
+    }
+
+    /// Merges the selected members of `delta` into `members`.
+    fn apply_delta<'row>(
+        &self,
+        mut delta: Delta<'row>,
+        members: &mut SmallVec<[SourceMember<'row>; 16]>,
+        arena: &'row Bump,
+    ) -> Result<()> {
+        delta.members.retain(|name, _| match name {
+            MemberName::Mapped(member_id) => self
+                .members
+                .binary_search_by_key(member_id, |member| member.0)
+                .is_ok(),
+            MemberName::Unmapped(_) => self.groups.contains(&UNMAPPED_FAMILY),
+        });
+        if delta.members.is_empty() {
+            return Ok(());
+        }
+        let stored_members = std::mem::take(members).into_iter();
+        for pair in
+            stored_members.merge_join_by(delta.members, |stored, change| stored.0.cmp(&change.0))
+        {
+            members.push(match pair {
+                EitherOrBoth::Left(member) => member,
+                EitherOrBoth::Right((name, node)) => {
+                    (name, node.resolve_value(|| Ok(None), arena)?)
+                }
+                EitherOrBoth::Both((name, base), (_, node)) => {
+                    (name, node.resolve_value(|| Ok(Some(base)), arena)?)
+                }
+            });
         }
         Ok(())
     }

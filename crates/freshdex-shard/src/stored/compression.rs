@@ -64,6 +64,14 @@ impl SymbolTable {
         self.list_symbols().flat_map(encode_symbol).collect()
     }
 
+    /// Returns the length of the result of [`Self::decode_payload`].
+    pub fn measure_payload(encoded: &[u8]) -> usize {
+        match postcard::take_from_bytes::<usize>(encoded).unwrap_or_default() {
+            (0, payload) => payload.len(),
+            (length, _) => length,
+        }
+    }
+
     /// Decodes the output of [`PayloadEncoder::encode_payload`], allocating from `arena`.
     #[inline]
     pub fn decode_payload<'a>(&self, encoded: &'a [u8], arena: &'a Bump) -> &'a [u8] {

@@ -4,6 +4,7 @@
 //! order. The directory therefore needs no locator, a flush needs no sort, and a merge is a filtered concatenation.
 
 mod compression;
+mod delta;
 mod memtable;
 mod segment;
 
@@ -14,6 +15,7 @@ use bumpalo::Bump;
 use freshdex_core::{EntryId, Version};
 
 pub use compression::{PayloadEncoder, SymbolTable};
+pub use delta::{Delta, DeltaHeader, Node, NodeMembers};
 pub use memtable::{StoredMemtable, StoredMemtableWriter};
 pub use segment::{StoredSegment, StoredSegmentWriter};
 
@@ -167,6 +169,23 @@ impl StoredSources {
             source.search_bucket(source.read_bucket(version), version)?,
             arena,
         ))
+    }
+
+    /// Returns the length of the result of [`Self::read_payload`] without decoding it.
+    pub fn measure_payload(&self, version: Version) -> Option<usize> {
+        let source = self.find_source(version)?;
+        let payload = source.search_bucket(source.read_bucket(version), version)?;
+        Some(match source.get_symbol_table() {
+            Some(_) => SymbolTable::measure_payload(payload),
+            None => payload.len(),
+        })
+    }
+
+    /// Returns whether any source has an entry, live or dead.
+    pub fn has_entries(&self) -> bool {
+        self.sources
+            .iter()
+            .any(|source| source.get_entry_count() > 0)
     }
 
     /// Calls `visit` with the result of [`Self::find_payload`] for each entry, in order. Reads no payload.

@@ -1,7 +1,9 @@
 //! Decides an operation's outcome from its condition and the state of its key, as OpenSearch does.
 
 use freshdex_core::Version;
-use freshdex_core::operation::{Condition, OperationKind, OperationResult, OperationStatus};
+use freshdex_core::operation::{
+    Condition, Operation, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
+};
 
 #[derive(Clone, Copy)]
 pub enum KeyState {
@@ -16,6 +18,34 @@ pub enum KeyState {
     Unknown,
 }
 
+impl KeyState {
+    /// Returns the result of an operation that changes nothing.
+    pub fn create_result(self, status: OperationStatus) -> OperationResult {
+        match self {
+            Self::Exists {
+                document_version,
+                sequence_number,
+            } => OperationResult {
+                status,
+                document_version,
+                sequence_number,
+            },
+            _ => OperationResult {
+                status,
+                document_version: 0,
+                sequence_number: 0,
+            },
+        }
+    }
+}
+
+/// A patch with an external version always stores that version, or a delayed older write would be accepted after it.
+pub fn detects_noop(operation: &Operation<'_>) -> bool {
+    operation.semantics >= SemanticsVersion::V2
+        && !operation.is_forced
+        && !is_external(operation.condition)
+}
+
 pub fn is_external(condition: Condition) -> bool {
     matches!(
         condition,
@@ -23,7 +53,7 @@ pub fn is_external(condition: Condition) -> bool {
     )
 }
 
-/// Returns the status and the new `_version` if the operation changes the row, and otherwise its result as the error.
+/// Returns the status and the new `_version` if the state permits the operation, and otherwise its result as the error.
 #[inline]
 pub fn decide_operation(
     kind: OperationKind,
@@ -34,28 +64,15 @@ pub fn decide_operation(
         KeyState::Exists {
             document_version,
             sequence_number,
-        } => (
-            Some(document_version),
-            Some((document_version, sequence_number)),
-        ),
+        } => (Some(document_version), Some(sequence_number)),
         KeyState::Deleted { document_version } => (Some(document_version), None),
         KeyState::Unknown => (None, None),
     };
-    let (document_version, sequence_number) = current.unwrap_or_default();
-    let refuse = |status| {
-        Err(OperationResult {
-            status,
-            document_version,
-            sequence_number,
-        })
-    };
+    let refuse = |status| Err(state.create_result(status));
     let next_version = known_version.unwrap_or(0).saturating_add(1);
     let (is_satisfied, new_version) = match condition {
         Condition::None => (true, next_version),
-        Condition::IfSequenceNumber(expected) => (
-            current.is_some() && sequence_number == expected,
-            next_version,
-        ),
+        Condition::IfSequenceNumber(expected) => (current == Some(expected), next_version),
         Condition::External(version) => (known_version < Some(version), version),
         Condition::ExternalOrEqual(version) => (known_version <= Some(version), version),
     };

@@ -1,35 +1,87 @@
-//! The apply path: decodes a batch, decides each operation's result and changes the rows.
+//! The apply path: decodes a batch, evaluates each operation completely and then changes its row.
 //!
-//! Invariant: results, versions and row ids depend only on the table's logical content and on the batch, never on
-//! what is flushed, merged or released. Every replica therefore computes the same ones.
+//! Invariant: results, versions and row ids depend only on the logged batches and freezes, never on what is
+//! flushed, merged or released. Every replica therefore computes the same ones.
 
+mod amplification;
+mod change;
 mod condition;
-mod direct;
+mod large_patch;
+mod lookahead;
 mod memtables;
+mod patch;
 mod row;
+mod source;
+mod stored_row;
 mod window;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bumpalo::Bump;
+use freshdex_core::document::MAX_DOCUMENT_BYTES;
 use freshdex_core::operation::{
-    Operation, OperationDecoder, OperationKind, OperationResult, OperationStatus,
+    Operation, OperationDecoder, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
 };
-use freshdex_core::{EntryId, Error, Result, RowId, Timestamp, Version};
+use freshdex_core::{EntryId, Error, IndexDefinition, Result, RowId, Timestamp, Version};
 
+pub(crate) use amplification::Amplification;
 pub(crate) use memtables::Memtables;
 
 use crate::Shard;
-use crate::directory::{DirectoryWriter, Stamp};
-use crate::layout::{DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, STATE_COLUMN};
+use crate::directory::DirectoryWriter;
+use crate::layout::{
+    DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, MAX_JSON_BYTES_PER_BYTE, STATE_COLUMN,
+};
 use crate::manifest::FlushPoint;
-use crate::read::SourceMember;
-use condition::{KeyState, decide_operation, is_external};
-use row::{BatchContext, RowWriter};
-use window::{Window, decode_members};
+use crate::sources::SourceLists;
+use change::{Outcome, RowChange};
+use condition::{KeyState, decide_operation, detects_noop, is_external};
+use lookahead::Lookahead;
+use row::RowWriter;
+use stored_row::StoredRow;
+use window::{BatchItem, Window, decode_members};
 
 /// An operation adds at most one remembered delete, so this rate keeps up and bounds the delay of a batch.
 const EXPIRIES_PER_OPERATION: usize = 2;
+const MAX_VERSIONS_PER_OPERATION: u64 = 1 + EXPIRIES_PER_OPERATION as u64;
+
+/// The logged times of a batch or a freeze.
+#[derive(Clone, Copy, Debug)]
+pub struct BatchTime {
+    /// Orders the batches. It can jump ahead, so it measures no duration.
+    pub commit_timestamp: Timestamp,
+    /// The shard's own clock, by which deletes expire. It never advances faster than real time, and its origin is
+    /// arbitrary.
+    pub steady_time: Timestamp,
+}
+
+/// A batch that was logged without a steady time has its commit timestamp as one.
+impl From<Timestamp> for BatchTime {
+    fn from(commit_timestamp: Timestamp) -> Self {
+        Self {
+            commit_timestamp,
+            steady_time: commit_timestamp,
+        }
+    }
+}
+
+/// What all operations of one batch read.
+#[derive(Clone, Copy)]
+struct BatchContext<'a> {
+    definition: &'a IndexDefinition,
+    layout: &'a Layout,
+    sources: &'a SourceLists,
+}
+
+/// The batch that is being applied.
+struct Batch<'a> {
+    context: BatchContext<'a>,
+    lookahead: Lookahead<'a>,
+    /// The buffers of the current operation.
+    arena: Bump,
+    payloads: Vec<u8>,
+}
 
 /// The only writer of a shard.
 pub struct ShardWriter {
@@ -40,6 +92,10 @@ pub struct ShardWriter {
     /// The timestamp of the last batch or freeze.
     timestamp: Timestamp,
     frozen_timestamp: Timestamp,
+    /// The highest steady time of any batch or freeze.
+    steady_time: Timestamp,
+    /// See [`crate::TableManifest::get_unmeasured_version`].
+    unmeasured_version: Version,
     /// The rows that hold only the key and the version of a delete, in the order in which they expire.
     remembered_deletes: BTreeMap<(Timestamp, Version), RowId>,
 }
@@ -49,7 +105,6 @@ impl ShardWriter {
         shard: Arc<Shard>,
         directory: DirectoryWriter,
         memtables: Memtables,
-        flushed: FlushPoint,
         remembered_deletes: Vec<EntryId>,
     ) -> Self {
         let remembered_deletes = (remembered_deletes.iter())
@@ -60,24 +115,37 @@ impl ShardWriter {
                 )
             })
             .collect();
+        let manifest = &shard.get_table().manifest;
+        let flushed = manifest.flushed;
         Self {
             shard,
             rows: RowWriter::new(directory, memtables),
             version: flushed.version,
             timestamp: flushed.timestamp,
             frozen_timestamp: flushed.timestamp,
+            steady_time: manifest.get_steady_time(),
+            unmeasured_version: manifest.get_unmeasured_version(),
             remembered_deletes,
         }
     }
 
-    /// Applies a list of encoded operations in order and makes them visible together at `commit_timestamp`.
+    /// Applies a list of encoded operations in order and makes them visible together at the commit timestamp.
     ///
     /// An error means corrupt input or files. The batch stays invisible, and the shard must be reopened.
     pub fn apply_batch(
         &mut self,
-        commit_timestamp: Timestamp,
+        time: impl Into<BatchTime>,
         encoded_operations: &[u8],
     ) -> Result<Vec<OperationResult>> {
+        self.apply_operations(time.into(), encoded_operations)
+    }
+
+    fn apply_operations(
+        &mut self,
+        time: BatchTime,
+        encoded_operations: &[u8],
+    ) -> Result<Vec<OperationResult>> {
+        let commit_timestamp = time.commit_timestamp;
         if commit_timestamp <= self.timestamp {
             return Err(Error::internal(format!(
                 "commit timestamp {commit_timestamp:?} does not follow the applied timestamp {:?}",
@@ -91,22 +159,29 @@ impl ShardWriter {
         self.rows.directory.reclaim_garbage();
         // No timestamp follows this one, so after an early return no batch can publish the partial changes.
         self.timestamp = Timestamp::MAX;
+        self.steady_time = self.steady_time.max(time.steady_time);
 
         let shard = self.shard.clone();
         let context = BatchContext {
             definition: &shard.context.definition,
             layout: &shard.context.directory.layout,
             sources: &sources,
-            commit_timestamp,
         };
-        let (mut decoder, mut window) = (OperationDecoder::new(encoded_operations), Window::new());
+        let mut batch = Batch {
+            context,
+            lookahead: Lookahead::new(encoded_operations),
+            arena: Bump::new(),
+            payloads: Vec::new(),
+        };
+        let mut decoder = OperationDecoder::new(encoded_operations);
+        let mut window = Window::new();
         let mut results = Vec::new();
         while window.decode_operations(&mut decoder, context.layout)? {
             window.prefetch_rows(&self.rows.directory, context);
             results.reserve(window.list_operations().len());
-            for (operation, key_hash, members) in window.list_operations() {
-                self.expire_deletes(context);
-                results.push(self.apply_operation(context, operation, key_hash, members)?);
+            for item in window.list_operations() {
+                self.expire_deletes(context.layout);
+                results.push(self.apply_operation(&mut batch, &item)?);
             }
         }
 
@@ -125,18 +200,26 @@ impl ShardWriter {
         Ok(results)
     }
 
-    /// Ends the active memtables at `commit_timestamp`, which is not before the last batch, so that they can be
+    /// Ends the active memtables at the commit timestamp, which is not before the last batch, so that they can be
     /// flushed. Every replica freezes at the same timestamps.
-    pub fn freeze_memtables(&mut self, commit_timestamp: Timestamp) {
+    pub fn freeze_memtables(&mut self, time: impl Into<BatchTime>) {
+        let BatchTime {
+            commit_timestamp,
+            steady_time,
+        } = time.into();
         if commit_timestamp < self.timestamp || commit_timestamp == self.frozen_timestamp {
             return;
         }
-        (self.timestamp, self.frozen_timestamp) = (commit_timestamp, commit_timestamp);
+        self.timestamp = commit_timestamp;
+        self.frozen_timestamp = commit_timestamp;
+        self.steady_time = self.steady_time.max(steady_time);
+        self.shard.amplification.reset_excess();
         let layout = &self.shard.context.directory.layout;
         self.rows.memtables = Memtables::new(layout, &self.shard.get_table(), self.version + 1);
         let end = FlushPoint {
             timestamp: commit_timestamp,
             version: self.version,
+            steady_time: Some(self.steady_time),
         };
         self.shard
             .rotate_memtables(end, self.rows.memtables.list_readers());
@@ -151,111 +234,182 @@ impl ShardWriter {
     }
 
     /// Frees the rows of the oldest expired deletes. Each takes a version, like any other change of a row.
-    fn expire_deletes(&mut self, context: BatchContext<'_>) {
+    fn expire_deletes(&mut self, layout: &Layout) {
         for _ in 0..EXPIRIES_PER_OPERATION {
             let Some((&(expiry, _), &row_id)) = self.remembered_deletes.first_key_value() else {
                 return;
             };
-            if expiry > context.commit_timestamp {
+            if expiry > self.steady_time {
                 return;
             }
             self.remembered_deletes.pop_first();
             let entry = self.assign_version(row_id);
             self.rows.directory.stage_key_removal(row_id);
             self.rows.directory.stage_bits(DELETE_EXPIRY_COLUMN, 0);
-            self.rows.commit_row(context.layout, entry, false);
+            self.rows.commit_row(layout, entry, false);
         }
     }
 
-    fn read_key_state(&self, context: BatchContext<'_>, row_id: RowId, state: Stamp) -> KeyState {
-        let document_version = self
-            .rows
-            .directory
-            .get_view()
-            .read_bits(DOCUMENT_VERSION_COLUMN, row_id);
+    fn read_key_state(&self, row_id: RowId) -> KeyState {
+        let view = self.rows.directory.get_view();
+        let state = view.read_stamp(STATE_COLUMN, row_id);
+        let document_version = view.read_bits(DOCUMENT_VERSION_COLUMN, row_id);
         if state.is_present() {
             KeyState::Exists {
                 document_version,
                 sequence_number: state.get_version(),
             }
-        } else if read_delete_expiry(&self.rows.directory, row_id) <= context.commit_timestamp {
+        } else if read_delete_expiry(&self.rows.directory, row_id) <= self.steady_time {
             KeyState::Unknown
         } else {
             KeyState::Deleted { document_version }
         }
     }
 
-    fn apply_operation(
+    /// Evaluates an operation completely, and then changes its row.
+    fn apply_operation<'a>(
         &mut self,
-        context: BatchContext<'_>,
-        operation: &Operation<'_>,
-        key_hash: u64,
-        members: &[SourceMember<'_>],
+        batch: &mut Batch<'a>,
+        item: &BatchItem<'a, '_>,
     ) -> Result<OperationResult> {
+        let context = batch.context;
+        let operation = item.operation;
         let view = self.rows.directory.get_view();
-        let row = (view.find_hashed_key(operation.key, key_hash))
-            .map(|row_id| (row_id, view.read_stamp(STATE_COLUMN, row_id)));
-        let key_state = row.map_or(KeyState::Unknown, |(row_id, state)| {
-            self.read_key_state(context, row_id, state)
-        });
+        let row_id = view.find_hashed_key(operation.key, item.key_hash);
+        let key_state = row_id.map_or(KeyState::Unknown, |row_id| self.read_key_state(row_id));
+        let earlier_outcome = batch.lookahead.get_outcome(item.index);
+        if self.shard.amplification.exceeds_limit()
+            && operation.semantics >= SemanticsVersion::V2
+            && earlier_outcome.is_none()
+        {
+            return Ok(key_state.create_result(OperationStatus::Overloaded));
+        }
         let (status, document_version) =
             match decide_operation(operation.kind, operation.condition, key_state) {
                 Ok(decision) => decision,
                 Err(result_without_change) => return Ok(result_without_change),
             };
 
-        let row_id = row.map_or_else(|| self.rows.directory.allocate_row(), |(row_id, _)| row_id);
-        let entry = self.assign_version(row_id);
+        batch.arena.reset();
+        let existing_row_id = row_id.filter(|_| matches!(key_state, KeyState::Exists { .. }));
+        let mut row = StoredRow::new(context, view, existing_row_id, &batch.arena);
+        let mut change = RowChange::new(operation.semantics, &mut batch.payloads);
         let is_delete = operation.kind == OperationKind::Delete;
-        let directory = &mut self.rows.directory;
-        let was_remembered = row.is_some_and(|(_, state)| {
-            !state.is_present()
-                && (self
-                    .remembered_deletes
-                    .remove(&(read_delete_expiry(directory, row_id), state.get_version())))
-                .is_some()
-        });
-        if row.is_none() {
-            directory.stage_key(row_id, operation.key, key_hash);
-        }
-        directory.stage_bits(DOCUMENT_VERSION_COLUMN, document_version);
-        if is_delete {
-            let expiry =
-                context
-                    .commit_timestamp
-                    .saturating_add(match is_external(operation.condition) {
-                        true => context.definition.delete_retention,
-                        false => context.definition.plain_delete_retention,
-                    });
-            directory.stage_bits(DELETE_EXPIRY_COLUMN, expiry.0);
-            self.remembered_deletes
-                .insert((expiry, entry.version), row_id);
-        } else if was_remembered {
-            directory.stage_bits(DELETE_EXPIRY_COLUMN, 0);
-        }
-
-        match (operation.kind, status) {
-            (OperationKind::Delete, _) => self.rows.replace_members(context, entry, &[])?,
-            (OperationKind::Index | OperationKind::Create, _) => {
-                self.rows.replace_members(context, entry, members)?
-            }
-            (_, OperationStatus::Updated) => self.rows.patch_members(context, entry, members)?,
-            _ => {
+        let is_patch = matches!(
+            operation.kind,
+            OperationKind::Update | OperationKind::Upsert
+        );
+        let outcome = match (earlier_outcome, existing_row_id) {
+            (Some(outcome), _) => outcome,
+            _ if is_delete => change.evaluate_replacement(&mut row, &[])?,
+            _ if !is_patch => change.evaluate_replacement(&mut row, item.members)?,
+            (None, None) => {
                 let mut document = Vec::new();
                 decode_members(
                     operation.members.get_upsert_document(),
                     context.layout,
                     &mut document,
                 )?;
-                self.rows.replace_members(context, entry, &document)?;
+                change.evaluate_replacement(&mut row, &document)?
             }
+            (None, Some(row_id)) if self.is_small_patch(&row, row_id, operation)? => {
+                change.evaluate_patch(&mut row, row_id, item.members, detects_noop(operation))?
+            }
+            (None, Some(_)) => batch.lookahead.evaluate_patches(
+                &mut row,
+                &mut change,
+                item,
+                document_version,
+                self.version + 1,
+            )?,
+        };
+        match outcome {
+            Outcome::Changed => {}
+            Outcome::Noop => return Ok(key_state.create_result(OperationStatus::Noop)),
+            Outcome::TooLarge => return Ok(key_state.create_result(OperationStatus::RowTooLarge)),
         }
-        self.rows.commit_row(context.layout, entry, !is_delete);
+
+        let row_id = row_id.unwrap_or_else(|| {
+            let row_id = self.rows.directory.allocate_row();
+            self.rows
+                .directory
+                .stage_key(row_id, operation.key, item.key_hash);
+            row_id
+        });
+        let entry = self.assign_version(row_id);
+        if is_delete || existing_row_id.is_none() {
+            self.stage_delete_expiry(context.definition, operation, entry);
+        }
+        self.rows
+            .directory
+            .stage_bits(DOCUMENT_VERSION_COLUMN, document_version);
+        self.rows.stage_change(context.layout, entry, &change);
+        let written_bytes = self.rows.commit_row(context.layout, entry, !is_delete);
+        if is_patch && existing_row_id.is_some() {
+            self.shard
+                .amplification
+                .record_patch(operation.members.get_encoded_bytes(), written_bytes);
+        }
         Ok(OperationResult {
             status,
             document_version,
             sequence_number: entry.version,
         })
+    }
+
+    /// Returns whether the row is small and the patch cannot take its source past the limit.
+    #[inline]
+    fn is_small_patch(
+        &self,
+        row: &StoredRow<'_, '_>,
+        row_id: RowId,
+        patch: &Operation<'_>,
+    ) -> Result<bool> {
+        let layout = row.context.layout;
+        let max_source_bytes = layout.max_small_source_bytes
+            + patch.members.get_encoded_bytes() * MAX_JSON_BYTES_PER_BYTE;
+        if max_source_bytes > MAX_DOCUMENT_BYTES || row.has_entry(layout.delta_family) {
+            return Ok(false);
+        }
+        let is_measured =
+            row.view.read_stamp(STATE_COLUMN, row_id).get_version() > self.unmeasured_version;
+        Ok(is_measured || row.is_small()?)
+    }
+
+    /// Remembers a delete, or forgets the delete of a row that `operation` creates again.
+    fn stage_delete_expiry(
+        &mut self,
+        definition: &IndexDefinition,
+        operation: &Operation<'_>,
+        entry: EntryId,
+    ) {
+        let directory = &mut self.rows.directory;
+        let old_expiry = read_delete_expiry(directory, entry.row_id);
+        if old_expiry != Timestamp::ZERO {
+            let old_state = directory.get_view().read_stamp(STATE_COLUMN, entry.row_id);
+            self.remembered_deletes
+                .remove(&(old_expiry, old_state.get_version()));
+        }
+        // A row record with the expiry zero is that of an existing row.
+        let get_expiry = |retention| self.steady_time.saturating_add(retention).max(Timestamp(1));
+        let plain_expiry = get_expiry(definition.plain_delete_retention);
+        let is_inherited = old_expiry > plain_expiry && operation.semantics >= SemanticsVersion::V2;
+        let mut expiry = if is_inherited {
+            old_expiry
+        } else {
+            Timestamp::ZERO
+        };
+        if operation.kind == OperationKind::Delete {
+            expiry = expiry.max(match is_external(operation.condition) {
+                true => get_expiry(definition.delete_retention),
+                false => plain_expiry,
+            });
+            self.remembered_deletes
+                .insert((expiry, entry.version), entry.row_id);
+        }
+        if expiry != old_expiry {
+            directory.stage_bits(DELETE_EXPIRY_COLUMN, expiry.0);
+        }
     }
 }
 

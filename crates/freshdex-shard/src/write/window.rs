@@ -12,13 +12,13 @@ use freshdex_core::operation::{
 use freshdex_core::{EntryId, Error, Result, RowId};
 use smallvec::SmallVec;
 
-use super::row::BatchContext;
+use super::BatchContext;
 use crate::directory::{DirectoryWriter, hash_key};
 use crate::layout::{
     DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, Layout, MemberLayout, STATE_COLUMN,
 };
 use crate::memory::prefetch_bytes;
-use crate::read::{SourceMember, get_member_order};
+use crate::read::SourceMember;
 
 const WINDOW_OPERATION_COUNT: usize = 32;
 
@@ -40,14 +40,23 @@ pub fn decode_members<'a>(
         }
         members.push((name, value));
     }
-    members[start..].sort_unstable_by(|(left, _), (right, _)| {
-        (layout.get_group(*left).cmp(&layout.get_group(*right)))
-            .then_with(|| get_member_order(*left).cmp(&get_member_order(*right)))
-    });
+    members[start..].sort_unstable_by(|left, right| layout.compare_members(left.0, right.0));
     Ok(())
 }
 
+/// One operation of a window.
+pub struct BatchItem<'a, 'window> {
+    /// The operation's index in its batch.
+    pub index: usize,
+    pub operation: &'window Operation<'a>,
+    pub key_hash: u64,
+    /// In the order of [`decode_members`].
+    pub members: &'window [SourceMember<'a>],
+}
+
 pub struct Window<'a> {
+    /// The number of operations in earlier windows.
+    first_index: usize,
     /// Each operation with its key's hash and its range of `members`.
     operations: Vec<(Operation<'a>, u64, Range<usize>)>,
     members: Vec<SourceMember<'a>>,
@@ -57,6 +66,7 @@ impl<'a> Window<'a> {
     pub fn new() -> Self {
         let members = Vec::with_capacity(6 * WINDOW_OPERATION_COUNT);
         Self {
+            first_index: 0,
             operations: Vec::with_capacity(WINDOW_OPERATION_COUNT),
             members,
         }
@@ -68,6 +78,7 @@ impl<'a> Window<'a> {
         decoder: &mut OperationDecoder<'a>,
         layout: &Layout,
     ) -> Result<bool> {
+        self.first_index += self.operations.len();
         self.operations.clear();
         self.members.clear();
         for operation in decoder.take(WINDOW_OPERATION_COUNT) {
@@ -80,24 +91,39 @@ impl<'a> Window<'a> {
         Ok(!self.operations.is_empty())
     }
 
-    /// Iterates over each operation, its key's hash and its members.
-    pub fn list_operations(
-        &self,
-    ) -> impl ExactSizeIterator<Item = (&Operation<'a>, u64, &[SourceMember<'a>])> {
-        self.operations.iter().map(|(operation, key_hash, range)| {
-            (operation, *key_hash, &self.members[range.clone()])
-        })
+    pub fn list_operations(&self) -> impl ExactSizeIterator<Item = BatchItem<'a, '_>> {
+        self.operations
+            .iter()
+            .enumerate()
+            .map(|(offset, (operation, key_hash, range))| BatchItem {
+                index: self.first_index + offset,
+                operation,
+                key_hash: *key_hash,
+                members: &self.members[range.clone()],
+            })
     }
 
     pub fn prefetch_rows(&self, directory: &DirectoryWriter, context: BatchContext<'_>) {
         let view = directory.get_view();
         self.list_operations()
-            .for_each(|(_, key_hash, _)| view.prefetch_key_slot(key_hash));
+            .for_each(|item| view.prefetch_key_slot(item.key_hash));
 
+        let common_columns = [
+            KEY_COLUMN,
+            STATE_COLUMN,
+            DOCUMENT_VERSION_COLUMN,
+            context.layout.get_delta_column(),
+        ];
         let mut row_ids: SmallVec<[RowId; WINDOW_OPERATION_COUNT]> = SmallVec::new();
         let mut compared_groups: SmallVec<[(FamilyId, RowId); WINDOW_OPERATION_COUNT]> =
             SmallVec::new();
-        for (operation, key_hash, members) in self.list_operations() {
+        for BatchItem {
+            operation,
+            key_hash,
+            members,
+            ..
+        } in self.list_operations()
+        {
             let Some(row_id) = view.predict_row(key_hash) else {
                 continue;
             };
@@ -109,9 +135,7 @@ impl<'a> Window<'a> {
                 OperationKind::Update | OperationKind::Upsert
             ) {
                 let columns = members.clone().flat_map(|member| &member.patch_columns);
-                let columns = [KEY_COLUMN, STATE_COLUMN, DOCUMENT_VERSION_COLUMN]
-                    .iter()
-                    .chain(columns);
+                let columns = common_columns.iter().chain(columns);
                 columns.for_each(|&column_id| view.prefetch_cell(column_id, row_id));
             } else {
                 view.prefetch_row(row_id);

@@ -1,13 +1,19 @@
 //! The results of operations, and the source that they leave.
 
+use std::time::Duration;
+
 use freshdex_core::operation::Condition::{External, ExternalOrEqual, IfSequenceNumber};
 use freshdex_core::operation::OperationKind::{Create, Delete, Index, Update, Upsert};
 use freshdex_core::operation::OperationStatus::{self, *};
-use freshdex_core::{ErrorKind, Timestamp};
-use freshdex_shard::MergeGoal;
+use freshdex_core::operation::SemanticsVersion;
+use freshdex_core::{ErrorKind, IndexDefinition, Timestamp};
+use freshdex_shard::{BatchTime, MergeGoal};
+use itertools::Itertools;
 use serde_json::{Value, json};
 
-use crate::harness::{DELETE_RETENTION_MILLIS, TestShard, Write, encode_writes};
+use crate::harness::{
+    DELETE_RETENTION_MILLIS, TestShard, Write, convert_millis, create_definition, encode_writes,
+};
 
 fn apply_write(shard: &mut TestShard, write: Write) -> (OperationStatus, u64) {
     let result = shard.apply_writes(&[write])[0];
@@ -15,7 +21,10 @@ fn apply_write(shard: &mut TestShard, write: Write) -> (OperationStatus, u64) {
 }
 
 fn create_write(kind: freshdex_core::operation::OperationKind) -> Write {
-    Write::new(kind, "key", json!({}))
+    Write {
+        is_forced: true,
+        ..Write::new(kind, "key", json!({}))
+    }
 }
 
 #[test]
@@ -174,6 +183,162 @@ fn patch_merges_objects_replaces_arrays_and_keeps_null() {
         "price": null, "tags": ["c"], "details": {"color": "red", "weight": 3}, "extra": {"a": {"b": 1, "c": 2}}, "kept": 1,
     });
     assert_eq!(shard.get_source("key"), Some(expected));
+}
+
+#[test]
+fn patch_is_noop_exactly_if_it_changes_no_json_value() {
+    let source = json!({
+        "price": 20, "views": "7", "rating": 1.5, "category": "c", "tags": ["a", "b"], "is_active": true, "title": "t",
+        "note": "n", "details": {"color": "red", "weight": 1}, "embedding": [1, 2, 3, 4], "extra": null,
+    });
+    let unchanged_members = source
+        .as_object()
+        .unwrap()
+        .iter()
+        .map(|(name, value)| json!({name: value}));
+    let noops = unchanged_members.chain([
+        source.clone(),
+        json!({}),
+        json!({"details": {}}),
+        json!({"details": {"weight": 1}}),
+    ]);
+    let changes = [
+        json!({"price": "20"}),
+        json!({"price": 20.0}),
+        json!({"price": [20]}),
+        json!({"views": 7}),
+        json!({"tags": ["b", "a"]}),
+        json!({"brand": null}),
+        json!({"extra": {}}),
+        json!({"missing": null}),
+        json!({"details": {"other": {}}}),
+        json!({"price": 20, "note": "m"}),
+        json!({"embedding": [1, 2, 3, 5]}),
+    ];
+    let cases: Vec<_> = noops
+        .map(|patch| (patch, Noop))
+        .chain(changes.map(|patch| (patch, Updated)))
+        .collect();
+    let mut shard = TestShard::new();
+    for padding_bytes in [0, 10_000] {
+        let mut source = source.clone();
+        source["padding"] = "x".repeat(padding_bytes).into();
+        for (patch, expected_status) in &cases {
+            let results = shard.apply_writes(&[
+                Write::new(Index, "key", source.clone()),
+                Write::new(Update, "key", patch.clone()),
+            ]);
+            let increment = u64::from(*expected_status == Updated);
+            assert_eq!(results[1].status, *expected_status, "{patch}");
+            assert_eq!(
+                results[1].document_version,
+                results[0].document_version + increment
+            );
+            assert_eq!(
+                results[1].sequence_number,
+                results[0].sequence_number + increment
+            );
+        }
+    }
+}
+
+#[test]
+fn unchanged_patch_takes_version_if_forced_external_or_logged_by_first_release() {
+    let mut shard = TestShard::new();
+    let patch = || Write::new(Upsert, "key", json!({"price": 1}));
+    let mut apply = |write| apply_write(&mut shard, write);
+    assert_eq!(apply(patch()), (Created, 1));
+    assert_eq!(apply(patch()), (Noop, 1));
+    assert_eq!(
+        apply(patch().with_condition(IfSequenceNumber(0))),
+        (VersionConflict, 1)
+    );
+    assert_eq!(
+        apply(patch().with_condition(IfSequenceNumber(1))),
+        (Noop, 1)
+    );
+    assert_eq!(
+        apply(patch().with_semantics(SemanticsVersion::V1)),
+        (Updated, 2)
+    );
+    assert_eq!(
+        apply(Write {
+            is_forced: true,
+            ..patch()
+        }),
+        (Updated, 3)
+    );
+    assert_eq!(apply(patch().with_condition(External(9))), (Updated, 9));
+}
+
+#[test]
+fn later_writes_do_not_shorten_retention_of_external_delete() {
+    let definition = IndexDefinition {
+        plain_delete_retention: Duration::from_millis(100),
+        ..(*create_definition(&[])).clone()
+    };
+    let sequences: [&[_]; 3] = [
+        &[Delete],
+        &[Index, Delete],
+        &[Upsert, Update, Delete, Delete],
+    ];
+    for (kinds, semantics) in sequences
+        .into_iter()
+        .cartesian_product([SemanticsVersion::V1, SemanticsVersion::V2])
+    {
+        let mut shard = TestShard::with_definition(definition.clone().into());
+        shard.apply_writes(&[create_write(Delete).with_condition(External(10))]);
+        let expiry_millis = shard.clock_millis + DELETE_RETENTION_MILLIS;
+        for &kind in kinds {
+            shard.apply_writes(&[create_write(kind).with_semantics(semantics)]);
+            shard.reopen_shard();
+        }
+        shard.clock_millis = expiry_millis - 20;
+        let stale_write = || create_write(Index).with_condition(External(5));
+        if semantics == SemanticsVersion::V2 {
+            assert_eq!(
+                apply_write(&mut shard, stale_write()),
+                (VersionConflict, 0),
+                "{kinds:?}"
+            );
+        }
+        assert_eq!(
+            apply_write(&mut shard, stale_write()),
+            (Created, 5),
+            "{kinds:?}"
+        );
+    }
+}
+
+#[test]
+fn delete_expires_by_steady_time_and_not_by_commit_timestamp() {
+    let mut shard = TestShard::new();
+    let mut apply_at = |steady_millis, write| {
+        shard.clock_millis += 10 * DELETE_RETENTION_MILLIS;
+        let time = BatchTime {
+            commit_timestamp: shard.get_timestamp(),
+            steady_time: convert_millis(steady_millis),
+        };
+        let results = shard
+            .writer
+            .apply_batch(time, &encode_writes(&shard.definition, &[write]));
+        shard.writer.freeze_memtables(time);
+        let edit = shard.plan_flush().unwrap().run().unwrap();
+        shard.commit_edit(edit);
+        assert_eq!(shard.manifest.get_steady_time(), time.steady_time);
+        (shard.shard, shard.writer) = shard.open_replica();
+        results.unwrap()[0].status
+    };
+    let stale_write = || create_write(Index).with_condition(External(5));
+    assert_eq!(
+        apply_at(0, create_write(Delete).with_condition(External(10))),
+        NotFound
+    );
+    assert_eq!(
+        apply_at(DELETE_RETENTION_MILLIS - 1, stale_write()),
+        VersionConflict
+    );
+    assert_eq!(apply_at(DELETE_RETENTION_MILLIS, stale_write()), Created);
 }
 
 #[test]

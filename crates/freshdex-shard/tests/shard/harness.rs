@@ -6,7 +6,8 @@ use std::sync::Arc;
 use freshdex_core::document::encode_document;
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::{
-    Condition, MemberName, OperationKind, OperationResult, encode_operation,
+    Condition, MemberName, OperationKind, OperationResult, SemanticsVersion, encode_operation,
+    force_operation, set_semantics_version,
 };
 use freshdex_core::value::write_source_json;
 use freshdex_core::{IndexDefinition, RowId, Timestamp};
@@ -50,6 +51,8 @@ pub struct Write {
     pub key: String,
     pub document: Value,
     pub upsert_document: Option<Value>,
+    pub semantics: SemanticsVersion,
+    pub is_forced: bool,
 }
 
 impl Write {
@@ -60,7 +63,13 @@ impl Write {
             key: key.to_owned(),
             document,
             upsert_document: None,
+            semantics: SemanticsVersion::CURRENT,
+            is_forced: false,
         }
+    }
+
+    pub fn with_semantics(self, semantics: SemanticsVersion) -> Self {
+        Self { semantics, ..self }
     }
 
     pub fn with_condition(self, condition: Condition) -> Self {
@@ -71,6 +80,7 @@ impl Write {
 pub fn encode_writes(definition: &IndexDefinition, writes: &[Write]) -> Vec<u8> {
     let mut encoded = Vec::new();
     for write in writes {
+        let offset = encoded.len();
         let result = encode_operation(
             &mut encoded,
             write.kind,
@@ -89,6 +99,10 @@ pub fn encode_writes(definition: &IndexDefinition, writes: &[Write]) -> Vec<u8> 
             },
         );
         result.unwrap();
+        set_semantics_version(&mut encoded, offset, write.semantics);
+        if write.is_forced {
+            force_operation(&mut encoded, offset);
+        }
     }
     encoded
 }
@@ -113,7 +127,11 @@ impl TestShard {
     }
 
     pub fn with_sort_fields(sort_fields: &[&str]) -> Self {
-        let (definition, manifest) = (create_definition(sort_fields), TableManifest::default());
+        Self::with_definition(create_definition(sort_fields))
+    }
+
+    pub fn with_definition(definition: Arc<IndexDefinition>) -> Self {
+        let manifest = TableManifest::default();
         let store = Arc::new(MemoryFileStore::default());
         let (shard, writer) = Shard::open(
             definition.clone(),
@@ -141,6 +159,12 @@ impl TestShard {
             &self.manifest,
         )
         .unwrap()
+    }
+
+    /// Flushes, and continues on a replica that is opened from the files.
+    pub fn reopen_shard(&mut self) {
+        self.flush_memtables();
+        (self.shard, self.writer) = self.open_replica();
     }
 
     pub fn get_timestamp(&self) -> Timestamp {

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshdex_core::Timestamp;
-use freshdex_core::operation::{Condition, OperationKind, OperationResult, OperationStatus};
+use freshdex_core::operation::{
+    Condition, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
+};
 use freshdex_shard::{Job, MergeGoal, Shard, ShardWriter, TableEdit};
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -23,9 +25,20 @@ fn generate_document(random: &mut StdRng, member_probability: f64) -> Value {
         [],
         5
     ]);
+    // These make a row large, so that later patches go through its delta.
+    let is_long = random.random_bool(0.1);
+    let long_text = format!("{text}{}", " ".repeat(usize::from(is_long) * 3000));
+    let long_keyword = format!("{keyword}{}", "-".repeat(usize::from(is_long) * 600));
     let choices = [
         ("category", keywords.clone()),
-        ("brand", keywords.clone()),
+        (
+            "brand",
+            if is_long {
+                json!([long_keyword, vec![&keyword; 500]])
+            } else {
+                keywords.clone()
+            },
+        ),
         ("tags", keywords),
         (
             "price",
@@ -44,10 +57,13 @@ fn generate_document(random: &mut StdRng, member_probability: f64) -> Value {
         ("is_active", json!([true, false, "true"])),
         ("updated_at", json!([third, "2026-01-02"])),
         ("title", json!([text, [text, "word0"]])),
-        ("description", json!([format!("word{first}"), ""])),
+        (
+            "description",
+            json!([format!("word{first}"), "", long_text]),
+        ),
         (
             "details",
-            json!([{"color": keyword}, {"weight": second}, {"other": {keyword.clone(): 1}}]),
+            json!([{"color": keyword}, {"weight": second}, {"other": {keyword.clone(): long_text}}, {"other": null}, {}]),
         ),
         ("note", json!([text])),
         (
@@ -59,8 +75,11 @@ fn generate_document(random: &mut StdRng, member_probability: f64) -> Value {
                 0.5
             ]]),
         ),
-        ("extra", json!([{keyword.clone(): first}, second])),
-        ("other_extra", json!([text])),
+        (
+            "extra",
+            json!([{keyword.clone(): first}, {"k0": {keyword.clone(): [second]}}, {"long": long_text}, second]),
+        ),
+        ("other_extra", json!([long_text])),
     ];
     let members = choices.into_iter().filter_map(|(name, values)| {
         let value = values.as_array().unwrap().choose(random).unwrap().clone();
@@ -94,10 +113,20 @@ pub fn generate_write(random: &mut StdRng, key: &str) -> Write {
     } else {
         Condition::None
     };
-    Write::new(kind, key, generate_document(random, member_probability)).with_condition(condition)
+    let semantics = if random.random_bool(0.1) {
+        SemanticsVersion::V1
+    } else {
+        SemanticsVersion::CURRENT
+    };
+    Write {
+        condition,
+        semantics,
+        is_forced: random.random_bool(0.1),
+        ..Write::new(kind, key, generate_document(random, member_probability))
+    }
 }
 
-fn merge_json(target: &mut Value, patch: &Value) {
+pub fn merge_json(target: &mut Value, patch: &Value) {
     match (target, patch) {
         (Value::Object(target), Value::Object(patch)) => {
             patch.iter().for_each(|(name, value)| {
@@ -119,14 +148,28 @@ fn update_sources(sources: &mut BTreeMap<String, Value>, write: &Write, result: 
         (OperationStatus::Updated, OperationKind::Index) => {
             *sources.get_mut(&write.key).unwrap() = write.document.clone()
         }
-        (OperationStatus::Updated, _) => {
-            merge_json(sources.get_mut(&write.key).unwrap(), &write.document)
+        (OperationStatus::Updated | OperationStatus::Noop, _) => {
+            let source = sources.get_mut(&write.key).unwrap();
+            let old_source = source.clone();
+            merge_json(source, &write.document);
+            let detects_noop = write.semantics > SemanticsVersion::V1
+                && !write.is_forced
+                && write.condition == Condition::None;
+            assert_eq!(
+                result.status == OperationStatus::Noop,
+                detects_noop && *source == old_source,
+                "{}",
+                write.document
+            );
         }
         (OperationStatus::Deleted, _) => assert!(sources.remove(&write.key).is_some()),
         (OperationStatus::NotFound | OperationStatus::DocumentMissing, _) => {
             assert!(!sources.contains_key(&write.key))
         }
         (OperationStatus::VersionConflict, _) => {}
+        (OperationStatus::RowTooLarge | OperationStatus::Overloaded, _) => {
+            panic!("unexpected {result:?}")
+        }
     }
 }
 

@@ -6,5 +6,6 @@ mod files;
 mod harness;
 mod histories;
 mod indexes;
+mod large_rows;
 mod memory;
 mod opening;

@@ -1,0 +1,254 @@
+//! The delta of a large row: the changes that its groups do not hold yet, and the size of its source.
+//!
+//! A row has at most one live delta, so a read merges two layers. See `docs/formats/table.md`.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use bumpalo::Bump;
+use freshdex_core::json::{JsonReader, JsonValue, write_string};
+use freshdex_core::operation::{MemberDecoder, MemberName, MembersEncoder, SourceValue};
+use freshdex_core::value::{is_object, write_source_json};
+use freshdex_core::{Error, Result};
+use serde::{Deserialize, Serialize};
+
+pub type NodeMembers<'a> = indexmap::IndexMap<Cow<'a, str>, Node<'a>, foldhash::fast::RandomState>;
+
+/// A source value whose objects are indexed by key, or a change to one.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Node<'a> {
+    /// Any value except an object.
+    Leaf(SourceValue<'a>),
+    Object(NodeMembers<'a>),
+    /// The changed members of an object in the layer below, which keeps its other members.
+    Partial(NodeMembers<'a>),
+}
+
+impl<'a> Node<'a> {
+    pub fn parse_value(value: SourceValue<'a>, arena: &'a Bump) -> Result<Self> {
+        Ok(match value {
+            SourceValue::Json(json) if is_object(value) => {
+                Self::from_json(JsonValue::parse_text(json)?, arena)
+            }
+            _ => Self::Leaf(value),
+        })
+    }
+
+    fn from_json(value: JsonValue<'a>, arena: &'a Bump) -> Self {
+        match value {
+            JsonValue::Object(members) => {
+                let convert_member = |(key, value)| (key, Self::from_json(value, arena));
+                Self::Object(members.into_iter().map(convert_member).collect())
+            }
+            JsonValue::String(Cow::Borrowed(text)) => Self::Leaf(SourceValue::String(text)),
+            JsonValue::String(text) => Self::Leaf(SourceValue::String(arena.alloc_str(&text))),
+            JsonValue::Number(text) => Self::Leaf(SourceValue::Json(text)),
+            _ => Self::Leaf(SourceValue::Json(arena.alloc_str(&value.to_string()))),
+        }
+    }
+
+    /// Returns the members of an object, whether it is partial or not.
+    pub fn get_members(&self) -> Option<&NodeMembers<'a>> {
+        match self {
+            Self::Leaf(_) => None,
+            Self::Object(members) | Self::Partial(members) => Some(members),
+        }
+    }
+
+    /// Returns whether this node determines the value at `path` without the layer below.
+    pub fn covers_path(&self, path: &[String]) -> bool {
+        let Self::Partial(members) = self else {
+            return true;
+        };
+        let Some((key, remainder)) = path.split_first() else {
+            return false;
+        };
+        members
+            .get(key.as_str())
+            .is_some_and(|node| node.covers_path(remainder))
+    }
+
+    /// Returns whether this node covers the path of every leaf of `patch`.
+    pub fn covers_patch(&self, patch: &Node<'_>) -> bool {
+        let Self::Partial(members) = self else {
+            return true;
+        };
+        let covers_member = |(key, patch): (&Cow<'_, str>, _)| {
+            members
+                .get(&**key)
+                .is_some_and(|node| node.covers_patch(patch))
+        };
+        patch
+            .get_members()
+            .is_some_and(|patches| patches.iter().all(covers_member))
+    }
+
+    /// Applies `change`, which is the layer above this node.
+    pub fn merge_change(&mut self, change: Self) {
+        match (self, change) {
+            (Self::Object(members) | Self::Partial(members), Self::Partial(changes)) => {
+                for (key, change) in changes {
+                    match members.get_mut(&key) {
+                        Some(node) => node.merge_change(change),
+                        None => drop(members.insert(key, change)),
+                    }
+                }
+            }
+            (node, change) => *node = change,
+        }
+    }
+
+    /// Returns the value of this node over the layer below, which `read_base` returns.
+    pub fn resolve_value(
+        &self,
+        read_base: impl FnOnce() -> Result<Option<SourceValue<'a>>>,
+        arena: &'a Bump,
+    ) -> Result<SourceValue<'a>> {
+        if !matches!(self, Self::Partial(_)) {
+            return Ok(self.to_value(arena));
+        }
+        let base = read_base()?.filter(|base| is_object(*base));
+        let base =
+            base.ok_or_else(|| Error::internal("a delta changes an object that its row lacks"))?;
+        let mut node = Self::parse_value(base, arena)?;
+        node.merge_change(self.clone());
+        Ok(node.to_value(arena))
+    }
+
+    /// Returns the value of this layer alone.
+    pub fn to_value(&self, arena: &'a Bump) -> SourceValue<'a> {
+        match self {
+            Self::Leaf(value) => *value,
+            _ => allocate_json(arena, |output| self.write_json(output)),
+        }
+    }
+
+    fn write_json(&self, output: &mut Vec<u8>) {
+        match self {
+            Self::Leaf(value) => write_source_json(output, *value),
+            Self::Object(members) | Self::Partial(members) => {
+                write_object(output, members, Self::write_json)
+            }
+        }
+    }
+
+    /// Writes a partial object as a JSON object, and any other node as an array of its value.
+    fn write_change(&self, output: &mut Vec<u8>) {
+        if let Self::Partial(members) = self {
+            return write_object(output, members, Self::write_change);
+        }
+        output.push(b'[');
+        self.write_json(output);
+        output.push(b']');
+    }
+
+    fn read_change(reader: &mut JsonReader<'a>, arena: &'a Bump) -> Result<Self> {
+        if reader.consume_byte(b'[') {
+            let node = Self::from_json(JsonValue::read_value(reader)?, arena);
+            return match reader.consume_byte(b']') {
+                true => Ok(node),
+                false => Err(reader.create_error("']'").into()),
+            };
+        }
+        let mut members = NodeMembers::default();
+        reader.read_object(|reader, key| {
+            members.insert(key, Self::read_change(reader, arena)?);
+            Ok::<(), Error>(())
+        })?;
+        Ok(Self::Partial(members))
+    }
+
+    /// Returns the value that stands for this node in the payload of a delta.
+    pub fn encode_change(&self, arena: &'a Bump) -> SourceValue<'a> {
+        match self {
+            Self::Leaf(value) if !matches!(value, SourceValue::Json(_)) => *value,
+            _ => allocate_json(arena, |output| self.write_change(output)),
+        }
+    }
+
+    fn decode_change(value: SourceValue<'a>, arena: &'a Bump) -> Result<Self> {
+        let SourceValue::Json(json) = value else {
+            return Ok(Self::Leaf(value));
+        };
+        // An array that is a whole member keeps its text, as it does in a group.
+        match json
+            .strip_prefix('[')
+            .and_then(|json| json.strip_suffix(']'))
+        {
+            Some(json) => Self::parse_value(SourceValue::Json(json), arena),
+            None => Self::read_change(&mut JsonReader::new(json), arena),
+        }
+    }
+}
+
+fn write_object<'a>(
+    output: &mut Vec<u8>,
+    members: &NodeMembers<'a>,
+    write_node: fn(&Node<'a>, &mut Vec<u8>),
+) {
+    output.push(b'{');
+    for (index, (key, node)) in members.iter().enumerate() {
+        output.extend((index > 0).then_some(b','));
+        write_string(output, key);
+        output.push(b':');
+        write_node(node, output);
+    }
+    output.push(b'}');
+}
+
+fn allocate_json(arena: &Bump, write_json: impl FnOnce(&mut Vec<u8>)) -> SourceValue<'_> {
+    let mut json = Vec::new();
+    write_json(&mut json);
+    SourceValue::Json(arena.alloc_str(str::from_utf8(&json).expect("JSON text is UTF-8")))
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DeltaHeader {
+    /// The size of the row's source as JSON text, if it has been measured.
+    pub source_bytes: Option<usize>,
+    /// What not rewriting the groups has cost so far: the bytes of their replaced values and of copied deltas.
+    pub wasted_bytes: usize,
+}
+
+impl DeltaHeader {
+    /// Returns the header of a payload and the encoded members that follow it.
+    pub fn split_payload(payload: &[u8]) -> Result<(Self, &[u8])> {
+        if payload.is_empty() {
+            return Ok((Self::default(), payload));
+        }
+        postcard::take_from_bytes(payload).map_err(|error| {
+            Error::internal(format!("the header of a delta is malformed: {error}"))
+        })
+    }
+
+    pub fn write_header(&self, output: &mut Vec<u8>) {
+        postcard::to_io(self, output).expect("a write to memory succeeds");
+    }
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Delta<'a> {
+    pub header: DeltaHeader,
+    pub members: BTreeMap<MemberName<'a>, Node<'a>>,
+}
+
+impl<'a> Delta<'a> {
+    /// An empty `payload` is that of a row without a delta.
+    pub fn decode_payload(payload: &'a [u8], arena: &'a Bump) -> Result<Self> {
+        let (header, encoded_members) = DeltaHeader::split_payload(payload)?;
+        let mut members = BTreeMap::new();
+        for member in MemberDecoder::new(encoded_members) {
+            let (name, value) = member?;
+            members.insert(name, Node::decode_change(value, arena)?);
+        }
+        Ok(Self { header, members })
+    }
+
+    pub fn write_payload(&self, output: &mut Vec<u8>, arena: &'a Bump) {
+        self.header.write_header(output);
+        let mut encoder = MembersEncoder::new(output);
+        for (&name, node) in &self.members {
+            encoder.push_member(name, node.encode_change(arena));
+        }
+    }
+}

@@ -1,0 +1,301 @@
+//! Evaluates what an operation writes: the new payloads of groups and the new values of fields.
+//!
+//! Evaluation changes nothing, so an operation can still be refused after it. A group or an index gets a new entry only
+//! if the operation names one of its members, and text, vectors and attribute indexes only if the value differs.
+
+use std::ops::Range;
+
+use freshdex_core::operation::{MemberName, MembersEncoder, SemanticsVersion, SourceValue};
+use freshdex_core::schema::MemberId;
+use freshdex_core::value::{FieldValue, extract_field_values};
+use freshdex_core::{FieldId, Result};
+use itertools::{EitherOrBoth, Itertools};
+use smallvec::SmallVec;
+
+use super::source::measure_source;
+use super::stored_row::{Group, StoredRow};
+use crate::layout::{
+    AttributeId, FamilyId, FamilyKind, FieldTarget, Layout, MAX_SMALL_GROUP_BYTES, TEXT_FAMILY,
+    is_small_mirror,
+};
+use crate::read::{SourceMember, is_mirrored};
+use crate::stored::DeltaHeader;
+
+/// The new value of a member in its group. `None` removes it, because its mirror field reproduces it.
+pub type GroupUpdate<'a> = (MemberName<'a>, Option<SourceValue<'a>>);
+
+/// The result of evaluating an operation whose condition holds.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Outcome {
+    Changed,
+    Noop,
+    TooLarge,
+}
+
+/// Everything that one change of a row writes, except its key and versions.
+pub struct RowChange<'a> {
+    pub semantics: SemanticsVersion,
+    /// The attributes that get another single integer.
+    pub integers: SmallVec<[(AttributeId, i64); 4]>,
+    /// The families that get a new payload, each with its range of `payloads`. An empty one removes the entry.
+    pub entries: SmallVec<[(FamilyId, Range<usize>); 4]>,
+    pub payloads: &'a mut Vec<u8>,
+    /// The fields whose values are replaced by those in `values`.
+    pub fields: SmallVec<[FieldId; 16]>,
+    pub values: SmallVec<[(FieldId, FieldValue<'a>); 12]>,
+    /// Whether a new group or mirrored member exceeds the limits of a row without a delta.
+    pub is_large: bool,
+}
+
+impl<'a> RowChange<'a> {
+    #[inline]
+    pub fn new(semantics: SemanticsVersion, payloads: &'a mut Vec<u8>) -> Self {
+        payloads.clear();
+        Self {
+            semantics,
+            integers: SmallVec::new(),
+            entries: SmallVec::new(),
+            payloads,
+            fields: SmallVec::new(),
+            values: SmallVec::new(),
+            is_large: false,
+        }
+    }
+
+    /// Makes `members` the row's only members. The gateway has checked their size.
+    pub fn evaluate_replacement(
+        &mut self,
+        row: &mut StoredRow<'a, '_>,
+        members: &[SourceMember<'a>],
+    ) -> Result<Outcome> {
+        let layout = row.context.layout;
+        self.add_members(row, members, true)?;
+        if row.row_id.is_some() {
+            for group in layout.list_groups() {
+                let is_named = members
+                    .binary_search_by_key(&group, |(name, _)| layout.get_group(*name))
+                    .is_ok();
+                if !is_named && row.has_entry(group) {
+                    self.add_entry(group, |_| {});
+                }
+            }
+            // If the operation names the text group, comparing that group has listed the changed text fields.
+            let keeps_text = members
+                .iter()
+                .any(|(name, _)| layout.get_group(*name) == TEXT_FAMILY);
+            let field_ids = 0..layout.fields.len() as FieldId;
+            self.fields
+                .extend(field_ids.filter(|&id| !(keeps_text && layout.is_text_field(id))));
+        }
+        self.sort_fields();
+        self.finish_values(row)?;
+
+        if self.is_large {
+            let source_bytes = measure_source(&row.context.definition.schema, members);
+            self.add_empty_delta(layout, Some(source_bytes));
+        } else if row.has_entry(layout.delta_family) {
+            self.add_entry(layout.delta_family, |_| {});
+        }
+        Ok(Outcome::Changed)
+    }
+
+    /// Replaces the values of `members` in a row without a delta, and keeps its other members.
+    pub fn evaluate_members(
+        &mut self,
+        row: &mut StoredRow<'a, '_>,
+        members: &[SourceMember<'a>],
+    ) -> Result<()> {
+        let layout = row.context.layout;
+        self.add_members(row, members, false)?;
+        self.sort_fields();
+        for member_id in self.list_input_members(layout) {
+            let name = MemberName::Mapped(member_id);
+            let is_named = members
+                .binary_search_by(|member| layout.compare_members(member.0, name))
+                .is_ok();
+            if !is_named && let Some(value) = row.read_member(name)? {
+                self.add_values(row, member_id, value)?;
+            }
+        }
+        self.finish_values(row)
+    }
+
+    /// Marks the row as large.
+    pub fn add_empty_delta(&mut self, layout: &Layout, source_bytes: Option<usize>) {
+        let header = DeltaHeader {
+            source_bytes,
+            wasted_bytes: 0,
+        };
+        self.add_entry(layout.delta_family, |output| header.write_header(output));
+    }
+
+    /// Gives a stored family the payload that `write_payload` appends.
+    #[inline]
+    pub fn add_entry(&mut self, family_id: FamilyId, write_payload: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.payloads.len();
+        write_payload(self.payloads);
+        let range = start..self.payloads.len();
+        self.is_large |= range.len() > MAX_SMALL_GROUP_BYTES;
+        self.entries.push((family_id, range));
+    }
+
+    /// Undoes the last [`Self::add_entry`] if it wrote `old_payload`.
+    pub fn remove_unchanged_entry(&mut self, old_payload: &[u8]) {
+        if let Some((_, range)) = self.entries.last()
+            && self.payloads[range.clone()] == *old_payload
+        {
+            self.payloads.truncate(range.start);
+            self.entries.pop();
+        }
+    }
+
+    /// Adds the groups, fields and values of `members`, which are in the order of [`Layout::compare_members`].
+    fn add_members(
+        &mut self,
+        row: &mut StoredRow<'a, '_>,
+        members: &[SourceMember<'a>],
+        is_replacement: bool,
+    ) -> Result<()> {
+        let layout = row.context.layout;
+        let mut updates = SmallVec::<[GroupUpdate; 4]>::new();
+        for members in
+            members.chunk_by(|left, right| layout.get_group(left.0) == layout.get_group(right.0))
+        {
+            updates.clear();
+            for &(name, value) in members {
+                let mut is_mirrored = false;
+                if let MemberName::Mapped(member_id) = name {
+                    let field_ids = layout.get_member(member_id).fields.iter().copied();
+                    field_ids
+                        .filter(|&id| !layout.is_text_field(id))
+                        .for_each(|id| self.fields.push(id));
+                    is_mirrored = self.add_values(row, member_id, value)?;
+                }
+                updates.push((name, (!is_mirrored).then_some(value)));
+            }
+            self.add_group(
+                row,
+                layout.get_group(members[0].0),
+                &updates,
+                is_replacement,
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Adds the field values of a member, and returns whether its mirror field reproduces it.
+    #[inline]
+    pub fn add_values(
+        &mut self,
+        row: &StoredRow<'a, '_>,
+        member_id: MemberId,
+        value: SourceValue<'a>,
+    ) -> Result<bool> {
+        let schema = &row.context.definition.schema;
+        let layout = row.context.layout;
+        let member = layout.get_member(member_id);
+        if member.fields.is_empty() {
+            return Ok(false);
+        }
+        let mut is_reproduced = false;
+        extract_field_values(
+            schema,
+            member_id,
+            value,
+            self.semantics,
+            |field_id, field_value| {
+                if layout.has_target(field_id) {
+                    is_reproduced |= member.mirror_field == Some(field_id)
+                        && is_mirrored(schema.get_field(field_id).kind, value);
+                    self.values.push((field_id, field_value));
+                }
+            },
+        )?;
+        self.is_large |= is_reproduced && !is_small_mirror(value);
+        Ok(is_reproduced)
+    }
+
+    /// Adds the payload of `group` after `updates`, which are in name order, and the text fields that this changes.
+    pub fn add_group(
+        &mut self,
+        row: &mut StoredRow<'a, '_>,
+        group: FamilyId,
+        updates: &[GroupUpdate<'a>],
+        is_replacement: bool,
+    ) -> Result<()> {
+        let layout = row.context.layout;
+        let names_all_members = matches!(layout.families[group].kind, FamilyKind::Members { member_count } if member_count == updates.len());
+        let old_group = match (is_replacement || names_all_members) && group != TEXT_FAMILY {
+            true => Group::default(),
+            false => row.read_group(group)?,
+        };
+        let mut text_fields = SmallVec::<[FieldId; 4]>::new();
+        self.add_entry(group, |output| {
+            let mut encoder = MembersEncoder::new(output);
+            for pair in old_group
+                .members
+                .iter()
+                .merge_join_by(updates, |old, new| old.0.cmp(&new.0))
+            {
+                let (name, old_value, new_value) = match pair {
+                    EitherOrBoth::Left(&(name, old)) => {
+                        (name, Some(old), (!is_replacement).then_some(old))
+                    }
+                    EitherOrBoth::Right(&(name, new)) => (name, None, new),
+                    EitherOrBoth::Both(&(name, old), &(_, new)) => (name, Some(old), new),
+                };
+                if let Some(value) = new_value {
+                    encoder.push_member(name, value);
+                }
+                if let (TEXT_FAMILY, MemberName::Mapped(member_id)) = (group, name)
+                    && old_value != new_value
+                {
+                    let field_ids = layout.get_member(member_id).fields.iter().copied();
+                    field_ids
+                        .filter(|&id| layout.is_text_field(id))
+                        .for_each(|id| text_fields.push(id));
+                }
+            }
+        });
+        text_fields.into_iter().for_each(|id| self.fields.push(id));
+        if !old_group.payload.is_empty() || !row.has_entry(group) {
+            self.remove_unchanged_entry(old_group.payload);
+        }
+        Ok(())
+    }
+
+    pub fn sort_fields(&mut self) {
+        self.fields.sort_unstable();
+        self.fields.dedup();
+    }
+
+    /// Returns the members from which the changed fields take values.
+    pub fn list_input_members(&self, layout: &Layout) -> SmallVec<[MemberId; 8]> {
+        let mut member_ids = SmallVec::new();
+        for &field_id in &self.fields {
+            layout
+                .get_field(field_id)
+                .members
+                .iter()
+                .for_each(|&id| member_ids.push(id));
+        }
+        member_ids.sort_unstable();
+        member_ids.dedup();
+        member_ids
+    }
+
+    /// Sorts the values by field, and removes the vectors that the row has already from the changed fields.
+    pub fn finish_values(&mut self, row: &StoredRow<'a, '_>) -> Result<()> {
+        self.values.sort_by_key(|(field_id, _)| *field_id);
+        for (field_id, value) in &self.values {
+            if let FieldValue::Vector(vector) = value
+                && let FieldTarget::Vector { vectors, .. } =
+                    row.context.layout.get_field(*field_id).target
+                && row.read_payload(vectors)? == &**vector
+            {
+                self.fields.retain(|id| id != field_id);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,356 @@
+//! Evaluates patches of a large row at the cost of their own size.
+//!
+//! A change to a large group goes into the row's delta. The group is rewritten only once the delta has cost half of
+//! its size. The stored value of a member is parsed at most once for all patches that are evaluated together, and not
+//! at all where the delta covers them.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
+use bumpalo::Bump;
+use freshdex_core::Result;
+use freshdex_core::document::MAX_DOCUMENT_BYTES;
+use freshdex_core::operation::{MemberName, SemanticsVersion, SourceValue};
+use freshdex_core::schema::MemberId;
+use itertools::Itertools;
+use smallvec::SmallVec;
+
+use super::change::{Outcome, RowChange};
+use super::source::{
+    is_same_value, measure_key, measure_member_name, measure_source, measure_value,
+};
+use super::stored_row::StoredRow;
+use crate::layout::{FamilyId, MAX_SMALL_GROUP_BYTES};
+use crate::read::SourceMember;
+use crate::stored::{Delta, Node, NodeMembers};
+
+/// The current value at one path: a node and, if that is partial, the stored object below it.
+#[derive(Clone, Copy)]
+struct Layers<'n, 'a> {
+    top: Option<&'n Node<'a>>,
+    base: Option<&'n Node<'a>>,
+}
+
+impl<'n, 'a> Layers<'n, 'a> {
+    fn new(change: Option<&'n Node<'a>>, base: Option<&'n Node<'a>>) -> Self {
+        Self {
+            top: change.or(base),
+            base: base.filter(|_| matches!(change, Some(Node::Partial(_)))),
+        }
+    }
+
+    fn get_child(&self, key: &str) -> Self {
+        let find_child = |node: Option<&'n Node<'a>>| node?.get_members()?.get(key);
+        Self::new(find_child(self.top), find_child(self.base))
+    }
+
+    fn measure_value(&self, arena: &'a Bump) -> usize {
+        match (self.top, self.base) {
+            (None, _) => 0,
+            (Some(top), None) => measure_value(top.to_value(arena)),
+            (Some(top), Some(base)) => {
+                let mut merged = base.clone();
+                merged.merge_change(top.clone());
+                measure_value(merged.to_value(arena))
+            }
+        }
+    }
+}
+
+/// How one patch differs from the row.
+#[derive(Default)]
+struct Difference {
+    added_bytes: usize,
+    removed_bytes: usize,
+    /// False if the patch at most respells values.
+    changes_value: bool,
+}
+
+impl Difference {
+    /// Returns the part of `patch` that differs from `current`, as the layer above it.
+    fn compare_node<'a>(
+        &mut self,
+        patch: Node<'a>,
+        current: Layers<'_, 'a>,
+        arena: &'a Bump,
+    ) -> Result<Option<Node<'a>>> {
+        let patch = match (patch, current.top) {
+            (Node::Object(patches), Some(Node::Object(members) | Node::Partial(members))) => {
+                let mut changes = NodeMembers::default();
+                for (key, patch) in patches {
+                    let child = current.get_child(&key);
+                    if child.top.is_none() {
+                        self.added_bytes += measure_key(&key);
+                    }
+                    changes.extend(
+                        self.compare_node(patch, child, arena)?
+                            .map(|change| (key, change)),
+                    );
+                }
+                // The first member of an object needs no comma.
+                self.removed_bytes += usize::from(members.is_empty() && !changes.is_empty());
+                return Ok((!changes.is_empty()).then_some(Node::Partial(changes)));
+            }
+            (Node::Leaf(new_value), Some(&Node::Leaf(old_value))) => {
+                if new_value == old_value {
+                    return Ok(None);
+                }
+                self.changes_value = self.changes_value || !is_same_value(old_value, new_value)?;
+                Node::Leaf(new_value)
+            }
+            (patch, _) => {
+                self.changes_value = true;
+                patch
+            }
+        };
+        self.added_bytes += measure_value(patch.to_value(arena));
+        self.removed_bytes += current.measure_value(arena);
+        Ok(Some(patch))
+    }
+}
+
+/// A member as its group or its mirror field holds it.
+struct StoredMember<'a> {
+    node: Node<'a>,
+    /// The length of an object's text as it is stored, and after a merge has removed its white space. 0 for a leaf.
+    stored_bytes: usize,
+    merged_bytes: usize,
+}
+
+/// A large row with the patches that have been evaluated so far.
+pub struct LargeRow<'a, 'row, 'view> {
+    row: &'row mut StoredRow<'a, 'view>,
+    change: &'row mut RowChange<'a>,
+    old_payload: &'a [u8],
+    delta: Delta<'a>,
+    source_bytes: usize,
+    /// The bytes that the evaluated patches have added to the source.
+    added_bytes: usize,
+    stored_members: BTreeMap<MemberName<'a>, Option<StoredMember<'a>>>,
+}
+
+impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
+    pub fn open(
+        row: &'row mut StoredRow<'a, 'view>,
+        change: &'row mut RowChange<'a>,
+    ) -> Result<Self> {
+        let old_payload = row.read_payload(row.context.layout.delta_family)?;
+        let delta = Delta::decode_payload(old_payload, row.arena)?;
+        let source_bytes = match delta.header.source_bytes {
+            Some(source_bytes) => source_bytes,
+            // Only a delta without members lacks the size.
+            None => measure_source(&row.context.definition.schema, &row.read_members()?),
+        };
+        Ok(Self {
+            row,
+            change,
+            old_payload,
+            delta,
+            source_bytes,
+            added_bytes: 0,
+            stored_members: BTreeMap::new(),
+        })
+    }
+
+    /// Evaluates the next patch, which changes this value only if the outcome is [`Outcome::Changed`].
+    pub fn evaluate_patch(
+        &mut self,
+        members: &[SourceMember<'a>],
+        detects_noop: bool,
+    ) -> Result<Outcome> {
+        let mut difference = Difference::default();
+        let mut source_bytes = self.source_bytes;
+        let mut changes = Vec::new();
+        for &(name, value) in members {
+            let patch = Node::parse_value(value, self.row.arena)?;
+            let delta_node = self.delta.members.get(&name);
+            let stored = match (delta_node, self.stored_members.entry(name)) {
+                (Some(node), _) if node.covers_patch(&patch) => None,
+                (_, Entry::Occupied(entry)) => entry.into_mut().as_ref(),
+                (_, Entry::Vacant(entry)) => {
+                    entry.insert(parse_stored_member(self.row, name)?).as_ref()
+                }
+            };
+            let current = Layers::new(delta_node, stored.map(|stored| &stored.node));
+            let Some(change) = difference.compare_node(patch, current, self.row.arena)? else {
+                continue;
+            };
+            match (delta_node, stored) {
+                (Some(_), _) => {}
+                (None, Some(stored)) => {
+                    source_bytes = source_bytes + stored.merged_bytes - stored.stored_bytes
+                }
+                (None, None) => {
+                    difference.added_bytes +=
+                        measure_member_name(&self.row.context.definition.schema, name)
+                }
+            }
+            changes.push((name, change));
+        }
+        if detects_noop && !difference.changes_value {
+            return Ok(Outcome::Noop);
+        }
+        let source_bytes = source_bytes + difference.added_bytes - difference.removed_bytes;
+        // A row that earlier semantics let grow past the limit accepts the patches that do not enlarge it.
+        if source_bytes > MAX_DOCUMENT_BYTES.max(self.source_bytes)
+            && self.change.semantics >= SemanticsVersion::V2
+        {
+            return Ok(Outcome::TooLarge);
+        }
+        self.source_bytes = source_bytes;
+        self.added_bytes += difference.added_bytes;
+        self.delta.header.wasted_bytes += difference
+            .removed_bytes
+            .saturating_sub(difference.added_bytes);
+        changes
+            .into_iter()
+            .for_each(|(name, change)| self.merge_change(name, change));
+        self.change.sort_fields();
+        Ok(Outcome::Changed)
+    }
+
+    fn merge_change(&mut self, name: MemberName<'a>, change: Node<'a>) {
+        if let MemberName::Mapped(member_id) = name {
+            let context = self.row.context;
+            let inputs = &context.definition.schema.members[usize::from(member_id)].inputs;
+            let changed_inputs = inputs.iter().filter(|input| {
+                context.layout.has_target(input.field_id) && change.covers_path(&input.path)
+            });
+            self.change
+                .fields
+                .extend(changed_inputs.map(|input| input.field_id));
+        }
+        match self.delta.members.entry(name) {
+            Entry::Occupied(entry) => entry.into_mut().merge_change(change),
+            Entry::Vacant(entry) => drop(entry.insert_entry(change)),
+        }
+    }
+
+    /// Completes the change with the combined effect of the evaluated patches.
+    pub fn finish_change(mut self) -> Result<()> {
+        let layout = self.row.context.layout;
+        for member_id in self.change.list_input_members(layout) {
+            if let Some(value) = self.read_field_inputs(member_id)? {
+                self.change.add_values(self.row, member_id, value)?;
+            }
+        }
+        self.change.finish_values(self.row)?;
+
+        let get_group = |name: &MemberName| layout.get_group(*name);
+        let names: SmallVec<[_; 8]> = self
+            .delta
+            .members
+            .keys()
+            .copied()
+            .sorted_by_key(get_group)
+            .collect();
+        let mut kept_bytes = 0;
+        for names in names.chunk_by(|left, right| get_group(left) == get_group(right)) {
+            let group = get_group(&names[0]);
+            let group_bytes = self.row.measure_payload(group);
+            if group_bytes > MAX_SMALL_GROUP_BYTES {
+                let delta_bytes: usize = names.iter().map(|&name| self.measure_change(name)).sum();
+                let required_bytes = (group_bytes / 2).saturating_sub(delta_bytes);
+                if self.delta.header.wasted_bytes < required_bytes {
+                    kept_bytes += delta_bytes;
+                    continue;
+                }
+                self.delta.header.wasted_bytes -= required_bytes;
+            }
+            self.rewrite_group(group, names)?;
+        }
+
+        let header = &mut self.delta.header;
+        header.source_bytes = Some(self.source_bytes);
+        header.wasted_bytes = match kept_bytes {
+            0 => 0,
+            _ => {
+                header.wasted_bytes + kept_bytes.saturating_sub(self.added_bytes + FREE_DELTA_BYTES)
+            }
+        };
+        self.change.add_entry(layout.delta_family, |output| {
+            self.delta.write_payload(output, self.row.arena)
+        });
+        self.change.remove_unchanged_entry(self.old_payload);
+        Ok(())
+    }
+
+    fn measure_change(&self, name: MemberName<'a>) -> usize {
+        let name_bytes = measure_member_name(&self.row.context.definition.schema, name);
+        name_bytes + measure_value(self.delta.members[&name].to_value(self.row.arena))
+    }
+
+    /// Returns a value of a member that has all its inputs of the changed fields.
+    fn read_field_inputs(&mut self, member_id: MemberId) -> Result<Option<SourceValue<'a>>> {
+        let name = MemberName::Mapped(member_id);
+        let arena = self.row.arena;
+        let Some(node) = self.delta.members.get(&name) else {
+            return self.row.read_member(name);
+        };
+        let inputs = &self.row.context.definition.schema.members[usize::from(member_id)].inputs;
+        let mut changed_inputs = inputs
+            .iter()
+            .filter(|input| self.change.fields.binary_search(&input.field_id).is_ok());
+        match changed_inputs.all(|input| node.covers_path(&input.path)) {
+            true => Ok(Some(node.to_value(arena))),
+            false => node
+                .resolve_value(|| self.row.read_member(name), arena)
+                .map(Some),
+        }
+    }
+
+    /// Moves the members `names` from the delta into their group. Their fields are up to date already.
+    fn rewrite_group(&mut self, group: FamilyId, names: &[MemberName<'a>]) -> Result<()> {
+        let arena = self.row.arena;
+        let field_count = self.change.fields.len();
+        let value_count = self.change.values.len();
+        let mut updates = SmallVec::<[_; 4]>::new();
+        for (name, node) in names
+            .iter()
+            .filter_map(|name| self.delta.members.remove_entry(name))
+        {
+            let value = node.resolve_value(|| self.row.read_member(name), arena)?;
+            let is_mirrored = match name {
+                MemberName::Mapped(member_id)
+                    if self
+                        .row
+                        .context
+                        .layout
+                        .get_member(member_id)
+                        .mirror_field
+                        .is_some() =>
+                {
+                    self.change.add_values(self.row, member_id, value)?
+                }
+                _ => false,
+            };
+            updates.push((name, (!is_mirrored).then_some(value)));
+        }
+        self.change.add_group(self.row, group, &updates, false)?;
+        self.change.fields.truncate(field_count);
+        self.change.values.truncate(value_count);
+        Ok(())
+    }
+}
+
+/// Copying a delta of this size costs less than the rest of a patch, so it never leads to rewriting a group.
+const FREE_DELTA_BYTES: usize = 128;
+
+fn parse_stored_member<'a>(
+    row: &mut StoredRow<'a, '_>,
+    name: MemberName<'_>,
+) -> Result<Option<StoredMember<'a>>> {
+    let Some(value) = row.read_member(name)? else {
+        return Ok(None);
+    };
+    let node = Node::parse_value(value, row.arena)?;
+    let [stored_bytes, merged_bytes] = match node {
+        Node::Leaf(_) => [0; 2],
+        _ => [value, node.to_value(row.arena)].map(measure_value),
+    };
+    Ok(Some(StoredMember {
+        node,
+        stored_bytes,
+        merged_bytes,
+    }))
+}

@@ -1,0 +1,162 @@
+//! Reads the current members of the row that an operation is evaluated against.
+
+use bumpalo::Bump;
+use freshdex_core::operation::{MemberDecoder, MemberName, SourceValue};
+use freshdex_core::schema::MemberId;
+use freshdex_core::{Result, RowId};
+use smallvec::SmallVec;
+
+use super::BatchContext;
+use crate::directory::DirectoryView;
+use crate::layout::{FamilyId, MAX_SMALL_GROUP_BYTES, is_small_mirror};
+use crate::read::{SourceMember, read_group, read_mirror};
+
+/// The payload of a group and its members, in the order of their names.
+#[derive(Clone, Copy, Default)]
+pub struct Group<'a> {
+    pub payload: &'a [u8],
+    pub members: &'a [SourceMember<'a>],
+}
+
+/// The groups and mirrored members of one row, without its delta. Nothing that it returns borrows the directory.
+pub struct StoredRow<'a, 'view> {
+    pub context: BatchContext<'a>,
+    pub view: DirectoryView<'view>,
+    /// `None` if the row does not exist.
+    pub row_id: Option<RowId>,
+    /// Lives until the change is committed.
+    pub arena: &'a Bump,
+    decoded_groups: SmallVec<[(FamilyId, Group<'a>); 2]>,
+}
+
+impl<'a, 'view> StoredRow<'a, 'view> {
+    #[inline]
+    pub fn new(
+        context: BatchContext<'a>,
+        view: DirectoryView<'view>,
+        row_id: Option<RowId>,
+        arena: &'a Bump,
+    ) -> Self {
+        Self {
+            context,
+            view,
+            row_id,
+            arena,
+            decoded_groups: SmallVec::new(),
+        }
+    }
+
+    #[inline]
+    pub fn has_entry(&self, family_id: FamilyId) -> bool {
+        self.row_id.is_some_and(|row_id| {
+            self.view
+                .get_liveness(family_id)
+                .get_entry(row_id)
+                .is_some()
+        })
+    }
+
+    /// Returns the payload in a stored family, which is empty if the row has none.
+    #[inline]
+    pub fn read_payload(&self, family_id: FamilyId) -> Result<&'a [u8]> {
+        match self.row_id {
+            Some(row_id) => read_group(
+                self.view,
+                self.context.sources,
+                family_id,
+                row_id,
+                self.arena,
+            ),
+            None => Ok(&[]),
+        }
+    }
+
+    /// Returns the length of [`Self::read_payload`] without decompressing it.
+    pub fn measure_payload(&self, family_id: FamilyId) -> usize {
+        let entry = self
+            .row_id
+            .and_then(|row_id| self.view.get_liveness(family_id).get_entry(row_id));
+        let sources = &self.context.sources.get_family(family_id).stored;
+        entry
+            .and_then(|entry| sources.measure_payload(entry.version))
+            .unwrap_or(0)
+    }
+
+    pub fn read_group(&mut self, family_id: FamilyId) -> Result<Group<'a>> {
+        if let Some(&(_, group)) = self.decoded_groups.iter().find(|(id, _)| *id == family_id) {
+            return Ok(group);
+        }
+        let payload = self.read_payload(family_id)?;
+        if payload.is_empty() {
+            return Ok(Group::default());
+        }
+        let mut members = SmallVec::<[_; 8]>::new();
+        for member in MemberDecoder::new(payload) {
+            members.push(member?);
+        }
+        let members = self.arena.alloc_slice_copy(&members);
+        let group = Group { payload, members };
+        self.decoded_groups.push((family_id, group));
+        Ok(group)
+    }
+
+    /// Returns the value of a member, from its group or from its mirror field.
+    pub fn read_member(&mut self, name: MemberName<'_>) -> Result<Option<SourceValue<'a>>> {
+        let members = self
+            .read_group(self.context.layout.get_group(name))?
+            .members;
+        match (members.binary_search_by(|member| member.0.cmp(&name)), name) {
+            (Ok(index), _) => Ok(Some(members[index].1)),
+            (Err(_), MemberName::Mapped(member_id)) => self.read_mirror(member_id),
+            (Err(_), MemberName::Unmapped(_)) => Ok(None),
+        }
+    }
+
+    fn read_mirror(&self, member_id: MemberId) -> Result<Option<SourceValue<'a>>> {
+        let Some(row_id) = self.row_id else {
+            return Ok(None);
+        };
+        let schema = &self.context.definition.schema;
+        let value = read_mirror(
+            schema,
+            (self.view, self.context.sources),
+            row_id,
+            member_id,
+            self.arena,
+        )?;
+        Ok(value.map(|value| match value {
+            SourceValue::Integer(integer) => SourceValue::Integer(integer),
+            SourceValue::String(text) => SourceValue::String(self.arena.alloc_str(text)),
+            SourceValue::Json(json) => SourceValue::Json(self.arena.alloc_str(json)),
+            SourceValue::Vector(bytes) => SourceValue::Vector(self.arena.alloc_slice_copy(bytes)),
+        }))
+    }
+
+    /// Returns all members.
+    pub fn read_members(&mut self) -> Result<Vec<SourceMember<'a>>> {
+        let mut members = Vec::new();
+        for member_id in 0..self.context.layout.members.len() as MemberId {
+            let name = MemberName::Mapped(member_id);
+            members.extend(self.read_member(name)?.map(|value| (name, value)));
+        }
+        members.extend(self.read_group(crate::layout::UNMAPPED_FAMILY)?.members);
+        Ok(members)
+    }
+
+    /// Returns whether all groups and mirrored members are within the limits of a row without a delta.
+    pub fn is_small(&self) -> Result<bool> {
+        let layout = self.context.layout;
+        if layout
+            .list_groups()
+            .any(|group| self.measure_payload(group) > MAX_SMALL_GROUP_BYTES)
+        {
+            return Ok(false);
+        }
+        for member_id in layout.list_keyword_mirrors() {
+            if !self.read_mirror(member_id)?.is_none_or(is_small_mirror) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
