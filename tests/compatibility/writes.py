@@ -57,18 +57,29 @@ class Write:
 
 
 class WriteGenerator(DocumentGenerator):
+    last_document: tuple[str, Json] = ("1", {})
+
+    def draw_repeated_patch(self) -> tuple[str, Json]:
+        """Returns the key and some members of the last indexed document: a patch that usually changes nothing."""
+        key, document = self.last_document
+        return key, {name: value for name, value in document.items() if self.draw_flag()}
+
     def draw_write(self) -> Write:
         action = self.random.choices(["index", "create", "update", "delete"], [35, 10, 40, 15])[0]
         is_invalid = self.draw_flag(0.1)
         body = self.draw_document(0.2 if action == "update" else 0.8)
+        key = self.draw_key()
+        if action == "index" and not is_invalid:
+            self.last_document = (key, body)
         if is_invalid:
             body |= self.random.choice(INVALID_MEMBERS)
         conditions = ["none", "none", "current", "stale", "external", "external_gte"]
         if action == "create":
             conditions = ["none"]
         elif action == "update":
-            # Difference "A patch that changes nothing": `detect_noop` is off.
-            body = {"doc": body, "detect_noop": False}
+            if not is_invalid and self.draw_flag(0.3):
+                key, body = self.draw_repeated_patch()
+            body = {"doc": body} | ({"detect_noop": self.draw_flag()} if self.draw_flag(0.2) else {})
             # Difference "Invalid value in a patch of a missing document": an invalid patch is an upsert.
             if is_invalid or self.draw_flag(0.3):
                 has_document = not is_invalid and self.draw_flag()
@@ -88,7 +99,7 @@ class WriteGenerator(DocumentGenerator):
             parameters = {"if_seq_no": UNUSED_SEQUENCE_NUMBER, "if_primary_term": 1}
         elif condition.startswith("external"):
             parameters = {"version": self.random.randint(0, 25), "version_type": condition}
-        return Write(action, self.draw_key(), parameters, body, expects_current_row=condition == "current")
+        return Write(action, key, parameters, body, expects_current_row=condition == "current")
 
     def draw_request(self, index_name: str) -> Callable[[SequenceLookup], Request]:
         """Returns a request as a function of the receiving system's sequence numbers."""

@@ -68,6 +68,8 @@ pub enum Action {
         upsert: Option<Document>,
     },
     DocAsUpsert(Document),
+    /// A patch of `group` with the value that every row of the group has.
+    UnchangedPatch,
     Delete,
 }
 
@@ -100,6 +102,7 @@ pub enum ItemResult {
     Updated,
     Deleted,
     NotFound,
+    Noop,
     /// The item failed by itself, with a 404 or 409 error.
     #[serde(skip)]
     Failed,
@@ -148,7 +151,8 @@ impl State {
             _ => return ItemResult::Failed,
         };
         let document = match (&item.action, row) {
-            (Action::Create(_), Some(_)) | (Action::Update { upsert: None, .. }, None) => {
+            (Action::Create(_), Some(_))
+            | (Action::Update { upsert: None, .. } | Action::UnchangedPatch, None) => {
                 return ItemResult::Failed;
             }
             (
@@ -169,6 +173,9 @@ impl State {
                 title: patch.title.as_ref().unwrap_or(&document.title).clone(),
                 embedding: patch.embedding.unwrap_or(document.embedding),
             }),
+            // An external version is stored even if no value changes.
+            (Action::UnchangedPatch, Some(document)) if version > 0 => Some(document.clone()),
+            (Action::UnchangedPatch, Some(_)) => return ItemResult::Noop,
             (Action::Delete, _) => None,
         };
         let result = match (row, &document) {

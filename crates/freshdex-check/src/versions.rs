@@ -54,6 +54,7 @@ impl Versions {
             let previous = &self.0[item.key];
             let mut candidates = match (result, item.condition) {
                 (ItemResult::Failed, _) => continue,
+                (ItemResult::Noop, _) => previous.candidates.to_vec(),
                 (_, Condition::External(version) | Condition::ExternalGte(version)) => {
                     vec![version]
                 }

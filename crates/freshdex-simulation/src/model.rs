@@ -113,12 +113,16 @@ impl Operation {
             (OperationKind::Create, Some(_)) => return OperationStatus::VersionConflict,
             (OperationKind::Index, Some(row)) => *row = patch,
             (OperationKind::Update | OperationKind::Upsert, Some(row)) => {
-                *row = Row {
+                let merged_row = Row {
                     price: patch.price.or(row.price),
-                    title: patch.title.or(row.title.take()),
+                    title: patch.title.or(row.title.clone()),
                     embedding: patch.embedding.or(row.embedding),
-                    write_id: patch.write_id,
+                    write_id: patch.write_id.or(row.write_id),
                 };
+                if merged_row == *row {
+                    return OperationStatus::Noop;
+                }
+                *row = merged_row;
             }
         }
         OperationStatus::Updated
@@ -165,7 +169,8 @@ impl Batch {
                 price: has_field().then(|| random.draw_value(0..VALUE_COUNT)),
                 title: has_field().then(|| format_word(random.draw_value(0..VALUE_COUNT))),
                 embedding: has_field().then(|| [random.draw_value(0..100) as f32, 1.0]),
-                write_id: (kind != Delete).then_some(write_id),
+                // Without it, a patch often changes nothing.
+                write_id: (kind != Delete && !write_id.is_multiple_of(4)).then_some(write_id),
             };
             let shard_id = definition.route_key(&key);
             let part = parts

@@ -68,7 +68,7 @@ impl Generator<'_> {
             embedding: self.random.random_bool(0.2).then_some(document.embedding),
         };
         let is_unconditional = matches!(condition, Condition::None);
-        let action = match self.random.random_range(0..20) {
+        let action = match self.random.random_range(0..22) {
             0..3 => Action::Delete,
             3..6 => Action::Index(document),
             6..8 if is_unconditional => Action::Create(document),
@@ -77,6 +77,7 @@ impl Generator<'_> {
                 patch,
                 upsert: Some(document),
             },
+            20.. => Action::UnchangedPatch,
             _ => Action::Update {
                 patch,
                 upsert: None,

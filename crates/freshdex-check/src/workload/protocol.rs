@@ -102,6 +102,7 @@ impl GroupClient<'_> {
                 "update",
                 Some(json!({"doc": document, "doc_as_upsert": true})),
             ),
+            Action::UnchangedPatch => ("update", Some(json!({"doc": {"group": self.group_name}}))),
             Action::Delete => ("delete", None),
         };
         [json!({action: metadata})].into_iter().chain(source)

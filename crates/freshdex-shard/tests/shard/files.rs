@@ -286,7 +286,7 @@ fn open_names_missing_truncated_and_newer_files() {
             shard.store.insert_file(&file.name, newer_content.into());
             assert!(
                 describe_open_error(&shard, &shard.manifest)
-                    .contains("format version is 3, expected 1")
+                    .contains("format version is 2, expected 1")
             );
         }
         shard.store.insert_file(&file.name, content);
@@ -295,7 +295,7 @@ fn open_names_missing_truncated_and_newer_files() {
     newer_manifest["format_version"] = json!(3);
     assert!(
         describe_open_error(&shard, &serde_json::from_value(newer_manifest).unwrap())
-            .contains("format version is 2")
+            .contains("format version is 3")
     );
 }
 
