@@ -8,6 +8,8 @@ mod analysis;
 mod bm25;
 mod budget;
 mod encoding;
+#[cfg(all(test, feature = "loom"))]
+mod loom_tests;
 mod memtable;
 mod postings;
 mod prefetch;
@@ -15,6 +17,7 @@ mod removal;
 mod search;
 mod segment;
 mod source;
+mod sync;
 mod term;
 
 pub use analysis::analyze;

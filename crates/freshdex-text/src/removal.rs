@@ -6,13 +6,13 @@
 //!    that it has loaded are dead in its snapshot. Otherwise it asks the row directory about the marked ones.
 
 use std::ops::{AddAssign, SubAssign};
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use freshdex_core::{EntryId, Version};
 
 use crate::TextSource;
 use crate::bm25::decode_norm;
+use crate::sync::atomic::AtomicU64;
 
 /// The number of consecutive ordinals in a [`RemovalGroup`].
 pub const GROUP_LENGTH: u32 = u64::BITS;

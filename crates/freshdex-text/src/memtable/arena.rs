@@ -5,13 +5,13 @@
 //! Words are written once, before the [`ListState`] that includes them is published.
 
 use std::hint::select_unpredictable;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
 
 use super::paged_array::{MIN_PAGE_LENGTH, PagedArray};
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch_element};
+use crate::sync::atomic::AtomicU32;
 
 const MIN_CHUNK_LENGTH: u32 = 4;
 const MAX_CHUNK_LENGTH: u32 = MIN_PAGE_LENGTH as u32;

@@ -9,9 +9,7 @@ mod term_table;
 mod writer;
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 
-use arc_swap::ArcSwap;
 use arena::Arena;
 pub(crate) use arena::{ListState, Occurrence};
 use freshdex_core::EntryId;
@@ -22,6 +20,8 @@ pub use writer::TextMemtableWriter;
 use crate::FieldStatistics;
 use crate::encoding::load_prefix;
 use crate::removal::{EntryTotals, RemovalGroup};
+use crate::sync::ArcSwap;
+use crate::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 use crate::term::Term;
 
 const INITIAL_SLOT_COUNT: usize = 16;

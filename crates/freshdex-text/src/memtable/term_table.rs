@@ -3,7 +3,6 @@
 //! Invariant: a slot's `head` is stored last, with release ordering, and its key never changes afterwards. A full
 //! table is replaced by a larger copy; a reader of the old one misses only entries appended after it loaded the table.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use smallvec::SmallVec;
@@ -11,6 +10,7 @@ use smallvec::SmallVec;
 use super::arena::{Allocator, Arena, ListState};
 use crate::encoding::{hash_term, load_prefix};
 use crate::prefetch::prefetch_element;
+use crate::sync::atomic::AtomicU64;
 use crate::term::Term;
 
 const INLINE_TERM_BYTES: usize = 11;

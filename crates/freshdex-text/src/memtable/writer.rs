@@ -45,7 +45,7 @@ impl TextMemtableWriter {
     pub fn new(analyzer: Analyzer) -> Self {
         let memtable = Arc::new(TextMemtable::new());
         Self {
-            term_table: memtable.term_table.load_full(),
+            term_table: Arc::clone(&memtable.term_table.load()),
             memtable,
             term_count: 0,
             allocator: Allocator::default(),
