@@ -14,7 +14,6 @@ use crate::write::Action;
 pub const SEARCH_HINTS: &[&str] = &[
     "preference",
     "request_cache",
-    "search_type",
     "allow_partial_search_results",
     "batched_reduce_size",
     "max_concurrent_searches",
@@ -250,8 +249,15 @@ impl Endpoint {
             WriteDocument(Action::Update) => &[&["retry_on_conflict"], CONDITION, WRITE],
             WriteDocument(Action::Delete) => &[CONDITION, WRITE],
             GetDocument | GetSource | MultiGet => &[SOURCE, GET_HINTS],
-            Search => &[SOURCE, SEARCH, SEARCH_FORMAT, SEARCH_HINTS, INDEX_OPTIONS],
-            MultiSearch => &[SEARCH_FORMAT, SEARCH_HINTS],
+            Search => &[
+                SOURCE,
+                SEARCH,
+                SEARCH_FORMAT,
+                &["search_type"],
+                SEARCH_HINTS,
+                INDEX_OPTIONS,
+            ],
+            MultiSearch => &[SEARCH_FORMAT, &["search_type"], SEARCH_HINTS],
             Count => &[&["preference"], INDEX_OPTIONS],
             CreateIndex => &[&["wait_for_active_shards"], ADMIN_HINTS],
             UpdateSettings | DeleteIndex | GetIndex | GetMapping | GetSettings | Refresh => {

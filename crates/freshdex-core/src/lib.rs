@@ -13,6 +13,7 @@ pub mod operation;
 pub mod prefetch;
 pub mod query;
 pub mod schema;
+pub mod scoring;
 pub mod search;
 pub mod service;
 pub mod source_filter;

@@ -7,12 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::query::Query;
 use crate::schema::FieldKind;
+use crate::scoring::ScoringStatistics;
 use crate::value::Scalar;
 use crate::{Error, ErrorKind, FieldId, Result, Version};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SearchRequest {
     pub query: Query,
+    pub statistics: ScoringStatistics,
     /// `from`.
     pub offset: u32,
     /// `size`.

@@ -7,6 +7,7 @@ use std::rc::Rc;
 
 use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::schema::FieldKind;
+use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::{Error, FieldId, Result};
 use freshdex_shard::VectorIndex;
 use freshdex_text::{TextQuery, TextSearcher};
@@ -45,6 +46,7 @@ pub(crate) struct Compiler<'a> {
     pub context: SearchContext<'a>,
     /// If false, the scorer is never evaluated.
     pub needs_scores: bool,
+    pub statistics: &'a ScoringStatistics,
     /// For a query that is a `knn` clause ranked by score: how many hits the response can use.
     pub neighbor_window: Option<u32>,
 }
@@ -255,7 +257,21 @@ impl<'a> Compiler<'a> {
         })?;
         self.context.budget.charge_work(10_000)?;
         let budget = self.context.budget;
-        let query = prepare_query(index.create_searcher(|| budget.check_deadline().is_err()))?;
+        let searcher = index.create_searcher(|| budget.check_deadline().is_err());
+        let query = prepare_query(match self.statistics {
+            _ if !self.needs_scores => searcher.without_scores(),
+            ScoringStatistics::Shard => searcher,
+            ScoringStatistics::Collected(statistics)
+                if let Some(field) = statistics.0.get(&field_id) =>
+            {
+                searcher.with_statistics(field)
+            }
+            _ => {
+                return Err(Error::internal(format!(
+                    "the statistics of field [{name}] were not collected"
+                )));
+            }
+        })?;
         let clause = Rc::new(TextClause::new(
             query,
             index.get_liveness(),

@@ -23,6 +23,7 @@ mod scorer;
 mod search;
 mod simd;
 mod span;
+mod text_statistics;
 mod vector_scan;
 
 pub use aggregation::MAX_BUCKET_COUNT;
@@ -31,3 +32,4 @@ pub use context::PlanHint;
 pub use fetch::{fetch_documents, get_documents};
 pub use results::{MergedResult, RankedRow, ShardResult, merge_results, select_best_hits};
 pub use search::{QueryClass, classify_request, search_shard, search_shard_with_hint};
+pub use text_statistics::collect_text_statistics;

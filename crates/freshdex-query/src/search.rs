@@ -53,6 +53,7 @@ pub fn search_shard_with_hint(
         && request.search_after.is_none();
     let compiler = Compiler {
         context,
+        statistics: &request.statistics,
         needs_scores: hit_limit > 0 && uses_score(request),
         neighbor_window: is_plain_knn.then_some(hit_limit),
     };

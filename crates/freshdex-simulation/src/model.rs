@@ -312,6 +312,7 @@ impl ReadKind {
             limit: HIT_LIMIT,
             sort: Vec::new(),
             search_after: None,
+            statistics: Default::default(),
             count_limit: u64::MAX,
             source_filter: Default::default(),
             aggregations: Vec::new(),

@@ -88,11 +88,11 @@ fn entry_removed_after_snapshot_is_never_known_dead_in_it() {
     check_model(|| {
         let group = std::sync::Arc::new(RemovalGroup::default());
         group.mark_entries(0b01, 1);
-        let writer_group = group.clone();
-        let writer = loom::thread::spawn(move || writer_group.mark_entries(0b10, 2));
-        let marks = group.load_marks(1);
+        let reader_group = group.clone();
+        let reader = loom::thread::spawn(move || reader_group.load_marks(1));
+        group.mark_entries(0b10, 2);
+        let marks = reader.join().unwrap();
         assert_eq!(marks.mask & 0b01, 0b01);
         assert_eq!(marks.get_dead_mask() & 0b10, 0);
-        writer.join().unwrap();
     });
 }

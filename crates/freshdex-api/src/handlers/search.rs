@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::mapping::create_unsupported_error;
+use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::search::{SearchRequest, SearchResponse};
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Schema};
@@ -21,12 +22,19 @@ use crate::metrics::RequestClass;
 use crate::parameters::Parameters;
 use crate::response::{JsonBuffer, Response};
 use crate::route::{Endpoint, INDEX_OPTIONS, SEARCH_HINTS};
-use crate::search::{ResponseFormat, Search, parse_count_body, parse_search};
+use crate::search::{ResponseFormat, Search, parse_count_body, parse_search, parse_search_type};
 
 /// The searches of one `_msearch` that run at the same time.
 const MULTI_SEARCH_CONCURRENCY: usize = 8;
 /// Writing a response mostly copies sources, which is this many times faster than parsing.
 const COPY_SPEED_FACTOR: usize = 8;
+
+/// The header line of one search of `_msearch`. It overrides the URL.
+#[derive(Default)]
+struct SearchHeader {
+    index_name: Option<String>,
+    statistics: Option<ScoringStatistics>,
+}
 
 pub async fn search_index(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let index = request.find_cached_index(None).await?;
@@ -39,6 +47,7 @@ pub async fn search_index(request: &mut Request<'_>) -> Result<Response, ApiErro
         index,
         body,
         parameters,
+        None,
         request.start_time,
         request.class,
     )
@@ -78,15 +87,16 @@ pub async fn run_many_searches(request: &mut Request<'_>) -> Result<Response, Ap
         .await?;
     let default_name = request.route.index_name.as_deref();
     let run_entry = |(header, body): (Header, Bytes)| async move {
-        let index_name = header?;
+        let header = header?;
         let index = api
-            .find_index(index_name.as_deref().or(default_name))
+            .find_index(header.index_name.as_deref().or(default_name))
             .await?;
         run_search(
             api,
             index,
             body,
             parameters.clone(),
+            header.statistics,
             start_time,
             &mut RequestClass::Other,
         )
@@ -128,6 +138,7 @@ async fn run_search(
     index: Index,
     body: Bytes,
     parameters: Parameters,
+    statistics: Option<ScoringStatistics>,
     start_time: Instant,
     class: &mut RequestClass,
 ) -> Result<JsonBuffer, ApiError> {
@@ -142,6 +153,9 @@ async fn run_search(
     let mut request = search.request;
     let mut quota = SourceQuota::new(&api.response_budget, request.limit as usize)?;
     let response = loop {
+        if let Some(statistics) = &statistics {
+            request.statistics = statistics.clone();
+        }
         request.source_filter.limit_bytes = Some(quota.get_limit_bytes());
         match search_with_timeout(api, &index, request, search.timeout).await {
             Err(error) if error.kind == ErrorKind::SourceLimitExceeded => quota.raise_limit()?,
@@ -208,8 +222,8 @@ async fn search_with_timeout(
         .map_err(create_error)?
 }
 
-/// The index that a header of `_msearch` names, or why its search fails.
-type Header = Result<Option<String>, ApiError>;
+/// A header of `_msearch`, or why its search fails.
+type Header = Result<SearchHeader, ApiError>;
 
 /// Returns the header and the body of each search. A blank line is an empty header if a search follows directly.
 fn split_searches(body: &Bytes) -> Result<Vec<(Header, Bytes)>, ApiError> {
@@ -230,7 +244,7 @@ fn split_searches(body: &Bytes) -> Result<Vec<(Header, Bytes)>, ApiError> {
             MAX_MULTI_SEARCH_COUNT,
         )?;
         let header = if is_blank(header) {
-            Ok(None)
+            Ok(SearchHeader::default())
         } else {
             parse_header(header)?
         };
@@ -249,7 +263,7 @@ fn split_searches(body: &Bytes) -> Result<Vec<(Header, Bytes)>, ApiError> {
 
 /// Fails if `line` is not a header, because the lines after it could then be paired wrongly.
 fn parse_header(line: &[u8]) -> freshdex_core::Result<Header> {
-    let mut index_name = None;
+    let mut header = SearchHeader::default();
     let mut first_error = None;
     for (key, value) in
         JsonValue::parse_text(decode_text(line)?)?.expect_object("_msearch header")?
@@ -257,8 +271,11 @@ fn parse_header(line: &[u8]) -> freshdex_core::Result<Header> {
         let result = match (key, value.list_elements()) {
             ("index", [name]) => name
                 .expect_text(key)
-                .map(|name| index_name = Some(name.to_owned())),
+                .map(|name| header.index_name = Some(name.to_owned())),
             ("index", _) => Err(value.create_type_error(key, "exactly one index")),
+            ("search_type", _) => {
+                parse_search_type(value).map(|statistics| header.statistics = Some(statistics))
+            }
             ("routing", _) => Err(create_unsupported_error(key, "_msearch header")),
             _ if SEARCH_HINTS.contains(&key) || INDEX_OPTIONS.contains(&key) => {
                 check_hint(Endpoint::MultiSearch, key, value)
@@ -267,5 +284,5 @@ fn parse_header(line: &[u8]) -> freshdex_core::Result<Header> {
         };
         first_error = first_error.or(result.err());
     }
-    Ok(first_error.map_or(Ok(index_name), |error| Err(error.into())))
+    Ok(first_error.map_or(Ok(header), |error| Err(error.into())))
 }

@@ -14,5 +14,8 @@ mod sort;
 mod text_query;
 mod vector_query;
 
-pub use request::{Search, apply_source_option, parse_count_body, parse_search, parse_search_body};
+pub use request::{
+    Search, apply_source_option, parse_count_body, parse_search, parse_search_body,
+    parse_search_type,
+};
 pub use response::ResponseFormat;

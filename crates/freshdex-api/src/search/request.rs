@@ -5,6 +5,7 @@ use std::time::Duration;
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::mapping::{MAX_RESULT_WINDOW, create_unsupported_error, parse_duration};
 use freshdex_core::query::Query;
+use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::search::{SearchRequest, SortKey, SortTarget, SourceFilter};
 use freshdex_core::{Error, Result, Schema};
 
@@ -58,6 +59,7 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
     for (key, value) in parameters.list_values() {
         match key {
             "sort" => search.request.sort = parse_sort_parameter(schema, value.expect_text(key)?)?,
+            "search_type" => search.request.statistics = parse_search_type(value)?,
             "typed_keys" => search.format.has_typed_keys = parameters.get_flag(key)?,
             "rest_total_hits_as_int" => {
                 search.format.is_total_integer = parameters.get_flag(key)?
@@ -122,6 +124,17 @@ pub fn parse_count_body(schema: &Schema, body: &[u8]) -> Result<Search> {
     Ok(search)
 }
 
+pub fn parse_search_type(value: &JsonValue<'_>) -> Result<ScoringStatistics> {
+    match value.expect_text("search_type")? {
+        "query_then_fetch" => Ok(ScoringStatistics::Shard),
+        "dfs_query_then_fetch" => Ok(ScoringStatistics::Index),
+        _ => Err(value.create_type_error(
+            "search_type",
+            "[query_then_fetch] or [dfs_query_then_fetch]",
+        )),
+    }
+}
+
 fn parse_optional_object(body: &[u8]) -> Result<JsonValue<'_>> {
     let text = decode_text(body)?;
     JsonValue::parse_text(if text.trim_ascii_start().is_empty() {
@@ -135,6 +148,7 @@ impl Search {
     fn new() -> Self {
         let request = SearchRequest {
             query: Query::MatchAll,
+            statistics: ScoringStatistics::Shard,
             offset: 0,
             limit: DEFAULT_SIZE,
             sort: Vec::new(),

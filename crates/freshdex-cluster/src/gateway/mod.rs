@@ -6,6 +6,7 @@
 mod export;
 mod inbox;
 mod scatter;
+mod scoring;
 mod service;
 mod view;
 pub(crate) mod write;

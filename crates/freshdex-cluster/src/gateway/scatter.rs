@@ -172,7 +172,7 @@ impl Gateway {
         })
     }
 
-    async fn read_from_node(
+    pub(super) async fn read_from_node(
         &self,
         plan: &ReadPlan,
         assignment: &Assignment,
@@ -274,6 +274,7 @@ impl Gateway {
     ) -> Result<SearchResponse> {
         let shard_count = index.definition.get_shard_count();
         let plan = &self.plan_read(index, 0..shard_count, start_time).await?;
+        let request = &self.resolve_statistics(plan, request).await?;
         if let [assignment] = &plan.assignments[..] {
             return match self
                 .read_from_node(

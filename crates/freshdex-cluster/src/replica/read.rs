@@ -8,12 +8,13 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::scoring::TextStatistics;
 use freshdex_core::search::{Document, Hit, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::IndexId;
 use freshdex_core::{Error, ErrorKind, Result, RowId, ShardId, Timestamp};
 use freshdex_query::{
-    Budget, MergedResult, QueryClass, ShardResult, classify_request, fetch_documents,
-    get_documents, merge_results, search_shard, select_best_hits,
+    Budget, MergedResult, QueryClass, ShardResult, classify_request, collect_text_statistics,
+    fetch_documents, get_documents, merge_results, search_shard, select_best_hits,
 };
 use freshdex_runtime::{Pool, get_thread_cpu_time};
 use freshdex_shard::Snapshot;
@@ -50,7 +51,9 @@ impl ReplicaHost {
         let shard_ids: Vec<ShardId> = match &read {
             ShardRead::Get { keys, .. } => keys.iter().map(|(shard_id, _)| *shard_id).collect(),
             ShardRead::Fetch { rows, .. } => rows.iter().map(|(shard_id, _)| *shard_id).collect(),
-            ShardRead::Rank { shard_ids, .. } => shard_ids.clone(),
+            ShardRead::Rank { shard_ids, .. } | ShardRead::Statistics { shard_ids, .. } => {
+                shard_ids.clone()
+            }
             ShardRead::Search { shard_count, .. } => (0..*shard_count).collect(),
         };
         let get_snapshot = |shard_id| {
@@ -112,6 +115,7 @@ impl PinnedRead {
         match &self.read {
             ShardRead::Get { keys, .. } => keys.iter().map(|(_, keys)| keys.len()).sum(),
             ShardRead::Fetch { rows, .. } => rows.iter().map(|(_, rows)| rows.len()).sum(),
+            ShardRead::Statistics { .. } => 0,
             ShardRead::Rank { prefetch_count, .. } => *prefetch_count,
             ShardRead::Search { request, .. } => request.limit as usize,
         }
@@ -148,6 +152,7 @@ impl PinnedRead {
         let counter = match &self.read {
             ShardRead::Get { .. } => Counter::QueryCpuNanosecondsGet,
             ShardRead::Fetch { .. } => Counter::QueryCpuNanosecondsFetch,
+            ShardRead::Statistics { .. } => Counter::QueryCpuNanosecondsKeyword,
             ShardRead::Rank { request, .. } | ShardRead::Search { request, .. } => {
                 match classify_request(request) {
                     QueryClass::Filter => Counter::QueryCpuNanosecondsFilter,
@@ -209,6 +214,13 @@ impl PinnedRead {
                 .map(|(snapshot, (_, row_ids))| fetch_rows(snapshot, row_ids, filter))
                 .collect::<Result<_>>()
                 .map(ReadReply::Documents),
+            ShardRead::Statistics { request, .. } => {
+                let mut sum = TextStatistics::default();
+                for snapshot in snapshots {
+                    sum.add_statistics(collect_text_statistics(snapshot, &request.query, budget)?);
+                }
+                Ok(ReadReply::Statistics(sum))
+            }
             ShardRead::Rank {
                 shard_ids,
                 request,

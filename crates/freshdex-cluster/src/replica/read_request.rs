@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use freshdex_core::scoring::TextStatistics;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::IndexId;
 use freshdex_core::{Result, RowId, ShardId, Timestamp};
@@ -35,6 +36,11 @@ pub(crate) enum ShardRead {
         keys: Vec<(ShardId, Vec<String>)>,
         filter: Arc<SourceFilter>,
     },
+    /// The sum of the BM25 statistics of the shards, for a search that scores with those of the whole index.
+    Statistics {
+        shard_ids: Vec<ShardId>,
+        request: Arc<SearchRequest>,
+    },
     /// The first phase of a search across nodes. It also fetches the node's best `prefetch_count` hits.
     Rank {
         shard_ids: Vec<ShardId>,
@@ -62,4 +68,5 @@ pub(crate) enum ReadReply {
         documents: Vec<((ShardId, RowId), Document)>,
     },
     Searched(SearchResponse),
+    Statistics(TextStatistics),
 }

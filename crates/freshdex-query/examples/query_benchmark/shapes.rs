@@ -73,6 +73,7 @@ fn build_request(query: Query) -> SearchRequest {
         limit: 10,
         sort,
         search_after: None,
+        statistics: Default::default(),
         count_limit: 0,
         source_filter,
         aggregations,

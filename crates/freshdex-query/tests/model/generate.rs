@@ -124,6 +124,7 @@ pub fn build_request(query: Query, limit: u32) -> SearchRequest {
         limit,
         sort: Vec::new(),
         search_after: None,
+        statistics: Default::default(),
         count_limit: u64::MAX,
         source_filter: Default::default(),
         aggregations: Vec::new(),

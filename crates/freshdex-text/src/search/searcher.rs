@@ -1,7 +1,9 @@
 //! Resolves tokens to posting lists and weights.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use freshdex_core::scoring::TokenStatistics;
 use freshdex_core::{EntryId, Result, Version};
 use smallvec::SmallVec;
 
@@ -43,6 +45,7 @@ pub struct TextSearcher<'a> {
     pub(super) statistics: FieldStatistics,
     /// The number of entries with at least one token, dead ones included.
     pub(super) stored_document_count: u64,
+    given_statistics: Option<&'a TokenStatistics>,
 }
 
 impl<'a> TextSearcher<'a> {
@@ -86,6 +89,33 @@ impl<'a> TextSearcher<'a> {
             is_live: Rc::new(is_live),
             statistics,
             stored_document_count: stored_totals.document_count,
+            given_statistics: None,
+        }
+    }
+
+    /// Scores with `statistics` instead of those of this searcher's entries.
+    pub fn with_statistics(self, statistics: &'a TokenStatistics) -> Self {
+        let bm25 = Bm25::new(FieldStatistics {
+            document_count: statistics.document_count,
+            token_count: statistics.token_count,
+        });
+        Self {
+            bm25,
+            given_statistics: Some(statistics),
+            ..self
+        }
+    }
+
+    /// Skips the counting of live entries, which makes the weights of terms arbitrary.
+    pub fn without_scores(self) -> Self {
+        static NO_STATISTICS: TokenStatistics = TokenStatistics {
+            document_count: 0,
+            token_count: 0,
+            document_frequencies: BTreeMap::new(),
+        };
+        Self {
+            given_statistics: Some(&NO_STATISTICS),
+            ..self
         }
     }
 
@@ -205,7 +235,10 @@ impl<'a> TextSearcher<'a> {
             let segment_lists = SegmentLists::new(self, &lists[index * self.views.len()..]);
             TermCounts {
                 posting_count: segment_lists.posting_count,
-                live_count: segment_lists.estimate_live_count(),
+                live_count: match self.given_statistics {
+                    Some(_) => 0,
+                    None => segment_lists.estimate_live_count(),
+                },
             }
         };
         let mut counts: SmallVec<[_; 4]> = (0..terms.len()).map(count_term).collect();
@@ -226,8 +259,11 @@ impl<'a> TextSearcher<'a> {
                 },
             )?;
         }
-        for counts in &mut counts {
-            counts.live_count = counts.live_count.min(self.statistics.document_count);
+        for (counts, &token) in counts.iter_mut().zip(tokens) {
+            counts.live_count = match self.given_statistics {
+                Some(given) => given.document_frequencies.get(token).copied().unwrap_or(0),
+                None => counts.live_count.min(self.statistics.document_count),
+            };
         }
         Ok((lists, counts))
     }

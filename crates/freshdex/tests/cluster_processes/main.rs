@@ -7,6 +7,7 @@ mod fixture;
 mod membership;
 mod overload;
 mod released_format;
+mod scores;
 mod startup;
 mod storage;
 mod values;

@@ -1,0 +1,45 @@
+//! The additional first phase of a `dfs_query_then_fetch` search.
+
+use std::sync::Arc;
+
+use freshdex_core::Result;
+use freshdex_core::scoring::{ScoringStatistics, TextStatistics};
+use freshdex_core::search::SearchRequest;
+use futures::future::try_join_all;
+
+use super::Gateway;
+use super::scatter::ReadPlan;
+use crate::replica::read_request::{ReadReply, ShardRead};
+use crate::rpc::create_reply_error;
+
+impl Gateway {
+    /// Returns `request`, with the statistics of all shards at the timestamp of `plan` if it asks for them.
+    pub(super) async fn resolve_statistics(
+        &self,
+        plan: &ReadPlan,
+        request: &Arc<SearchRequest>,
+    ) -> Result<Arc<SearchRequest>> {
+        if request.statistics != ScoringStatistics::Index {
+            return Ok(request.clone());
+        }
+        let mut calls = Vec::new();
+        for assignment in &plan.assignments {
+            let read = ShardRead::Statistics {
+                shard_ids: assignment.shard_ids.clone(),
+                request: request.clone(),
+            };
+            calls.push(self.read_from_node(plan, assignment, read));
+        }
+        let mut statistics = TextStatistics::default();
+        for reply in try_join_all(calls).await? {
+            match reply {
+                ReadReply::Statistics(part) => statistics.add_statistics(part),
+                reply => return Err(create_reply_error(&reply)),
+            }
+        }
+        Ok(Arc::new(SearchRequest {
+            statistics: ScoringStatistics::Collected(statistics),
+            ..SearchRequest::clone(request)
+        }))
+    }
+}
