@@ -40,7 +40,7 @@ find_failure() {
 
 build_simulation
 cp "$simulation" unpatched-simulation
-run_cargo test --test simulation -- fencing protocol_rules >test.log || { cat test.log >&2 && exit 2; }
+run_cargo test --test simulation -- delete_retention fencing protocol_rules >test.log || { cat test.log >&2 && exit 2; }
 missed_count=0
 for patch in "${patches[@]}"; do
   name=$(basename "$patch" .patch)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshdex_core::{ShardId, Timestamp};
+use freshdex_shard::BatchTime;
 use freshdex_wal::{Epoch, LogPosition};
 use serde::{Deserialize, Serialize};
 
@@ -57,8 +58,18 @@ pub(crate) enum Outcome {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct CommittedBatch {
     pub timestamp: Timestamp,
+    pub steady_time: Timestamp,
     pub id: BatchId,
     pub payload: Payload,
     /// A replica that has this batch and all earlier ones needs no WAL segment before this position.
     pub replay_point: LogPosition,
+}
+
+impl CommittedBatch {
+    pub(crate) fn get_time(&self) -> BatchTime {
+        BatchTime {
+            commit_timestamp: self.timestamp,
+            steady_time: self.steady_time,
+        }
+    }
 }

@@ -9,6 +9,7 @@ pub(crate) mod history;
 mod message;
 pub(crate) mod participant;
 pub(crate) mod record;
+mod steady_clock;
 pub(crate) mod tally;
 pub(crate) mod votes;
 

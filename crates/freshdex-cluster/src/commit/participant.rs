@@ -19,6 +19,7 @@ use freshdex_wal::{Epoch, LogPosition, SegmentUpload, Urgency, WalWriter};
 
 use super::history::History;
 use super::record::{LogRecord, ReplayedPrepare};
+use super::steady_clock::SteadyClock;
 use super::tally::{StatusRequestSet, Tally};
 use super::votes::{EarlyVotes, VoteSet};
 use super::{
@@ -46,6 +47,8 @@ const PREPARE_REPORT_DELAY: Duration = Duration::from_millis(8);
 
 struct PendingPrepare {
     batch_id: BatchId,
+    /// `None` stands for the commit timestamp.
+    steady_time: Option<Timestamp>,
     /// Taken when the batch is released or aborted.
     payload: Option<Payload>,
     tally: Tally,
@@ -59,6 +62,7 @@ pub(crate) struct ShardParticipant {
     key: ShardKey,
     epoch: Epoch,
     wal: WalWriter,
+    steady_clock: SteadyClock,
     /// By prepare timestamp, which is also log order.
     pending: BTreeMap<Timestamp, PendingPrepare>,
     prepare_timestamps: BTreeMap<BatchId, Timestamp>,
@@ -94,6 +98,7 @@ impl ShardParticipant {
             key,
             epoch: wal.get_durable_end().epoch,
             wal,
+            steady_clock: SteadyClock::default(),
             pending: BTreeMap::new(),
             prepare_timestamps: BTreeMap::new(),
             undecided: BTreeSet::new(),
@@ -110,13 +115,16 @@ impl ShardParticipant {
         context.observe_clock(highest_prepare_timestamp.to_micros());
         for ReplayedPrepare {
             prepare_timestamp,
+            steady_time,
             position,
             batch,
             commit_timestamp,
         } in replayed
         {
+            participant.observe_steady_time(context, steady_time.unwrap_or(prepare_timestamp));
             let prepare =
                 participant.insert_prepare(prepare_timestamp, position, batch, Time::ZERO);
+            prepare.steady_time = steady_time;
             prepare
                 .tally
                 .record_status(key.shard_id, &BatchStatus::Prepared(prepare_timestamp));
@@ -145,6 +153,7 @@ impl ShardParticipant {
             .entry(prepare_timestamp)
             .or_insert(PendingPrepare {
                 batch_id: batch.id,
+                steady_time: None,
                 payload: Some(batch.payload),
                 tally: Tally::new(batch.participants),
                 position,
@@ -152,6 +161,11 @@ impl ShardParticipant {
                 is_outcome_durable: false,
                 resolution_time,
             })
+    }
+
+    /// Makes later prepares continue from `steady_time`, which the shard's manifest or log holds.
+    pub(crate) fn observe_steady_time(&mut self, context: &Context, steady_time: Timestamp) {
+        self.steady_clock.observe_time(context, steady_time);
     }
 
     /// Returns `None` while replayed prepares are undecided.
@@ -207,10 +221,11 @@ impl ShardParticipant {
             prepare_timestamp,
             batch: batch.clone(),
         };
+        let steady_time = self.steady_clock.read_time(context);
         let position = self
             .wal
             .append_record(context.now, Urgency::Immediate, |buffer| {
-                record.encode_record(buffer)
+                record.encode_prepare(steady_time, buffer)
             });
         let early_votes = self.early_votes.take_votes(batch.id);
         let prepare = self.insert_prepare(
@@ -224,6 +239,7 @@ impl ShardParticipant {
                 .tally
                 .record_status(from, &BatchStatus::Prepared(voter_prepare_timestamp));
         }
+        prepare.steady_time = Some(steady_time);
         self.highest_prepare_timestamp = prepare_timestamp;
         context.schedule_report(PREPARE_REPORT_DELAY);
         true
@@ -443,6 +459,7 @@ impl ShardParticipant {
             let payload = prepare.payload.take().expect("a batch is released once");
             release(CommittedBatch {
                 timestamp,
+                steady_time: prepare.steady_time.unwrap_or(timestamp),
                 id: prepare.batch_id,
                 payload,
                 replay_point,

@@ -11,6 +11,7 @@ use super::{Batch, BatchId, Outcome};
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum LogRecord {
+    /// Followed by the steady time, except in a segment of version 1.
     Prepare {
         prepare_timestamp: Timestamp,
         batch: Batch,
@@ -23,11 +24,24 @@ impl LogRecord {
     pub(super) fn encode_record(&self, buffer: &mut Vec<u8>) {
         postcard::to_io(self, buffer).expect("writing to memory cannot fail");
     }
+
+    pub(super) fn encode_prepare(&self, steady_time: Timestamp, buffer: &mut Vec<u8>) {
+        postcard::to_io(&(self, steady_time), buffer).expect("writing to memory cannot fail");
+    }
+
+    /// Returns the record and the steady time that follows it, if any.
+    fn decode_record(encoded: &[u8]) -> postcard::Result<(Self, Option<Timestamp>)> {
+        let (record, suffix) = postcard::take_from_bytes(encoded)?;
+        let steady_time = (!suffix.is_empty()).then(|| postcard::from_bytes(suffix));
+        Ok((record, steady_time.transpose()?))
+    }
 }
 
 /// A replayed prepare that the log does not show to be aborted.
 pub(crate) struct ReplayedPrepare {
     pub prepare_timestamp: Timestamp,
+    /// `None` stands for the commit timestamp.
+    pub steady_time: Option<Timestamp>,
     pub position: LogPosition,
     pub batch: Batch,
     /// The commit timestamp, if the log holds the outcome.
@@ -38,7 +52,7 @@ pub(crate) struct ReplayedPrepare {
 pub(crate) fn collect_prepares(records: Vec<(LogPosition, Bytes)>) -> Result<Vec<ReplayedPrepare>> {
     let mut prepares = BTreeMap::new();
     for (position, encoded) in records {
-        let record = postcard::from_bytes(&encoded).map_err(|error| {
+        let (record, steady_time) = LogRecord::decode_record(&encoded).map_err(|error| {
             Error::internal(format!("WAL record at {position:?} is malformed: {error}"))
         })?;
         match record {
@@ -51,6 +65,7 @@ pub(crate) fn collect_prepares(records: Vec<(LogPosition, Bytes)>) -> Result<Vec
                     batch.id,
                     ReplayedPrepare {
                         prepare_timestamp,
+                        steady_time,
                         position,
                         batch,
                         commit_timestamp,

@@ -199,7 +199,8 @@ impl Replica {
             .get_wal_interval(self.index.definition.get_shard_count());
         let wal = WalWriter::new(key.to_wal_directory(), epoch, interval)
             .with_duplicate_puts(context.config.duplicates_wal_puts);
-        let participant = ShardParticipant::new(context, key, wal, prepares);
+        let mut participant = ShardParticipant::new(context, key, wal, prepares);
+        participant.observe_steady_time(context, manifest.value.table.get_steady_time());
         let maintenance = maintain_storage(events.clone(), engine.storage.clone(), manifest);
         let maintenance = context.runtime.spawn(Executor::Transfer, maintenance);
         let mut owner = Box::new(Owner::new(context, participant, events, maintenance));

@@ -2,6 +2,7 @@
 
 mod availability;
 mod corruption;
+mod delete_retention;
 mod fencing;
 mod protocol_rules;
 mod random_faults;

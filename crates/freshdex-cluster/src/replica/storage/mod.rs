@@ -165,7 +165,7 @@ impl ReplicaStorage {
             .lock()
             .freeze_points
             .insert(freeze.timestamp, freeze.replay_point);
-        writer.freeze_memtables(freeze.timestamp);
+        writer.freeze_memtables(freeze.get_time());
         self.signals.lock().frozen_through = freeze.timestamp;
     }
 

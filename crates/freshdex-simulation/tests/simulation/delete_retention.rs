@@ -1,0 +1,102 @@
+//! A delete is remembered for `gc_deletes` of real time, whatever happens to the cluster clock.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::operation::{Condition, OperationKind, OperationStatus, encode_operation};
+use freshdex_core::service::ShardOperations;
+use freshdex_simulation::cluster::{Cluster, create_node_config};
+use freshdex_simulation::runner::run_simulation;
+use tokio::time::{Instant, sleep};
+
+use crate::{SECOND, assert_seeds_pass};
+
+const RETENTION: Duration = Duration::from_secs(120);
+
+/// Sends one operation with an external version until it is acknowledged.
+async fn write_version(
+    cluster: &Cluster,
+    kind: OperationKind,
+    version: u64,
+) -> Result<OperationStatus> {
+    loop {
+        let mut encoded = Vec::new();
+        encode_operation(
+            &mut encoded,
+            kind,
+            Condition::External(version),
+            "key",
+            |_| anyhow::Ok(()),
+        )?;
+        let operations = vec![ShardOperations {
+            shard_id: 0,
+            operation_count: 1,
+            encoded: encoded.into(),
+        }];
+        let gateway = cluster.choose_gateway().await;
+        let call = gateway.call_node(|node| async move {
+            node.write_batch(&node.find_index("changes").await?, operations)
+                .await
+        });
+        if let Some(Ok(response)) = call.await {
+            return Ok(response[0][0].status);
+        }
+        sleep(SECOND / 10).await;
+    }
+}
+
+#[test]
+fn delete_outlives_elections_and_takeovers_with_wrong_wall_clocks_and_then_expires() {
+    assert_seeds_pass(4, |seed| {
+        run_simulation(seed, async |random| {
+            let cluster = Cluster::start(random, create_node_config(), 3);
+            cluster.wait_until_green().await?;
+            let body = format!(
+                r#"{{"settings": {{"number_of_shards": 1, "gc_deletes": "{RETENTION:?}"}}}}"#
+            );
+            let definition = parse_index_definition("changes", body.as_bytes())?;
+            let gateway = cluster.choose_gateway().await;
+            let creation =
+                gateway.call_node(|node| async move { node.create_index(definition).await });
+            creation.await.context("the gateway was killed")??;
+            // A successor that restarted the shard's clock from zero would lose this time.
+            sleep(RETENTION / 2).await;
+
+            let delete_time = Instant::now();
+            write_version(&cluster, OperationKind::Delete, 10).await?;
+            for version in 1..5 {
+                // Each process draws a wall clock that is wrong by up to a day.
+                let coordinator = cluster.wait_until_green().await?.coordinator.parse()?;
+                let machines = if version % 2 == 0 {
+                    cluster.list_machines()
+                } else {
+                    vec![coordinator]
+                };
+                for machine in machines {
+                    cluster.kill_node(machine);
+                    cluster.start_node(machine);
+                }
+                let status = write_version(&cluster, OperationKind::Index, version).await?;
+                let elapsed = delete_time.elapsed();
+                ensure!(
+                    elapsed < RETENTION,
+                    "incomplete schedule: the restarts took {elapsed:?}"
+                );
+                ensure!(
+                    status == OperationStatus::VersionConflict,
+                    "forgotten delete: version {version} is {status:?} after {elapsed:?}"
+                );
+            }
+
+            cluster.wait_until_green().await?;
+            sleep(RETENTION).await;
+            let status = write_version(&cluster, OperationKind::Index, 5).await?;
+            ensure!(
+                status == OperationStatus::Created,
+                "the delete did not expire: {status:?}"
+            );
+            Ok(())
+        })
+    });
+}
