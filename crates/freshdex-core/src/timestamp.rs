@@ -40,6 +40,11 @@ impl Timestamp {
         self.0 >> SHARD_BITS
     }
 
+    /// Returns the shard that issued the timestamp.
+    pub fn get_shard_id(self) -> ShardId {
+        (self.0 % u64::from(MAX_SHARD_COUNT)) as ShardId
+    }
+
     /// Returns the immediately preceding timestamp.
     pub fn to_previous(self) -> Self {
         Self(self.0.saturating_sub(1))

@@ -20,6 +20,19 @@ pub struct FileReference {
     pub checksum: u32,
 }
 
+impl FileReference {
+    /// Fails unless `content` has the file's size and checksum.
+    pub fn verify_content(&self, content: &[u8]) -> Result<()> {
+        if content.len() as u64 == self.size_bytes && crc32fast::hash(content) == self.checksum {
+            return Ok(());
+        }
+        Err(Error::internal(format!(
+            "the local copy of file {} is corrupt: its size or checksum is wrong",
+            self.name
+        )))
+    }
+}
+
 /// When the pages of an opened file are mapped.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Residency {

@@ -35,7 +35,7 @@ pub use directory::{
 };
 pub use file_store::{FileReference, FileStore, MemoryFileStore};
 pub use manifest::{TableEdit, TableManifest};
-pub use merge::{Job, MergeGoal};
+pub use merge::{Job, JobInputs, MergeGoal};
 pub use options::{FileLimits, ShardOptions};
 pub use ordered::{IndexEntry, IndexKey};
 pub use read::{

@@ -19,6 +19,8 @@ use crate::{FileReference, FileStore, TableManifest};
 #[derive(Clone)]
 pub struct TableFile {
     pub description: SourceFile,
+    /// The bytes that `source` reads.
+    pub content: Bytes,
     pub source: Source,
     /// Estimated by the merge planner, at most once per flushed version.
     pub live_fraction: OnceLock<f64>,
@@ -112,13 +114,21 @@ impl TableFamily {
                     description: description.clone(),
                     ..file.clone()
                 },
-                None => TableFile {
-                    description: description.clone(),
-                    source: read_file(store, &description.file, residency, |content| {
-                        opened.open_source(family, description, content)
-                    })?,
-                    live_fraction: OnceLock::new(),
-                },
+                None => {
+                    let (content, source) =
+                        read_file(store, &description.file, residency, |content| {
+                            Ok((
+                                content.clone(),
+                                opened.open_source(family, description, content)?,
+                            ))
+                        })?;
+                    TableFile {
+                        description: description.clone(),
+                        content,
+                        source,
+                        live_fraction: OnceLock::new(),
+                    }
+                }
             };
             opened.files.push(file);
         }

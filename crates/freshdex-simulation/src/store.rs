@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshdex_wal::is_seal_size;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 use object_store::path::Path;
@@ -24,9 +25,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::process::Process;
 use crate::random::Random;
-
-/// The size of a WAL object without records.
-const SEAL_BYTES: usize = 28;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Method {
@@ -51,7 +49,7 @@ impl ObjectKind {
     pub fn classify_object(path: &str, size_bytes: usize) -> Self {
         match path.split('/').nth(3) {
             Some("manifest") => Self::Manifest,
-            Some("wal") if size_bytes == SEAL_BYTES => Self::Seal,
+            Some("wal") if size_bytes > 0 && is_seal_size(size_bytes as u64) => Self::Seal,
             Some("wal") => Self::Segment,
             Some("files") => Self::TableFile,
             _ if path == "cluster/state" => Self::Lease,
@@ -73,7 +71,8 @@ pub struct StoreRequest {
 impl StoreRequest {
     /// Returns whether the request claims a manifest, reads or seals a log, or checks the claim afterward.
     pub fn is_takeover_step(&self) -> bool {
-        let is_segment_read = (self.method, self.object_kind) == (Method::Get, ObjectKind::Segment);
+        let is_segment_read = self.object_kind == ObjectKind::Segment
+            && matches!(self.method, Method::Get | Method::List);
         self.is_control
             && (is_segment_read
                 || matches!(self.object_kind, ObjectKind::Manifest | ObjectKind::Seal))

@@ -5,12 +5,14 @@
 //! epoch by creating a *seal* at the first missing sequence, so the store itself refuses the former owner's appends.
 
 pub mod envelope;
-mod recovery;
+mod fencing;
+mod reader;
 mod segment;
 pub mod store;
 mod writer;
 
-pub use recovery::{delete_segments_before, seal_and_replay};
-pub use segment::{Epoch, LogPosition};
+pub use fencing::list_obsolete_segments;
+pub use reader::{EpochContent, LogContent, read_last_records, read_log};
+pub use segment::{Epoch, LogPosition, is_seal_size};
 pub use store::{Store, Versioned};
 pub use writer::{SegmentUpload, UploadOutcome, Urgency, WalWriter};

@@ -21,6 +21,9 @@ const TARGET_SEGMENT_BYTES: usize = 2 << 20;
 /// How long a [`Urgency::Deferred`] record waits for a segment that is written anyway.
 const DEFERRED_RECORD_DELAY: Duration = Duration::from_millis(100);
 
+/// Only a later segment can prove that a segment was durable, so a log that is idle for this long gets one more.
+const WITNESS_DELAY: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
     /// A client waits for the record.
@@ -36,8 +39,10 @@ pub struct WalWriter {
     duplicates_puts: bool,
     open_position: LogPosition,
     open_segment: SegmentBuilder,
-    /// When the open segment is uploaded; `None` while it is empty.
+    /// When the open segment is uploaded; `None` while it is not needed.
     upload_deadline: Option<Time>,
+    /// The last segment with an [`Urgency::Immediate`] record, until another one records that it is durable.
+    unwitnessed_position: Option<LogPosition>,
     /// The start of the next interval.
     next_upload_time: Time,
     /// The start time of each upload after the durable prefix; `None` once it has finished.
@@ -76,14 +81,15 @@ impl SegmentUpload {
 impl WalWriter {
     /// Starts `epoch`, which no writer may have used before. At most one segment is closed per `interval`.
     pub fn new(directory: String, epoch: Epoch, interval: Duration) -> Self {
-        let open_position = LogPosition { epoch, sequence: 0 };
+        let open_position = LogPosition::start_of_epoch(epoch);
         Self {
             directory,
             interval,
             duplicates_puts: false,
             open_position,
-            open_segment: SegmentBuilder::new(open_position, 0),
+            open_segment: SegmentBuilder::new(0),
             upload_deadline: None,
+            unwitnessed_position: None,
             next_upload_time: Time::ZERO,
             uploads: VecDeque::new(),
         }
@@ -110,11 +116,15 @@ impl WalWriter {
             Urgency::Immediate => self.next_upload_time.max(now),
             Urgency::Deferred => now + DEFERRED_RECORD_DELAY.max(self.interval),
         };
-        self.upload_deadline = Some(
-            self.upload_deadline
-                .map_or(deadline, |earlier| earlier.min(deadline)),
-        );
+        self.schedule_upload(deadline);
+        if urgency == Urgency::Immediate {
+            self.unwitnessed_position = Some(self.open_position);
+        }
         self.open_position
+    }
+
+    fn schedule_upload(&mut self, deadline: Time) {
+        self.upload_deadline = Some(self.upload_deadline.unwrap_or(deadline).min(deadline));
     }
 
     /// Returns when [`Self::poll_segment`] next has a segment, unless that depends on an append or an upload.
@@ -123,32 +133,38 @@ impl WalWriter {
             .filter(|_| self.uploads.len() < MAX_SEGMENTS_IN_FLIGHT)
     }
 
-    /// Closes the open segment if it is due.
-    pub fn poll_segment(&mut self, now: Time) -> Option<SegmentUpload> {
+    /// Closes the open segment if it is due, with a last record from `encode_trailer`. Readers skip an empty record.
+    pub fn poll_segment(
+        &mut self,
+        now: Time,
+        encode_trailer: impl FnOnce(&mut Vec<u8>),
+    ) -> Option<SegmentUpload> {
         let deadline = self
             .get_upload_deadline()
             .filter(|&deadline| deadline <= now)?;
         // Counting from the deadline keeps timer lateness from lengthening the interval.
         self.next_upload_time = deadline.max(now.saturating_sub(self.interval / 2)) + self.interval;
         self.upload_deadline = None;
+        self.open_segment.append_record(encode_trailer);
+        let durable_end = self.get_durable_end();
+        self.unwitnessed_position
+            .take_if(|position| *position < durable_end);
         self.uploads.push_back(Some(now));
         let position = self.open_position;
         self.open_position.sequence += 1;
         let capacity_bytes = (self.open_segment.get_size_bytes() * 3 / 2).min(TARGET_SEGMENT_BYTES);
-        let segment = std::mem::replace(
-            &mut self.open_segment,
-            SegmentBuilder::new(self.open_position, capacity_bytes),
-        );
+        let segment =
+            std::mem::replace(&mut self.open_segment, SegmentBuilder::new(capacity_bytes));
         Some(SegmentUpload {
             position,
             path: position.to_path(&self.directory),
-            content: segment.finish_segment(),
+            content: segment.finish_segment(position, durable_end.sequence),
             is_duplicated: self.duplicates_puts,
         })
     }
 
     /// Records that the upload of `position` ended with [`UploadOutcome::Stored`].
-    pub fn complete_upload(&mut self, position: LogPosition) {
+    pub fn complete_upload(&mut self, now: Time, position: LogPosition) {
         let index = position.sequence - self.get_durable_end().sequence;
         self.uploads[index as usize] = None;
         while self
@@ -156,6 +172,13 @@ impl WalWriter {
             .pop_front_if(|start_time| start_time.is_none())
             .is_some()
         {}
+        let durable_end = self.get_durable_end();
+        if self
+            .unwitnessed_position
+            .is_some_and(|position| position < durable_end)
+        {
+            self.schedule_upload(now + WITNESS_DELAY);
+        }
     }
 
     /// Returns the first position that is not durable.

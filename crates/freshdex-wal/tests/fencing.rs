@@ -1,12 +1,14 @@
 //! Group commit, fencing and replay against an in-memory object store.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshdex_runtime::{Runtime, SimulatedEnvironment};
+use freshdex_wal::envelope::{Format, HEADER_BYTES};
 use freshdex_wal::{
-    LogPosition, SegmentUpload, Store, UploadOutcome, Urgency, WalWriter, delete_segments_before,
-    seal_and_replay,
+    LogPosition, SegmentUpload, Store, UploadOutcome, Urgency, WalWriter, list_obsolete_segments,
+    read_log,
 };
 use object_store::memory::InMemory;
 
@@ -28,44 +30,47 @@ fn close_segments(writer: &mut WalWriter, records: &[&str]) -> Vec<SegmentUpload
             buffer.extend(record.as_bytes())
         });
         writer
-            .poll_segment(writer.get_upload_deadline().unwrap())
+            .poll_segment(writer.get_upload_deadline().unwrap(), |_| {})
             .unwrap()
     };
     records.iter().map(close_segment).collect()
 }
 
 async fn replay_log(store: &Store, new_epoch: u64) -> Vec<bytes::Bytes> {
-    let records = seal_and_replay(store, "wal", LogPosition::START, new_epoch)
+    let mut log = read_log(store, "wal", LogPosition::START, new_epoch)
         .await
         .unwrap();
-    records.into_iter().map(|(_, record)| record).collect()
+    log.seal_epochs(store, "wal").await.unwrap();
+    log.list_records()
+        .map(|(_, record)| record.clone())
+        .collect()
 }
 
 #[test]
 fn durable_end_does_not_pass_unfinished_upload() {
     let mut writer = WalWriter::new("wal".into(), 1, INTERVAL);
     let segments = close_segments(&mut writer, &["a", "b", "c"]);
-    writer.complete_upload(segments[1].position);
+    writer.complete_upload(Duration::ZERO, segments[1].position);
     assert_eq!(writer.get_durable_end(), segments[0].position);
-    writer.complete_upload(segments[0].position);
+    writer.complete_upload(Duration::ZERO, segments[0].position);
     assert_eq!(writer.get_durable_end(), segments[2].position);
 }
 
 #[test]
-fn writer_closes_one_segment_per_interval_and_none_when_idle() {
+fn writer_closes_one_segment_per_interval_and_one_more_when_idle() {
     let mut writer = WalWriter::new("wal".into(), 1, INTERVAL);
     let mut segment_count = 0;
-    for elapsed_ms in 0..2000 {
+    for elapsed_ms in 0..5000 {
         let now = Duration::from_millis(elapsed_ms);
         if elapsed_ms <= 1000 {
             writer.append_record(now, Urgency::Immediate, |buffer| buffer.push(1));
         }
-        if let Some(segment) = writer.poll_segment(now) {
-            writer.complete_upload(segment.position);
+        if let Some(segment) = writer.poll_segment(now, |_| {}) {
+            writer.complete_upload(now, segment.position);
             segment_count += 1;
         }
     }
-    assert_eq!(segment_count, 101);
+    assert_eq!(segment_count, 101 + 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -97,7 +102,7 @@ async fn former_owner_stays_fenced_after_garbage_collection() {
         .await;
     replay_log(&store, 2).await;
     let object_count = store.list_objects("wal").await.len();
-    delete_segments_before(
+    let paths = list_obsolete_segments(
         &store,
         "wal",
         LogPosition {
@@ -106,6 +111,7 @@ async fn former_owner_stays_fenced_after_garbage_collection() {
         },
     )
     .await;
+    store.delete_objects(&paths).await;
     assert_eq!(store.list_objects("wal").await.len(), object_count - 1);
     assert_eq!(
         close_segments(&mut writer, &["b"])
@@ -152,11 +158,91 @@ async fn replay_reports_corrupt_segment() {
     let mut content = store.get_object(&path, 0).await.unwrap().value.to_vec();
     *content.last_mut().unwrap() ^= 1;
     store.put_object(&path, content.into()).await;
-    let error = seal_and_replay(&store, "wal", LogPosition::START, 2)
+    let error = read_log(&store, "wal", LogPosition::START, 2)
         .await
-        .unwrap_err();
+        .err()
+        .unwrap();
     assert!(
         error.message.contains(&path) && error.message.contains("corrupt"),
         "{error}"
     );
+}
+
+/// Stores `record_count` segments one after another, and the one that an idle log adds.
+async fn write_epoch(store: &Store, epoch: u64, record_count: usize) {
+    let mut writer = WalWriter::new("wal".into(), epoch, INTERVAL);
+    for index in 0..=record_count {
+        if index < record_count {
+            writer.append_record(Duration::ZERO, Urgency::Immediate, |buffer| buffer.push(1));
+        }
+        let now = writer.get_upload_deadline().unwrap();
+        let segment = writer.poll_segment(now, |_| {}).unwrap();
+        writer.complete_upload(now, segment.position);
+        segment.upload_segment(store).await;
+    }
+}
+
+/// Returns whether the loss of one object is reported under its name. Puts the object back.
+async fn is_loss_reported(store: &Store, epoch: u64, sequence: u64, end_epoch: u64) -> bool {
+    let path = LogPosition { epoch, sequence }.to_path("wal");
+    let content = store.get_object(&path, 0).await.unwrap().value;
+    store.delete_objects(std::slice::from_ref(&path)).await;
+    let result = read_log(store, "wal", LogPosition::START, end_epoch).await;
+    store.put_object(&path, content).await;
+    result.is_err_and(|error| error.message.contains(&format!("{path} is missing")))
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_any_segment_with_records_and_of_any_used_seal_is_reported() {
+    let store = create_store();
+    write_epoch(&store, 1, 3).await;
+    replay_log(&store, 3).await;
+    write_epoch(&store, 3, 2).await;
+    for (epoch, object_count) in [(1, 5), (2, 1), (3, 2)] {
+        for sequence in 0..object_count {
+            assert!(
+                is_loss_reported(&store, epoch, sequence, 4).await,
+                "{epoch}/{sequence}"
+            );
+        }
+    }
+    assert!(!is_loss_reported(&store, 3, 2, 4).await);
+    assert_eq!(replay_log(&store, 4).await.len(), 5);
+    assert!(
+        is_loss_reported(&store, 3, 2, 4).await,
+        "the seal proves the last segment"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn version_1_segment_is_proven_durable_by_64_later_ones() {
+    let store = create_store();
+    let format = Format {
+        magic: *b"FDXW",
+        version: 1,
+    };
+    for sequence in 0..=64u64 {
+        let parts = [
+            &[0; HEADER_BYTES][..],
+            &1u64.to_le_bytes(),
+            &sequence.to_le_bytes(),
+            b"\x06\0\0\0record",
+        ];
+        let path = LogPosition { epoch: 1, sequence }.to_path("wal");
+        store
+            .put_object(&path, format.finish_object(parts.concat()))
+            .await;
+    }
+    assert!(is_loss_reported(&store, 1, 0, 2).await);
+    assert!(!is_loss_reported(&store, 1, 1, 2).await);
+    assert_eq!(replay_log(&store, 2).await, ["record"; 65]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn replay_reads_one_object_per_empty_epoch() {
+    let store = create_store();
+    replay_log(&store, 141).await;
+    store.get_counters().get_requests.store(0, Relaxed);
+    replay_log(&store, 142).await;
+    assert_eq!(store.get_counters().get_requests.load(Relaxed), 140);
 }

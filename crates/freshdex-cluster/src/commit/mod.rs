@@ -6,6 +6,7 @@
 
 mod batch;
 pub(crate) mod history;
+pub(crate) mod log_bounds;
 mod message;
 pub(crate) mod participant;
 pub(crate) mod record;

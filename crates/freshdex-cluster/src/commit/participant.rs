@@ -18,7 +18,8 @@ use freshdex_runtime::Time;
 use freshdex_wal::{Epoch, LogPosition, SegmentUpload, Urgency, WalWriter};
 
 use super::history::History;
-use super::record::{LogRecord, ReplayedPrepare};
+use super::log_bounds::LogBounds;
+use super::record::{LogRecord, ReplayedLog, ReplayedPrepare};
 use super::steady_clock::SteadyClock;
 use super::tally::{StatusRequestSet, Tally};
 use super::votes::{EarlyVotes, VoteSet};
@@ -52,6 +53,8 @@ struct PendingPrepare {
     /// Taken when the batch is released or aborted.
     payload: Option<Payload>,
     tally: Tally,
+    /// Below every participant's prepare timestamp. Zero after a replay.
+    not_before: Timestamp,
     position: LogPosition,
     outcome: Option<Outcome>,
     is_outcome_durable: bool,
@@ -74,6 +77,7 @@ pub(crate) struct ShardParticipant {
     /// Batches that this epoch has promised not to log, with the status requests' `not_before`.
     refusals: BTreeMap<BatchId, Timestamp>,
     early_votes: EarlyVotes,
+    log_bounds: LogBounds,
     voted_through: Timestamp,
     highest_prepare_timestamp: Timestamp,
     /// `None` until every replayed prepare is decided.
@@ -87,9 +91,10 @@ impl ShardParticipant {
         context: &mut Context,
         key: ShardKey,
         wal: WalWriter,
-        replayed: Vec<ReplayedPrepare>,
+        replayed: ReplayedLog,
     ) -> Self {
         let highest_prepare_timestamp = replayed
+            .prepares
             .iter()
             .map(|prepare| prepare.prepare_timestamp)
             .max()
@@ -106,6 +111,7 @@ impl ShardParticipant {
             logged_outcomes: VecDeque::new(),
             refusals: BTreeMap::new(),
             early_votes: EarlyVotes::default(),
+            log_bounds: replayed.bounds,
             voted_through: highest_prepare_timestamp,
             highest_prepare_timestamp,
             watermark: None,
@@ -119,7 +125,7 @@ impl ShardParticipant {
             position,
             batch,
             commit_timestamp,
-        } in replayed
+        } in replayed.prepares
         {
             participant.observe_steady_time(context, steady_time.unwrap_or(prepare_timestamp));
             let prepare =
@@ -156,6 +162,7 @@ impl ShardParticipant {
                 steady_time: None,
                 payload: Some(batch.payload),
                 tally: Tally::new(batch.participants),
+                not_before: Timestamp::ZERO,
                 position,
                 outcome: None,
                 is_outcome_durable: false,
@@ -234,6 +241,7 @@ impl ShardParticipant {
             batch,
             context.now + RESOLUTION_DELAY,
         );
+        prepare.not_before = not_before;
         for (from, voter_prepare_timestamp) in early_votes {
             prepare
                 .tally
@@ -267,12 +275,14 @@ impl ShardParticipant {
         self.wal
             .get_upload_deadline()
             .filter(|deadline| context.poll_deadline(*deadline))?;
-        self.wal.poll_segment(context.now)
+        let trailer = LogRecord::Bounds(self.log_bounds.clone());
+        self.wal
+            .poll_segment(context.now, |buffer| trailer.encode_record(buffer))
     }
 
     /// Votes for every prepare that the finished upload has made durable.
     pub(crate) fn complete_upload(&mut self, context: &mut Context, position: LogPosition) {
-        self.wal.complete_upload(position);
+        self.wal.complete_upload(context.now, position);
         let durable_end = self.wal.get_durable_end();
         let mut votes = VoteSet::default();
         while let Some((&prepare_timestamp, prepare)) = self
@@ -353,6 +363,13 @@ impl ShardParticipant {
             Outcome::Committed(timestamp) => {
                 context.observe_clock(timestamp.to_micros());
                 self.committed.insert(timestamp, prepare_timestamp);
+                if prepare.tally.participants.len() > 1 {
+                    self.log_bounds.record_commit(timestamp);
+                    for (shard_id, vote) in prepare.tally.list_votes() {
+                        self.log_bounds
+                            .raise_bound(shard_id, vote.unwrap_or(prepare.not_before));
+                    }
+                }
             }
             Outcome::Aborted => prepare.payload = None,
         }

@@ -7,6 +7,7 @@ use freshdex_core::{Error, Result, Timestamp};
 use freshdex_wal::LogPosition;
 use serde::{Deserialize, Serialize};
 
+use super::log_bounds::LogBounds;
 use super::{Batch, BatchId, Outcome};
 
 #[derive(Serialize, Deserialize)]
@@ -18,6 +19,8 @@ pub(super) enum LogRecord {
     },
     /// Omitted for a batch with one participant, which is committed by its prepare alone.
     Decision { batch_id: BatchId, outcome: Outcome },
+    /// The last record of each segment of version 2.
+    Bounds(LogBounds),
 }
 
 impl LogRecord {
@@ -48,11 +51,21 @@ pub(crate) struct ReplayedPrepare {
     pub commit_timestamp: Option<Timestamp>,
 }
 
+#[derive(Default)]
+pub(crate) struct ReplayedLog {
+    pub prepares: Vec<ReplayedPrepare>,
+    pub bounds: LogBounds,
+    pub has_bounds_record: bool,
+}
+
 /// Pairs the prepares among `records` with their outcomes.
-pub(crate) fn collect_prepares(records: Vec<(LogPosition, Bytes)>) -> Result<Vec<ReplayedPrepare>> {
+pub(crate) fn decode_log<'a>(
+    records: impl IntoIterator<Item = &'a (LogPosition, Bytes)>,
+) -> Result<ReplayedLog> {
+    let mut log = ReplayedLog::default();
     let mut prepares = BTreeMap::new();
-    for (position, encoded) in records {
-        let (record, steady_time) = LogRecord::decode_record(&encoded).map_err(|error| {
+    for &(position, ref encoded) in records {
+        let (record, steady_time) = LogRecord::decode_record(encoded).map_err(|error| {
             Error::internal(format!("WAL record at {position:?} is malformed: {error}"))
         })?;
         match record {
@@ -80,11 +93,17 @@ pub(crate) fn collect_prepares(records: Vec<(LogPosition, Bytes)>) -> Result<Vec
                 batch_id,
                 outcome: Outcome::Committed(timestamp),
             } => {
+                log.bounds.record_commit(timestamp);
                 if let Some(prepare) = prepares.get_mut(&batch_id) {
                     prepare.commit_timestamp = Some(timestamp);
                 }
             }
+            LogRecord::Bounds(bounds) => {
+                log.bounds.merge_bounds(&bounds);
+                log.has_bounds_record = true;
+            }
         }
     }
-    Ok(prepares.into_values().collect())
+    log.prepares = prepares.into_values().collect();
+    Ok(log)
 }

@@ -36,6 +36,15 @@ impl Tally {
         self.prepare_timestamps[participant_index].is_some()
     }
 
+    /// Returns each participant's shard, with its prepare timestamp if it has voted.
+    pub(super) fn list_votes(&self) -> impl Iterator<Item = (ShardId, Option<Timestamp>)> {
+        let shard_ids = self
+            .participants
+            .iter()
+            .map(|participant| participant.shard_id);
+        shard_ids.zip(self.prepare_timestamps.iter().copied())
+    }
+
     /// Returns the outcome if this status reveals it.
     pub(crate) fn record_status(
         &mut self,

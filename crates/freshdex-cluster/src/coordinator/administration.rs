@@ -214,10 +214,17 @@ impl Coordinator {
             get_desired_replica_count(index, self.state.members.len() - self.state.draining.len());
         let is_readable = self.find_read_timestamp(key.index_id).is_some()
             && !condition.serving_replicas.is_empty();
-        let health = if !condition.is_owner_active || !is_readable {
+        let failures = &progress.shards[key.shard_id as usize].failures;
+        let reason =
+            (placement.list_replicas()).find_map(|replica| failures.get(&replica).cloned());
+        let has_owner_failed = placement
+            .owner
+            .is_some_and(|owner| failures.contains_key(&owner));
+        let health = if !condition.is_owner_active || !is_readable || has_owner_failed {
             Health::Red
-        } else if condition.serving_replicas.len()
-            < desired_count.max(placement.list_replicas().count())
+        } else if reason.is_some()
+            || condition.serving_replicas.len()
+                < desired_count.max(placement.list_replicas().count())
         {
             Health::Yellow
         } else {
@@ -229,9 +236,6 @@ impl Coordinator {
                 .map(|id| self.get_member_name(id))
                 .collect()
         };
-        let failures = &progress.shards[key.shard_id as usize].failures;
-        let reason =
-            (placement.list_replicas()).find_map(|replica| failures.get(&replica).cloned());
         ShardStatus {
             index: index.index.definition.name.clone(),
             shard: key.shard_id,

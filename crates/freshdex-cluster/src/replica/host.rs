@@ -11,11 +11,12 @@ use tokio::sync::Semaphore;
 
 use super::AddressedEvent;
 use super::export::PinnedExports;
+use super::log_check::RequirementReads;
 use super::read::MAX_PENDING_QUERIES;
 use super::recovery::MAX_CONCURRENT_DOWNLOAD_MIB;
 use super::storage::ReplicaStorage;
 use super::storage::cache::Cache;
-use crate::catalog::{NodeId, ShardKey};
+use crate::catalog::{IndexState, NodeId, ShardKey};
 use crate::config::NodeConfig;
 use crate::flow::throttle::TransferThrottle;
 use crate::metrics::Metrics;
@@ -35,6 +36,7 @@ pub(crate) struct ReplicaHost {
     pub query_permits: Semaphore,
     pub download_permits: Semaphore,
     pub transfer_throttle: Arc<TransferThrottle>,
+    pub(super) requirement_reads: RequirementReads,
     pub(super) event_sink: EventSink<AddressedEvent>,
 }
 
@@ -59,8 +61,21 @@ impl ReplicaHost {
             query_permits: Semaphore::new(MAX_PENDING_QUERIES),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),
             transfer_throttle: Arc::new(TransferThrottle::new()),
+            requirement_reads: RequirementReads::default(),
             event_sink,
         }
+    }
+
+    /// Returns the index of a shard as the newest known cluster state has it.
+    pub(super) fn find_index(&self, key: ShardKey) -> Result<IndexState> {
+        let index = self
+            .endpoint
+            .state
+            .load()
+            .indexes
+            .get(&key.index_id)
+            .cloned();
+        index.ok_or_else(|| Error::unavailable(format!("the index of shard {key:?} was deleted")))
     }
 
     pub(crate) fn find_storage(&self, key: ShardKey) -> Result<Arc<ReplicaStorage>> {

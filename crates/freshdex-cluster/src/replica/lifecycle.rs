@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_core::Timestamp;
 use freshdex_core::service::Index;
+use freshdex_core::{Error, Timestamp};
 use freshdex_runtime::{Executor, TaskHandle, Time};
 use freshdex_wal::{Epoch, WalWriter};
 
 use super::engine::Engine;
 use super::owner::Owner;
-use super::recovery::{OpenStorage, ReplicaPosition, Takeover, open_standby, take_over_shard};
+use super::recovery::{OpenReplica, OpenStorage, Takeover, open_standby, take_over_shard};
 use super::storage::ReplicaStorage;
 use super::storage::maintenance::{follow_manifests, maintain_storage};
 use super::stream::StreamReceiver;
@@ -106,26 +106,18 @@ impl Replica {
 
     fn start_role(&mut self, context: &mut Context) {
         self.set_role(context, |replica, context| {
-            let (events, index, runtime) = (
-                replica.events.clone(),
-                replica.index.clone(),
-                &context.runtime,
-            );
+            let events = replica.events.clone();
+            let runtime = &context.runtime;
             match (replica.owned_epoch, &replica.engine) {
                 (Some(epoch), _) if epoch <= replica.last_writer_epoch => Role::Stopped,
                 (Some(epoch), engine) => {
-                    let position = engine.as_ref().map(|engine| ReplicaPosition {
-                        received_through: engine.history.get_last_timestamp(),
-                        replay_point: engine.history.get_replay_point(),
-                    });
+                    let replica = engine.as_ref().map(OpenReplica::new);
                     let task = runtime.spawn(Executor::Control, async move {
-                        events.send_event(
-                            match take_over_shard(&events, &index, epoch, position).await {
-                                Ok(Some(takeover)) => ReplicaEvent::TakenOver(Box::new(takeover)),
-                                Ok(None) => ReplicaEvent::Fenced,
-                                Err(error) => ReplicaEvent::Failed(error),
-                            },
-                        );
+                        events.send_event(match take_over_shard(&events, epoch, replica).await {
+                            Ok(Some(takeover)) => ReplicaEvent::TakenOver(Box::new(takeover)),
+                            Ok(None) => ReplicaEvent::Fenced,
+                            Err(error) => ReplicaEvent::Failed(error),
+                        });
                     });
                     Role::TakingOver {
                         start_time: context.now,
@@ -136,13 +128,13 @@ impl Replica {
                     receiver: StreamReceiver::default(),
                     _manifest_follower: runtime.spawn(
                         Executor::Transfer,
-                        follow_manifests(events.host, engine.storage.clone()),
+                        follow_manifests(events, engine.storage.clone()),
                     ),
                 },
                 (None, None) => Role::Opening {
                     _task: runtime.spawn(Executor::Transfer, async move {
                         events.send_event(
-                            open_standby(&events, &index)
+                            open_standby(&events)
                                 .await
                                 .map_or_else(ReplicaEvent::Failed, ReplicaEvent::Opened),
                         );
@@ -175,7 +167,7 @@ impl Replica {
     fn become_owner(&mut self, context: &mut Context, takeover: Takeover) {
         let Takeover {
             manifest,
-            prepares,
+            log,
             storage,
         } = takeover;
         if let Some(storage) = storage {
@@ -187,7 +179,7 @@ impl Replica {
         let (key, epoch, events) = (self.events.key, manifest.value.epoch, self.events.clone());
         if let Role::TakingOver { start_time, .. } = self.role {
             let elapsed = context.get_elapsed(start_time);
-            tracing::info!(shard = ?key, epoch, replayed_batches = prepares.len(), ?elapsed, "took over shard");
+            tracing::info!(shard = ?key, epoch, replayed_batches = log.prepares.len(), ?elapsed, "took over shard");
         }
         context
             .metrics
@@ -199,7 +191,7 @@ impl Replica {
             .get_wal_interval(self.index.definition.get_shard_count());
         let wal = WalWriter::new(key.to_wal_directory(), epoch, interval)
             .with_duplicate_puts(context.config.duplicates_wal_puts);
-        let mut participant = ShardParticipant::new(context, key, wal, prepares);
+        let mut participant = ShardParticipant::new(context, key, wal, log);
         participant.observe_steady_time(context, manifest.value.table.get_steady_time());
         let maintenance = maintain_storage(events.clone(), engine.storage.clone(), manifest);
         let maintenance = context.runtime.spawn(Executor::Transfer, maintenance);
@@ -246,18 +238,27 @@ impl Replica {
                 tracing::info!(shard = ?self.events.key, epoch = self.owned_epoch, "fenced by a later owner");
                 self.set_role(context, |_, _| Role::Stopped);
             }
-            (ReplicaEvent::Failed(error), _, failed_engine) => {
-                tracing::error!(shard = ?self.events.key, %error, "replica failed; retrying in {FAILURE_RETRY_DELAY:?}");
-                self.failure = Some(error.message);
-                if failed_engine.is_some() {
-                    self.close_engine(context);
+            (ReplicaEvent::Failed(error), _, None) => self.record_failure(context, error),
+            (ReplicaEvent::Failed(error) | ReplicaEvent::CacheCorrupt(error), ..) => {
+                self.close_engine(context);
+                self.record_failure(context, error);
+            }
+            (ReplicaEvent::Blocked(error), ..) => {
+                if let Some(error) = &error {
+                    tracing::error!(shard = ?self.events.key, %error, "background work is blocked; retrying");
                 }
-                self.set_role(context, |_, context| Role::Failed {
-                    retry_time: context.now + FAILURE_RETRY_DELAY,
-                });
+                self.failure = error.map(|error| error.message);
             }
             (ReplicaEvent::Uploaded(_) | ReplicaEvent::Applied(_), ..) => {}
         }
+    }
+
+    fn record_failure(&mut self, context: &mut Context, error: Error) {
+        tracing::error!(shard = ?self.events.key, %error, "replica failed; retrying in {FAILURE_RETRY_DELAY:?}");
+        self.failure = Some(error.message);
+        self.set_role(context, |_, context| Role::Failed {
+            retry_time: context.now + FAILURE_RETRY_DELAY,
+        });
     }
 
     pub(super) fn get_owner(&mut self) -> Option<(&mut Owner, &Engine)> {

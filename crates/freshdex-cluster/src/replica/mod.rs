@@ -4,6 +4,7 @@ mod engine;
 pub(crate) mod export;
 mod host;
 mod lifecycle;
+pub(crate) mod log_check;
 mod message;
 mod owner;
 pub(crate) mod read;
@@ -17,7 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_core::Error;
+use freshdex_core::{Error, Result};
 use freshdex_runtime::{Pool, Time};
 use freshdex_wal::LogPosition;
 
@@ -34,6 +35,8 @@ use crate::rpc::Context;
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
 
+const OPERATION_RETRY_DELAY: Duration = Duration::from_secs(1);
+
 /// A shard's cached files outlive its replica by this long, in case the shard returns.
 const CACHE_RETENTION: Duration = Duration::from_secs(30);
 
@@ -48,6 +51,10 @@ pub(crate) enum ReplicaEvent {
     Fenced,
     /// The replica cannot continue, and is opened again after a delay.
     Failed(Error),
+    /// Like [`Self::Failed`], and the table is closed, so that its files are verified and fetched again.
+    CacheCorrupt(Error),
+    /// Background work waits for the repair of an object, or with `None`, continues.
+    Blocked(Option<Error>),
 }
 
 pub(crate) struct AddressedEvent {
@@ -79,6 +86,32 @@ impl EventSender {
             generation: self.generation,
             event,
         });
+    }
+
+    /// Repeats `operation` until it succeeds. From its second failure on, the shard's status shows the error.
+    async fn retry_operation<T, F: Future<Output = Result<T>>>(
+        &self,
+        operation: impl Fn() -> F,
+    ) -> T {
+        let mut failure_count = 0;
+        loop {
+            match operation().await {
+                Ok(value) => {
+                    if failure_count > 1 {
+                        self.send_event(ReplicaEvent::Blocked(None));
+                    }
+                    return value;
+                }
+                Err(error) if failure_count > 0 => {
+                    self.send_event(ReplicaEvent::Blocked(Some(error)))
+                }
+                Err(error) => {
+                    tracing::debug!(shard = ?self.key, %error, "operation failed; retrying")
+                }
+            }
+            failure_count += 1;
+            self.host.runtime.sleep(OPERATION_RETRY_DELAY).await;
+        }
     }
 }
 

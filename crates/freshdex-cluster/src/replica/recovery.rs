@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
-use freshdex_core::service::Index;
-use freshdex_core::{Result, Timestamp};
+use freshdex_core::Result;
 use freshdex_runtime::Executor;
 use freshdex_shard::ShardWriter;
-use freshdex_wal::{Epoch, LogPosition, Versioned, seal_and_replay};
+use freshdex_wal::store::RequestClass;
+use freshdex_wal::{Epoch, Versioned, read_log};
 use futures::FutureExt;
 
-use super::storage::manifest::{Manifest, claim_manifest, read_manifest};
+use super::engine::Engine;
+use super::log_check::{LogRequirements, ReplicaPosition};
+use super::storage::manifest::{Manifest, ManifestObject};
 use super::storage::{CachedManifest, ReplicaStorage};
 use super::{EventSender, ReplicaEvent};
-use crate::commit::record::{ReplayedPrepare, collect_prepares};
+use crate::catalog::IndexState;
+use crate::commit::record::{ReplayedLog, decode_log};
 
 /// The total size of the standbys that a node downloads at a time. A larger one is downloaded alone.
 pub(crate) const MAX_CONCURRENT_DOWNLOAD_MIB: u32 = 1024;
@@ -21,24 +24,40 @@ pub(crate) type OpenStorage = (Arc<ReplicaStorage>, Box<ShardWriter>);
 
 pub(crate) struct Takeover {
     pub manifest: Versioned<Manifest>,
-    pub prepares: Vec<ReplayedPrepare>,
+    pub log: ReplayedLog,
     /// Set unless the replica's open table has everything that the manifest has flushed.
     pub storage: Option<OpenStorage>,
 }
 
-/// How far an open replica has come.
-#[derive(Clone, Copy)]
-pub(super) struct ReplicaPosition {
-    pub received_through: Timestamp,
-    pub replay_point: LogPosition,
+/// The state of a claimant's open table.
+pub(super) struct OpenReplica {
+    manifest: Arc<Manifest>,
+    position: ReplicaPosition,
+    /// It has been an owner or followed one, so it does not depend on the store alone.
+    has_been_active: bool,
+}
+
+impl OpenReplica {
+    pub(super) fn new(engine: &Engine) -> Self {
+        Self {
+            manifest: engine.storage.get_manifest(),
+            position: ReplicaPosition {
+                received_through: engine.history.get_last_timestamp(),
+                replay_point: engine.history.get_replay_point(),
+            },
+            has_been_active: engine.applied.is_some(),
+        }
+    }
 }
 
 /// Opens the newest manifest's table.
 ///
 /// Large shards are downloaded one after another, so that the first can serve while the others still load.
-pub(super) async fn open_standby(events: &EventSender, index: &Index) -> Result<OpenStorage> {
+pub(super) async fn open_standby(events: &EventSender) -> Result<OpenStorage> {
     let (host, key) = (&events.host, events.key);
-    let manifest = read_manifest(&host.transfer_store, key).await?;
+    let index = host.find_index(key)?;
+    let object = ManifestObject::new(&host.transfer_store, &index, key);
+    let manifest = object.read_manifest().await?;
     let size_mib = manifest
         .table
         .list_files()
@@ -48,60 +67,104 @@ pub(super) async fn open_standby(events: &EventSender, index: &Index) -> Result<
         .download_permits
         .acquire_many(size_mib.min(MAX_CONCURRENT_DOWNLOAD_MIB.into()) as u32)
         .await;
-    let cached = CachedManifest::fetch_files(host, key, manifest).await?;
+    let cached = CachedManifest::fetch_files(host, key, object, manifest).await?;
     drop(permit);
-    ReplicaStorage::open(host, key, index, cached).await
+    ReplicaStorage::open(host, key, &index.index, cached).await
 }
 
-/// Fences every earlier owner and reads their log. Returns `None` if a later epoch has claimed the shard.
+/// Fences every earlier owner and reads their log. Returns `None` if `epoch` is not the shard's newest.
+///
+/// If an object is corrupt or known to be lost, it fails without sealing anything.
 pub(super) async fn take_over_shard(
     events: &EventSender,
-    index: &Index,
     epoch: Epoch,
-    mut position: Option<ReplicaPosition>,
+    replica: Option<OpenReplica>,
 ) -> Result<Option<Takeover>> {
     let (host, key) = (&events.host, events.key);
-    let store = &host.control_store;
+    let store = &host.control_store.with_class(RequestClass::Recovery);
+    let index = host.find_index(key)?;
+    let is_failover = replica
+        .as_ref()
+        .is_some_and(|replica| replica.has_been_active);
+    let requirements = match is_failover || epoch == 1 || index.shards.len() == 1 {
+        true => LogRequirements::default(),
+        false => host.requirement_reads.read_index(store, &index).await,
+    };
+    let installed = replica
+        .as_ref()
+        .map(|replica| replica.manifest.clone())
+        .unwrap_or_default();
+    let mut object = ManifestObject::new(store, &index, key);
+    object.must_exist |= requirements.requires_manifests() || installed.revision > 0;
     // From here on no former owner can commit a manifest, so the replay point and the files stay where they are.
-    let Some(manifest) = claim_manifest(store, key, epoch).await? else {
+    let claim = object.claim_manifest(host.endpoint.member.id, epoch, &installed);
+    let Some(manifest) = claim.await? else {
         return Ok(None);
     };
-    if position
-        .take_if(|position| {
-            position.received_through < manifest.value.table.get_flushed_timestamp()
-        })
-        .is_some()
-    {
-        events.send_event(ReplicaEvent::Outdated);
+    let mut position = ReplicaPosition::from_manifest(&manifest.value);
+    let mut is_open = false;
+    match replica.map(|replica| replica.position) {
+        Some(open) if open.received_through >= position.received_through => {
+            position.received_through = open.received_through;
+            position.replay_point = position.replay_point.max(open.replay_point);
+            is_open = true;
+        }
+        Some(_) => events.send_event(ReplicaEvent::Outdated),
+        None => {}
     }
-    let start = position
-        .map_or(LogPosition::START, |position| position.replay_point)
-        .max(manifest.value.replay_point);
 
-    let (open_storage, storage) = {
-        let (host, index, manifest) = (host.clone(), index.clone(), manifest.value.clone());
-        let open_storage = async move {
-            match position {
-                Some(_) => Ok(None),
-                None => {
-                    let cached = CachedManifest::fetch_files(&host, key, manifest).await?;
-                    ReplicaStorage::open(&host, key, &index, cached)
-                        .await
-                        .map(Some)
-                }
+    let directory = key.to_wal_directory();
+    let replay_log = async {
+        let read = read_log(store, &directory, position.replay_point, epoch);
+        let open = async {
+            match is_open {
+                true => Ok(None),
+                false => open_claimed(events, index, manifest.value.clone())
+                    .await
+                    .map(Some),
             }
         };
-        open_storage.remote_handle()
+        let verify = async {
+            let content = read.await?;
+            if !content.has_later_epoch {
+                requirements.verify_log(key, position, &content)?;
+            }
+            Ok(content)
+        };
+        let (mut content, storage) = futures::try_join!(verify, open)?;
+        if content.has_later_epoch {
+            return Ok(None);
+        }
+        content.seal_epochs(store, &directory).await?;
+        Ok(Some((decode_log(content.list_records())?, storage)))
     };
-    let _open_task = host.runtime.spawn(Executor::Transfer, open_storage);
-    let records = seal_and_replay(store, &key.to_wal_directory(), start, epoch).await;
+    let replayed: Result<_> = replay_log.await;
     // A later owner may have deleted segments while this process was paused, which would look like the log's end.
-    if read_manifest(store, key).await?.epoch != epoch {
+    let stored = object.read_existing_manifest().await?;
+    if !stored.value.has_same_claim(&manifest.value) {
         return Ok(None);
     }
-    Ok(Some(Takeover {
+    Ok(replayed?.map(|(log, storage)| Takeover {
         manifest,
-        prepares: collect_prepares(records?)?,
-        storage: storage.await?,
+        log,
+        storage,
     }))
+}
+
+/// Opens the table on the transfer threads.
+async fn open_claimed(
+    events: &EventSender,
+    index: IndexState,
+    manifest: Manifest,
+) -> Result<OpenStorage> {
+    let host = events.host.clone();
+    let key = events.key;
+    let (task, storage) = async move {
+        let object = ManifestObject::new(&host.transfer_store, &index, key);
+        let cached = CachedManifest::fetch_files(&host, key, object, manifest).await?;
+        ReplicaStorage::open(&host, key, &index.index, cached).await
+    }
+    .remote_handle();
+    let _task = events.host.runtime.spawn(Executor::Transfer, task);
+    storage.await
 }

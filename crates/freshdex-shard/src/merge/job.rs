@@ -21,7 +21,7 @@ use crate::shard::Generation;
 use crate::sources::{FamilySources, Source};
 use crate::stored::{StoredSegmentWriter, StoredSource};
 use crate::table::Table;
-use crate::{FileStore, TableEdit};
+use crate::{FileStore, JobInputs, TableEdit};
 
 /// The number of row records whose cache misses overlap.
 const RECORD_WINDOW_ROW_COUNT: usize = 32;
@@ -69,6 +69,19 @@ impl Job {
             context,
             kind,
             reservation,
+        }
+    }
+
+    pub fn get_inputs(&self) -> JobInputs {
+        let JobKind::Merge {
+            family_id, inputs, ..
+        } = &self.kind
+        else {
+            return JobInputs::default();
+        };
+        JobInputs {
+            files: self.context.table.families[*family_id].files[inputs.clone()].to_vec(),
+            store: (*family_id == ROWS_FAMILY).then(|| self.context.store.clone()),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Flushes, merges and quantizer training: what to run next, and running it.
 
+mod inputs;
 mod job;
 mod payloads;
 mod policy;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 
 use freshdex_core::Timestamp;
 
+pub use inputs::JobInputs;
 pub use job::Job;
 pub(crate) use reservation::Reservation;
 

@@ -101,8 +101,8 @@ fn paused_owner_stays_fenced_after_its_log_is_collected() {
 
 #[test]
 fn claimant_paused_at_any_store_request_loses_no_write() {
-    // The claim takes two requests, the first reads of the log 32, and the seals and the recheck follow.
-    const SKIPPED_COUNTS: [u32; 16] = [
+    // The claim takes two requests, and the listing, the reads of the log, the seals and the recheck follow.
+    const SKIPPED_COUNTS: [u32; 20] = [
         0,
         1,
         1,
@@ -110,14 +110,18 @@ fn claimant_paused_at_any_store_request_loses_no_write() {
         1,
         2,
         3,
-        33,
-        34,
-        35,
-        36,
-        37,
-        38,
-        39,
-        40,
+        4,
+        5,
+        6,
+        7,
+        8,
+        9,
+        10,
+        11,
+        12,
+        13,
+        14,
+        15,
         u32::MAX,
     ];
     // The other seeds pause at the claim's PUT, where only about 10% of the schedules depend on the recheck.

@@ -3,6 +3,7 @@
 //! A file is stored as the objects `files/<name>/<chunk number>`. Unlike the parts of a multipart upload, chunks
 //! can be hedged and spread over endpoints, and an interrupted upload leaves only objects that a LIST finds.
 
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
@@ -40,6 +41,10 @@ fn convert_cache_error(error: std::io::Error) -> Error {
     Error::internal(format!("the cache directory failed: {error}"))
 }
 
+fn create_missing_error(path: &str) -> Error {
+    Error::unavailable(format!("object {path} is missing"))
+}
+
 fn count_chunks(file: &FileReference) -> usize {
     (file.size_bytes as usize).div_ceil(CHUNK_BYTES)
 }
@@ -61,12 +66,14 @@ impl ShardFiles {
         format!("{}/{}/{chunk_index}", self.store_directory, file.name)
     }
 
+    /// Fails if the cache has altered a file. The store cannot notice that, because its checksum is of the altered bytes.
     pub(super) async fn upload_files(
         &self,
         files: &[FileReference],
         limit: &TransferLimit,
     ) -> Result<()> {
         let mut chunks = Vec::new();
+        let mut contents = Vec::new();
         for file in files {
             let (cache, name) = (self.cache.clone(), file.name.clone());
             let mut content = self
@@ -74,6 +81,7 @@ impl ShardFiles {
                 .run_job(Pool::Flush, move || cache.open_file(&name))
                 .await
                 .map_err(convert_cache_error)?;
+            contents.push((file.clone(), content.clone()));
             for chunk_index in 0..count_chunks(file) {
                 chunks.push((
                     self.get_chunk_path(file, chunk_index),
@@ -89,7 +97,33 @@ impl ShardFiles {
         stream::iter(chunks)
             .for_each_concurrent(CONCURRENT_CHUNKS_PER_FILE, upload_chunk)
             .await;
-        Ok(())
+        let verify_files = move || {
+            contents
+                .iter()
+                .try_for_each(|(file, content)| file.verify_content(content))
+        };
+        self.runtime.run_job(Pool::Flush, verify_files).await
+    }
+
+    /// Uploads a file of the manifest again if `stored_chunks`, a listing from after its upload, lacks a part of it.
+    pub(super) async fn repair_stored_file(
+        &self,
+        host: &ReplicaHost,
+        file: &FileReference,
+        stored_chunks: &BTreeMap<String, String>,
+    ) -> Result<()> {
+        let missing_path = (0..count_chunks(file))
+            .map(|chunk_index| self.get_chunk_path(file, chunk_index))
+            .find(|path| !stored_chunks.contains_key(path));
+        let Some(path) = missing_path else {
+            return Ok(());
+        };
+        if !self.is_cached(file).await {
+            return Err(create_missing_error(&path));
+        }
+        tracing::warn!(path, "object is missing; uploading it again from the cache");
+        let limit = TransferLimit::for_background(&host.transfer_throttle);
+        self.upload_files(std::slice::from_ref(file), &limit).await
     }
 
     /// Fails, and frees this shard's part of the cache, unless the missing ones of `files` fit with an eighth to spare.
@@ -158,10 +192,7 @@ impl ShardFiles {
         let (cache, file) = (self.cache.clone(), file.clone());
         let verify_file = move || {
             let content = cache.open_file(&file.name);
-            content.is_ok_and(|content| {
-                content.len() as u64 == file.size_bytes
-                    && crc32fast::hash(&content) == file.checksum
-            })
+            content.is_ok_and(|content| file.verify_content(&content).is_ok())
         };
         self.runtime.run_job(Pool::Flush, verify_file).await
     }
@@ -189,7 +220,7 @@ impl ShardFiles {
                     None if self.runtime.get_time() < deadline => {
                         self.runtime.sleep(CHUNK_POLL_INTERVAL).await
                     }
-                    None => return Err(Error::unavailable(format!("object {path} is missing"))),
+                    None => return Err(create_missing_error(&path)),
                 }
             }
         };
@@ -211,11 +242,11 @@ impl ShardFiles {
     }
 
     /// Returns the path of every stored chunk, with the name of its file.
-    pub(super) async fn list_stored_chunks(&self) -> Vec<(String, String)> {
+    pub(super) async fn list_stored_chunks(&self) -> BTreeMap<String, String> {
         let objects = self.store.list_objects(&self.store_directory).await;
         objects
             .into_iter()
-            .filter_map(|(path, _)| Some((path.rsplit('/').nth(1)?.to_owned(), path)))
+            .filter_map(|(path, _)| Some((path.clone(), path.rsplit('/').nth(1)?.to_owned())))
             .collect()
     }
 

@@ -3,20 +3,18 @@
 //! Every step has the same order: write the files, upload them, commit the manifest conditionally, install it.
 //! A crash in between leaves only unreferenced files. Queries read memory maps, which outlive any deletion.
 
-use std::collections::BTreeSet;
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_core::{ErrorKind, Result, Timestamp};
+use freshdex_core::{Error, Result, Timestamp};
 use freshdex_runtime::Pool;
 use freshdex_shard::{Job, MergeGoal, TableEdit};
-use freshdex_wal::store::PutOutcome;
-use freshdex_wal::{Epoch, Versioned, delete_segments_before};
+use freshdex_wal::{Epoch, Versioned};
 use parking_lot::Mutex;
 
 use super::ReplicaStorage;
-use super::manifest::{Manifest, get_manifest_path, read_manifest};
+use super::collection::{JobNumbers, collect_garbage_forever};
+use super::manifest::Manifest;
 use crate::flow::throttle::TransferLimit;
 use crate::metrics::Counter;
 use crate::replica::{EventSender, ReplicaEvent, ReplicaHost};
@@ -25,10 +23,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const CONCURRENT_MERGES: usize = 3;
 
-/// Garbage is collected this long after a commit, and once more after another interval for PUTs that land late.
-const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
-const LATE_COLLECTION_DELAY: Duration = Duration::from_secs(60);
-
 pub(super) async fn wait_until(host: &ReplicaHost, mut condition: impl FnMut() -> bool) {
     while !condition() {
         host.runtime.sleep(POLL_INTERVAL).await;
@@ -36,24 +30,15 @@ pub(super) async fn wait_until(host: &ReplicaHost, mut condition: impl FnMut() -
 }
 
 /// Runs on a standby: installs each manifest that the owner announces.
-pub(crate) async fn follow_manifests(host: Arc<ReplicaHost>, storage: Arc<ReplicaStorage>) {
+pub(crate) async fn follow_manifests(events: EventSender, storage: Arc<ReplicaStorage>) {
+    // A file is missing if a newer manifest has replaced it, so each attempt reads the manifest again.
+    let adopt_newest = || async {
+        let manifest = storage.manifest_object.read_existing_manifest().await?;
+        storage.adopt_manifest(&events.host, manifest.value).await
+    };
     loop {
-        wait_until(&host, || storage.has_pending_manifest()).await;
-        let adoption = async {
-            storage
-                .adopt_manifest(
-                    &host,
-                    read_manifest(&host.transfer_store, storage.key).await?,
-                )
-                .await
-        };
-        // A missing file has been replaced by a newer manifest.
-        if let Err(error) = adoption.await {
-            if error.kind != ErrorKind::Unavailable {
-                tracing::error!(shard = ?storage.key, %error, "cannot install the owner's manifest");
-            }
-            host.runtime.sleep(FAILURE_RETRY_DELAY).await;
-        }
+        wait_until(&events.host, || storage.has_pending_manifest()).await;
+        events.retry_operation(adopt_newest).await;
     }
 }
 
@@ -64,11 +49,11 @@ pub(crate) async fn maintain_storage(
     claimed: Versioned<Manifest>,
 ) {
     let host = &events.host;
-    while let Err(error) = storage.adopt_manifest(host, claimed.value.clone()).await {
-        tracing::error!(shard = ?storage.key, %error, "cannot install the claimed manifest");
-        host.runtime.sleep(FAILURE_RETRY_DELAY).await;
-    }
+    events
+        .retry_operation(|| storage.adopt_manifest(host, claimed.value.clone()))
+        .await;
     let maintainer = Maintainer {
+        events: &events,
         host,
         storage: &storage,
         epoch: claimed.value.epoch,
@@ -86,7 +71,7 @@ pub(crate) async fn maintain_storage(
     tokio::select! {
         biased;
         (event, ..) = workers => events.send_event(event),
-        never = maintainer.collect_garbage_forever() => match never {},
+        never = collect_garbage_forever(&events, &storage, &maintainer.jobs) => match never {},
     }
 }
 
@@ -96,14 +81,21 @@ enum JobKind {
     Merge,
 }
 
-/// A job's files are named `<epoch>-<job number>-...`, so no name is ever used twice.
-#[derive(Clone, Default)]
-struct JobNumbers {
-    next: u64,
-    running: BTreeSet<u64>,
+enum JobError {
+    /// The job is planned again.
+    Failed(Error),
+    /// The table has mapped an input whose bytes are wrong.
+    CorruptInput(Error),
+}
+
+impl From<Error> for JobError {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
 }
 
 struct Maintainer<'a> {
+    events: &'a EventSender,
     host: &'a Arc<ReplicaHost>,
     storage: &'a Arc<ReplicaStorage>,
     epoch: Epoch,
@@ -127,7 +119,8 @@ impl Maintainer<'_> {
                         return event;
                     }
                 }
-                Err(error) => {
+                Err(JobError::CorruptInput(error)) => return ReplicaEvent::CacheCorrupt(error),
+                Err(JobError::Failed(error)) => {
                     tracing::error!(shard = ?self.storage.key, ?kind, %error, "background job failed; retrying");
                     self.host.runtime.sleep(FAILURE_RETRY_DELAY).await;
                 }
@@ -192,11 +185,11 @@ impl Maintainer<'_> {
         }
     }
 
-    async fn prepare_edit(&self, kind: JobKind, job: Job) -> Result<TableEdit> {
+    async fn prepare_edit(&self, kind: JobKind, job: Job) -> Result<TableEdit, JobError> {
         let edit = self
             .host
             .runtime
-            .run_job(self.select_pool(kind), move || job.run())
+            .run_job(self.select_pool(kind), move || run_verified_job(job))
             .await?;
         let (files, limit) = (edit.list_new_files(), &self.upload_limits[kind as usize]);
         if kind == JobKind::Flush {
@@ -238,21 +231,9 @@ impl Maintainer<'_> {
             })
             .await;
         }
-        let path = get_manifest_path(storage.key);
-        match host
-            .transfer_store
-            .put_record_if(&path, &value, Some(&committed.version))
-            .await
-        {
-            Ok(PutOutcome::Written(version)) => {
-                *committed = Versioned {
-                    value: value.clone(),
-                    version,
-                }
-            }
-            Ok(PutOutcome::Conflict(_)) => return Err(ReplicaEvent::Fenced),
-            Err(error) => return Err(ReplicaEvent::Failed(error)),
-        }
+        let replace_manifest = || storage.manifest_object.replace_manifest(&committed, &value);
+        let replaced = self.events.retry_operation(replace_manifest).await;
+        *committed = replaced.ok_or(ReplicaEvent::Fenced)?;
         storage
             .install_manifest(host, value)
             .await
@@ -269,72 +250,13 @@ impl Maintainer<'_> {
             .add_count(Counter::BaseMerges, u64::from(edit.is_base_merge()));
         Ok(())
     }
+}
 
-    async fn collect_garbage_forever(&self) -> Infallible {
-        let runtime = &self.host.runtime;
-        let (mut collected_progress, mut late_collection_time) = (None, None);
-        loop {
-            runtime.sleep(COLLECTION_INTERVAL).await;
-            let progress = Some((self.storage.get_manifest().revision, self.jobs.lock().next));
-            if progress != collected_progress {
-                (collected_progress, late_collection_time) =
-                    (progress, Some(runtime.get_time() + LATE_COLLECTION_DELAY));
-            } else if late_collection_time
-                .take_if(|time| runtime.get_time() >= *time)
-                .is_none()
-            {
-                continue;
-            }
-            self.collect_garbage().await;
-        }
-    }
-
-    /// Deletes the files that no manifest can refer to again. This holds for a replaced owner too: a later manifest
-    /// has only files of this one, of this owner's unfinished jobs and of later epochs.
-    async fn collect_garbage(&self) {
-        let (store, files) = (&self.host.transfer_store, &self.storage.files);
-        // A job installs its manifest before it stops running, so this order sees each file in one or the other.
-        let jobs = self.jobs.lock().clone();
-        let manifest = self.storage.get_manifest();
-        let used_names: BTreeSet<_> = manifest
-            .table
-            .list_files()
-            .map(|file| file.name.as_str())
-            .collect();
-        let is_garbage = |name: &str| {
-            let mut numbers = name.split('-').map(|part| part.parse::<u64>().ok());
-            let Some((epoch, job_number)) = numbers.next().flatten().zip(numbers.next().flatten())
-            else {
-                return false;
-            };
-            let is_finished = job_number < jobs.next && !jobs.running.contains(&job_number);
-            !used_names.contains(name)
-                && (epoch < self.epoch || (epoch == self.epoch && is_finished))
-        };
-        files
-            .remove_cached_files(
-                files
-                    .cache
-                    .list_cached_files()
-                    .into_iter()
-                    .filter(|name| is_garbage(name))
-                    .collect(),
-            )
-            .await;
-        let chunks = files.list_stored_chunks().await.into_iter();
-        store
-            .delete_objects(
-                &chunks
-                    .filter(|(name, _)| is_garbage(name))
-                    .map(|(_, path)| path)
-                    .collect::<Vec<_>>(),
-            )
-            .await;
-        delete_segments_before(
-            store,
-            &self.storage.key.to_wal_directory(),
-            manifest.replay_point,
-        )
-        .await;
-    }
+/// Verifies a job's inputs before it decodes them, and again after it has copied them.
+fn run_verified_job(job: Job) -> Result<TableEdit, JobError> {
+    let inputs = job.get_inputs();
+    inputs.verify_files().map_err(JobError::CorruptInput)?;
+    let edit = job.run();
+    inputs.verify_files().map_err(JobError::CorruptInput)?;
+    Ok(edit?)
 }

@@ -1,19 +1,25 @@
 //! A shard's manifest: its files, its WAL replay point and the epoch that may change them.
+//!
+//! An absent manifest counts as an empty one only if nothing shows that the shard has had an owner.
 
-use freshdex_core::Result;
+use freshdex_core::{Error, Result};
 use freshdex_shard::TableManifest;
 use freshdex_wal::envelope::{Format, Record};
 use freshdex_wal::store::PutOutcome;
 use freshdex_wal::{Epoch, LogPosition, Store, Versioned};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::ShardKey;
+use crate::catalog::{IndexState, NodeId, ShardKey};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Manifest {
     /// Grows with every write, so that no two versions have the same content or ETag.
     pub revision: u64,
     pub epoch: Epoch,
+    /// The process that has claimed `epoch`. Absent in version 1.
+    pub owner: Option<NodeId>,
+    /// The index's creation token, because an older cluster state assigns an index id again. Absent in version 1.
+    pub index_token: Option<u64>,
     /// The log from here on holds every batch that committed after the table's flushed timestamp.
     pub replay_point: LogPosition,
     pub table: TableManifest,
@@ -22,7 +28,7 @@ pub(crate) struct Manifest {
 impl Record for Manifest {
     const FORMAT: Format = Format {
         magic: *b"FDXM",
-        version: 1,
+        version: 2,
     };
 }
 
@@ -31,47 +37,176 @@ impl Default for Manifest {
         Self {
             revision: 0,
             epoch: 0,
+            owner: None,
+            index_token: None,
             replay_point: LogPosition::START,
             table: TableManifest::default(),
         }
     }
 }
 
-pub(super) fn get_manifest_path(key: ShardKey) -> String {
-    format!("{}/manifest", key.to_directory())
+impl Manifest {
+    /// Returns whether one process wrote both manifests in one epoch.
+    pub(crate) fn has_same_claim(&self, other: &Self) -> bool {
+        self.epoch == other.epoch && self.owner == other.owner
+    }
 }
 
-/// Returns the newest manifest; an empty one before the shard's first owner has claimed it.
-pub(crate) async fn read_manifest(store: &Store, key: ShardKey) -> Result<Manifest> {
-    Ok(store
-        .get_record(&get_manifest_path(key))
-        .await?
-        .map(|stored| stored.value)
-        .unwrap_or_default())
-}
-
-/// Raises the manifest's epoch to `epoch`. Returns `None` if it is higher already.
-pub(crate) async fn claim_manifest(
-    store: &Store,
+/// The stored manifest of one shard.
+#[derive(Clone)]
+pub(crate) struct ManifestObject {
+    store: Store,
     key: ShardKey,
-    epoch: Epoch,
-) -> Result<Option<Versioned<Manifest>>> {
-    let path = get_manifest_path(key);
-    let mut current = store.get_record::<Manifest>(&path).await?;
-    loop {
-        let (previous, version) = current.map(|stored| (stored.value, stored.version)).unzip();
-        let previous = previous.unwrap_or_default();
-        if previous.epoch > epoch {
-            return Ok(None);
+    index_token: u64,
+    /// The manifest is known to have been written.
+    pub must_exist: bool,
+}
+
+impl ManifestObject {
+    pub(crate) fn new(store: &Store, index: &IndexState, key: ShardKey) -> Self {
+        Self {
+            store: store.clone(),
+            key,
+            index_token: index.creation_token,
+            must_exist: index.shards[key.shard_id as usize].has_manifest,
         }
-        let value = Manifest {
-            revision: previous.revision + 1,
-            epoch,
-            ..previous
-        };
-        match store.put_record_if(&path, &value, version.as_ref()).await? {
-            PutOutcome::Written(version) => return Ok(Some(Versioned { value, version })),
-            PutOutcome::Conflict(newer) => current = newer,
+    }
+
+    fn get_path(&self) -> String {
+        format!("{}/manifest", self.key.to_directory())
+    }
+
+    fn create_error(&self, predicate: &str) -> Error {
+        Error::unavailable(format!("object {} {predicate}", self.get_path()))
+    }
+
+    fn verify_index(&self, manifest: Versioned<Manifest>) -> Result<Versioned<Manifest>> {
+        match manifest.value.index_token {
+            Some(token) if token != self.index_token => {
+                Err(self.create_error("belongs to another index"))
+            }
+            _ => Ok(manifest),
+        }
+    }
+
+    /// Fails if `manifest` has replaced a newer one, whose revision was at least `known_revision`.
+    pub(super) fn verify_revision(&self, manifest: &Manifest, known_revision: u64) -> Result<()> {
+        let revision = manifest.revision;
+        if revision < known_revision {
+            return Err(self.create_error(&format!(
+                "has revision {revision}, but revision {known_revision} was written"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns `None` before the shard's first owner has claimed it.
+    async fn find_manifest(&self) -> Result<Option<Versioned<Manifest>>> {
+        if !self.must_exist {
+            if let Some(manifest) = self.store.get_record(&self.get_path()).await? {
+                return self.verify_index(manifest).map(Some);
+            }
+            // The manifest is a shard's first object.
+            if self
+                .store
+                .list_objects(&self.key.to_directory())
+                .await
+                .is_empty()
+            {
+                return Ok(None);
+            }
+        }
+        self.read_existing_manifest().await.map(Some)
+    }
+
+    /// Returns the newest manifest; an empty one before the shard's first owner has claimed it.
+    pub(crate) async fn read_manifest(&self) -> Result<Manifest> {
+        let manifest = self.find_manifest().await?;
+        Ok(manifest.map(|stored| stored.value).unwrap_or_default())
+    }
+
+    pub(crate) async fn read_existing_manifest(&self) -> Result<Versioned<Manifest>> {
+        self.require_manifest(self.store.get_record(&self.get_path()).await?)
+    }
+
+    fn require_manifest(
+        &self,
+        manifest: Option<Versioned<Manifest>>,
+    ) -> Result<Versioned<Manifest>> {
+        self.verify_index(manifest.ok_or_else(|| self.create_error("is missing"))?)
+    }
+
+    /// Raises the manifest's epoch to `epoch`. Returns `None` if another process has claimed it or a higher one.
+    ///
+    /// `installed` is the manifest that the claimant has open.
+    pub(crate) async fn claim_manifest(
+        &self,
+        owner: NodeId,
+        epoch: Epoch,
+        installed: &Manifest,
+    ) -> Result<Option<Versioned<Manifest>>> {
+        let mut current = self.find_manifest().await?;
+        loop {
+            let (previous, version) = current.map(|stored| (stored.value, stored.version)).unzip();
+            let previous = previous.unwrap_or_default();
+            let value = Manifest {
+                revision: previous.revision.max(installed.revision) + 1,
+                epoch,
+                owner: Some(owner),
+                index_token: Some(self.index_token),
+                ..previous.clone()
+            };
+            if previous.has_same_claim(&value) {
+                return Ok(version.map(|version| Versioned {
+                    value: previous,
+                    version,
+                }));
+            }
+            // The epochs are equal if the cluster state is older than the manifest.
+            if previous.epoch >= epoch {
+                return Ok(None);
+            }
+            if previous.table != installed.table {
+                self.verify_revision(&previous, installed.revision)?;
+            }
+            match self
+                .store
+                .put_record_if(&self.get_path(), &value, version.as_ref())
+                .await?
+            {
+                PutOutcome::Written(version) => return Ok(Some(Versioned { value, version })),
+                PutOutcome::Conflict(newer) => current = Some(self.require_manifest(newer)?),
+            }
+        }
+    }
+
+    /// Replaces `committed` by `value`. Returns `None`, and changes nothing, if the store holds another manifest.
+    pub(super) async fn replace_manifest(
+        &self,
+        committed: &Versioned<Manifest>,
+        value: &Manifest,
+    ) -> Result<Option<Versioned<Manifest>>> {
+        let path = self.get_path();
+        let mut expected_version = committed.version.clone();
+        loop {
+            let current = match self
+                .store
+                .put_record_if(&path, value, Some(&expected_version))
+                .await?
+            {
+                PutOutcome::Written(version) => {
+                    let value = value.clone();
+                    return Ok(Some(Versioned { value, version }));
+                }
+                PutOutcome::Conflict(current) => self.require_manifest(current)?,
+            };
+            if !current.value.has_same_claim(value)
+                || current.value.revision != committed.value.revision
+            {
+                return Ok(None);
+            }
+            // An object that was put back can have a new ETag.
+            expected_version = current.version;
         }
     }
 }

@@ -1,7 +1,8 @@
 //! A replica's storage engine together with its files and manifest.
 
 pub(crate) mod cache;
-mod files;
+mod collection;
+pub(crate) mod files;
 pub(crate) mod maintenance;
 pub(crate) mod manifest;
 mod prefetch;
@@ -19,7 +20,7 @@ use freshdex_wal::LogPosition;
 use parking_lot::Mutex;
 
 use self::files::ShardFiles;
-use self::manifest::{Manifest, read_manifest};
+use self::manifest::{Manifest, ManifestObject};
 use super::ReplicaHost;
 use crate::catalog::ShardKey;
 use crate::commit::CommittedBatch;
@@ -33,6 +34,7 @@ pub(crate) struct ReplicaStorage {
     pub shard: Arc<Shard>,
     pub signals: Mutex<Signals>,
     key: ShardKey,
+    manifest_object: ManifestObject,
     files: ShardFiles,
     prefetch_limit: TransferLimit,
     /// The installed manifest.
@@ -62,6 +64,7 @@ pub(crate) struct Signals {
 /// A manifest whose files are all in the cache, verified.
 pub(crate) struct CachedManifest {
     manifest: Manifest,
+    manifest_object: ManifestObject,
     files: ShardFiles,
 }
 
@@ -70,6 +73,7 @@ impl CachedManifest {
     pub(crate) async fn fetch_files(
         host: &ReplicaHost,
         key: ShardKey,
+        manifest_object: ManifestObject,
         mut manifest: Manifest,
     ) -> Result<Self> {
         let (files, limit) = (
@@ -98,20 +102,26 @@ impl CachedManifest {
                 if new_bytes <= MAX_FINAL_ROUND_BYTES
                     || new_bytes >= std::mem::replace(&mut previous_bytes, new_bytes)
                 {
-                    return Ok(Self { manifest, files });
+                    break;
                 }
                 verified_files.extend(new_files);
             }
-            let newest = read_manifest(&host.transfer_store, key).await?;
+            let newest = manifest_object.read_existing_manifest().await?.value;
             if result
                 .as_ref()
                 .is_err_and(|error| error.kind != ErrorKind::Unavailable)
-                || newest.revision == manifest.revision
+                || newest.revision <= manifest.revision
             {
-                return result.map(|()| Self { manifest, files });
+                result?;
+                break;
             }
             manifest = newest;
         }
+        Ok(Self {
+            manifest,
+            manifest_object,
+            files,
+        })
     }
 }
 
@@ -120,7 +130,11 @@ impl ReplicaStorage {
         host: &Arc<ReplicaHost>,
         key: ShardKey,
         index: &Index,
-        CachedManifest { manifest, files }: CachedManifest,
+        CachedManifest {
+            manifest,
+            manifest_object,
+            files,
+        }: CachedManifest,
     ) -> Result<(Arc<Self>, Box<ShardWriter>)> {
         let (shard, writer) = open_shard(host, index, &files, manifest.table.clone()).await?;
         let flushed_timestamp = manifest.table.get_flushed_timestamp();
@@ -131,6 +145,7 @@ impl ReplicaStorage {
                 ..Signals::default()
             }),
             key,
+            manifest_object,
             files,
             prefetch_limit: TransferLimit::for_background(&host.transfer_throttle),
             manifest: ArcSwap::from_pointee(manifest),
@@ -219,6 +234,13 @@ impl ReplicaStorage {
         manifest: Manifest,
     ) -> Result<()> {
         let installed = self.get_manifest();
+        let expected_revision = self
+            .signals
+            .lock()
+            .announced_revision
+            .min(installed.revision + 1);
+        self.manifest_object
+            .verify_revision(&manifest, expected_revision)?;
         let is_new = |file: &&freshdex_shard::FileReference| {
             !installed.table.list_files().any(|known| known == *file)
         };

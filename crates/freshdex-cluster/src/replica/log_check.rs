@@ -1,0 +1,149 @@
+//! Checks a shard's log against its manifest and the other shards of its index, before anything is sealed.
+//!
+//! The log itself shows only losses that a later object of it survived. This finds the loss of its end, and a copy of
+//! the store whose shards are from different moments.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+
+use freshdex_core::service::IndexId;
+use freshdex_core::{Error, Result, Timestamp};
+use freshdex_wal::{LogContent, LogPosition, Store, read_last_records};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use super::storage::manifest::{Manifest, ManifestObject};
+use crate::catalog::{IndexState, ShardKey};
+use crate::commit::log_bounds::LogBounds;
+use crate::commit::record::{ReplayedLog, decode_log};
+
+/// Segments of version 1 have no bounds, so those are derived from the decisions in this many.
+const VERSION_1_SEGMENT_COUNT: usize = 16;
+
+/// How far a replica has come.
+#[derive(Clone, Copy)]
+pub(crate) struct ReplicaPosition {
+    pub received_through: Timestamp,
+    pub replay_point: LogPosition,
+}
+
+impl ReplicaPosition {
+    pub(crate) fn from_manifest(manifest: &Manifest) -> Self {
+        Self {
+            received_through: manifest.table.get_flushed_timestamp(),
+            replay_point: manifest.replay_point,
+        }
+    }
+}
+
+/// What the manifests and the last segments of an index prove about each of its logs. It stays true forever.
+#[derive(Clone, Default)]
+pub(crate) struct LogRequirements {
+    bounds: LogBounds,
+    /// Every log holds the outcome of each of its prepares up to here, because a flush waits for that.
+    flushed_through: Timestamp,
+}
+
+impl LogRequirements {
+    /// Skips what it cannot read, which the shard that needs it reports.
+    pub(crate) async fn read_index(store: &Store, index: &IndexState) -> Self {
+        let keys: Vec<_> = index.list_placements().map(|(key, _)| key).collect();
+        let reads = keys
+            .into_iter()
+            .map(|key| Self::read_shard(store, index, key));
+        let mut requirements = Self::default();
+        for shard in join_all(reads).await.into_iter().flatten() {
+            requirements.bounds.merge_bounds(&shard.bounds);
+            requirements.flushed_through = requirements.flushed_through.max(shard.flushed_through);
+        }
+        requirements
+    }
+
+    async fn read_shard(store: &Store, index: &IndexState, key: ShardKey) -> Result<Self> {
+        let manifest = ManifestObject::new(store, index, key).read_manifest().await;
+        let manifest = manifest.unwrap_or_default();
+        let directory = key.to_wal_directory();
+        let mut log = ReplayedLog::default();
+        for segment_count in [1, VERSION_1_SEGMENT_COUNT] {
+            if !log.has_bounds_record {
+                let records =
+                    read_last_records(store, &directory, manifest.replay_point, segment_count);
+                log = decode_log(&records.await?)?;
+            }
+        }
+        Ok(Self {
+            bounds: log.bounds,
+            flushed_through: manifest.table.get_flushed_timestamp(),
+        })
+    }
+
+    /// An index commits or flushes a batch only after each of its shards has had an owner.
+    pub(crate) fn requires_manifests(&self) -> bool {
+        self.flushed_through > Timestamp::ZERO || !self.bounds.is_empty()
+    }
+
+    /// Fails if `content`, which was read from `position` on after these requirements, lacks something.
+    pub(crate) fn verify_log(
+        &self,
+        key: ShardKey,
+        position: ReplicaPosition,
+        content: &LogContent,
+    ) -> Result<()> {
+        let create_error = |position: LogPosition, proof: &str| {
+            let path = position.to_path(&key.to_wal_directory());
+            Error::unavailable(format!("object {path} is missing: {proof}"))
+        };
+        // A replay point is the position of a prepare, unless the shard has applied nothing yet.
+        let start = position.replay_point;
+        let has_first_segment = content
+            .epochs
+            .first()
+            .is_some_and(|epoch| epoch.end > start);
+        if position.received_through > Timestamp::ZERO && !has_first_segment {
+            return Err(create_error(start, "it is the replay point"));
+        }
+        let open_epoch = content.epochs.iter().find(|epoch| !epoch.is_sealed);
+        let end = open_epoch
+            .or(content.epochs.last())
+            .map_or(start, |epoch| epoch.end);
+        let mut logged_through = position.received_through;
+        for prepare in decode_log(content.list_records())?.prepares {
+            logged_through = logged_through.max(prepare.prepare_timestamp);
+            if prepare.commit_timestamp.is_none()
+                && prepare.prepare_timestamp <= self.flushed_through
+            {
+                return Err(create_error(
+                    end,
+                    "another shard has flushed a batch whose outcome this log lacks",
+                ));
+            }
+        }
+        if logged_through < self.bounds.get_bound(key.shard_id) {
+            return Err(create_error(
+                end,
+                "another shard has committed a batch that this log lacks",
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// Lets a node's concurrent takeovers in one index share a read, whose cost grows with the shard count.
+#[derive(Default)]
+pub(crate) struct RequirementReads(Mutex<BTreeMap<IndexId, Weak<OnceCell<LogRequirements>>>>);
+
+impl RequirementReads {
+    pub(super) async fn read_index(&self, store: &Store, index: &IndexState) -> LogRequirements {
+        let cell = {
+            let mut cells = self.0.lock();
+            cells.retain(|_, cell| cell.strong_count() > 0);
+            let entry = cells.entry(index.index.id).or_default();
+            let cell = entry.upgrade().unwrap_or_default();
+            *entry = Arc::downgrade(&cell);
+            cell
+        };
+        let read = cell.get_or_init(|| LogRequirements::read_index(store, index));
+        read.await.clone()
+    }
+}

@@ -1,0 +1,136 @@
+//! Garbage collection in one shard's directory, and the repair of table files that the store has lost.
+//!
+//! The owner lists the directory, and then confirms that the stored manifest is its own. It therefore deletes nothing
+//! while the manifest is missing, was replaced by an older one, or belongs to another owner or cluster.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use freshdex_core::{Result, Timestamp};
+use freshdex_wal::{Epoch, list_obsolete_segments};
+use parking_lot::Mutex;
+
+use super::ReplicaStorage;
+use crate::replica::{EventSender, ReplicaEvent, ReplicaHost};
+
+/// Garbage is collected this long after a commit, and once more after another interval for PUTs that land late.
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
+const LATE_COLLECTION_DELAY: Duration = Duration::from_secs(60);
+
+/// No deletion starts later than this after the confirmation of the manifest.
+const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(5);
+
+/// A job's files are named `<epoch>-<job number>-...`, so no name is ever used twice.
+#[derive(Clone, Default)]
+pub(super) struct JobNumbers {
+    pub next: u64,
+    pub running: BTreeSet<u64>,
+}
+
+impl JobNumbers {
+    /// Returns whether the file `name` is of an epoch before `own_epoch`, or of one of these jobs that has ended.
+    fn is_finished(&self, own_epoch: Epoch, name: &str) -> bool {
+        let mut numbers = name.split('-').map(|part| part.parse::<u64>().ok());
+        let Some((epoch, job_number)) = numbers.next().flatten().zip(numbers.next().flatten())
+        else {
+            return false;
+        };
+        let has_ended = job_number < self.next && !self.running.contains(&job_number);
+        epoch < own_epoch || (epoch == own_epoch && has_ended)
+    }
+}
+
+enum CollectionOutcome {
+    Complete,
+    Incomplete,
+    Fenced,
+}
+
+/// Runs on the owner.
+pub(super) async fn collect_garbage_forever(
+    events: &EventSender,
+    storage: &ReplicaStorage,
+    jobs: &Mutex<JobNumbers>,
+) -> Infallible {
+    let runtime = &events.host.runtime;
+    let mut collected_progress = None;
+    let mut late_collection_time = None;
+    loop {
+        runtime.sleep(COLLECTION_INTERVAL).await;
+        // Nothing is settled while a shard of the index cannot open, and its repair may need what looks like garbage.
+        if storage.signals.lock().settled_through == Timestamp::ZERO {
+            continue;
+        }
+        let progress = Some((storage.get_manifest().revision, jobs.lock().next));
+        if progress != collected_progress {
+            collected_progress = progress;
+            late_collection_time = Some(runtime.get_time() + LATE_COLLECTION_DELAY);
+        } else if late_collection_time
+            .take_if(|time| runtime.get_time() >= *time)
+            .is_none()
+        {
+            continue;
+        }
+        match events
+            .retry_operation(|| collect_garbage(&events.host, storage, jobs))
+            .await
+        {
+            CollectionOutcome::Complete => {}
+            CollectionOutcome::Incomplete => collected_progress = None,
+            CollectionOutcome::Fenced => events.send_event(ReplicaEvent::Fenced),
+        }
+    }
+}
+
+/// Deletes the files that no manifest can refer to again. This holds if the owner is replaced meanwhile too: a later
+/// manifest has only files of this one, of this owner's unfinished jobs and of later epochs.
+async fn collect_garbage(
+    host: &ReplicaHost,
+    storage: &ReplicaStorage,
+    jobs: &Mutex<JobNumbers>,
+) -> Result<CollectionOutcome> {
+    let store = &host.transfer_store;
+    let files = &storage.files;
+    // A job installs its manifest before it stops running, so this order sees each file in one or the other.
+    let jobs = jobs.lock().clone();
+    let manifest = storage.get_manifest();
+    let used_names: BTreeSet<_> = manifest
+        .table
+        .list_files()
+        .map(|file| file.name.as_str())
+        .collect();
+    let is_garbage =
+        |name: &str| !used_names.contains(name) && jobs.is_finished(manifest.epoch, name);
+    let mut cached_names = files.cache.list_cached_files();
+    cached_names.retain(|name| is_garbage(name));
+    files.remove_cached_files(cached_names).await;
+
+    let chunks = files.list_stored_chunks().await;
+    let mut paths = list_obsolete_segments(
+        store,
+        &storage.key.to_wal_directory(),
+        manifest.replay_point,
+    )
+    .await;
+    let unused_chunks = chunks.iter().filter(|(_, name)| is_garbage(name));
+    paths.extend(unused_chunks.map(|(path, _)| path.clone()));
+
+    let deadline = host.runtime.get_time() + CONFIRMATION_VALIDITY;
+    let stored = storage
+        .manifest_object
+        .read_existing_manifest()
+        .await?
+        .value;
+    if !stored.has_same_claim(&manifest) || stored.revision < manifest.revision {
+        return Ok(CollectionOutcome::Fenced);
+    }
+    let is_complete = store.delete_objects_before(&paths, deadline).await;
+    for file in manifest.table.list_files().collect::<Vec<_>>() {
+        files.repair_stored_file(host, file, &chunks).await?;
+    }
+    Ok(match is_complete {
+        true => CollectionOutcome::Complete,
+        false => CollectionOutcome::Incomplete,
+    })
+}

@@ -1,0 +1,29 @@
+//! Verifies the files that a merge copies. Its output gets a new checksum, which would hide their corruption.
+
+use std::sync::Arc;
+
+use freshdex_core::Result;
+
+use crate::FileStore;
+use crate::table::TableFile;
+
+/// The files whose entries a [`Job`](super::Job) copies.
+#[derive(Default)]
+pub struct JobInputs {
+    pub(super) files: Vec<TableFile>,
+    /// Set for row records, which the job maps again from here.
+    pub(super) store: Option<Arc<dyn FileStore>>,
+}
+
+impl JobInputs {
+    /// Compares the bytes that the job reads with the checksums of the manifest.
+    pub fn verify_files(&self) -> Result<()> {
+        for file in &self.files {
+            let reference = &file.description.file;
+            let reopened =
+                (self.store.as_ref()).and_then(|store| store.open_file(&reference.name).ok());
+            reference.verify_content(reopened.as_ref().unwrap_or(&file.content))?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,96 @@
+//! Sealing of epochs, and the deletion of segments that it constrains.
+//!
+//! Seals are never deleted: a deleted key is absent, so a paused former owner could create it and count it as durable.
+
+use bytes::Bytes;
+use freshdex_core::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::reader::{EpochContent, LogContent};
+use crate::segment::{LogPosition, SegmentBuilder, decode_segment, is_seal_size};
+use crate::store::{PutOutcome, Store};
+
+const CONCURRENT_EPOCHS: usize = 16;
+
+/// A live former owner keeps appending, so several sequences are sealed at once, and more in each further round.
+const INITIAL_SEAL_WINDOW: u64 = 4;
+const MAX_SEAL_WINDOW: u64 = 128;
+
+impl LogContent {
+    /// Seals every epoch, and adds the segments that were created before its seal.
+    ///
+    /// If a later owner has deleted segments meanwhile, the result is incomplete. The caller must therefore confirm
+    /// afterward that its epoch is still the shard's newest.
+    pub async fn seal_epochs(&mut self, store: &Store, directory: &str) -> Result<()> {
+        let seals = stream::iter(std::mem::take(&mut self.epochs))
+            .map(|epoch| seal_epoch(store, directory, epoch));
+        self.epochs = seals.buffered(CONCURRENT_EPOCHS).try_collect().await?;
+        Ok(())
+    }
+}
+
+async fn seal_epoch(
+    store: &Store,
+    directory: &str,
+    mut epoch: EpochContent,
+) -> Result<EpochContent> {
+    let mut window = INITIAL_SEAL_WINDOW;
+    while !epoch.is_sealed {
+        let end = epoch.end;
+        let mut objects = stream::iter(end.sequence..end.sequence + window)
+            .map(|sequence| {
+                create_seal(
+                    store,
+                    directory,
+                    LogPosition { sequence, ..end },
+                    end.sequence,
+                )
+            })
+            .buffered(window as usize);
+        while !epoch.is_sealed
+            && let Some(object) = objects.next().await
+        {
+            epoch.push_segment(decode_segment(
+                &epoch.end.to_path(directory),
+                epoch.end,
+                &object,
+            )?);
+        }
+        window = (window * 8).min(MAX_SEAL_WINDOW);
+    }
+    Ok(epoch)
+}
+
+/// Returns the object that occupies `position` afterward: a seal, or a segment that its owner created first.
+async fn create_seal(
+    store: &Store,
+    directory: &str,
+    position: LogPosition,
+    durable_end: u64,
+) -> Bytes {
+    let seal = SegmentBuilder::new(0).finish_segment(position, durable_end);
+    match store
+        .put_object_if(&position.to_path(directory), seal.clone(), None)
+        .await
+    {
+        PutOutcome::Conflict(Some(segment)) => segment.value,
+        PutOutcome::Written(_) => seal,
+        PutOutcome::Conflict(None) => {
+            unreachable!("put_object_if retries while the object is absent as expected")
+        }
+    }
+}
+
+/// Returns the paths of the segments before `replay_point`, except seals. It must come from a committed manifest.
+pub async fn list_obsolete_segments(
+    store: &Store,
+    directory: &str,
+    replay_point: LogPosition,
+) -> Vec<String> {
+    let is_obsolete = |(path, size_bytes): &(String, u64)| {
+        !is_seal_size(*size_bytes)
+            && LogPosition::parse_path(path).is_some_and(|position| position < replay_point)
+    };
+    let objects = store.list_objects(directory).await.into_iter();
+    objects.filter(is_obsolete).map(|(path, _)| path).collect()
+}

@@ -1,0 +1,199 @@
+//! Reads a log without changing it, and tells its end from a loss.
+//!
+//! A crash leaves gaps, because segments are uploaded concurrently. The first gap of an epoch is its end, unless an
+//! object proves that the epoch went on:
+//! 1. Each segment and seal records how far its epoch was durable when it was written.
+//! 2. An epoch is written only after all earlier ones are sealed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use freshdex_core::{Error, Result};
+use futures::{StreamExt, stream};
+
+use crate::segment::{Epoch, LogPosition, Segment, decode_segment, is_seal_size};
+use crate::store::Store;
+
+const CONCURRENT_READS: usize = 128;
+
+/// The records of a log from some position on.
+pub struct LogContent {
+    pub epochs: Vec<EpochContent>,
+    /// The log has objects of an epoch after those that were read.
+    pub has_later_epoch: bool,
+}
+
+/// The contiguous segments of one epoch.
+pub struct EpochContent {
+    /// The position of the seal, or of the first gap.
+    pub end: LogPosition,
+    pub is_sealed: bool,
+    pub records: Vec<(LogPosition, Bytes)>,
+}
+
+impl EpochContent {
+    /// Adds the object at [`Self::end`].
+    pub(crate) fn push_segment(&mut self, segment: Segment) {
+        let position = self.end;
+        let records = segment.records.into_iter();
+        self.records
+            .extend(records.map(|record| (position, record)));
+        self.is_sealed = segment.is_seal;
+        self.end.sequence += u64::from(!segment.is_seal);
+    }
+}
+
+impl LogContent {
+    pub fn list_records(&self) -> impl Iterator<Item = &(LogPosition, Bytes)> {
+        self.epochs.iter().flat_map(|epoch| &epoch.records)
+    }
+}
+
+/// Reads the epochs from `start` up to but excluding `end_epoch`. Fails if an object is corrupt or proven to be lost.
+pub async fn read_log(
+    store: &Store,
+    directory: &str,
+    start: LogPosition,
+    end_epoch: Epoch,
+) -> Result<LogContent> {
+    let mut sizes = list_segments(store, directory, start).await;
+    let later_sizes = sizes.split_off(&LogPosition::start_of_epoch(end_epoch));
+    let is_seal = |position| sizes.get(&position).is_some_and(|size| is_seal_size(*size));
+    // A claimant writes several seals in a row, of which only the first matters.
+    let is_needed = |&(position, _): &(LogPosition, u64)| {
+        !(is_seal(position) && position.to_previous().is_some_and(is_seal))
+    };
+    let needed_sizes = sizes.clone().into_iter().filter(is_needed).collect();
+    let mut segments = read_segments(store, directory, needed_sizes).await?;
+    let mut epochs = Vec::new();
+    for epoch in start.epoch..end_epoch {
+        let positions =
+            start.max(LogPosition::start_of_epoch(epoch))..LogPosition::start_of_epoch(epoch + 1);
+        epochs.push(assemble_epoch(store, directory, positions, &mut segments).await?);
+    }
+    Ok(LogContent {
+        epochs,
+        has_later_epoch: !later_sizes.is_empty(),
+    })
+}
+
+/// Takes the contiguous segments at the start of `positions` out of `segments`.
+async fn assemble_epoch(
+    store: &Store,
+    directory: &str,
+    positions: Range<LogPosition>,
+    segments: &mut BTreeMap<LogPosition, Segment>,
+) -> Result<EpochContent> {
+    let (durable_end, durable_witness) = (segments.range(positions.clone()))
+        .map(|(position, segment)| (segment.durable_end, Some(*position)))
+        .max()
+        .unwrap_or_default();
+    let seal_witness = (segments.range(positions.end..))
+        .find_map(|(position, segment)| (!segment.is_seal).then_some(*position));
+    let mut content = EpochContent {
+        end: positions.start,
+        is_sealed: false,
+        records: Vec::new(),
+    };
+    while !content.is_sealed {
+        let position = content.end;
+        let is_durable = position.sequence < durable_end;
+        let witness = if is_durable {
+            durable_witness
+        } else {
+            seal_witness
+        };
+        let mut segment = segments.remove(&position);
+        if segment.is_none() && witness.is_some() {
+            // A listing is no snapshot, so it can have the witness and lack an object that was written before it.
+            segment = read_segment(store, directory, position, 0).await?;
+        }
+        match (
+            segment.filter(|segment| !(segment.is_seal && is_durable)),
+            witness,
+        ) {
+            (Some(segment), _) => content.push_segment(segment),
+            (None, None) => break,
+            (None, Some(witness)) => {
+                return Err(Error::unavailable(format!(
+                    "object {} is missing: {} was written after it",
+                    position.to_path(directory),
+                    witness.to_path(directory)
+                )));
+            }
+        }
+    }
+    Ok(content)
+}
+
+/// Returns the records of the last `segment_count` segments from `start` on, whether or not those are durable.
+pub async fn read_last_records(
+    store: &Store,
+    directory: &str,
+    start: LogPosition,
+    segment_count: usize,
+) -> Result<Vec<(LogPosition, Bytes)>> {
+    let sizes = list_segments(store, directory, start).await.into_iter();
+    let last_sizes = sizes
+        .filter(|(_, size)| !is_seal_size(*size))
+        .rev()
+        .take(segment_count)
+        .collect();
+    let mut records = Vec::new();
+    for (position, segment) in read_segments(store, directory, last_sizes).await? {
+        records.extend(segment.records.into_iter().map(|record| (position, record)));
+    }
+    Ok(records)
+}
+
+/// Returns the size of each object from `start` on.
+async fn list_segments(
+    store: &Store,
+    directory: &str,
+    start: LogPosition,
+) -> BTreeMap<LogPosition, u64> {
+    // The offset is exclusive, and a path sorts after each of its prefixes.
+    let mut offset = start.to_path(directory);
+    offset.pop();
+    let objects = store.list_objects_after(directory, &offset).await;
+    (objects.into_iter())
+        .filter_map(|(path, size_bytes)| Some((LogPosition::parse_path(&path)?, size_bytes)))
+        .filter(|(position, _)| *position >= start)
+        .collect()
+}
+
+/// Omits the objects that the store reports as absent.
+async fn read_segments(
+    store: &Store,
+    directory: &str,
+    sizes: Vec<(LogPosition, u64)>,
+) -> Result<BTreeMap<LogPosition, Segment>> {
+    let read_entry = |(position, size_bytes)| async move {
+        (
+            position,
+            read_segment(store, directory, position, size_bytes).await,
+        )
+    };
+    let mut reads = stream::iter(sizes)
+        .map(read_entry)
+        .buffer_unordered(CONCURRENT_READS);
+    let mut segments = BTreeMap::new();
+    while let Some((position, segment)) = reads.next().await {
+        segments.extend(segment?.map(|segment| (position, segment)));
+    }
+    Ok(segments)
+}
+
+async fn read_segment(
+    store: &Store,
+    directory: &str,
+    position: LogPosition,
+    size_bytes: u64,
+) -> Result<Option<Segment>> {
+    let path = position.to_path(directory);
+    let object = store.get_object(&path, size_bytes as usize).await;
+    object
+        .map(|object| decode_segment(&path, position, &object.value))
+        .transpose()
+}
