@@ -38,10 +38,18 @@ pub struct ExportCursor {
     pub row_id: RowId,
 }
 
+/// A deleted key whose `_version` its shard still holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RememberedDelete {
+    pub key: String,
+    pub document_version: u64,
+}
+
 /// Consecutive rows of one shard.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExportPage {
     pub documents: Vec<Document>,
+    pub deletes: Vec<RememberedDelete>,
     /// `None` after the shard's last row.
     pub next_cursor: Option<ExportCursor>,
 }

@@ -1,12 +1,16 @@
 //! What makes a Parquet file an export. See `docs/formats/export.md`.
 
 use anyhow::{Context, Result, ensure};
+use freshdex_core::Schema;
+use freshdex_core::date::DateFormat;
+use freshdex_core::json::JsonValue;
+use freshdex_core::mapping::parse_index_definition;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 /// The key of [`ExportMetadata`] in the file's key-value metadata.
 pub const METADATA_KEY: &str = "freshdex.export";
-const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 // No document can have a member with one of these names.
 pub const KEY_COLUMN: &str = "_id";
@@ -21,34 +25,70 @@ pub struct IndexBody {
     pub mappings: Box<RawValue>,
 }
 
+impl IndexBody {
+    pub fn parse_schema(&self) -> Result<Schema> {
+        Ok(parse_index_definition("export", &serde_json::to_vec(self)?)?.schema)
+    }
+
+    /// Returns a body whose date fields also accept the forms of a field without a `format`.
+    pub fn extend_date_formats(&self) -> Result<Self> {
+        let mut mappings = JsonValue::parse_text(self.mappings.get())?;
+        extend_formats(&mut mappings);
+        Ok(Self {
+            settings: self.settings.clone(),
+            mappings: RawValue::from_string(mappings.to_string())?,
+        })
+    }
+}
+
+fn extend_formats(mapping: &mut JsonValue<'_>) {
+    let JsonValue::Object(members) = mapping else {
+        return;
+    };
+    for (key, value) in members {
+        match (key.as_ref(), value) {
+            ("format", JsonValue::String(text)) if text != DateFormat::get_default().get_text() => {
+                *text = format!("{text}||{}", DateFormat::DEFAULT_FORMS_NAME).into();
+            }
+            ("properties" | "fields", JsonValue::Object(children)) => children
+                .iter_mut()
+                .for_each(|(_, child)| extend_formats(child)),
+            _ => {}
+        }
+    }
+}
+
+/// The remembered deletes, as JSON Lines with gzip. They are outside of the row groups, so SQL over the file ignores them.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct DeleteSection {
+    pub offset: u64,
+    pub size_bytes: u64,
+}
+
 #[derive(Serialize, Deserialize)]
-struct ExportMetadata<T> {
-    format_version: u32,
-    index: T,
+pub struct ExportMetadata {
+    pub format_version: u32,
+    pub index: IndexBody,
+    pub deletes: Option<DeleteSection>,
+    /// Whether the index accepted dates that are not in the `format` of their field, as all of format version 1 did.
+    #[serde(default)]
+    pub has_lenient_dates: bool,
 }
 
-pub fn encode_metadata(index: &IndexBody) -> Result<String> {
-    Ok(serde_json::to_string(&ExportMetadata {
-        format_version: FORMAT_VERSION,
-        index,
-    })?)
-}
-
-/// Returns the body of the `PUT /{index}` that recreates the exported index.
-pub fn decode_metadata(text: &str) -> Result<String> {
-    let ExportMetadata::<Option<&RawValue>> {
-        format_version,
-        index,
-    } = serde_json::from_str(text)
-        .with_context(|| format!("metadata [{METADATA_KEY}] is malformed"))?;
-    ensure!(
-        format_version == FORMAT_VERSION,
-        "the export has format version {format_version}, and this release reads version {FORMAT_VERSION}"
-    );
-    Ok(index
-        .with_context(|| format!("metadata [{METADATA_KEY}] has no [index]"))?
-        .get()
-        .to_owned())
+impl ExportMetadata {
+    pub fn decode_metadata(text: &str) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Header {
+            format_version: u32,
+        }
+        let describe_error = || format!("metadata [{METADATA_KEY}] is malformed");
+        let Header { format_version } = serde_json::from_str(text).with_context(describe_error)?;
+        ensure!(
+            (1..=FORMAT_VERSION).contains(&format_version),
+            "the export has format version {format_version}, and this release reads versions 1 to {FORMAT_VERSION}"
+        );
+        serde_json::from_str(text).with_context(describe_error)
+    }
 }
 
 #[cfg(test)]
@@ -57,7 +97,9 @@ mod tests {
 
     #[test]
     fn decode_metadata_refuses_unknown_format_version() {
-        let error = decode_metadata(r#"{"format_version":2,"index":{}}"#).unwrap_err();
-        assert!(error.to_string().contains("format version 2"), "{error}");
+        let error = ExportMetadata::decode_metadata(r#"{"format_version":3,"index":{}}"#)
+            .err()
+            .unwrap();
+        assert!(error.to_string().contains("format version 3"), "{error}");
     }
 }

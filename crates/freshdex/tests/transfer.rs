@@ -128,6 +128,7 @@ impl Cluster {
 async fn import_and_export_keep_their_guarantees() {
     let cluster = Cluster::start();
     check_round_trip(&cluster).await;
+    check_restore(&cluster).await;
     check_last_duplicate_wins(&cluster).await;
     check_row_errors(&cluster).await;
     check_snapshot_under_writes(&cluster).await;
@@ -135,7 +136,7 @@ async fn import_and_export_keep_their_guarantees() {
 }
 
 async fn check_round_trip(cluster: &Cluster) {
-    let definition = r#"{"settings":{"number_of_shards":5,"index.sort.field":"price"},"mappings":{"properties":{
+    let definition = r#"{"settings":{"number_of_shards":5,"index.sort.field":"price","gc_deletes":"45s"},"mappings":{"properties":{
         "title":{"type":"text"},"price":{"type":"float"},"tags":{"type":"keyword"},"day":{"type":"date"},
         "size":{"properties":{"width":{"type":"integer"}}},"vector":{"type":"knn_vector","dimension":2}}}}"#;
     cluster
@@ -204,8 +205,7 @@ async fn check_round_trip(cluster: &Cluster) {
                     .await,
             );
         }
-        let filter =
-            "filter_path=*.mappings,*.settings.index.number_of_shards,*.settings.index.sort";
+        let filter = "filter_path=*.mappings,*.settings.index.number_of_shards,*.settings.index.sort,*.settings.index.gc_deletes";
         texts.push(
             cluster
                 .fetch_text(Method::GET, &format!("/{name}?{filter}"), "")
@@ -239,6 +239,104 @@ async fn check_round_trip(cluster: &Cluster) {
         list_files().collect::<BTreeSet<_>>(),
         ["a.parquet".into(), "data".into()].into()
     );
+}
+
+/// Versions and deletes return in a new index, in an existing one, and when the import is repeated.
+async fn check_restore(cluster: &Cluster) {
+    /// Enough for several pages and import chunks.
+    const DELETE_COUNT: usize = 12_000;
+    let format_deleted_key = |number: usize| format!("{number:0200}");
+    let write_row = async |name: &str, key: &str, version: u64| {
+        let path = format!("/{name}/_doc/{key}?version={version}&version_type=external");
+        let source = json!({"origin": version}).to_string();
+        cluster
+            .send_request(Method::PUT, &path, &source)
+            .await
+            .status()
+    };
+    let read_row = async |name: &str, key: &str| {
+        let document = cluster
+            .fetch_json(Method::GET, &format!("/{name}/_doc/{key}"), "")
+            .await;
+        json!([document["_version"], document["_source"]["origin"]])
+    };
+    for name in ["/versioned", "/existing"] {
+        cluster
+            .fetch_text(Method::PUT, name, r#"{"settings":{"number_of_shards":2}}"#)
+            .await;
+    }
+    for key in ["absent", "older", "newer"] {
+        write_row("versioned", key, 10).await;
+    }
+    let format_delete = |number| {
+        format!(
+            "{}\n",
+            json!({"delete": {"_id": format_deleted_key(number), "version": 10, "version_type": "external"}})
+        )
+    };
+    let body: String = (0..DELETE_COUNT).map(format_delete).collect();
+    cluster
+        .fetch_text(Method::POST, "/versioned/_bulk", &body)
+        .await;
+    for (key, version) in [
+        ("older", 5),
+        ("newer", 20),
+        (&format_deleted_key(0), 5),
+        (&format_deleted_key(1), 20),
+    ] {
+        write_row("existing", key, version).await;
+    }
+    let output = cluster
+        .run_command(&["export", "versioned", "backup"])
+        .await
+        .unwrap();
+    assert!(output.starts_with("exported 3 rows"), "{output}");
+    let definition = cluster
+        .run_command(&["import", "--print-mapping", "new", "backup"])
+        .await
+        .unwrap();
+    assert!(!definition.contains("gc_deletes"), "{definition}");
+
+    for (name, expected_output, newer_version) in [
+        ("new", "restored 12000 remembered deletes\n", 10),
+        (
+            "existing",
+            "restored 11999 remembered deletes; kept 2 keys",
+            20,
+        ),
+    ] {
+        for _ in 0..2 {
+            let output = cluster
+                .run_command(&["import", name, "backup"])
+                .await
+                .unwrap();
+            assert!(output.contains(expected_output), "{output}");
+            for (key, version) in [("absent", 10), ("older", 10), ("newer", newer_version)] {
+                assert_eq!(
+                    read_row(name, key).await,
+                    json!([version, version]),
+                    "{name}/{key}"
+                );
+            }
+            assert_eq!(
+                cluster.list_sources(name).await.len(),
+                3 + usize::from(name == "existing")
+            );
+        }
+        for key in [
+            "absent",
+            &format_deleted_key(0),
+            &format_deleted_key(DELETE_COUNT - 1),
+        ] {
+            assert_eq!(write_row(name, key, 10).await, StatusCode::CONFLICT);
+            assert!(write_row(name, key, 11).await.is_success());
+        }
+    }
+    cluster
+        .run_command(&["import", "--ignore-versions", "existing", "backup"])
+        .await
+        .unwrap();
+    assert_eq!(read_row("existing", "newer").await, json!([21, 10]));
 }
 
 async fn check_last_duplicate_wins(cluster: &Cluster) {

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use freshdex_core::export::ExportPage;
+use freshdex_core::service::Index;
 use http::StatusCode;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::Request;
 use super::index::describe_settings;
@@ -46,9 +47,16 @@ pub async fn open_export(request: &mut Request<'_>) -> Result<Response, ApiError
     output
         .push_raw(r#","multi_valued_fields":"#)
         .push_raw(json!(field_names).to_string());
+    let fields = &index.definition.schema.fields;
+    let has_lenient_dates = fields
+        .iter()
+        .any(|field| field.get_date_format().is_lenient());
+    output
+        .push_raw(r#","has_lenient_dates":"#)
+        .push_raw(has_lenient_dates.to_string());
     output
         .push_raw(r#","settings":"#)
-        .push_raw(describe_settings(&index).to_string());
+        .push_raw(describe_explicit_settings(&index).to_string());
     output
         .push_raw(r#","mappings":"#)
         .push_raw(&index.definition.mappings_json)
@@ -56,27 +64,56 @@ pub async fn open_export(request: &mut Request<'_>) -> Result<Response, ApiError
     Ok(output.into_response(StatusCode::OK))
 }
 
-/// A page is a `_bulk` body that restores its rows with their versions.
+/// Omits the defaults that no explicit value reproduces.
+fn describe_explicit_settings(index: &Index) -> Value {
+    let definition = &index.definition;
+    let mut settings = describe_settings(index);
+    if let Some(settings) = settings["index"].as_object_mut() {
+        if definition.delete_retention != definition.plain_delete_retention {
+            settings.remove("gc_deletes");
+        }
+        if definition.replica_count.is_none() {
+            settings.remove("number_of_replicas");
+        }
+    }
+    settings
+}
+
+fn write_action(output: &mut JsonBuffer, action: &str, key: &str, version: u64) {
+    output
+        .push_raw("{")
+        .push_string(action)
+        .push_raw(r#":{"_id":"#)
+        .push_string(key);
+    output.push_raw(r#","version":"#).push_integer(version);
+    output.push_raw(",\"version_type\":\"external_gte\"}}\n");
+}
+
+/// A page is a `_bulk` body that restores its rows and remembered deletes with their versions.
 pub async fn read_export_page(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let cursor = request.route.key.as_deref().unwrap_or_default().parse()?;
     let ExportPage {
         documents,
+        deletes,
         next_cursor,
     } = request.api.service.read_export_page(cursor).await?;
     let size_bytes = documents
         .iter()
         .map(|document| 96 + document.key.len() + document.source_json.len())
+        .chain(deletes.iter().map(|delete| 96 + delete.key.len()))
         .sum();
     let write_page = move || {
         let mut output = JsonBuffer::with_capacity(size_bytes);
+        for delete in &deletes {
+            write_action(&mut output, "delete", &delete.key, delete.document_version);
+        }
         for document in &documents {
-            output
-                .push_raw(r#"{"index":{"_id":"#)
-                .push_string(&document.key);
-            output
-                .push_raw(r#","version":"#)
-                .push_integer(document.document_version);
-            output.push_raw(",\"version_type\":\"external_gte\"}}\n");
+            write_action(
+                &mut output,
+                "index",
+                &document.key,
+                document.document_version,
+            );
             // A source keeps the line breaks that it was sent with. They can only be between tokens.
             let mut start_offset = 0;
             for offset in memchr::memchr2_iter(b'\n', b'\r', &document.source_json) {

@@ -220,12 +220,20 @@ impl ReplicaHost {
 }
 
 fn read_page(snapshot: &Snapshot, cursor: ExportCursor) -> Result<ExportPage> {
-    let mut row_ids = (cursor.row_id..snapshot.get_row_id_bound())
-        .filter(|&id| snapshot.contains_row(id))
-        .peekable();
-    let (mut documents, mut size_bytes) = (Vec::new(), 0);
-    while size_bytes < PAGE_BYTES && row_ids.peek().is_some() {
-        let fetched_ids: Vec<_> = row_ids.by_ref().take(FETCH_ROW_COUNT).collect();
+    let mut row_ids = cursor.row_id..snapshot.get_row_id_bound();
+    let mut documents = Vec::new();
+    let mut deletes = Vec::new();
+    let mut size_bytes = 0;
+    while size_bytes < PAGE_BYTES && !row_ids.is_empty() {
+        let mut fetched_ids = Vec::with_capacity(FETCH_ROW_COUNT);
+        for row_id in row_ids.by_ref().take(FETCH_ROW_COUNT) {
+            if snapshot.contains_row(row_id) {
+                fetched_ids.push(row_id);
+            } else if let Some(delete) = snapshot.find_remembered_delete(row_id) {
+                size_bytes += size_of_val(&delete) + delete.key.len();
+                deletes.push(delete);
+            }
+        }
         for document in fetch_documents(snapshot, &fetched_ids, &SourceFilter::default())? {
             size_bytes += size_of_val(&document) + document.key.len() + document.source_json.len();
             documents.push(document);
@@ -233,6 +241,7 @@ fn read_page(snapshot: &Snapshot, cursor: ExportCursor) -> Result<ExportPage> {
     }
     Ok(ExportPage {
         documents,
+        deletes,
         next_cursor: row_ids
             .next()
             .map(|row_id| ExportCursor { row_id, ..cursor }),

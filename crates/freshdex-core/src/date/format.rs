@@ -95,6 +95,7 @@ fn add_alternatives(name: &str, alternatives: &mut Vec<Alternative>) -> Result<(
     };
     alternatives.push(match name.strip_prefix("strict_").unwrap_or(name) {
         "date_optional_time" | "date_optional_time_nanos" => Alternative::Iso,
+        DateFormat::DEFAULT_FORMS_NAME => Alternative::DefaultForms,
         "epoch_millis" => Alternative::Epoch { exponent: 0 },
         "epoch_second" => Alternative::Epoch { exponent: 3 },
         "year" => compile_pattern("yyyy")?,
@@ -154,6 +155,9 @@ impl Alternative {
 }
 
 impl DateFormat {
+    /// The alternative that accepts every form of the default format.
+    pub const DEFAULT_FORMS_NAME: &str = "freshdex_default";
+
     /// Returns the format of a field whose mapping names none.
     pub fn get_default() -> &'static Self {
         &DEFAULT_FORMAT
@@ -179,6 +183,11 @@ impl DateFormat {
             text: text.to_owned(),
             accepts_default_forms: true,
         })
+    }
+
+    /// Returns whether this format accepts forms that its text does not name.
+    pub fn is_lenient(&self) -> bool {
+        self.specification.accepts_default_forms
     }
 
     pub fn get_text(&self) -> &str {

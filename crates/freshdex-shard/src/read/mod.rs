@@ -1,6 +1,7 @@
 //! Snapshots: a commit point of the directory and the source lists that go with it.
 
 mod attribute_index;
+mod deletes;
 mod detach;
 mod row;
 mod row_reader;

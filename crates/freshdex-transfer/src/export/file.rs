@@ -3,11 +3,11 @@
 //! Invariant: the output path has either its previous content or a complete export, also after a crash.
 
 use std::fs::{File, Permissions};
+use std::io::{BufRead, BufReader, Seek, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use arrow_array::RecordBatch;
 use freshdex_core::schema::FieldKind;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, ZstdLevel};
@@ -16,8 +16,8 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 use tempfile::NamedTempFile;
 
-use super::page::PageConverter;
-use crate::export_format::{IndexBody, METADATA_KEY, encode_metadata};
+use super::page::{ConvertedPage, PageConverter};
+use crate::export_format::{DeleteSection, ExportMetadata, METADATA_KEY};
 
 /// Bounds the writer's memory.
 const ROW_GROUP_BYTES: usize = 64 << 20;
@@ -55,15 +55,11 @@ impl OutputFile {
     pub fn open_writer(
         &self,
         converter: &PageConverter,
-        index: &IndexBody,
-    ) -> Result<ArrowWriter<File>> {
+        metadata: ExportMetadata,
+    ) -> Result<ExportWriter> {
         let mut properties = WriterProperties::builder()
             .set_compression(Compression::ZSTD(ZstdLevel::default()))
-            .set_max_row_group_bytes(Some(ROW_GROUP_BYTES))
-            .set_key_value_metadata(Some(vec![KeyValue::new(
-                METADATA_KEY.to_owned(),
-                encode_metadata(index)?,
-            )]));
+            .set_max_row_group_bytes(Some(ROW_GROUP_BYTES));
         for field in converter
             .schema
             .fields
@@ -79,12 +75,16 @@ impl OutputFile {
                 .set_column_dictionary_enabled(path.clone(), false)
                 .set_column_statistics_enabled(path, EnabledStatistics::None);
         }
-        let schema = converter.convert_page(b"")?.schema();
-        Ok(ArrowWriter::try_new(
-            self.temporary_file.reopen()?,
-            schema,
-            Some(properties.build()),
-        )?)
+        let schema = converter.convert_page(b"")?.batch.schema();
+        Ok(ExportWriter {
+            writer: ArrowWriter::try_new(
+                self.temporary_file.reopen()?,
+                schema,
+                Some(properties.build()),
+            )?,
+            delete_buffer: tempfile::tempfile_in(&self.directory)?,
+            metadata,
+        })
     }
 
     /// Makes the file durable under the output path.
@@ -97,13 +97,38 @@ impl OutputFile {
     }
 }
 
-/// Writes all `batches` and the footer, and returns the row count.
-pub fn write_batches(
-    mut writer: ArrowWriter<File>,
-    batches: impl Iterator<Item = RecordBatch>,
-) -> Result<u64> {
-    for batch in batches {
-        writer.write(&batch)?;
+pub struct ExportWriter {
+    writer: ArrowWriter<File>,
+    /// Holds the deletes until the last row group is written.
+    delete_buffer: File,
+    metadata: ExportMetadata,
+}
+
+impl ExportWriter {
+    /// Writes all `pages` and the footer, and returns the row count.
+    pub fn write_pages(mut self, pages: impl Iterator<Item = ConvertedPage>) -> Result<u64> {
+        for page in pages {
+            self.writer.write(&page.batch)?;
+            self.delete_buffer.write_all(&page.compressed_deletes)?;
+        }
+        self.writer.flush()?;
+        self.metadata.deletes = self.append_deletes()?;
+        self.writer.append_key_value_metadata(KeyValue::new(
+            METADATA_KEY.to_owned(),
+            serde_json::to_string(&self.metadata)?,
+        ));
+        Ok(self.writer.close()?.file_metadata().num_rows() as u64)
     }
-    Ok(writer.close()?.file_metadata().num_rows() as u64)
+
+    fn append_deletes(&mut self) -> Result<Option<DeleteSection>> {
+        let offset = self.writer.bytes_written() as u64;
+        let size_bytes = self.delete_buffer.stream_position()?;
+        self.delete_buffer.rewind()?;
+        let mut reader = BufReader::new(&self.delete_buffer);
+        while !reader.fill_buf()?.is_empty() {
+            self.writer.write_all(reader.buffer())?;
+            reader.consume(reader.buffer().len());
+        }
+        Ok((size_bytes > 0).then_some(DeleteSection { offset, size_bytes }))
+    }
 }

@@ -10,9 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use arrow_array::RecordBatch;
 use bytes::Bytes;
-use freshdex_core::mapping::parse_index_definition;
 use indicatif::ProgressBar;
 use reqwest::Method;
 use serde::Deserialize;
@@ -22,10 +20,10 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
 
-use self::file::{OutputFile, write_batches};
-use self::page::PageConverter;
+use self::file::OutputFile;
+use self::page::{ConvertedPage, PageConverter};
 use crate::client::{Client, ConnectionArgs};
-use crate::export_format::IndexBody;
+use crate::export_format::{ExportMetadata, FORMAT_VERSION, IndexBody};
 use crate::progress::{create_progress_bar, format_row_rate};
 
 const EXPORT_PATH: &str = "/_freshdex/export";
@@ -52,6 +50,8 @@ struct OpenExport {
     row_count: u64,
     cursors: VecDeque<String>,
     multi_valued_fields: Vec<String>,
+    #[serde(default)]
+    has_lenient_dates: bool,
     settings: Value,
     mappings: Box<RawValue>,
 }
@@ -78,7 +78,7 @@ pub async fn run_export(args: ExportArgs) -> Result<()> {
             .await?;
         let export: OpenExport = serde_json::from_slice(&response.check_status()?.body)?;
         export_id = Some(export.id.clone());
-        write_export(&client, index_name, export, output_file, &progress_bar).await
+        write_export(&client, export, output_file, &progress_bar).await
     };
     let result = tokio::select! {
         result = export_index => result,
@@ -107,7 +107,6 @@ pub async fn run_export(args: ExportArgs) -> Result<()> {
 /// Returns the row count.
 async fn write_export(
     client: &Arc<Client>,
-    index_name: &str,
     export: OpenExport,
     output_file: OutputFile,
     progress_bar: &ProgressBar,
@@ -116,6 +115,7 @@ async fn write_export(
         row_count,
         cursors,
         multi_valued_fields,
+        has_lenient_dates,
         mut settings,
         mappings,
         ..
@@ -127,18 +127,27 @@ async fn write_export(
         settings: to_raw_value(&settings)?,
         mappings,
     };
-    let schema = parse_index_definition(index_name, &serde_json::to_vec(&index)?)?.schema;
+    let schema = if has_lenient_dates {
+        index.extend_date_formats()?.parse_schema()?
+    } else {
+        index.parse_schema()?
+    };
     let converter = Arc::new(PageConverter {
         schema,
         multi_valued_fields,
     });
-    let writer = output_file.open_writer(&converter, &index)?;
+    let metadata = ExportMetadata {
+        format_version: FORMAT_VERSION,
+        index,
+        deletes: None,
+        has_lenient_dates,
+    };
+    let writer = output_file.open_writer(&converter, metadata)?;
     progress_bar.set_length(row_count);
 
     let (sender, mut receiver) = mpsc::channel(1);
-    let writer = spawn_blocking(move || {
-        write_batches(writer, std::iter::from_fn(|| receiver.blocking_recv()))
-    });
+    let writer =
+        spawn_blocking(move || writer.write_pages(std::iter::from_fn(|| receiver.blocking_recv())));
     fetch_batches(client, cursors, &converter, sender, progress_bar).await?;
     let written_count = writer.await?.context("cannot write the file")?;
     ensure!(
@@ -154,7 +163,7 @@ enum Step {
         page: Bytes,
         next_cursor: Option<String>,
     },
-    Converted(RecordBatch),
+    Converted(ConvertedPage),
 }
 
 /// Takes the shards in turn, so that none of them reaches its idle timeout. Returns early if the writer has failed.
@@ -162,7 +171,7 @@ async fn fetch_batches(
     client: &Arc<Client>,
     mut cursors: VecDeque<String>,
     converter: &Arc<PageConverter>,
-    batches: mpsc::Sender<RecordBatch>,
+    batches: mpsc::Sender<ConvertedPage>,
     progress_bar: &ProgressBar,
 ) -> Result<()> {
     let mut steps = JoinSet::new();
@@ -181,10 +190,10 @@ async fn fetch_batches(
                 steps.spawn_blocking(move || converter.convert_page(&page).map(Step::Converted));
                 cursors.extend(next_cursor);
             }
-            Step::Converted(batch) => {
-                progress_bar.inc(batch.num_rows() as u64);
+            Step::Converted(page) => {
+                progress_bar.inc(page.batch.num_rows() as u64);
                 progress_bar.set_message(format_row_rate(progress_bar, progress_bar.position()));
-                if batches.send(batch).await.is_err() {
+                if batches.send(page).await.is_err() {
                     return Ok(());
                 }
             }

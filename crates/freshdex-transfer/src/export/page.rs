@@ -4,13 +4,16 @@
 //! would write it, and a member whose text differs, or that has no column, is also kept in the `_source` column.
 
 use std::borrow::Cow;
+use std::io::Write;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use arrow_array::builder::{Int64Builder, StringBuilder};
 use arrow_array::{ArrayRef, RecordBatch};
+use flate2::Compression;
+use flate2::write::GzEncoder;
 use freshdex_core::Schema;
-use freshdex_core::json::{JsonReader, JsonValue, decode_text};
+use freshdex_core::json::{JsonReader, JsonValue, decode_text, write_integer, write_string};
 
 use super::column::ColumnBuilder;
 use crate::arrow_json::{JsonEncoder, write_member_name};
@@ -22,6 +25,12 @@ pub struct PageConverter {
     pub multi_valued_fields: Vec<String>,
 }
 
+pub struct ConvertedPage {
+    pub batch: RecordBatch,
+    /// A part of the file's [`crate::export_format::DeleteSection`], or nothing.
+    pub compressed_deletes: Vec<u8>,
+}
+
 /// A source member that its column may not restore.
 struct UncheckedMember<'a> {
     name: Cow<'a, str>,
@@ -31,30 +40,36 @@ struct UncheckedMember<'a> {
 
 impl PageConverter {
     /// `page` is a `_bulk` body. The batches of all pages have one schema.
-    pub fn convert_page(&self, page: &[u8]) -> Result<RecordBatch> {
+    pub fn convert_page(&self, page: &[u8]) -> Result<ConvertedPage> {
         let mut columns = ColumnBuilder::list_members(&self.schema, &self.multi_valued_fields);
         let (mut keys, mut versions, mut rows) =
             (StringBuilder::new(), Int64Builder::new(), Vec::new());
+        let mut delete_lines = Vec::new();
         let mut lines = decode_text(page)?.lines();
         while let Some(action_line) = lines.next() {
             let action = JsonValue::parse_text(action_line)?;
-            let find_parameter = |name| {
-                action
-                    .find_member("index")
-                    .and_then(|index| index.find_member(name))
-            };
-            let key = find_parameter("_id")
+            let deletion = action.find_member("delete");
+            let parameters = deletion
+                .or(action.find_member("index"))
+                .context("a row has no action")?;
+            let key = parameters
+                .find_member("_id")
                 .context("a row has no [_id]")?
                 .expect_text("_id")?;
-            keys.append_value(key);
-            let version = find_parameter("version").context("a row has no [version]")?;
+            let version = parameters
+                .find_member("version")
+                .context("a row has no [version]")?;
             // A version can be incremented beyond the largest external one.
-            versions.append_value(
-                version
-                    .expect_integer("version", 0..=u64::MAX)?
-                    .try_into()
-                    .unwrap_or(i64::MAX),
-            );
+            let version = version
+                .expect_integer("version", 0..=u64::MAX)?
+                .try_into()
+                .unwrap_or(i64::MAX);
+            if deletion.is_some() {
+                write_delete(&mut delete_lines, key, version);
+                continue;
+            }
+            keys.append_value(key);
+            versions.append_value(version);
             let source = lines.next().context("a row has no source")?;
             rows.push(append_source(&mut columns, source).with_context(|| format!("row [{key}]"))?);
         }
@@ -83,8 +98,29 @@ impl PageConverter {
             sources,
             true,
         )]);
-        Ok(RecordBatch::try_from_iter_with_nullable(columns)?)
+        Ok(ConvertedPage {
+            batch: RecordBatch::try_from_iter_with_nullable(columns)?,
+            compressed_deletes: compress_lines(&delete_lines)?,
+        })
     }
+}
+
+fn write_delete(lines: &mut Vec<u8>, key: &str, version: i64) {
+    lines.push(b'{');
+    write_member_name(lines, KEY_COLUMN);
+    write_string(lines, key);
+    write_member_name(lines, VERSION_COLUMN);
+    write_integer(lines, version);
+    lines.extend_from_slice(b"}\n");
+}
+
+fn compress_lines(lines: &[u8]) -> Result<Vec<u8>> {
+    if lines.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all(lines)?;
+    Ok(encoder.finish()?)
 }
 
 /// Appends one row to every column.

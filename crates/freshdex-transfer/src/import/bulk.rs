@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use freshdex_core::Schema;
 use freshdex_core::json::write_string;
 use indicatif::ProgressBar;
-use reqwest::Method;
+use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
-use super::input::{Chunk, InputFile};
+use super::input::{Chunk, InputFile, Rows};
 use super::row::{Row, decode_chunk};
 use crate::client::Client;
 use crate::progress::format_row_rate;
@@ -27,6 +28,8 @@ const MAX_PART_ROW_COUNT: usize = 10_000;
 /// Rows of one chunk and one partition, as a `_bulk` body.
 pub struct BulkPart {
     file: Arc<InputFile>,
+    /// Whether the rows are the remembered deletes of an export.
+    is_delete: bool,
     body: Vec<u8>,
     row_numbers: Vec<u64>,
 }
@@ -57,9 +60,12 @@ pub struct BulkOptions {
 pub fn encode_chunk(
     chunk: &Chunk,
     id_field: Option<&str>,
+    schema: &Schema,
     options: BulkOptions,
 ) -> Result<EncodedChunk> {
+    let is_delete = matches!(chunk.rows, Rows::Deletes(_));
     let create_part = || BulkPart {
+        is_delete,
         file: chunk.file.clone(),
         body: Vec::new(),
         row_numbers: Vec::new(),
@@ -68,7 +74,7 @@ pub fn encode_chunk(
         .map(|_| create_part())
         .collect();
     let (mut parts, mut row_errors) = (Vec::new(), Vec::new());
-    decode_chunk(chunk, id_field, |row_number, row| match row {
+    decode_chunk(chunk, id_field, Some(schema), |row_number, row| match row {
         Ok(row) => {
             let hash = row
                 .key
@@ -76,7 +82,7 @@ pub fn encode_chunk(
                 .map_or(row_number, |key| xxhash_rust::xxh3::xxh3_64(key.as_bytes()));
             let partition = (hash % options.partition_count as u64) as usize;
             let part = &mut open_parts[partition];
-            write_item(&mut part.body, &row, options.restores_versions);
+            write_item(&mut part.body, &row, is_delete, options.restores_versions);
             part.row_numbers.push(row_number);
             if part.row_numbers.len() == MAX_PART_ROW_COUNT || part.body.len() >= REQUEST_BYTES {
                 parts.push((partition, std::mem::replace(part, create_part())));
@@ -97,8 +103,12 @@ pub fn encode_chunk(
     })
 }
 
-fn write_item(body: &mut Vec<u8>, row: &Row<'_>, restores_version: bool) {
-    body.extend_from_slice(br#"{"index":{"#);
+fn write_item(body: &mut Vec<u8>, row: &Row<'_>, is_delete: bool, restores_version: bool) {
+    body.extend_from_slice(if is_delete {
+        br#"{"delete":{"#
+    } else {
+        br#"{"index":{"#
+    });
     if let Some(key) = &row.key {
         body.extend_from_slice(br#""_id":"#);
         write_string(body, key);
@@ -108,8 +118,10 @@ fn write_item(body: &mut Vec<u8>, row: &Row<'_>, restores_version: bool) {
         }
     }
     body.extend_from_slice(b"}}\n");
-    row.write_document(body);
-    body.push(b'\n');
+    if !is_delete {
+        row.write_document(body);
+        body.push(b'\n');
+    }
 }
 
 #[derive(Deserialize)]
@@ -119,11 +131,13 @@ struct BulkResponse {
 
 #[derive(Deserialize)]
 struct BulkItem {
+    #[serde(alias = "delete")]
     index: ItemOutcome,
 }
 
 #[derive(Deserialize)]
 struct ItemOutcome {
+    status: u16,
     error: Option<ItemError>,
 }
 
@@ -135,11 +149,15 @@ struct ItemError {
 /// What the partitions of one import share.
 pub struct BulkSender {
     pub client: Client,
+    pub schema: Arc<Schema>,
     pub bulk_path: String,
     pub progress_bar: ProgressBar,
     pub max_error_count: u64,
     pub error_count: AtomicU64,
     pub imported_row_count: AtomicU64,
+    pub restored_delete_count: AtomicU64,
+    /// Rows and deletes of exports whose keys have a higher version in the index.
+    pub superseded_count: AtomicU64,
 }
 
 impl BulkSender {
@@ -193,7 +211,7 @@ impl BulkSender {
             .and_then(|response| response.check_status())
             .with_context(describe_request)?
             .body;
-        let mut errors = Vec::new();
+        let mut outcomes = Vec::new().into_iter();
         // The flag precedes the items, so the response to a request without errors needs no parse.
         if memchr::memmem::find(&body[..body.len().min(64)], br#""errors":false"#).is_none() {
             let BulkResponse { items } =
@@ -204,23 +222,31 @@ impl BulkSender {
                 describe_request(),
                 items.len()
             );
-            let rows = parts
-                .iter()
-                .flat_map(|(part, _)| part.row_numbers.iter().map(|&number| (&part.file, number)));
-            errors.extend(
-                items
-                    .into_iter()
-                    .zip(rows)
-                    .filter_map(|(item, (file, row_number))| {
-                        Some(
-                            anyhow!(item.index.error?.reason)
-                                .context(file.describe_row(row_number)),
-                        )
-                    }),
-            );
+            outcomes = items.into_iter();
         }
-        let added_count = (row_count - errors.len()) as u64;
-        let total_count = self.imported_row_count.fetch_add(added_count, Relaxed) + added_count;
+        let mut errors = Vec::new();
+        for (part, _) in parts {
+            let mut applied_count = 0;
+            for &row_number in &part.row_numbers {
+                match outcomes.next().map(|item| item.index) {
+                    Some(ItemOutcome { status, .. }) if status == StatusCode::CONFLICT => {
+                        self.superseded_count.fetch_add(1, Relaxed);
+                    }
+                    Some(ItemOutcome {
+                        error: Some(error), ..
+                    }) => errors
+                        .push(anyhow!(error.reason).context(part.file.describe_row(row_number))),
+                    _ => applied_count += 1,
+                }
+            }
+            let counter = if part.is_delete {
+                &self.restored_delete_count
+            } else {
+                &self.imported_row_count
+            };
+            counter.fetch_add(applied_count, Relaxed);
+        }
+        let total_count = self.imported_row_count.load(Relaxed);
         self.progress_bar
             .set_message(format_row_rate(&self.progress_bar, total_count));
         errors

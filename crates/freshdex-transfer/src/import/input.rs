@@ -3,40 +3,36 @@
 //! The content decides the format, not the name.
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read, Seek};
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::RecordBatch;
-use arrow_schema::SchemaRef;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
-use parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
-};
 
-use crate::export_format::{METADATA_KEY, decode_metadata};
+use super::parquet_file::ParquetFile;
+use crate::arrow_json::contains_infinity;
+use crate::export_format::{DeleteSection, ExportMetadata};
 
 /// The approximate size of a chunk before it is converted.
-const CHUNK_BYTES: usize = 1 << 20;
-/// Bounds a chunk of a Parquet file whose encoded size says little about its decoded size.
-const MAX_CHUNK_ROW_COUNT: i64 = 2048;
+pub const CHUNK_BYTES: usize = 1 << 20;
 /// Leaves room for the members around `_source`.
 const MAX_LINE_BYTES: usize = MAX_DOCUMENT_BYTES + (64 << 10);
 
 enum Format {
-    Parquet(ArrowReaderMetadata),
+    Parquet(Arc<ParquetFile>),
     JsonLines { is_gzip: bool },
 }
 
 pub struct InputFile {
     pub path: PathBuf,
     pub size_bytes: u64,
-    /// The body of `PUT /{index}`, if `freshdex export` wrote the file.
-    pub exported_index: Option<String>,
+    /// The name and the JSON text of each Hive partition column.
+    pub partition_members: Vec<(String, String)>,
     format: Format,
 }
 
@@ -44,6 +40,8 @@ pub enum Rows {
     Batch(RecordBatch),
     /// Whole lines.
     Lines(Vec<u8>),
+    /// Lines with the `_id` and `_version` of the remembered deletes of an export.
+    Deletes(Vec<u8>),
 }
 
 /// Consecutive rows of one file.
@@ -59,38 +57,19 @@ pub struct Chunk {
 pub type Chunks = Box<dyn Iterator<Item = Result<Chunk>> + Send>;
 
 impl InputFile {
-    pub fn open(path: &Path) -> Result<Arc<Self>> {
-        Self::inspect_file(path)
-            .map(Arc::new)
-            .with_context(|| path.display().to_string())
+    pub fn open(path: &Path) -> Result<Self> {
+        Self::inspect_file(path).with_context(|| path.display().to_string())
     }
 
     fn inspect_file(path: &Path) -> Result<Self> {
         let metadata = std::fs::metadata(path)?;
-        ensure!(
-            metadata.is_file(),
-            "expected a regular file; name the files of a directory with a wildcard"
-        );
+        ensure!(metadata.is_file(), "expected a regular file or a directory");
         let (mut file, mut magic) = (File::open(path)?, Vec::new());
         file.by_ref().take(4).read_to_end(&mut magic)?;
         file.rewind()?;
-        let mut exported_index = None;
         let format = match magic[..] {
             [b'P', b'A', b'R', b'1' | b'E'] => {
-                // Without the writer's Arrow hints, dictionaries, views and all kinds of lists have one type each.
-                let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-                let metadata = ArrowReaderMetadata::load(&file, options)?;
-                let mut entries = metadata
-                    .metadata()
-                    .file_metadata()
-                    .key_value_metadata()
-                    .into_iter()
-                    .flatten();
-                let text = entries
-                    .find(|entry| entry.key == METADATA_KEY)
-                    .and_then(|entry| entry.value.as_deref());
-                exported_index = text.map(decode_metadata).transpose()?;
-                Format::Parquet(metadata)
+                Format::Parquet(Arc::new(ParquetFile::read_footer(&file)?))
             }
             [0x1f, 0x8b, ..] => Format::JsonLines { is_gzip: true },
             [0x28, 0xb5, 0x2f, 0xfd]
@@ -106,22 +85,26 @@ impl InputFile {
         Ok(Self {
             path: path.to_owned(),
             size_bytes: metadata.len(),
-            exported_index,
+            partition_members: Vec::new(),
             format,
         })
     }
 
     /// Returns `None` for JSON Lines.
-    pub fn get_arrow_schema(&self) -> Option<&SchemaRef> {
+    pub fn get_parquet(&self) -> Option<&Arc<ParquetFile>> {
         match &self.format {
-            Format::Parquet(metadata) => Some(metadata.schema()),
+            Format::Parquet(parquet) => Some(parquet),
             Format::JsonLines { .. } => None,
         }
     }
 
+    pub fn get_export(&self) -> Option<&ExportMetadata> {
+        self.get_parquet()?.export.as_ref()
+    }
+
     /// Names a row in a message.
     pub fn describe_row(&self, row_number: u64) -> String {
-        let unit = if self.get_arrow_schema().is_some() {
+        let unit = if self.get_parquet().is_some() {
             "row"
         } else {
             "line"
@@ -129,35 +112,43 @@ impl InputFile {
         format!("{}: {unit} {row_number}", self.path.display())
     }
 
-    /// Reads the file from its start. The iterator blocks, and must not be used after an error.
+    /// Reads the rows from the start of the file. The iterator blocks, and ends at its first error.
     pub fn read_chunks(self: &Arc<Self>) -> Chunks {
-        let chunks = File::open(&self.path)
-            .map_err(anyhow::Error::from)
-            .and_then(|file| match &self.format {
-                Format::Parquet(metadata) => self.read_batches(file, metadata.clone()),
-                Format::JsonLines { is_gzip } => Ok(self.read_lines(file, *is_gzip)),
-            });
-        chunks.unwrap_or_else(|error| {
-            Box::new(std::iter::once(Err(
-                error.context(self.path.display().to_string())
-            )))
+        self.flatten_error(match &self.format {
+            Format::Parquet(parquet) => self.read_batches(parquet),
+            Format::JsonLines { is_gzip } => self.read_lines(0, u64::MAX, *is_gzip, Rows::Lines),
         })
     }
 
-    fn read_batches(self: &Arc<Self>, file: File, metadata: ArrowReaderMetadata) -> Result<Chunks> {
-        let row_groups = metadata.metadata().row_groups().iter();
-        let row_bytes = row_groups
-            .clone()
-            .map(|group| group.total_byte_size() / group.num_rows().max(1))
-            .max();
-        let batch_row_count =
-            (CHUNK_BYTES as i64 / row_bytes.unwrap_or(1).max(1)).clamp(1, MAX_CHUNK_ROW_COUNT);
-        let row_count = row_groups.fold(0_u64, |sum, group| {
+    /// Like [`Self::read_chunks`], for the remembered deletes of an export.
+    pub fn read_deletes(self: &Arc<Self>) -> Chunks {
+        let Some(DeleteSection { offset, size_bytes }) =
+            self.get_export().and_then(|export| export.deletes)
+        else {
+            return Box::new(std::iter::empty());
+        };
+        let chunks = self.flatten_error(self.read_lines(offset, size_bytes, true, Rows::Deletes));
+        Box::new(chunks.map(|chunk| {
+            chunk.context(
+                "the remembered deletes are damaged; --ignore-versions imports only the rows",
+            )
+        }))
+    }
+
+    fn flatten_error(&self, chunks: Result<Chunks>) -> Chunks {
+        chunks
+            .with_context(|| self.path.display().to_string())
+            .unwrap_or_else(|error| Box::new(std::iter::once(Err(error))))
+    }
+
+    fn read_batches(self: &Arc<Self>, parquet: &ParquetFile) -> Result<Chunks> {
+        let row_count = parquet.get_row_groups().iter().fold(0_u64, |sum, group| {
             sum.saturating_add(group.num_rows() as u64)
         });
-        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata);
-        let mut batches = builder.with_batch_size(batch_row_count as usize).build()?;
-        let (input, mut next_row_number) = (self.clone(), 1);
+        let mut batches = parquet.read_batches(&self.path)?;
+        let input = self.clone();
+        let mut next_row_number = 1;
+        let mut finite_columns: Vec<_> = parquet.get_fields().iter().cloned().enumerate().collect();
         let read_chunk = move || {
             let first_row_number = next_row_number;
             let describe_failure = || {
@@ -175,6 +166,15 @@ impl InputFile {
                 return Ok(None);
             };
             next_row_number += batch.num_rows() as u64;
+            for (_, field) in
+                finite_columns.extract_if(.., |(index, _)| contains_infinity(batch.column(*index)))
+            {
+                eprintln!(
+                    "warning: {}: column [{}] has infinite values, which are imported as null",
+                    input.path.display(),
+                    field.name()
+                );
+            }
             let input_bytes =
                 (input.size_bytes as f64 * batch.num_rows() as f64 / row_count as f64) as u64;
             Ok(Some(Chunk {
@@ -187,10 +187,18 @@ impl InputFile {
         Ok(iterate_chunks(read_chunk))
     }
 
-    fn read_lines(self: &Arc<Self>, file: File, is_gzip: bool) -> Chunks {
+    fn read_lines(
+        self: &Arc<Self>,
+        offset: u64,
+        size_bytes: u64,
+        is_gzip: bool,
+        create_rows: fn(Vec<u8>) -> Rows,
+    ) -> Result<Chunks> {
+        let mut file = File::open(&self.path)?;
+        file.seek(SeekFrom::Start(offset))?;
         let read_bytes = Arc::new(AtomicU64::new(0));
         let file = CountingReader {
-            file,
+            file: file.take(size_bytes),
             read_bytes: read_bytes.clone(),
         };
         let content: Box<dyn Read + Send> = if is_gzip {
@@ -203,7 +211,7 @@ impl InputFile {
             .strip_bom(true)
             .build(content);
         let (input, mut reader, mut next_row_number) = (self.clone(), BufReader::new(text), 1);
-        iterate_chunks(move || {
+        Ok(iterate_chunks(move || {
             let (first_row_number, mut lines) = (
                 next_row_number,
                 Vec::with_capacity(CHUNK_BYTES + (64 << 10)),
@@ -235,20 +243,26 @@ impl InputFile {
                 file,
                 first_row_number,
                 input_bytes,
-                rows: Rows::Lines(lines),
+                rows: create_rows(lines),
             }))
-        })
+        }))
     }
 }
 
 fn iterate_chunks(
     mut read_chunk: impl FnMut() -> Result<Option<Chunk>> + Send + 'static,
 ) -> Chunks {
-    Box::new(std::iter::from_fn(move || read_chunk().transpose()))
+    let mut has_failed = false;
+    Box::new(std::iter::from_fn(move || {
+        if has_failed {
+            return None;
+        }
+        read_chunk().inspect_err(|_| has_failed = true).transpose()
+    }))
 }
 
 struct CountingReader {
-    file: File,
+    file: io::Take<File>,
     read_bytes: Arc<AtomicU64>,
 }
 

@@ -1,9 +1,14 @@
 //! `freshdex import`: one thread cuts the files into chunks, a pool encodes them, and each partition sends its rows.
 
+mod annotations;
 mod bulk;
+mod dataset;
 mod input;
 mod mapping;
+mod parquet_file;
+mod restore;
 mod row;
+mod scan;
 #[cfg(test)]
 mod tests;
 
@@ -13,24 +18,28 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use freshdex_core::Schema;
 use freshdex_core::json::{JsonValue, decode_text};
+use freshdex_core::mapping::parse_index_definition;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use reqwest::{Method, StatusCode};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use self::bulk::{BulkOptions, BulkSender, QueuedPart, encode_chunk};
-use self::input::{Chunk, InputFile};
-use self::mapping::Shape;
-use self::row::{choose_id_field, decode_chunk};
+use self::dataset::open_files;
+use self::input::InputFile;
+use self::mapping::FieldType;
+use self::restore::choose_restored_index;
+use self::row::choose_id_field;
+use self::scan::propose_index;
 use crate::client::{Client, ConnectionArgs};
+use crate::export_format::KEY_COLUMN;
 use crate::progress::{create_progress_bar, format_row_rate};
 
 /// The encoded rows that may be queued or in flight, per connection: one request and the next.
 const PENDING_BYTES_PER_CONNECTION: usize = 4 << 20;
 const MAX_DECODER_COUNT: usize = 16;
-/// The chunks of a Parquet file from which a mapping is proposed. Its schema supplies the rest.
-const PARQUET_SAMPLE_CHUNK_COUNT: usize = 8;
 
 /// The arguments of `freshdex import`.
 #[derive(clap::Args)]
@@ -38,7 +47,7 @@ pub struct ImportArgs {
     #[command(flatten)]
     connection: ConnectionArgs,
 
-    /// Parquet or JSON Lines files, the latter also with gzip. The last row of an id wins
+    /// Parquet or JSON Lines files, the latter also with gzip, or directories of them. The last row of an id wins
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
 
@@ -49,6 +58,20 @@ pub struct ImportArgs {
     /// JSON file with the settings and mappings for an absent index, instead of the proposed ones
     #[arg(long, value_name = "FILE", env = "FRESHDEX_MAPPING")]
     mapping: Option<PathBuf>,
+
+    /// Type of a field, such as version=keyword, instead of the proposed one; may be repeated
+    #[arg(
+        long = "field-type",
+        value_name = "FIELD=TYPE",
+        env = "FRESHDEX_FIELD_TYPE",
+        value_delimiter = ',',
+        conflicts_with = "mapping"
+    )]
+    field_types: Vec<FieldType>,
+
+    /// Import an export without its versions and deletes, so that its rows also replace newer ones
+    #[arg(long, env = "FRESHDEX_IGNORE_VERSIONS")]
+    ignore_versions: bool,
 
     /// Print the mapping for a new index and stop, without contacting the cluster
     #[arg(long, env = "FRESHDEX_PRINT_MAPPING")]
@@ -79,42 +102,55 @@ pub struct ImportArgs {
 struct Source {
     file: Arc<InputFile>,
     id_field: Option<Arc<str>>,
+    /// Whether the file is an export whose versions and deletes are imported too.
+    restores_versions: bool,
+}
+
+impl Source {
+    fn new(
+        file: InputFile,
+        requested_id_field: Option<&str>,
+        ignores_versions: bool,
+    ) -> Result<Self> {
+        let file = Arc::new(file);
+        let id_field = choose_id_field(&file, requested_id_field)?.map(Arc::from);
+        let has_original_keys =
+            file.get_export().is_some() && id_field.as_deref() == Some(KEY_COLUMN);
+        Ok(Self {
+            file,
+            id_field,
+            restores_versions: has_original_keys && !ignores_versions,
+        })
+    }
 }
 
 /// Runs `freshdex import`.
 pub async fn run_import(args: ImportArgs) -> Result<()> {
-    let open_source = |path: &PathBuf| {
-        let file = InputFile::open(path)?;
-        Ok(Source {
-            id_field: choose_id_field(&file, args.id_field.as_deref())?.map(Arc::from),
-            file,
-        })
-    };
-    let sources = args
-        .files
-        .iter()
-        .map(open_source)
+    let sources = open_files(&args.files)?
+        .into_iter()
+        .map(|file| Source::new(file, args.id_field.as_deref(), args.ignore_versions))
         .collect::<Result<Vec<_>>>()?;
     if args.print_mapping {
         println!("{}", choose_index_body(&args, &sources).await?);
         return Ok(());
     }
     let client = Client::new(&args.connection)?;
-    let is_created = create_index_if_absent(&client, &args, &sources).await?;
-    for source in sources.iter().filter(|source| source.id_field.is_none()) {
+    create_index_if_absent(&client, &args, &sources).await?;
+    let mut keyless_sources = sources
+        .iter()
+        .filter(|source| source.id_field.is_none() && source.file.size_bytes > 0);
+    if let Some(source) = keyless_sources.next() {
         let path = source.file.path.display();
+        let others = match keyless_sources.count() {
+            0 => String::new(),
+            file_count => format!(", like {file_count} more files,"),
+        };
         eprintln!(
-            "{path} has no field [_id] or [id], so its rows get generated ids; --id-field names another field"
+            "{path}{others} has no field [_id] or [id], so its rows get generated ids; --id-field names another field"
         );
     }
-    // In any other case, a version from the file could conflict with that of an existing row.
-    let is_restore = matches!(&sources[..], [source] if source.file.exported_index.is_some());
-    let restores_versions = is_created && is_restore && args.id_field.is_none();
-    let options = BulkOptions {
-        partition_count: args.connections.into(),
-        restores_versions,
-    };
     let sender = Arc::new(BulkSender {
+        schema: Arc::new(fetch_schema(&client, &args.connection.index).await?),
         client,
         bulk_path: format!("/{}/_bulk", args.connection.index),
         progress_bar: create_progress_bar(
@@ -124,32 +160,46 @@ pub async fn run_import(args: ImportArgs) -> Result<()> {
         max_error_count: args.max_errors,
         error_count: 0.into(),
         imported_row_count: 0.into(),
+        restored_delete_count: 0.into(),
+        superseded_count: 0.into(),
     });
-    let result = send_sources(&sender, sources, options).await;
+    let result = send_sources(&sender, sources, args.connections.into()).await;
     sender.progress_bar.finish_and_clear();
     let row_count = sender.imported_row_count.load(Relaxed);
     if result.is_err() && row_count > 0 {
         eprintln!("the import stopped after at least {row_count} rows, which stay in the index");
     }
     result?;
-    let skipped = match sender.error_count.load(Relaxed) {
-        0 => String::new(),
-        error_count => format!("; skipped {error_count}"),
-    };
+    let details: String = [
+        (
+            &sender.restored_delete_count,
+            "restored",
+            " remembered deletes",
+        ),
+        (
+            &sender.superseded_count,
+            "kept",
+            " keys with a higher version in the index, which --ignore-versions replaces",
+        ),
+        (&sender.error_count, "skipped", ""),
+    ]
+    .into_iter()
+    .filter(|(counter, ..)| counter.load(Relaxed) > 0)
+    .map(|(counter, verb, object)| format!("; {verb} {}{object}", counter.load(Relaxed)))
+    .collect();
     println!(
-        "imported {} into [{}]{skipped}",
+        "imported {} into [{}]{details}",
         format_row_rate(&sender.progress_bar, row_count),
         args.connection.index
     );
     Ok(())
 }
 
-/// Returns whether the index was absent.
 async fn create_index_if_absent(
     client: &Client,
     args: &ImportArgs,
     sources: &[Source],
-) -> Result<bool> {
+) -> Result<()> {
     let (name, path) = (
         &args.connection.index,
         format!("/{}", args.connection.index),
@@ -162,7 +212,13 @@ async fn create_index_if_absent(
         if args.mapping.is_some() {
             eprintln!("index [{name}] exists, so --mapping is not used");
         }
-        return Ok(false);
+        if !args.field_types.is_empty() {
+            eprintln!("index [{name}] exists, so --field-type is not used");
+        }
+        if sources.iter().any(|source| source.restores_versions) {
+            eprintln!("index [{name}] exists, so it keeps its own mapping and settings");
+        }
+        return Ok(());
     }
     let body = choose_index_body(args, sources).await?;
     println!("creating index [{name}] with\n{body}");
@@ -170,7 +226,16 @@ async fn create_index_if_absent(
     response
         .check_status()
         .with_context(|| format!("cannot create index [{name}]"))?;
-    Ok(true)
+    Ok(())
+}
+
+async fn fetch_schema(client: &Client, name: &str) -> Result<Schema> {
+    let path = format!("/{name}/_mapping");
+    let response = client
+        .send_request(Method::GET, &path, Bytes::new())
+        .await?;
+    let body = convert_to_index_body(&response.check_status()?.body)?;
+    Ok(parse_index_definition(name, body.as_bytes())?.schema)
 }
 
 /// Returns the body of `PUT /{index}`: from `--mapping`, else from an export, else proposed from the rows.
@@ -180,94 +245,59 @@ async fn choose_index_body(args: &ImportArgs, sources: &[Source]) -> Result<Stri
     }
     match sources
         .iter()
-        .find_map(|source| source.file.exported_index.clone())
+        .find_map(|source| Some((&source.file, source.file.get_export()?)))
     {
-        Some(body) => Ok(body),
-        None => propose_index(sources, args.max_errors).await,
+        Some((file, export)) => {
+            ensure!(
+                args.field_types.is_empty(),
+                "an export has its own mapping; change it with --mapping instead of --field-type"
+            );
+            choose_restored_index(file, export).await
+        }
+        None => propose_index(sources, &args.field_types, args.max_errors).await,
     }
 }
 
-/// Accepts the body of `PUT /{index}`, or only its `mappings`.
 fn read_mapping_file(path: &Path) -> Result<String> {
-    let content = std::fs::read(path)?;
-    let text = decode_text(&content)?.trim();
-    let has_only_mappings = JsonValue::parse_text(text)?
+    convert_to_index_body(&std::fs::read(path)?)
+}
+
+/// Accepts the body of `PUT /{index}`, only its `mappings`, or the response to `GET /{index}/_mapping`.
+fn convert_to_index_body(content: &[u8]) -> Result<String> {
+    let text = decode_text(content)?.trim();
+    let value = JsonValue::parse_text(text)?;
+    if value
         .find_member("properties")
-        .is_some();
-    Ok(if has_only_mappings {
-        format!(r#"{{"mappings": {text}}}"#)
-    } else {
-        text.to_owned()
+        .is_some_and(|properties| !is_index_body(properties))
+    {
+        return Ok(format!(r#"{{"mappings": {text}}}"#));
+    }
+    Ok(match &value {
+        JsonValue::Object(members) if members.len() == 1 && is_index_body(&members[0].1) => {
+            members[0].1.to_string()
+        }
+        _ => text.to_owned(),
     })
 }
 
-async fn propose_index(sources: &[Source], max_error_count: u64) -> Result<String> {
-    let mut shape = Shape::default();
-    sources
-        .iter()
-        .filter_map(|source| source.file.get_arrow_schema())
-        .for_each(|schema| {
-            shape.observe_columns(schema.fields());
-        });
-    let observe_chunk = |chunk: &Chunk, id_field: Option<&str>| {
-        let (mut shape, mut errors) = (Shape::default(), Vec::new());
-        decode_chunk(chunk, id_field, |row_number, row| match row {
-            Ok(row) => shape.observe_row(&row),
-            Err(error) => errors.push(error.context(chunk.file.describe_row(row_number))),
-        })?;
-        Ok((shape, errors, chunk.input_bytes))
-    };
-    let progress_bar = create_progress_bar(
-        "scanning",
-        sources.iter().map(|source| source.file.size_bytes).sum(),
-    );
-    let mut observations = map_chunks(sources.to_vec(), PARQUET_SAMPLE_CHUNK_COUNT, observe_chunk);
-    let mut remaining_error_count = usize::try_from(max_error_count).unwrap_or(usize::MAX);
-    while let Some((chunk_shape, errors, input_bytes)) = observations.try_next().await? {
-        let error_count = errors.len();
-        errors
-            .into_iter()
-            .nth(remaining_error_count)
-            .map_or(Ok(()), Err)?;
-        remaining_error_count -= error_count;
-        shape.merge_shape(chunk_shape)?;
-        progress_bar.inc(input_bytes);
-    }
-    progress_bar.finish_and_clear();
-    ensure!(
-        shape.has_fields(),
-        "the input has no fields to propose a mapping from; pass --mapping"
-    );
-    shape
-        .list_warnings("")
-        .iter()
-        .for_each(|warning| eprintln!("warning: {warning}"));
-    Ok(shape.propose_index())
+fn is_index_body(value: &JsonValue<'_>) -> bool {
+    value
+        .find_member("mappings")
+        .is_some_and(|mappings| mappings.find_member("type").is_none())
 }
 
-/// Applies `map_chunk` to the chunks of all files in parallel, and yields the results in input order.
-fn map_chunks<T: Send + 'static>(
-    sources: Vec<Source>,
-    max_parquet_chunk_count: usize,
-    map_chunk: impl Fn(&Chunk, Option<&str>) -> Result<T> + Copy + Send + 'static,
+/// Runs `jobs` in parallel, and yields their results in order. The iterator may block.
+fn run_jobs<T: Send + 'static>(
+    jobs: impl Iterator<Item = impl FnOnce() -> Result<T> + Send + 'static> + Send + 'static,
 ) -> impl Stream<Item = Result<T>> + Unpin {
     let decoder_count = std::thread::available_parallelism()
         .map_or(1, usize::from)
         .min(MAX_DECODER_COUNT);
     let (sender, mut receiver) = mpsc::channel(decoder_count);
     spawn_blocking(move || {
-        for Source { file, id_field } in sources {
-            let chunk_count = if file.get_arrow_schema().is_some() {
-                max_parquet_chunk_count
-            } else {
-                usize::MAX
-            };
-            for chunk in file.read_chunks().take(chunk_count) {
-                let (id_field, is_error) = (id_field.clone(), chunk.is_err());
-                let job = spawn_blocking(move || map_chunk(&chunk?, id_field.as_deref()));
-                if sender.blocking_send(job).is_err() || is_error {
-                    return;
-                }
+        for job in jobs {
+            if sender.blocking_send(spawn_blocking(job)).is_err() {
+                return;
             }
         }
     });
@@ -279,7 +309,7 @@ fn map_chunks<T: Send + 'static>(
 async fn send_sources(
     sender: &Arc<BulkSender>,
     sources: Vec<Source>,
-    options: BulkOptions,
+    partition_count: usize,
 ) -> Result<()> {
     let mut partitions = JoinSet::new();
     let start_partition = |_| {
@@ -287,31 +317,47 @@ async fn send_sources(
         partitions.spawn(sender.clone().send_partition(receiver));
         queue
     };
-    let queues = (0..options.partition_count).map(start_partition).collect();
+    let queues = (0..partition_count).map(start_partition).collect();
     let join_partitions = async {
         while let Some(result) = partitions.join_next().await {
             result??;
         }
         Ok(())
     };
-    tokio::try_join!(
-        join_partitions,
-        fill_queues(sender, sources, options, queues)
-    )
-    .map(drop)
+    tokio::try_join!(join_partitions, fill_queues(sender, sources, queues)).map(drop)
 }
 
 async fn fill_queues(
     sender: &BulkSender,
     sources: Vec<Source>,
-    options: BulkOptions,
     queues: Vec<mpsc::UnboundedSender<QueuedPart>>,
 ) -> Result<()> {
     let limit_bytes = PENDING_BYTES_PER_CONNECTION * queues.len();
     let pending_bytes = Arc::new(Semaphore::new(limit_bytes));
-    let mut chunks = map_chunks(sources, usize::MAX, move |chunk, id_field| {
-        encode_chunk(chunk, id_field, options)
-    });
+    let partition_count = queues.len();
+    let schema = sender.schema.clone();
+    let list_jobs = move |Source {
+                              file,
+                              id_field,
+                              restores_versions,
+                          }| {
+        let options = BulkOptions {
+            partition_count,
+            restores_versions,
+        };
+        let schema = schema.clone();
+        let deletes = restores_versions.then(|| file.read_deletes());
+        deletes
+            .into_iter()
+            .flatten()
+            .chain(file.read_chunks())
+            .map(move |chunk| {
+                let id_field = id_field.clone();
+                let schema = schema.clone();
+                move || encode_chunk(&chunk?, id_field.as_deref(), &schema, options)
+            })
+    };
+    let mut chunks = run_jobs(sources.into_iter().flat_map(list_jobs));
     while let Some(chunk) = chunks.try_next().await? {
         let size_bytes = chunk.get_size_bytes().min(limit_bytes) as u32;
         chunk

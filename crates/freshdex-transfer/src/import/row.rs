@@ -4,9 +4,11 @@ use std::borrow::Cow;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow_array::RecordBatch;
-use freshdex_core::json::{JsonReader, JsonValue, decode_text};
+use freshdex_core::Schema;
+use freshdex_core::json::{JsonReader, JsonValue, decode_text, write_integer};
 
 use super::input::{Chunk, InputFile, Rows};
+use super::parquet_file::RangeIndex;
 use crate::arrow_json::{JsonEncoder, write_member_name};
 use crate::export_format::{KEY_COLUMN, SOURCE_COLUMN, VERSION_COLUMN};
 
@@ -50,15 +52,12 @@ pub fn choose_id_field(
     file: &std::sync::Arc<InputFile>,
     requested: Option<&str>,
 ) -> Result<Option<String>> {
-    let names: Vec<String> = match file.get_arrow_schema() {
-        Some(schema) => schema
-            .fields()
-            .iter()
-            .map(|field| field.name().clone())
-            .collect(),
+    let mut names: Vec<String> = match file.get_parquet() {
+        Some(parquet) => parquet.list_column_names().cloned().collect(),
         None if requested.is_some() => return Ok(requested.map(str::to_owned)),
         None => list_first_names(file)?,
     };
+    names.extend(file.partition_members.iter().map(|(name, _)| name.clone()));
     let has_field = |name: &&str| names.iter().any(|known| known == name);
     if let Some(name) = requested.filter(|name| !has_field(name)) {
         bail!(
@@ -91,22 +90,24 @@ fn list_first_names(file: &std::sync::Arc<InputFile>) -> Result<Vec<String>> {
 }
 
 /// Passes the number of each row of `chunk` to `visit`, with the row or with the reason why it is invalid.
+/// `schema` is that of the target index, once it exists.
 pub fn decode_chunk(
     chunk: &Chunk,
     id_field: Option<&str>,
+    schema: Option<&Schema>,
     mut visit: impl FnMut(u64, Result<Row<'_>>),
 ) -> Result<()> {
     match &chunk.rows {
-        Rows::Lines(lines) => {
+        Rows::Lines(lines) | Rows::Deletes(lines) => {
             for (line_index, line) in split_lines(lines) {
                 visit(
                     chunk.first_row_number + line_index as u64,
-                    decode_line(line, id_field),
+                    decode_line(line, &chunk.file, id_field),
                 );
             }
             Ok(())
         }
-        Rows::Batch(batch) => decode_batch(batch, id_field, |index, row| {
+        Rows::Batch(batch) => decode_batch(batch, chunk, id_field, schema, |index, row| {
             visit(chunk.first_row_number + index, row)
         })
         .with_context(|| chunk.file.path.display().to_string()),
@@ -158,7 +159,7 @@ fn skip_value(reader: &mut JsonReader<'_>) -> freshdex_core::Result<()> {
     }
 }
 
-fn decode_line<'a>(line: &'a [u8], id_field: Option<&str>) -> Result<Row<'a>> {
+fn decode_line<'a>(line: &'a [u8], file: &'a InputFile, id_field: Option<&str>) -> Result<Row<'a>> {
     let members = parse_members(decode_text(line)?)?;
     if let [(name, json)] = &members[..] {
         let is_action = ["index", "create", "update", "delete"].contains(&name.as_ref())
@@ -174,23 +175,32 @@ fn decode_line<'a>(line: &'a [u8], id_field: Option<&str>) -> Result<Row<'a>> {
             let metadata = members
                 .into_iter()
                 .filter(|(name, _)| METADATA_MEMBERS.contains(&name.as_ref()));
-            create_row(metadata.chain(source_members).collect(), id_field)
+            create_row(metadata.chain(source_members).collect(), file, id_field)
         }
-        None => create_row(members, id_field),
+        None => create_row(members, file, id_field),
     }
 }
 
 fn decode_batch(
     batch: &RecordBatch,
+    chunk: &Chunk,
     id_field: Option<&str>,
+    schema: Option<&Schema>,
     mut visit: impl FnMut(u64, Result<Row<'_>>),
 ) -> Result<()> {
+    let file = &*chunk.file;
+    let parquet = file
+        .get_parquet()
+        .context("a batch is from a Parquet file")?;
+    let leaf_types = parquet.resolve_leaf_types(schema);
+    let mut leaf_types = leaf_types.iter();
     let mut columns = Vec::new();
     for (field, array) in batch.schema_ref().fields().iter().zip(batch.columns()) {
         let name = field.name().as_str();
         columns.push((
             name,
-            JsonEncoder::new(array).with_context(|| format!("column [{name}]"))?,
+            JsonEncoder::with_leaf_types(array, &mut leaf_types)
+                .with_context(|| format!("column [{name}]"))?,
         ));
     }
     let (mut buffer, mut ranges) = (Vec::new(), Vec::new());
@@ -204,6 +214,15 @@ fn decode_batch(
             encoder.write_value(&mut buffer, index);
             ranges.push((*name, start_offset..buffer.len()));
         }
+        if let Some(RangeIndex { name, start, step }) = &parquet.range_index {
+            let start_offset = buffer.len();
+            let position = i128::from(chunk.first_row_number - 1) + index as i128;
+            write_integer(
+                &mut buffer,
+                i128::from(*start) + position * i128::from(*step),
+            );
+            ranges.push((name, start_offset..buffer.len()));
+        }
         let text = decode_text(&buffer)?;
         let members: Vec<_> = ranges
             .drain(..)
@@ -213,12 +232,12 @@ fn decode_batch(
             .map(read_source_column)
             .transpose()
         {
-            Ok(None) => visit(index as u64, create_row(members, id_field)),
+            Ok(None) => visit(index as u64, create_row(members, file, id_field)),
             Ok(Some(source)) => {
                 let members = override_members(members, &source);
                 visit(
                     index as u64,
-                    members.and_then(|members| create_row(members, id_field)),
+                    members.and_then(|members| create_row(members, file, id_field)),
                 );
             }
             Err(error) => visit(index as u64, Err(error)),
@@ -260,8 +279,14 @@ fn find_member<'a>(members: &[(Cow<'a, str>, &'a str)], name: &str) -> Option<&'
 
 fn create_row<'a>(
     mut members: Vec<(Cow<'a, str>, &'a str)>,
+    file: &'a InputFile,
     id_field: Option<&str>,
 ) -> Result<Row<'a>> {
+    for (name, json) in &file.partition_members {
+        if find_member(&members, name).is_none() {
+            members.push((name.into(), json));
+        }
+    }
     let key = match id_field {
         Some(name) => Some(parse_key(
             name,

@@ -8,14 +8,18 @@ use arrow_array::*;
 use freshdex_core::mapping::parse_index_definition;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 
+use super::mapping::Shape;
+use super::row::decode_chunk;
 use super::*;
 use crate::export::page::PageConverter;
+use crate::export_format::METADATA_KEY;
 
 const CLEAN_LINES: &str = "{\"id\":1,\"title\":\"Café \\\"au\\\" lait\",\"tags\":[\"a\",null]}\n{\"id\":\"b\",\"size\":{\"w\":1.50}}\n";
 
@@ -23,13 +27,7 @@ fn open_content(content: &[u8]) -> Result<(NamedTempFile, Source)> {
     let mut temporary_file = NamedTempFile::new()?;
     temporary_file.write_all(content)?;
     let file = InputFile::open(temporary_file.path())?;
-    Ok((
-        temporary_file,
-        Source {
-            id_field: choose_id_field(&file, None)?.map(Arc::from),
-            file,
-        },
-    ))
+    Ok((temporary_file, Source::new(file, None, false)?))
 }
 
 /// Returns the key and the document of each row, or the first error.
@@ -37,26 +35,31 @@ fn decode_content(content: &[u8]) -> Result<Vec<(String, String)>> {
     let (_temporary_file, source) = open_content(content)?;
     let mut rows = Vec::new();
     for chunk in source.file.read_chunks() {
-        decode_chunk(&chunk?, source.id_field.as_deref(), |row_number, row| {
-            rows.push(
-                row.with_context(|| source.file.describe_row(row_number))
-                    .map(|row| {
-                        let mut document = Vec::new();
-                        row.write_document(&mut document);
-                        (
-                            row.key.unwrap_or_default().into_owned(),
-                            String::from_utf8(document).unwrap(),
-                        )
-                    }),
-            );
-        })?;
+        decode_chunk(
+            &chunk?,
+            source.id_field.as_deref(),
+            None,
+            |row_number, row| {
+                rows.push(
+                    row.with_context(|| source.file.describe_row(row_number))
+                        .map(|row| {
+                            let mut document = Vec::new();
+                            row.write_document(&mut document);
+                            (
+                                row.key.unwrap_or_default().into_owned(),
+                                String::from_utf8(document).unwrap(),
+                            )
+                        }),
+                );
+            },
+        )?;
     }
     rows.into_iter().collect()
 }
 
 async fn propose_properties(content: &[u8]) -> Value {
     let (_temporary_file, source) = open_content(content).unwrap();
-    let body = propose_index(&[source], 0).await.unwrap();
+    let body = propose_index(&[source], &[], 0).await.unwrap();
     parse_index_definition("test", body.as_bytes()).unwrap();
     serde_json::from_str::<Value>(&body).unwrap()["mappings"]["properties"].take()
 }
@@ -263,6 +266,177 @@ async fn proposal_covers_the_last_line_of_a_long_file() {
     );
 }
 
+#[tokio::test]
+async fn proposal_never_makes_different_values_equal() {
+    for (values, expected_type) in [
+        (r#""1.1" "1.10""#, "keyword"),
+        (r#""1.5" "10.0" "3" "2.25""#, "double"),
+        (r#"1.5 "1.10""#, "double"),
+        ("1 18446744073709551615", "keyword"),
+        (r#""2026-01-02" "17""#, "keyword"),
+        (r#""" """#, "keyword"),
+        (r#""" 7"#, "long"),
+        (r#""鞋""#, "keyword"),
+        (r#""男士轻便透气跑步鞋""#, "text"),
+        ("[[0.5],[1],[2],[3],[4],[5],[6],[7]]", "double"),
+    ] {
+        let lines: String = values
+            .split(' ')
+            .map(|value| format!("{{\"a\":{value}}}\n"))
+            .collect();
+        let properties = propose_properties(lines.as_bytes()).await;
+        assert_eq!(properties["a"]["type"], expected_type, "{values}");
+    }
+}
+
+#[tokio::test]
+async fn ambiguous_quoted_number_needs_a_field_type_unless_it_is_the_id() {
+    let (_temporary_file, source) = open_content(br#"{"id":"1.10","a":{"b":"1.10"}}"#).unwrap();
+    let sources = [source];
+    let message = propose_index(&sources, &[], 0)
+        .await
+        .unwrap_err()
+        .to_string();
+    assert!(message.starts_with("field [a.b] is ambiguous"), "{message}");
+    let body = propose_index(&sources, &["a.b=float".parse().unwrap()], 0)
+        .await
+        .unwrap();
+    let expected =
+        json!({"id": {"type": "keyword"}, "a": {"properties": {"b": {"type": "float"}}}});
+    assert_eq!(
+        serde_json::from_str::<Value>(&body).unwrap()["mappings"]["properties"],
+        expected
+    );
+}
+
+#[tokio::test]
+async fn proposal_covers_the_last_row_of_a_long_parquet_file() {
+    let titles: StringArray = std::iter::repeat_n(None, 20_000)
+        .chain([Some("red shoe")])
+        .collect();
+    let batch = RecordBatch::try_from_iter([("title", Arc::new(titles) as ArrayRef)]).unwrap();
+    let properties = propose_properties(&write_parquet(&batch, Compression::SNAPPY)).await;
+    assert_eq!(properties["title"]["type"], "text");
+}
+
+#[test]
+fn int96_keeps_distant_years_and_nanoseconds() {
+    use parquet::data_type::{Int96, Int96Type};
+    let schema =
+        parquet::schema::parser::parse_message_type("message m { required int96 at; }").unwrap();
+    let mut writer =
+        parquet::file::writer::SerializedFileWriter::new(Vec::new(), schema.into(), Arc::default())
+            .unwrap();
+    let mut row_group = writer.next_row_group().unwrap();
+    let mut column = row_group.next_column().unwrap().unwrap();
+    column
+        .typed::<Int96Type>()
+        .write_batch(&[Int96::from(vec![1, 0, 5_373_484])], None, None)
+        .unwrap();
+    column.close().unwrap();
+    row_group.close().unwrap();
+    let rows = decode_content(&writer.into_inner().unwrap()).unwrap();
+    assert_eq!(rows[0].1, r#"{"at":"9999-12-31T00:00:00.000000001Z"}"#);
+}
+
+fn write_export(batch: &RecordBatch, format_version: u32, mappings: &Value) -> Vec<u8> {
+    let metadata =
+        json!({"format_version": format_version, "index": {"settings": {}, "mappings": mappings}});
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(batch).unwrap();
+    writer.append_key_value_metadata(KeyValue::new(METADATA_KEY.to_owned(), metadata.to_string()));
+    writer.into_inner().unwrap()
+}
+
+#[test]
+fn export_of_format_version_1_keeps_its_spelling_of_the_last_day() {
+    let instants: ArrayRef = Arc::new(TimestampMillisecondArray::from(vec![253_402_214_400_000]));
+    let batch = RecordBatch::try_from_iter([("at", instants)]).unwrap();
+    for (format_version, expected) in [(1, "253402214400000"), (2, r#""9999-12-31T00:00:00Z""#)] {
+        let rows = decode_content(&write_export(&batch, format_version, &json!({}))).unwrap();
+        assert_eq!(rows[0].1, format!(r#"{{"at":{expected}}}"#));
+    }
+}
+
+#[tokio::test]
+async fn date_format_of_an_old_export_is_extended_only_if_a_row_needs_it() {
+    let mappings = json!({"properties": {"day": {"type": "date", "format": "epoch_millis"}}});
+    for (document, expected) in [
+        (r#"{"day":7}"#, "epoch_millis"),
+        (r#"{"day":"2026/01/02"}"#, "epoch_millis||freshdex_default"),
+    ] {
+        let columns = [("_id", "1"), ("_source", document)]
+            .map(|(name, text)| (name, Arc::new(StringArray::from(vec![text])) as ArrayRef));
+        let batch = RecordBatch::try_from_iter(columns).unwrap();
+        let (_temporary_file, Source { file, .. }) =
+            open_content(&write_export(&batch, 1, &mappings)).unwrap();
+        let body = choose_restored_index(&file, file.get_export().unwrap())
+            .await
+            .unwrap();
+        let body: Value = serde_json::from_str(&body).unwrap();
+        assert_eq!(body["mappings"]["properties"]["day"]["format"], expected);
+    }
+}
+
+#[test]
+fn directory_gives_its_data_files_with_their_partition_columns() {
+    let directory = tempfile::tempdir().unwrap();
+    let create_file = |name: &str| {
+        let path = directory.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, "{}").unwrap();
+    };
+    [
+        "code=007/year=2026/a",
+        "code=12/year=__HIVE_DEFAULT_PARTITION__/a",
+        "code=a%2Fb/a",
+        "code=12/.a.crc",
+        "_SUCCESS",
+    ]
+    .into_iter()
+    .for_each(create_file);
+    let paths = [directory.path().to_owned()];
+    let partitions: Vec<_> = open_files(&paths)
+        .unwrap()
+        .into_iter()
+        .map(|file| file.partition_members)
+        .collect();
+    let expected = json!([
+        [["code", "\"007\""], ["year", "2026"]],
+        [["code", "\"12\""]],
+        [["code", "\"a/b\""]]
+    ]);
+    assert_eq!(json!(partitions), expected);
+
+    create_file("_delta_log/0.json");
+    let message = open_files(&paths).err().unwrap().to_string();
+    assert!(message.contains("[_delta_log]"), "{message}");
+}
+
+#[test]
+fn date_columns_take_the_format_of_their_fields() {
+    let mapping = json!({"shop": {"mappings": {"properties": {
+        "day": {"type": "date", "format": "dd/MM/yyyy"}, "updated": {"type": "date", "format": "epoch_second"},
+    }}}});
+    let body = convert_to_index_body(mapping.to_string().as_bytes()).unwrap();
+    let schema = parse_index_definition("shop", body.as_bytes())
+        .unwrap()
+        .schema;
+    let (_temporary_file, source) =
+        open_content(&write_parquet(&create_typed_batch(), Compression::SNAPPY)).unwrap();
+    let chunk = source.file.read_chunks().next().unwrap().unwrap();
+    let mut documents = Vec::new();
+    decode_chunk(&chunk, Some("id"), Some(&schema), |_, row| {
+        row.unwrap().write_document(&mut documents)
+    })
+    .unwrap();
+    let documents = String::from_utf8(documents).unwrap();
+    assert!(
+        documents.contains(r#""updated":"1.5","day":"31/12/1969""#),
+        "{documents}"
+    );
+}
+
 #[test]
 fn proposal_warns_about_fields_that_lose_their_type() {
     let lines =
@@ -273,8 +447,11 @@ fn proposal_warns_about_fields_that_lose_their_type() {
         source.file.read_chunks().next().unwrap().unwrap(),
         Shape::default(),
     );
-    decode_chunk(&chunk, None, |_, row| shape.observe_row(&row.unwrap())).unwrap();
-    let warnings = shape.list_warnings("");
+    decode_chunk(&chunk, None, None, |_, row| {
+        shape.observe_row(&row.unwrap())
+    })
+    .unwrap();
+    let warnings = shape.list_warnings("").unwrap();
     let names: Vec<_> = warnings
         .iter()
         .filter_map(|warning| warning.split(['[', ']']).nth(1))
@@ -333,7 +510,7 @@ fn exported_page_restores_the_text_of_every_member() {
         .iter()
         .map(|(_, source)| format!("{{\"index\":{{\"_id\":\"k\",\"version\":1}}}}\n{source}\n"))
         .collect();
-    let batch = converter.convert_page(page.as_bytes()).unwrap();
+    let batch = converter.convert_page(page.as_bytes()).unwrap().batch;
     assert_eq!(
         decode_content(&write_parquet(&batch, Compression::SNAPPY)).unwrap(),
         expected

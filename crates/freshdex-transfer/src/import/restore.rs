@@ -1,0 +1,65 @@
+//! Chooses the definition with which an export is restored.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use freshdex_core::Schema;
+use freshdex_core::document::encode_document;
+use freshdex_core::operation::{Condition, OperationKind, encode_operation};
+use futures::TryStreamExt;
+
+use super::input::{Chunk, InputFile};
+use super::row::decode_chunk;
+use super::run_jobs;
+use crate::export_format::{ExportMetadata, KEY_COLUMN};
+
+/// Returns the body of `PUT /{index}`. Its date formats are extended only if a row needs that.
+pub async fn choose_restored_index(
+    file: &Arc<InputFile>,
+    export: &ExportMetadata,
+) -> Result<String> {
+    let schema = export.index.parse_schema()?;
+    let is_lenient = export.format_version == 1 || export.has_lenient_dates;
+    if is_lenient
+        && schema
+            .fields
+            .iter()
+            .any(|field| field.date_format.is_some())
+    {
+        let extended_index = export.index.extend_date_formats()?;
+        let schemas = Arc::new([schema, extended_index.parse_schema()?]);
+        let jobs = file.read_chunks().map(move |chunk| {
+            let schemas = schemas.clone();
+            move || needs_extended_schema(&chunk?, &schemas)
+        });
+        if run_jobs(jobs).try_any(std::future::ready).await? {
+            eprintln!(
+                "warning: some dates are not in the [format] of their field, so the formats also get the default forms"
+            );
+            return Ok(serde_json::to_string(&extended_index)?);
+        }
+    }
+    Ok(serde_json::to_string(&export.index)?)
+}
+
+fn needs_extended_schema(chunk: &Chunk, [schema, extended_schema]: &[Schema; 2]) -> Result<bool> {
+    let mut is_needed = false;
+    decode_chunk(chunk, Some(KEY_COLUMN), None, |_, row| {
+        // An invalid row is reported when it is imported.
+        let Ok(row) = row else { return };
+        let mut document = Vec::new();
+        row.write_document(&mut document);
+        let is_valid_in = |schema| {
+            encode_operation(
+                &mut Vec::new(),
+                OperationKind::Index,
+                Condition::None,
+                "",
+                |members| encode_document(schema, &document, members),
+            )
+            .is_ok()
+        };
+        is_needed |= !is_valid_in(schema) && is_valid_in(extended_schema);
+    })?;
+    Ok(is_needed)
+}
