@@ -14,7 +14,7 @@ readonly seed_count=${SEED_COUNT:-20000} thread_count=${THREAD_COUNT:-$(nproc)}
 copy_directory=$(mktemp -d)
 trap 'rm -rf "$copy_directory"' EXIT
 export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-$PWD/target}/seeded-defects
-export CARGO_PROFILE_RELEASE_PANIC=unwind CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_DEBUG=false
+export CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_DEBUG=false
 export CARGO_PROFILE_RELEASE_INCREMENTAL=true
 readonly simulation=$CARGO_TARGET_DIR/release/freshdex-simulation
 git archive "${COMMIT:-HEAD}" | tar --extract --touch --directory "$copy_directory"

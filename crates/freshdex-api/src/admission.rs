@@ -10,9 +10,11 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use freshdex_core::{Error, Result};
+use freshdex_runtime::contain_panic;
 
 use crate::limits::MAX_READS_PER_THREAD;
 
@@ -128,16 +130,16 @@ impl<'a> ReadPermit<'a> {
             .map(|()| Self(admission))
     }
 
-    /// Runs `read`, and records the time of its polls.
-    pub fn measure_read<F: Future>(
+    /// Runs `read`, and records the time of its polls. A panic fails only this read.
+    pub fn run_read<T, E: From<Error>>(
         &self,
-        mut read: Pin<&mut F>,
-    ) -> impl Future<Output = F::Output> {
+        mut read: Pin<&mut impl Future<Output = Result<T, E>>>,
+    ) -> impl Future<Output = Result<T, E>> {
         poll_fn(move |context| {
             let start_time = Instant::now();
-            let poll = read.as_mut().poll(context);
+            let poll = contain_panic(|| read.as_mut().poll(context));
             self.0.borrow_mut().window.read_time += start_time.elapsed();
-            poll
+            poll.unwrap_or_else(|message| Poll::Ready(Err(Error::internal(message).into())))
         })
     }
 }

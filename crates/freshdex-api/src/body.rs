@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use flate2::bufread::{MultiGzDecoder, ZlibDecoder};
 use freshdex_core::Error;
+use freshdex_runtime::{contain_panic, is_panic_contained};
 use http::StatusCode;
 use tokio::sync::Semaphore;
 
@@ -122,8 +123,19 @@ impl BodyReader {
             return work();
         }
         let _permit = self.worker_permits.acquire().await;
-        let result = tokio::task::spawn_blocking(work).await;
-        result.map_err(|error| Error::internal(format!("worker thread failed: {error}")))?
+        // The work inherits its caller's panic policy.
+        let is_query = is_panic_contained();
+        let run_work = move || {
+            if is_query {
+                contain_panic(work)
+            } else {
+                Ok(work())
+            }
+        };
+        let result = tokio::task::spawn_blocking(run_work).await;
+        result
+            .unwrap_or_else(|error| Err(format!("worker thread failed: {error}")))
+            .map_err(Error::internal)?
     }
 }
 

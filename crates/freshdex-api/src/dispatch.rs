@@ -140,7 +140,7 @@ impl Api {
             unconfirmed_index: None,
         };
         let mut response = match (&read_permit, pin!(run_handler(&mut request))) {
-            (Some(permit), handler) => permit.measure_read(handler).await?,
+            (Some(permit), handler) => permit.run_read(handler).await?,
             (None, handler) => handler.await?,
         };
         let filter_path = request.filter_path;

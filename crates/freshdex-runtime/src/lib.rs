@@ -3,6 +3,7 @@
 //! Protocol code reaches time, randomness and concurrency only through a [`Runtime`]. A node runs it on
 //! [`ThreadEnvironment`]; tests run the same code on [`SimulatedEnvironment`], where a seed fixes the schedule.
 
+mod panic;
 mod priority;
 mod simulated;
 mod threads;
@@ -16,6 +17,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::{AbortHandle, BoxFuture, Either};
 
+pub use panic::{abort_on_panic, contain_panic, is_panic_contained};
 pub use simulated::SimulatedEnvironment;
 pub use threads::{ThreadEnvironment, Threads, get_thread_cpu_time, spawn_http_thread};
 

@@ -1,6 +1,7 @@
 //! One simulated process: the environment of a node, with timed pauses and slow thread pools.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshdex_runtime::{Environment, Executor, Pool, SimulatedEnvironment, Time};
@@ -27,6 +28,7 @@ pub struct Process {
     environment: Arc<SimulatedEnvironment>,
     span: tracing::Span,
     pause_count: Mutex<u32>,
+    panics_in_next_query: AtomicBool,
     /// No job starts before this time.
     job_start_time: Mutex<Instant>,
     delayed_job_count: Mutex<u64>,
@@ -46,6 +48,7 @@ impl Process {
             environment,
             span,
             pause_count: Mutex::new(0),
+            panics_in_next_query: false.into(),
             job_start_time: Instant::now().into(),
             delayed_job_count: Mutex::new(0),
             clock_jumps: Mutex::default(),
@@ -75,6 +78,10 @@ impl Process {
             .lock()
             .1
             .is_some_and(|jump_time| jump_time.elapsed() < LEASE_LIMIT)
+    }
+
+    pub fn panic_in_next_query(&self) {
+        self.panics_in_next_query.store(true, Relaxed);
     }
 
     pub fn is_paused(&self) -> bool {
@@ -125,6 +132,10 @@ impl Process {
 
 impl Environment for Process {
     fn get_time(&self) -> Time {
+        if freshdex_runtime::is_panic_contained() && self.panics_in_next_query.swap(false, Relaxed)
+        {
+            panic!("injected fault");
+        }
         self.environment.get_time() + self.clock_jumps.lock().0
     }
 

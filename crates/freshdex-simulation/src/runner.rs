@@ -28,7 +28,10 @@ thread_local! {
 fn install_panic_hook() {
     let default_hook = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
-        if let Some((seed, _)) = CURRENT_RUN.get() {
+        // A contained panic fails its query with an error that no fault explains.
+        if let Some((seed, _)) = CURRENT_RUN.get()
+            && !freshdex_runtime::is_panic_contained()
+        {
             let message = information.to_string().replace('\n', " ");
             FIRST_PANIC.with_borrow_mut(|first| _ = first.get_or_insert(message));
             eprintln!("seed {seed}: panic");

@@ -67,6 +67,7 @@ fn main() -> ExitCode {
 }
 
 fn run_command(cli: Cli) -> anyhow::Result<()> {
+    freshdex_runtime::abort_on_panic();
     logging::initialize_logging(&cli.logging)?;
     process::raise_open_file_limit();
     process::grow_descriptor_table();

@@ -96,3 +96,16 @@ async fn multi_get_refuses_invalid_body_and_never_returns_partial_result() {
         .await
         .assert_error(503, "no owner");
 }
+
+#[tokio::test]
+async fn panic_in_read_fails_only_that_request() {
+    let server = TestServer::start().await;
+    server
+        .send_request("GET /shop/_doc/panic", "")
+        .await
+        .assert_error(500, "the query panicked");
+    assert_eq!(
+        server.send_request("GET /shop/_doc/a", "").await.status,
+        200
+    );
+}

@@ -200,6 +200,7 @@ impl Service for MockService {
         keys: Vec<String>,
         filter: SourceFilter,
     ) -> Result<Vec<Option<Document>>> {
+        assert!(keys != ["panic"], "injected fault");
         self.check_error()?;
         let documents: Vec<_> = keys
             .iter()

@@ -205,7 +205,11 @@ fn apply_batches(
     let (mut results, mut remaining_count) = (Vec::new(), OPERATIONS_BEFORE_FIRST_PROGRESS_EVENT);
     for (index, batch) in batches.iter().enumerate() {
         let batch_results = match &batch.payload {
-            Payload::Operations(encoded) => writer.apply_batch(batch.get_time(), encoded)?,
+            Payload::Operations(encoded) => storage.apply_marker.run_batch(
+                batch.timestamp,
+                &events.host.apply_retry_lock,
+                || writer.apply_batch(batch.get_time(), encoded),
+            )?,
             Payload::Freeze => {
                 storage.freeze_memtables(&mut writer, batch);
                 Vec::new()

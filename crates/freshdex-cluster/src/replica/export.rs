@@ -12,7 +12,7 @@ use freshdex_core::search::SourceFilter;
 use freshdex_core::service::IndexId;
 use freshdex_core::{Error, FieldId, Result, ShardId, Timestamp};
 use freshdex_query::fetch_documents;
-use freshdex_runtime::{Executor, Pool, TaskHandle, Time};
+use freshdex_runtime::{Executor, Pool, TaskHandle, Time, contain_panic};
 use freshdex_shard::Snapshot;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -118,7 +118,9 @@ impl ReplicaHost {
                     Error::overloaded("the node has its limit of pending expensive queries")
                 })?;
                 self.runtime
-                    .run_job(Pool::Scan, move || read_page(&snapshot, cursor))
+                    .run_job(Pool::Scan, move || {
+                        contain_panic(|| read_page(&snapshot, cursor)).map_err(Error::internal)?
+                    })
                     .await
                     .map(ExportReply::Page)
             }

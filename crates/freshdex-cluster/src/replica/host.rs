@@ -7,11 +7,13 @@ use arc_swap::ArcSwap;
 use freshdex_core::{Error, Result};
 use freshdex_runtime::Runtime;
 use freshdex_wal::Store;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::AddressedEvent;
 use super::export::PinnedExports;
 use super::log_check::RequirementReads;
+use super::quarantine::ApplyMarker;
 use super::read::MAX_PENDING_QUERIES;
 use super::recovery::MAX_CONCURRENT_DOWNLOAD_MIB;
 use super::storage::ReplicaStorage;
@@ -37,6 +39,8 @@ pub(crate) struct ReplicaHost {
     pub download_permits: Semaphore,
     pub transfer_throttle: Arc<TransferThrottle>,
     pub(super) requirement_reads: RequirementReads,
+    pub(super) apply_markers: Mutex<BTreeMap<ShardKey, Arc<ApplyMarker>>>,
+    pub(super) apply_retry_lock: Mutex<()>,
     pub(super) event_sink: EventSink<AddressedEvent>,
 }
 
@@ -62,6 +66,8 @@ impl ReplicaHost {
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),
             transfer_throttle: Arc::new(TransferThrottle::new()),
             requirement_reads: RequirementReads::default(),
+            apply_markers: Mutex::default(),
+            apply_retry_lock: Mutex::default(),
             event_sink,
         }
     }

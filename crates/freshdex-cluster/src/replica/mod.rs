@@ -7,6 +7,7 @@ mod lifecycle;
 pub(crate) mod log_check;
 mod message;
 mod owner;
+mod quarantine;
 pub(crate) mod read;
 pub(crate) mod read_request;
 mod recovery;
@@ -175,12 +176,17 @@ impl ReplicaSet {
         {
             let host = self.host.clone();
             let remove_unused_directories = move || {
+                host.apply_markers
+                    .lock()
+                    .retain(|key, _| host.endpoint.state.load().find_placement(*key).is_some());
                 for name in host.cache.list_directories() {
                     let state = host.endpoint.state.load();
                     let mut placements = state.list_placements();
                     if !placements.any(|(key, placement)| {
-                        key.to_cache_name() == name
-                            && placement.has_replica(host.endpoint.member.id)
+                        // A quarantine lasts as long as its index, wherever the shard is placed.
+                        quarantine::get_marker_name(key) == name
+                            || (key.to_cache_name() == name
+                                && placement.has_replica(host.endpoint.member.id))
                     }) {
                         host.cache.remove_directory(&name);
                     }

@@ -16,7 +16,7 @@ use freshdex_query::{
     Budget, MergedResult, QueryClass, ShardResult, classify_request, collect_text_statistics,
     fetch_documents, get_documents, merge_results, search_shard, select_best_hits,
 };
-use freshdex_runtime::{Pool, get_thread_cpu_time};
+use freshdex_runtime::{Pool, contain_panic, get_thread_cpu_time};
 use freshdex_shard::Snapshot;
 use parking_lot::Mutex;
 
@@ -127,9 +127,18 @@ impl PinnedRead {
             if !request.aggregations.is_empty())
     }
 
+    fn run_read(
+        &self,
+        time_slice: Duration,
+        is_abandoned: &dyn Fn() -> bool,
+    ) -> Option<Result<ReadReply>> {
+        let result = contain_panic(|| self.run_time_slice(time_slice, is_abandoned));
+        result.unwrap_or_else(|message| Some(Err(Error::internal(message))))
+    }
+
     /// Returns `None` if the read used `time_slice` of CPU time or was abandoned. Time spent preempted does not count,
     /// or a busy machine would demote cheap queries.
-    fn run_read(
+    fn run_time_slice(
         &self,
         time_slice: Duration,
         is_abandoned: &dyn Fn() -> bool,
@@ -144,11 +153,12 @@ impl PinnedRead {
         };
         let is_last_attempt = time_slice == self.host.config.query_timeout;
         let budget = Budget::new(is_exceeded);
-        let reply = self.read_snapshots(&if is_last_attempt {
+        let budget = if is_last_attempt {
             budget
         } else {
             budget.with_time_slice(time_slice)
-        });
+        };
+        let reply = self.read_snapshots(&budget);
         let counter = match &self.read {
             ShardRead::Get { .. } => Counter::QueryCpuNanosecondsGet,
             ShardRead::Fetch { .. } => Counter::QueryCpuNanosecondsFetch,

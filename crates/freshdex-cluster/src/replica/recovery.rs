@@ -55,6 +55,7 @@ impl OpenReplica {
 /// Large shards are downloaded one after another, so that the first can serve while the others still load.
 pub(super) async fn open_standby(events: &EventSender) -> Result<OpenStorage> {
     let (host, key) = (&events.host, events.key);
+    host.check_quarantine(key).await?;
     let index = host.find_index(key)?;
     let object = ManifestObject::new(&host.transfer_store, &index, key);
     let manifest = object.read_manifest().await?;
@@ -81,6 +82,7 @@ pub(super) async fn take_over_shard(
     replica: Option<OpenReplica>,
 ) -> Result<Option<Takeover>> {
     let (host, key) = (&events.host, events.key);
+    host.check_quarantine(key).await?;
     let store = &host.control_store.with_class(RequestClass::Recovery);
     let index = host.find_index(key)?;
     let is_failover = replica

@@ -1,6 +1,7 @@
 //! Random and directed simulations. All times are virtual, so no test depends on the machine's speed.
 
 mod availability;
+mod containment;
 mod corruption;
 mod delete_retention;
 mod fencing;

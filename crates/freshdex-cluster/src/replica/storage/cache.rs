@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use freshdex_shard::{FileStore, MemoryFileStore};
@@ -16,13 +16,36 @@ use tempfile::NamedTempFile;
 const WRITE_BUFFER_BYTES: usize = 2 << 20;
 const TEMPORARY_PREFIX: &str = ".partial-";
 
-/// One directory per shard.
+/// Per shard, a directory of table files and an entry of [`PersistentWords`].
 pub trait Cache: Send + Sync + 'static {
     fn open_directory(&self, name: &str) -> io::Result<Arc<dyn CacheDirectory>>;
     fn list_directories(&self) -> Vec<String>;
     fn remove_directory(&self, name: &str);
     /// Returns how many more bytes fit.
     fn get_free_bytes(&self) -> u64;
+    /// Opens an entry that is created with zeros.
+    fn open_words(&self, name: &str) -> io::Result<Arc<dyn PersistentWords>>;
+}
+
+/// Memory that keeps its content when the process ends in any way.
+pub trait PersistentWords: Send + Sync {
+    fn get_words(&self) -> &[AtomicU64; 4];
+}
+
+struct MappedWords(memmap2::MmapRaw);
+
+impl PersistentWords for MappedWords {
+    fn get_words(&self) -> &[AtomicU64; 4] {
+        // SAFETY: `open_words` has mapped at least this size, writable and page-aligned, for the lifetime of `self`.
+        // All access is atomic, the file is never truncated, and the cache's lock keeps other nodes out.
+        unsafe { &*self.0.as_mut_ptr().cast() }
+    }
+}
+
+impl PersistentWords for [AtomicU64; 4] {
+    fn get_words(&self) -> &[AtomicU64; 4] {
+        self
+    }
 }
 
 pub trait CacheDirectory: FileStore {
@@ -74,6 +97,21 @@ fn warn_if_not_removed(path: &Path, result: io::Result<()>) {
 }
 
 impl Cache for DiskCache {
+    fn open_words(&self, name: &str) -> io::Result<Arc<dyn PersistentWords>> {
+        const ZEROS: [u8; 32] = [0; size_of::<[AtomicU64; 4]>()];
+        let mut file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(self.root.join(name))?;
+        if file.metadata()?.len() < ZEROS.len() as u64 {
+            // A store into a sparse file would raise SIGBUS on a full disk.
+            file.write_all(&ZEROS)?;
+        }
+        Ok(Arc::new(MappedWords(memmap2::MmapRaw::map_raw(&file)?)))
+    }
+
     fn open_directory(&self, name: &str) -> io::Result<Arc<dyn CacheDirectory>> {
         Ok(Arc::new(DiskDirectory(self.root.join(name))))
     }
@@ -84,7 +122,12 @@ impl Cache for DiskCache {
 
     fn remove_directory(&self, name: &str) {
         let path = self.root.join(name);
-        warn_if_not_removed(&path, fs::remove_dir_all(&path));
+        let result = if path.is_dir() {
+            fs::remove_dir_all(&path)
+        } else {
+            fs::remove_file(&path)
+        };
+        warn_if_not_removed(&path, result);
     }
 
     fn get_free_bytes(&self) -> u64 {
@@ -211,11 +254,21 @@ impl Drop for DiskFileWriter {
 #[derive(Default)]
 pub struct MemoryCache {
     directories: Mutex<BTreeMap<String, Arc<MemoryFileStore>>>,
+    words: Mutex<BTreeMap<String, Arc<[AtomicU64; 4]>>>,
     /// Reports no free space. Writes still succeed.
     pub is_full: AtomicBool,
 }
 
 impl Cache for MemoryCache {
+    fn open_words(&self, name: &str) -> io::Result<Arc<dyn PersistentWords>> {
+        Ok(self
+            .words
+            .lock()
+            .entry(name.to_owned())
+            .or_default()
+            .clone())
+    }
+
     fn open_directory(&self, name: &str) -> io::Result<Arc<dyn CacheDirectory>> {
         Ok(self
             .directories

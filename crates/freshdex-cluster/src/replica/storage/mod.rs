@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use self::files::ShardFiles;
 use self::manifest::{Manifest, ManifestObject};
 use super::ReplicaHost;
+use super::quarantine::ApplyMarker;
 use crate::catalog::ShardKey;
 use crate::commit::CommittedBatch;
 use crate::flow::throttle::TransferLimit;
@@ -33,6 +34,7 @@ const MAX_FINAL_ROUND_BYTES: u64 = 512 << 20;
 pub(crate) struct ReplicaStorage {
     pub shard: Arc<Shard>,
     pub signals: Mutex<Signals>,
+    pub(super) apply_marker: Arc<ApplyMarker>,
     key: ShardKey,
     manifest_object: ManifestObject,
     files: ShardFiles,
@@ -150,6 +152,7 @@ impl ReplicaStorage {
             prefetch_limit: TransferLimit::for_background(&host.transfer_throttle),
             manifest: ArcSwap::from_pointee(manifest),
             installation_lock: Mutex::new(()),
+            apply_marker: host.check_quarantine(key).await?,
             readable_through: AtomicU64::new(flushed_timestamp.0),
         };
         Ok((Arc::new(storage), Box::new(writer)))

@@ -1,128 +1,189 @@
-//! Mutual authentication of a peer connection.
+//! Opens a peer connection: mutual TLS, and the exchange of identities and protocol versions.
 //!
-//! Both sides send a random nonce and prove, with a keyed hash over both nonces, that they can read the cluster's
-//! secret in the store. The traffic that follows is not encrypted.
+//! Every node derives the same key and certificate from the cluster's secret, and trusts no other. A peer thereby
+//! proves that it can read the store, and nothing has to be configured.
 
 use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
+use tokio_rustls::rustls::crypto::{CryptoProvider, aws_lc_rs};
+use tokio_rustls::rustls::pki_types::{PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::version::TLS13;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use super::READ_BUFFER_BYTES;
 use crate::catalog::{NodeDescriptor, NodeId};
 
-/// Changes with every incompatible change of [`crate::message`].
-const PROTOCOL_VERSION: u32 = 3;
+/// Two nodes connect if their ranges overlap.
+const PROTOCOL_VERSIONS: RangeInclusive<u32> = 2..=2;
+
+/// The name in the certificate. It is never resolved.
+const SERVER_NAME: &str = "peer.freshdex.invalid";
+
+/// The PKCS #8 encoding of an Ed25519 key, up to its 32-byte seed (RFC 8410).
+const ED25519_KEY_PREFIX: &[u8] =
+    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// Without the buffer, rustls would read the socket 4 KiB at a time.
+pub(super) type PeerStream = TlsStream<BufReader<TcpStream>>;
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Greeting {
-    pub from: NodeDescriptor,
+struct Greeting {
+    from: NodeDescriptor,
     /// A connection to an earlier process on the same address is refused.
-    pub to: NodeId,
-    pub lane: usize,
+    to: NodeId,
+    link_index: u8,
 }
 
-type Nonce = [u8; 16];
+pub(super) struct Authenticator {
+    member: NodeDescriptor,
+    versions: RangeInclusive<u32>,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
 
-fn compute_proof(
+fn create_tls_configs(
     secret: &[u8; 32],
-    role: &str,
-    nonces: [Nonce; 2],
-    greeting: &[u8],
-) -> blake3::Hash {
-    let mut hasher = blake3::Hasher::new_keyed(secret);
-    hasher
-        .update(role.as_bytes())
-        .update(nonces.as_flattened())
-        .update(greeting)
-        .finalize()
+) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error>> {
+    let seed = blake3::derive_key("freshdex peer TLS key 1", secret);
+    let key = PrivateKeyDer::Pkcs8([ED25519_KEY_PREFIX, &seed].concat().into());
+    let parameters = rcgen::CertificateParams::new([SERVER_NAME.to_owned()])?;
+    let certificate = parameters
+        .self_signed(&rcgen::KeyPair::try_from(&key)?)?
+        .der()
+        .clone();
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate.clone())?;
+    let roots = Arc::new(roots);
+    let provider = Arc::new(CryptoProvider {
+        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![aws_lc_rs::kx_group::X25519],
+        ..aws_lc_rs::default_provider()
+    });
+    let client = ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&TLS13])?
+        .with_root_certificates(roots.clone())
+        .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(vec![certificate], key)?;
+    server.send_tls13_tickets = 0;
+    Ok((client, server))
 }
 
-fn create_refusal(reason: impl Into<String>) -> io::Error {
-    io::Error::new(io::ErrorKind::PermissionDenied, reason.into())
+fn create_refusal(reason: String) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, reason)
 }
 
-async fn write_value(stream: &mut TcpStream, value: &impl Serialize) -> io::Result<()> {
+fn explain_tls_error(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::InvalidData => create_refusal(format!(
+            "the peer does not have this cluster's secret: {error}"
+        )),
+        _ => error,
+    }
+}
+
+async fn write_value(stream: &mut PeerStream, value: &impl Serialize) -> io::Result<()> {
     let encoded = postcard::to_stdvec(value).map_err(io::Error::other)?;
     let length = u16::try_from(encoded.len()).map_err(io::Error::other)?;
     stream
         .write_all(&[&length.to_le_bytes(), &encoded[..]].concat())
-        .await
+        .await?;
+    stream.flush().await
 }
 
-async fn read_value<T: DeserializeOwned>(stream: &mut TcpStream) -> io::Result<T> {
+async fn read_value<T: DeserializeOwned>(stream: &mut PeerStream) -> io::Result<T> {
     let mut encoded = vec![0; usize::from(stream.read_u16_le().await?)];
     stream.read_exact(&mut encoded).await?;
     postcard::from_bytes(&encoded).map_err(io::Error::other)
 }
 
-async fn exchange_nonces(stream: &mut TcpStream) -> io::Result<(Nonce, Nonce)> {
-    let own_nonce: Nonce = rand::random();
-    write_value(stream, &(PROTOCOL_VERSION, own_nonce)).await?;
-    let (version, peer_nonce): (u32, Nonce) = read_value(stream).await?;
-    if version != PROTOCOL_VERSION {
-        return Err(create_refusal(format!(
-            "the peer speaks protocol version {version}, not {PROTOCOL_VERSION}"
-        )));
+impl Authenticator {
+    pub(super) fn new(member: NodeDescriptor, secret: &[u8; 32]) -> Self {
+        let (client, server) =
+            create_tls_configs(secret).expect("every seed is a valid Ed25519 key");
+        Self {
+            member,
+            versions: PROTOCOL_VERSIONS,
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+        }
     }
-    Ok((own_nonce, peer_nonce))
-}
 
-fn verify_proof(expected: blake3::Hash, proof: [u8; 32]) -> io::Result<()> {
-    // The comparison of `blake3::Hash` takes constant time.
-    if expected == proof {
+    async fn check_peer_versions(&self, stream: &mut PeerStream) -> io::Result<()> {
+        let peer_versions: RangeInclusive<u32> = read_value(stream).await?;
+        if peer_versions.start() > self.versions.end()
+            || peer_versions.end() < self.versions.start()
+        {
+            return Err(create_refusal(format!(
+                "the peer supports cluster versions {peer_versions:?}, and this node {:?}",
+                self.versions
+            )));
+        }
         Ok(())
-    } else {
-        Err(create_refusal(
-            "the peer does not have this cluster's secret",
-        ))
     }
-}
 
-pub(super) async fn authenticate_outgoing(
-    stream: &mut TcpStream,
-    secret: &[u8; 32],
-    greeting: &Greeting,
-) -> io::Result<()> {
-    let nonces = exchange_nonces(stream).await?.into();
-    let greeting = postcard::to_stdvec(greeting).map_err(io::Error::other)?;
-    write_value(
-        stream,
-        &(
-            &greeting,
-            compute_proof(secret, "connect", nonces, &greeting).as_bytes(),
-        ),
-    )
-    .await?;
-    verify_proof(
-        compute_proof(secret, "accept", nonces, &greeting),
-        read_value(stream).await?,
-    )
-}
-
-pub(super) async fn authenticate_incoming(
-    stream: &mut TcpStream,
-    secret: &[u8; 32],
-    own_id: NodeId,
-) -> io::Result<Greeting> {
-    let (own_nonce, peer_nonce) = exchange_nonces(stream).await?;
-    let nonces = [peer_nonce, own_nonce];
-    let (encoded, proof): (Vec<u8>, _) = read_value(stream).await?;
-    verify_proof(compute_proof(secret, "connect", nonces, &encoded), proof)?;
-    let greeting: Greeting = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
-    if greeting.to != own_id {
-        return Err(io::Error::new(
-            io::ErrorKind::NotFound,
-            "the connection is meant for an earlier process",
-        ));
+    /// `link_index` precedes the TLS handshake, so that the peer can first move the socket to the link's threads.
+    pub(super) async fn authenticate_outgoing(
+        &self,
+        mut socket: TcpStream,
+        to: NodeId,
+        link_index: u8,
+    ) -> io::Result<PeerStream> {
+        socket.write_u8(link_index).await?;
+        let server_name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
+        let handshake = self.connector.connect(
+            server_name,
+            BufReader::with_capacity(READ_BUFFER_BYTES, socket),
+        );
+        let mut stream = handshake.await.map_err(explain_tls_error)?.into();
+        write_value(&mut stream, &self.versions).await?;
+        write_value(
+            &mut stream,
+            &Greeting {
+                from: self.member.clone(),
+                to,
+                link_index,
+            },
+        )
+        .await?;
+        self.check_peer_versions(&mut stream).await?;
+        read_value::<()>(&mut stream).await?;
+        Ok(stream)
     }
-    write_value(
-        stream,
-        compute_proof(secret, "accept", nonces, &encoded).as_bytes(),
-    )
-    .await?;
-    Ok(greeting)
+
+    /// `link_index` is the connection's first byte, which the caller has read.
+    pub(super) async fn authenticate_incoming(
+        &self,
+        socket: TcpStream,
+        link_index: u8,
+    ) -> io::Result<(NodeDescriptor, PeerStream)> {
+        let handshake = self
+            .acceptor
+            .accept(BufReader::with_capacity(READ_BUFFER_BYTES, socket));
+        let mut stream = handshake.await.map_err(explain_tls_error)?.into();
+        write_value(&mut stream, &self.versions).await?;
+        self.check_peer_versions(&mut stream).await?;
+        let greeting: Greeting = read_value(&mut stream).await?;
+        if greeting.to != self.member.id || greeting.link_index != link_index {
+            return Err(io::Error::new(
+                io::ErrorKind::NotFound,
+                "the connection is meant for another process or link",
+            ));
+        }
+        write_value(&mut stream, &()).await?;
+        Ok((greeting.from, stream))
+    }
 }
 
 #[cfg(test)]
@@ -131,35 +192,74 @@ mod tests {
 
     use super::*;
 
-    async fn run_handshake(client_secret: [u8; 32], to: NodeId) -> (bool, bool) {
+    const SERVER_ID: NodeId = NodeId(2);
+
+    fn create_authenticator(id: NodeId, secret_byte: u8) -> Authenticator {
+        let member = NodeDescriptor {
+            id,
+            name: "a".into(),
+            address: String::new(),
+        };
+        Authenticator::new(member, &[secret_byte; 32])
+    }
+
+    /// Returns the client's and the server's result.
+    async fn run_handshake(client: Authenticator, to: NodeId) -> [io::Result<PeerStream>; 2] {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let mut client = TcpStream::connect(listener.local_addr().unwrap())
+        let socket = TcpStream::connect(listener.local_addr().unwrap())
             .await
             .unwrap();
-        let greeting = Greeting {
-            from: NodeDescriptor {
-                id: NodeId(1),
-                name: "a".into(),
-                address: String::new(),
-            },
-            to,
-            lane: 0,
-        };
         let accept = async {
-            authenticate_incoming(&mut listener.accept().await.unwrap().0, &[7; 32], NodeId(2))
-                .await
+            let mut socket = listener.accept().await?.0;
+            let link_index = socket.read_u8().await?;
+            let server = create_authenticator(SERVER_ID, 7);
+            Ok(server.authenticate_incoming(socket, link_index).await?.1)
         };
-        let (outgoing, incoming) = tokio::join!(
-            authenticate_outgoing(&mut client, &client_secret, &greeting),
-            accept
-        );
-        (outgoing.is_ok(), incoming.is_ok())
+        tokio::join!(client.authenticate_outgoing(socket, to, 3), accept).into()
     }
 
     #[tokio::test]
-    async fn handshake_needs_the_secret_and_the_right_process() {
-        assert_eq!(run_handshake([7; 32], NodeId(2)).await, (true, true));
-        assert_eq!(run_handshake([8; 32], NodeId(2)).await, (false, false));
-        assert_eq!(run_handshake([7; 32], NodeId(3)).await, (false, false));
+    async fn handshake_needs_the_secret_the_right_process_and_a_common_version() {
+        let newest = *PROTOCOL_VERSIONS.end();
+        for (secret_byte, to, versions, is_accepted) in [
+            (7, SERVER_ID, PROTOCOL_VERSIONS, true),
+            (7, SERVER_ID, newest..=newest + 1, true),
+            (7, SERVER_ID, newest + 1..=newest + 2, false),
+            (8, SERVER_ID, PROTOCOL_VERSIONS, false),
+            (7, NodeId(3), PROTOCOL_VERSIONS, false),
+        ] {
+            let client = Authenticator {
+                versions,
+                ..create_authenticator(NodeId(1), secret_byte)
+            };
+            let results = run_handshake(client, to).await;
+            assert_eq!(results.map(|result| result.is_ok()), [is_accepted; 2]);
+        }
+    }
+
+    #[tokio::test]
+    async fn frame_is_encrypted_and_one_flipped_bit_ends_the_connection() {
+        const FRAME: &[u8] = b"price: 77.5";
+        let streams = run_handshake(create_authenticator(NodeId(1), 7), SERVER_ID).await;
+        let [Ok(TlsStream::Client(mut client)), Ok(mut server)] = streams else {
+            panic!("the handshake failed")
+        };
+        let (socket, session) = client.get_mut();
+        for (flipped_bits, expected) in [(0, Ok(FRAME.len())), (1, Err(io::ErrorKind::InvalidData))]
+        {
+            let mut record = Vec::new();
+            io::Write::write_all(&mut session.writer(), FRAME).unwrap();
+            session.write_tls(&mut record).unwrap();
+            assert!(!record.windows(FRAME.len()).any(|window| window == FRAME));
+            record[10] ^= flipped_bits;
+            socket.write_all(&record).await.unwrap();
+            assert_eq!(
+                server
+                    .read(&mut [0; 64])
+                    .await
+                    .map_err(|error| error.kind()),
+                expected
+            );
+        }
     }
 }

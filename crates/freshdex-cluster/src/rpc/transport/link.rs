@@ -7,11 +7,12 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::io::AsyncWriteExt;
-use tokio::net::tcp::OwnedWriteHalf;
+use tokio::io::{AsyncWriteExt, WriteHalf};
 use tokio::sync::Notify;
 
+use super::handshake::PeerStream;
 use super::{RETAINED_BUFFER_BYTES, log_connection_error};
 use crate::rpc::Message;
 
@@ -30,9 +31,9 @@ struct LinkState {
     /// The first frame may be partly written to the current connection.
     frames: Vec<u8>,
     /// The current connection, while the writer task has nothing to write.
-    idle_stream: Option<OwnedWriteHalf>,
+    idle_stream: Option<WriteHalf<PeerStream>>,
     /// A connection that the peer has opened.
-    offered_stream: Option<OwnedWriteHalf>,
+    offered_stream: Option<WriteHalf<PeerStream>>,
 }
 
 impl Link {
@@ -55,18 +56,20 @@ impl Link {
         }
         // The control loop sends many messages per poll, which the writer task combines. A query sends one and then
         // computes, so it writes by itself.
+        let mut is_flushed = true;
         if let (false, 0, Some(stream)) = (message.is_notification(), start, idle_stream) {
-            let written_bytes = stream.try_write(frames).unwrap_or(0);
-            frames.drain(..written_bytes);
+            let written_bytes = stream.write(frames).now_or_never().and_then(Result::ok);
+            frames.drain(..written_bytes.unwrap_or(0));
+            is_flushed = matches!(stream.flush().now_or_never(), Some(Ok(())));
         }
-        let needs_writer = start == 0 && !frames.is_empty();
+        let needs_writer = start == 0 && !(frames.is_empty() && is_flushed);
         drop(state);
         if needs_writer {
             self.has_work.notify_one();
         }
     }
 
-    pub(super) fn offer_stream(&self, stream: OwnedWriteHalf) {
+    pub(super) fn offer_stream(&self, stream: WriteHalf<PeerStream>) {
         self.state.lock().offered_stream = Some(stream);
         self.has_work.notify_one();
     }
@@ -78,7 +81,7 @@ impl Link {
         prefers_offers: bool,
         connect: impl Fn() -> F,
     ) where
-        F: Future<Output = io::Result<OwnedWriteHalf>>,
+        F: Future<Output = io::Result<WriteHalf<PeerStream>>>,
     {
         loop {
             self.has_work.notified().await;
@@ -96,13 +99,14 @@ impl Link {
 
     async fn write_frames(
         &self,
-        mut stream: OwnedWriteHalf,
+        mut stream: WriteHalf<PeerStream>,
         prefers_offers: bool,
     ) -> io::Result<Infallible> {
         let mut frames = Vec::new();
         loop {
             std::mem::swap(&mut frames, &mut self.state.lock().frames);
             stream.write_all(&frames).await?;
+            stream.flush().await?;
             frames.clear();
             frames.shrink_to(RETAINED_BUFFER_BYTES);
             // Every frame that was started is complete here, so the next one may take another connection.

@@ -1,4 +1,4 @@
-//! Messages between nodes over TCP.
+//! Messages between nodes over TCP and TLS.
 //!
 //! Each pair of nodes has one connection per lane, which carries frames of `length:u32 postcard`.
 //! A frame is written to one connection at most once, so a failure loses messages and never repeats one.
@@ -14,14 +14,13 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use freshdex_runtime::Threads;
 use parking_lot::RwLock;
-use tokio::io::AsyncReadExt;
-use tokio::net::tcp::OwnedReadHalf;
+use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use self::handshake::{Greeting, authenticate_incoming, authenticate_outgoing};
+use self::handshake::{Authenticator, PeerStream};
 use self::link::Link;
 use super::{Lane, Message, MessageReceiver, Network};
 use crate::catalog::{ClusterIdentity, NodeDescriptor, NodeId};
@@ -35,8 +34,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct TcpNetwork {
-    member: NodeDescriptor,
-    secret: [u8; 32],
+    node_id: NodeId,
+    authenticator: Arc<Authenticator>,
     handles: [Handle; Lane::ALL.len()],
     peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     /// Receives the messages. It is created after the network, which it sends through.
@@ -64,8 +63,8 @@ impl TcpNetwork {
     pub fn new(member: NodeDescriptor, identity: &ClusterIdentity, threads: &Threads) -> Arc<Self> {
         let handles = Lane::ALL.map(|lane| threads.get_handle(lane.get_executor()).clone());
         Arc::new(Self {
-            member,
-            secret: identity.peer_secret,
+            node_id: member.id,
+            authenticator: Arc::new(Authenticator::new(member, &identity.peer_secret)),
             handles,
             peers: RwLock::default(),
             node: Arc::default(),
@@ -97,27 +96,27 @@ impl TcpNetwork {
         }
     }
 
-    async fn serve_connection(self: Arc<Self>, mut stream: TcpStream) -> io::Result<()> {
-        configure_socket(&stream)?;
-        let Greeting { from, lane, .. } = timeout(
-            CONNECT_TIMEOUT * 4,
-            authenticate_incoming(&mut stream, &self.secret, self.member.id),
-        )
-        .await??;
+    async fn serve_connection(self: Arc<Self>, mut socket: TcpStream) -> io::Result<()> {
+        configure_socket(&socket)?;
+        let link_index = timeout(CONNECT_TIMEOUT * 4, socket.read_u8()).await??;
         let handle = self
             .handles
-            .get(lane)
-            .ok_or_else(|| io::Error::other("unknown lane"))?
+            .get(usize::from(link_index))
+            .ok_or_else(|| io::Error::other("unknown link"))?
             .clone();
-        let peer = Self::insert_peer(&mut self.peers.write(), &from);
         // The socket moves to its lane's executor.
-        let stream = stream.into_std()?;
-        let serve_lane = async move {
-            let (reader, writer) = TcpStream::from_std(stream)?.into_split();
-            self.get_link(&peer, lane).offer_stream(writer);
+        let socket = socket.into_std()?;
+        let serve_link = async move {
+            let handshake = self
+                .authenticator
+                .authenticate_incoming(TcpStream::from_std(socket)?, link_index);
+            let (from, stream) = timeout(CONNECT_TIMEOUT * 4, handshake).await??;
+            let peer = Self::insert_peer(&mut self.peers.write(), &from);
+            let (reader, writer) = tokio::io::split(stream);
+            self.get_link(&peer, link_index.into()).offer_stream(writer);
             read_frames(reader, peer, self.node.clone()).await
         };
-        handle.spawn(serve_lane).await?
+        handle.spawn(serve_link).await?
     }
 
     fn insert_peer(peers: &mut BTreeMap<NodeId, Arc<Peer>>, member: &NodeDescriptor) -> Arc<Peer> {
@@ -138,36 +137,33 @@ impl TcpNetwork {
         &peer.links[lane]
     }
 
-    fn start_writer(&self, peer: &Arc<Peer>, lane: usize) -> AbortHandle {
-        let greeting = Greeting {
-            from: self.member.clone(),
-            to: peer.id,
-            lane,
-        };
-        let (address, link, peer) = (
-            peer.address.clone(),
-            peer.links[lane].clone(),
-            Arc::downgrade(peer),
-        );
-        let (secret, node) = (self.secret, self.node.clone());
-        let writer = self.handles[lane].spawn(async move {
+    fn start_writer(&self, peer: &Arc<Peer>, link_index: usize) -> AbortHandle {
+        let to = peer.id;
+        let prefers_offers = to < self.node_id;
+        let address = peer.address.clone();
+        let link = peer.links[link_index].clone();
+        let peer = Arc::downgrade(peer);
+        let authenticator = self.authenticator.clone();
+        let node = self.node.clone();
+        let writer = self.handles[link_index].spawn(async move {
             let connect = || async {
-                let mut stream = timeout(CONNECT_TIMEOUT, TcpStream::connect(&address)).await??;
-                configure_socket(&stream)?;
-                timeout(
-                    CONNECT_TIMEOUT * 2,
-                    authenticate_outgoing(&mut stream, &secret, &greeting),
-                )
-                .await??;
-                let (reader, writer) = stream.into_split();
+                let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&address)).await??;
+                configure_socket(&socket)?;
+                let handshake = authenticator.authenticate_outgoing(socket, to, link_index as u8);
+                let stream = timeout(CONNECT_TIMEOUT * 2, handshake).await??;
+                let (reader, writer) = tokio::io::split(stream);
                 let peer = peer
                     .upgrade()
                     .ok_or_else(|| io::Error::other("the peer has left"))?;
-                tokio::spawn(read_frames(reader, peer, node.clone()));
+                let node = node.clone();
+                tokio::spawn(async move {
+                    if let Err(error) = read_frames(reader, peer.clone(), node).await {
+                        log_connection_error(&peer.address, &error);
+                    }
+                });
                 Ok(writer)
             };
-            link.run_writer(&address, greeting.to < greeting.from.id, connect)
-                .await;
+            link.run_writer(&address, prefers_offers, connect).await;
         });
         writer.abort_handle()
     }
@@ -209,7 +205,7 @@ fn configure_socket(stream: &TcpStream) -> io::Result<()> {
 }
 
 async fn read_frames(
-    mut stream: OwnedReadHalf,
+    mut stream: ReadHalf<PeerStream>,
     peer: Arc<Peer>,
     node: Arc<OnceLock<Weak<dyn MessageReceiver>>>,
 ) -> io::Result<()> {
@@ -231,8 +227,10 @@ async fn read_frames(
         if buffer.is_empty() && buffer.try_reclaim(RETAINED_BUFFER_BYTES * 2) {
             buffer = BytesMut::new();
         }
-        buffer
-            .reserve(READ_BUFFER_BYTES.max(frame_bytes.unwrap_or(0).saturating_sub(buffer.len())));
+        let missing_bytes = frame_bytes.unwrap_or(4) - buffer.len();
+        if buffer.capacity() - buffer.len() < missing_bytes {
+            buffer.reserve(missing_bytes.max(READ_BUFFER_BYTES));
+        }
         if stream.read_buf(&mut buffer).await? == 0 {
             return Ok(());
         }

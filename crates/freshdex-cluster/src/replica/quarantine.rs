@@ -1,0 +1,185 @@
+//! Keeps a batch that cannot be applied from crashing a node at every restart.
+//!
+//! A replica records the batch that it is applying in memory that outlives the process, so an abort and the kernel's
+//! out-of-memory kill both leave a trace. After two failures of the same batch, the node no longer opens that replica.
+//! The batch is never skipped: without another replica, its shard is red. See `journal/quarantine.md`.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use freshdex_core::{Error, Result, Timestamp};
+use freshdex_runtime::Pool;
+use parking_lot::Mutex;
+
+use super::ReplicaHost;
+use super::storage::cache::PersistentWords;
+use crate::catalog::ShardKey;
+
+/// The index of the commit timestamp of the batch that is being applied, or of 0.
+const RUNNING_BATCH: usize = 0;
+/// The index of the commit timestamp of the last batch that failed once.
+const FAILED_BATCH: usize = 1;
+/// The index of the commit timestamp of the batch that failed twice, or of 0.
+const QUARANTINED_BATCH: usize = 2;
+/// The index of the checksum of the release that wrote the other words. Another release tries again.
+const RELEASE_CHECKSUM: usize = 3;
+
+pub(super) struct ApplyMarker(Arc<dyn PersistentWords>);
+
+impl ApplyMarker {
+    /// Call it once per process and shard, because it takes a running batch for a crash.
+    fn load(words: Arc<dyn PersistentWords>, release: &str) -> Self {
+        let marker = Self(words);
+        let words = marker.0.get_words();
+        let release_checksum = crc32fast::hash(release.as_bytes()).into();
+        if words[RELEASE_CHECKSUM].load(SeqCst) != release_checksum {
+            words.iter().for_each(|word| word.store(0, SeqCst));
+            words[RELEASE_CHECKSUM].store(release_checksum, SeqCst);
+        }
+        marker.record_unfinished_batch();
+        marker
+    }
+
+    fn record_unfinished_batch(&self) {
+        let words = self.0.get_words();
+        let batch = words[RUNNING_BATCH].swap(0, SeqCst);
+        if batch != 0 && words[FAILED_BATCH].swap(batch, SeqCst) == batch {
+            words[QUARANTINED_BATCH].store(batch, SeqCst);
+        }
+    }
+
+    fn get_quarantined_batch(&self) -> Option<u64> {
+        Some(self.0.get_words()[QUARANTINED_BATCH].load(SeqCst)).filter(|batch| *batch != 0)
+    }
+
+    /// A crash interrupts the batches of other shards too. Second attempts hold `retry_lock`, so that only the batch
+    /// that caused it is interrupted again.
+    pub(super) fn run_batch<T>(
+        &self,
+        timestamp: Timestamp,
+        retry_lock: &Mutex<()>,
+        apply_batch: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let words = self.0.get_words();
+        let is_retry = words[FAILED_BATCH].load(SeqCst) == timestamp.0;
+        let _guard = is_retry.then(|| retry_lock.lock());
+        words[RUNNING_BATCH].store(timestamp.0, SeqCst);
+        let output = apply_batch().inspect_err(|_| self.record_unfinished_batch())?;
+        words[RUNNING_BATCH].store(0, SeqCst);
+        if is_retry {
+            words[FAILED_BATCH].store(0, SeqCst);
+        }
+        Ok(output)
+    }
+}
+
+pub(super) fn get_marker_name(key: ShardKey) -> String {
+    format!("{}.apply", key.to_cache_name())
+}
+
+impl ReplicaHost {
+    /// Fails if this node's replica of the shard is quarantined.
+    pub(super) async fn check_quarantine(
+        self: &Arc<Self>,
+        key: ShardKey,
+    ) -> Result<Arc<ApplyMarker>> {
+        let name = get_marker_name(key);
+        let loaded_marker = self.apply_markers.lock().get(&key).cloned();
+        let marker = match loaded_marker {
+            Some(marker) => marker,
+            None => {
+                let host = self.clone();
+                let open_words = move || host.cache.open_words(&get_marker_name(key));
+                let words = self
+                    .runtime
+                    .run_job(Pool::UrgentFlush, open_words)
+                    .await
+                    .map_err(|error| {
+                        Error::internal(format!(
+                            "cannot open {name} in the cache directory: {error}"
+                        ))
+                    })?;
+                let load_marker = || Arc::new(ApplyMarker::load(words, env!("CARGO_PKG_VERSION")));
+                self.apply_markers
+                    .lock()
+                    .entry(key)
+                    .or_insert_with(load_marker)
+                    .clone()
+            }
+        };
+        let Some(timestamp) = marker.get_quarantined_batch() else {
+            return Ok(marker);
+        };
+        Err(Error::internal(format!(
+            "the replica is quarantined, because applying the batch with commit timestamp {timestamp} failed twice; \
+             to try again, delete {name} in the cache directory and restart the node"
+        )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+    use std::path::Path;
+
+    use super::*;
+    use crate::replica::storage::cache::{Cache, DiskCache};
+
+    fn restart_process(directory: &Path, release: &str) -> ApplyMarker {
+        let cache = DiskCache::open(directory, 1).unwrap();
+        ApplyMarker::load(cache.open_words("marker").unwrap(), release)
+    }
+
+    /// Applies the batches before `crashing_batch`, and ends during that one.
+    fn crash_process(directory: &Path, crashing_batch: u64) {
+        let marker = restart_process(directory, "1");
+        let lock = Mutex::new(());
+        for batch in 1..crashing_batch {
+            marker
+                .run_batch(Timestamp(batch), &lock, || Ok(()))
+                .unwrap();
+        }
+        let crash = || {
+            marker.run_batch::<()>(Timestamp(crashing_batch), &lock, || {
+                resume_unwind(Box::new(()))
+            })
+        };
+        catch_unwind(AssertUnwindSafe(crash)).unwrap_err();
+    }
+
+    #[test]
+    fn only_two_consecutive_crashes_in_one_batch_quarantine_and_only_for_that_release() {
+        for (crashing_batches, expected) in
+            [(&[5][..], None), (&[5, 5], Some(5)), (&[5, 3, 7, 5], None)]
+        {
+            let directory = tempfile::tempdir().unwrap();
+            crashing_batches
+                .iter()
+                .for_each(|batch| crash_process(directory.path(), *batch));
+            for _restart in 0..2 {
+                assert_eq!(
+                    restart_process(directory.path(), "1").get_quarantined_batch(),
+                    expected
+                );
+            }
+            assert_eq!(
+                restart_process(directory.path(), "2").get_quarantined_batch(),
+                None
+            );
+        }
+    }
+
+    #[test]
+    fn only_the_second_attempt_of_a_batch_holds_the_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        crash_process(directory.path(), 2);
+        let marker = restart_process(directory.path(), "1");
+        let lock = Mutex::new(());
+        let is_locked = |batch| {
+            marker
+                .run_batch(Timestamp(batch), &lock, || Ok(lock.is_locked()))
+                .unwrap()
+        };
+        assert_eq!([1, 2, 3].map(is_locked), [false, true, false]);
+    }
+}
