@@ -26,6 +26,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [row-directory](row-directory.md) | Attributes and versions in columns, and the apply path |
 | [liveness](liveness.md) | A directory check or cached bitmaps, to tell live entries from dead ones |
 | [merge-policy](merge-policy.md) | Which files merge, and when |
+| [file-bytes](file-bytes.md) | Halving the bytes that flushes and merges write |
 | [footprint](footprint.md) | Bytes per row |
 | [attribute-indexes](attribute-indexes.md) | Which attributes get an ordered index |
 

@@ -54,6 +54,11 @@ pub trait FileStore: Send + Sync {
     fn open_file_on_demand(&self, name: &str) -> io::Result<Bytes> {
         self.open_file(name)
     }
+
+    /// Returns how many more bytes fit. Merges reclaim dead bytes sooner if that is little.
+    fn get_free_bytes(&self) -> u64 {
+        u64::MAX
+    }
 }
 
 /// A [`FileStore`] on the heap, for tests and simulation.

@@ -36,7 +36,7 @@ pub use directory::{
 pub use file_store::{FileReference, FileStore, MemoryFileStore};
 pub use manifest::{TableEdit, TableManifest};
 pub use merge::{Job, JobInputs, MergeGoal};
-pub use options::{FileLimits, ShardOptions};
+pub use options::{IndexLimits, ShardOptions, StoredLimits};
 pub use ordered::{IndexEntry, IndexKey};
 pub use read::{
     AttributeIndex, IndexRanges, IndexScan, Row, RowReader, Snapshot, TextIndex, VectorIndex,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use freshdex_core::{Error, Result};
+use freshdex_core::{Error, Result, Version};
 use freshdex_text::{TextSegment, TextSource};
 use freshdex_vector::{Quantizer, VectorSegment, VectorSource};
 
@@ -13,7 +13,7 @@ use crate::layout::{Family, FamilyId, FamilyKind, Layout};
 use crate::manifest::{FamilyManifest, SourceFile};
 use crate::ordered::{OrderedSegment, OrderedSource};
 use crate::sources::Source;
-use crate::stored::{StoredSegment, StoredSource};
+use crate::stored::{StoredSegment, StoredSource, SymbolTable};
 use crate::{FileReference, FileStore, TableManifest};
 
 #[derive(Clone)]
@@ -22,7 +22,11 @@ pub struct TableFile {
     /// The bytes that `source` reads.
     pub content: Bytes,
     pub source: Source,
-    /// Estimated by the merge planner, at most once per flushed version.
+    /// The flushed version when this replica opened the file.
+    pub opened_version: Version,
+    /// The flushed version when `live_fraction` was last cleared.
+    estimate_version: Version,
+    /// Estimated by the merge planner.
     pub live_fraction: OnceLock<f64>,
 }
 
@@ -64,6 +68,7 @@ impl TableFamily {
         manifest: &FamilyManifest,
         store: &dyn FileStore,
         previous: &Self,
+        flushed_version: Version,
     ) -> Result<Self> {
         let mut opened = Self {
             quantizer_file: manifest.quantizer.clone(),
@@ -126,13 +131,35 @@ impl TableFamily {
                         description: description.clone(),
                         content,
                         source,
+                        opened_version: flushed_version,
+                        estimate_version: flushed_version,
                         live_fraction: OnceLock::new(),
                     }
                 }
             };
             opened.files.push(file);
         }
+        opened.clear_outdated_estimates(family, flushed_version);
         Ok(opened)
+    }
+
+    /// A version kills at most one entry of a stored family, so most of its many files keep their estimates.
+    fn clear_outdated_estimates(&mut self, family: &Family, flushed_version: Version) {
+        const ENTRIES_PER_IGNORED_VERSION: u64 = 16;
+        let entry_counts = self
+            .files
+            .iter()
+            .map(|file| u64::from(file.source.get_entry_count()));
+        let ignored_version_count = match family.is_index() {
+            true => 0,
+            false => entry_counts.sum::<u64>() / ENTRIES_PER_IGNORED_VERSION,
+        };
+        for file in &mut self.files {
+            if flushed_version > file.estimate_version + ignored_version_count {
+                file.estimate_version = flushed_version;
+                file.live_fraction = OnceLock::new();
+            }
+        }
     }
 
     fn open_source(
@@ -163,6 +190,14 @@ impl TableFamily {
     /// Returns the quantizer for new entries. The family is a vector index.
     pub fn get_quantizer(&self) -> &Arc<Quantizer> {
         &self.quantizers[get_quantizer_name(&self.quantizer_file)]
+    }
+
+    /// Iterates over the symbol tables of the compressed files, oldest first.
+    pub fn list_symbol_tables(&self) -> impl DoubleEndedIterator<Item = &Arc<SymbolTable>> {
+        self.files.iter().filter_map(|file| match &file.source {
+            Source::Stored(source) => source.get_symbol_table(),
+            _ => None,
+        })
     }
 
     pub fn list_sources(&self) -> impl Iterator<Item = Source> {
@@ -206,22 +241,13 @@ impl Table {
                         .unwrap_or(&empty_manifest),
                     store,
                     previous,
+                    manifest.flushed.version,
                 )
             });
-        let mut table = Self {
+        Ok(Self {
             manifest: manifest.clone(),
             families: families.collect::<Result<_>>()?,
-        };
-        if previous
-            .is_some_and(|previous| previous.manifest.flushed.version != manifest.flushed.version)
-        {
-            let files = table
-                .families
-                .iter_mut()
-                .flat_map(|family| &mut family.files);
-            files.for_each(|file| file.live_fraction = OnceLock::new());
-        }
-        Ok(table)
+        })
     }
 
     /// Returns a table with only the files that a job of one family reads. A long job would otherwise keep the disk

@@ -5,6 +5,7 @@
 //!
 //! `cargo run --release -p freshdex-shard --example write_mix -- --rows 2000000 --seconds 300`
 
+mod policy;
 mod reads;
 mod workload;
 
@@ -23,13 +24,13 @@ use freshdex_shard::{
     FileStore, Job, MergeGoal, Shard, ShardOpener, ShardOptions, ShardWriter, TableManifest,
 };
 use itertools::Itertools;
+use policy::PolicyArgs;
 use workload::{Mix, Workload, create_definition};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BATCH_WRITE_COUNT: u64 = 25;
-const FREEZE_BYTES: u64 = 64 << 20;
 const FREEZE_INTERVAL: Duration = Duration::from_secs(10);
 const SNAPSHOT_RETENTION: Duration = Duration::from_secs(2);
 
@@ -48,28 +49,19 @@ struct Args {
     /// `index.sort.field`; give the option no value for none.
     #[arg(long, num_args = 0.., value_delimiter = ',', default_value = "category,price")]
     sort_fields: Vec<String>,
-    /// Divides the rows, the write rate and all size limits, which keeps the merge schedule and shortens the run.
+    /// Divides the rows, the words, the write rate and all size limits, which keeps the merge schedule and shortens the run.
     #[arg(long, default_value_t = 1)]
     scale_down: u64,
     /// Keeps the untrained quantizer, which shortens the load and removes cell assignment from the apply time.
     #[arg(long)]
     skip_training: bool,
-    #[arg(long)]
-    index_runs: Option<usize>,
-    #[arg(long)]
-    index_base_files: Option<usize>,
-    #[arg(long)]
-    index_file_mib: Option<u64>,
-    #[arg(long)]
-    stored_base_files: Option<usize>,
-    #[arg(long)]
-    stored_dead_fraction: Option<f64>,
-    #[arg(long)]
-    index_dead_fraction: Option<f64>,
-    #[arg(long)]
-    text_dead_fraction: Option<f64>,
-    #[arg(long)]
-    vector_dead_fraction: Option<f64>,
+    /// The number of measurements after the warm-up.
+    #[arg(long, default_value_t = 1)]
+    periods: u64,
+    #[arg(long, default_value_t = 64)]
+    memtable_mib: u64,
+    #[command(flatten)]
+    policy: PolicyArgs,
     /// The threads that open a second replica at the end. A node with 8 cores uses 4.
     #[arg(long, default_value_t = 4)]
     open_threads: usize,
@@ -81,26 +73,7 @@ struct Args {
 
 impl Args {
     fn create_options(&self) -> ShardOptions {
-        let mut options = ShardOptions::default();
-        let (index, stored) = (&mut options.index_limits, &mut options.stored_limits);
-        index.max_file_bytes = self
-            .index_file_mib
-            .map_or(index.max_file_bytes, |mib| mib << 20)
-            / self.scale_down;
-        stored.max_base_file_count = self.stored_base_files.unwrap_or(stored.max_base_file_count);
-        stored.max_file_bytes /= self.scale_down;
-        index.max_run_count = self.index_runs.unwrap_or(index.max_run_count);
-        index.max_base_file_count = self.index_base_files.unwrap_or(index.max_base_file_count);
-        stored.max_dead_fraction = self
-            .stored_dead_fraction
-            .unwrap_or(stored.max_dead_fraction);
-        index.max_dead_fraction = self.index_dead_fraction.unwrap_or(index.max_dead_fraction);
-        options.max_dead_text_fraction = self
-            .text_dead_fraction
-            .unwrap_or(options.max_dead_text_fraction);
-        options.max_dead_vector_fraction = self
-            .vector_dead_fraction
-            .unwrap_or(options.max_dead_vector_fraction);
+        let mut options = self.policy.create_options(self.scale_down);
         if self.skip_training {
             options.min_training_row_count = u64::MAX;
         }
@@ -149,7 +122,11 @@ struct Totals {
     ingested_bytes: u64,
     /// Per phase: the CPU time of each call.
     phases: BTreeMap<String, Vec<Duration>>,
-    written_bytes: BTreeMap<String, u64>,
+
+    /// Per family: the bytes of flushes, of merges among runs, and of merges that write a base file.
+    level_bytes: BTreeMap<String, [u64; 3]>,
+    /// Per family: the sum of its file count over `samples`.
+    file_counts: BTreeMap<String, u64>,
     /// The source count and the bytes of all files, sampled periodically.
     samples: Vec<(u32, u64)>,
     max_lag_seconds: f64,
@@ -191,15 +168,15 @@ impl Totals {
             get_micros(self.phases.values().flatten().sum())
         );
         let get_ratio = |bytes: u64| bytes as f64 / self.ingested_bytes as f64;
-        let families = self
-            .written_bytes
-            .iter()
-            .map(|(family, &bytes)| format!("{family} {:.2}", get_ratio(bytes)));
-        println!(
-            "  bytes written per byte ingested: {}",
-            families.collect::<Vec<_>>().join(", ")
-        );
-        let job_bytes: u64 = self.written_bytes.values().sum();
+        println!("  {:<32}  flush   runs   base  mean file count", "B/write");
+        for (family, level_bytes) in &self.level_bytes {
+            let [flush, runs, base] =
+                level_bytes.map(|bytes| bytes as f64 / self.write_count as f64);
+            let file_count =
+                *self.file_counts.get(family).unwrap_or(&0) as f64 / self.samples.len() as f64;
+            println!("  {family:<32}{flush:>7.1}{runs:>7.1}{base:>7.1}{file_count:>7.1}");
+        }
+        let job_bytes: u64 = self.level_bytes.values().flatten().sum();
         println!(
             "  jobs write {} B/write, in their busiest 30 s {:.1} times the mean; largest output {} B/row",
             job_bytes / self.write_count,
@@ -211,7 +188,7 @@ impl Totals {
         let sample_count = self.samples.len() as f64;
         println!(
             "  write amplification {:.2} with the WAL; sources mean {:.1}, max {}; files mean {:.0}, max {} B/row; lag max {:.0} s; heap {} B/row",
-            1.0 + get_ratio(self.written_bytes.values().sum()),
+            1.0 + get_ratio(self.level_bytes.values().flatten().sum()),
             self.samples
                 .iter()
                 .map(|sample| f64::from(sample.0))
@@ -288,6 +265,17 @@ impl Driver {
             statistics.source_count,
             statistics.tiers.run_bytes + statistics.tiers.base_bytes,
         ));
+        for (family, file_count) in self
+            .manifest
+            .list_files()
+            .counts_by(|file| get_family_name(&file.name))
+        {
+            *self
+                .totals
+                .file_counts
+                .entry(family.to_owned())
+                .or_default() += file_count as u64;
+        }
         self.totals.max_lag_seconds = self
             .totals
             .max_lag_seconds
@@ -373,11 +361,13 @@ impl Driver {
             start,
         );
         for file in edit.list_new_files() {
-            *self
-                .totals
-                .written_bytes
-                .entry(get_family_name(&file.name).to_owned())
-                .or_default() += file.size_bytes;
+            let level = if is_flush {
+                0
+            } else {
+                1 + usize::from(edit.is_base_merge())
+            };
+            let family = get_family_name(&file.name).to_owned();
+            self.totals.level_bytes.entry(family).or_default()[level] += file.size_bytes;
             let interval = self.batch_count * self.batch_interval_micros / 30_000_000;
             *self.totals.interval_bytes.entry(interval).or_default() += file.size_bytes;
             self.totals.largest_output_bytes =
@@ -414,7 +404,7 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
         args.write_rate / args.scale_down,
     );
     let definition = create_definition(&args.sort_fields);
-    let mut workload = Workload::new(definition.clone(), row_count, args.seed);
+    let mut workload = Workload::new(definition.clone(), row_count, args.scale_down, args.seed);
     let (definition, manifest) = (Arc::new(definition), TableManifest::default());
     let store = Arc::new(MappedFileStore(tempfile::tempdir_in(
         &args.parent_directory,
@@ -430,7 +420,7 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
         shard,
         writer,
         manifest,
-        freeze_bytes: FREEZE_BYTES / args.scale_down,
+        freeze_bytes: (args.memtable_mib << 20) / args.scale_down,
         batch_interval_micros: 1_000_000 * BATCH_WRITE_COUNT / write_rate,
         batch_count: 0,
         job_count: 0,
@@ -444,13 +434,17 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     driver.print_file_sizes(row_count);
     let mut encode_write = |output: &mut Vec<u8>, _| workload.encode_next_write(output, args.mix);
     driver.run_writes(args.seconds * write_rate, &mut encode_write)?;
-    driver.totals = Totals {
-        max_file_bytes: driver.totals.max_file_bytes,
-        ..Totals::default()
-    };
-    driver.run_writes(args.seconds * write_rate, &mut encode_write)?;
-    driver.totals.print_report("steady state", row_count);
-    driver.print_file_sizes(row_count);
+    for period in 1..=args.periods {
+        driver.totals = Totals {
+            max_file_bytes: driver.totals.max_file_bytes,
+            ..Totals::default()
+        };
+        driver.run_writes(args.seconds * write_rate, &mut encode_write)?;
+        driver
+            .totals
+            .print_report(&format!("from {} s on", period * args.seconds), row_count);
+        driver.print_file_sizes(row_count);
+    }
 
     println!("reads, 50 ms behind the writer:");
     let read_timestamp = driver

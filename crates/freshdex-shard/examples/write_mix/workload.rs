@@ -69,17 +69,18 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub fn new(definition: IndexDefinition, row_count: u64, seed: u64) -> Self {
+    pub fn new(definition: IndexDefinition, row_count: u64, scale_down: u64, seed: u64) -> Self {
+        let word_count = VOCABULARY_SIZE / scale_down as usize;
         let mut random = SmallRng::seed_from_u64(seed);
         let create_zipf =
             |count: f64, exponent| Zipf::new(count, exponent).expect("the count is positive");
-        let word_ranks = create_zipf(VOCABULARY_SIZE as f64, 1.0);
+        let word_ranks = create_zipf(word_count as f64, 1.0);
         Self {
             definition,
             row_count,
             key_ranks: create_zipf(row_count as f64, 0.99),
             category_ranks: create_zipf(CATEGORY_COUNT as f64, 1.0),
-            words: (0..VOCABULARY_SIZE).map(spell_word).collect(),
+            words: (0..word_count).map(spell_word).collect(),
             word_pool: (0..4 * POOL_SIZE)
                 .map(|_| word_ranks.sample(&mut random) as u32 - 1)
                 .collect(),
@@ -133,7 +134,7 @@ impl Workload {
             let word = if self.random.random() {
                 rank
             } else {
-                (topic * 7919 + rank % 1000 * 199) % VOCABULARY_SIZE
+                (topic * 7919 + rank % 1000 * 199) % self.words.len()
             };
             text.extend([&self.words[word], " "]);
         }

@@ -9,7 +9,7 @@ use freshdex_vector::Quantizer;
 use itertools::Itertools;
 
 use super::Reservation;
-use super::payloads::{choose_encoder, copy_payloads};
+use super::payloads::{choose_encoder, choose_record_encoder, copy_payloads};
 use super::selection::{Selection, select_flushed_entries, select_live_entries};
 use crate::directory::{CommitPoint, Directory, DirectoryView, write_row_record};
 use crate::file_store::{FileWriter, write_file};
@@ -20,7 +20,7 @@ use crate::ordered::{OrderedSource, write_ordered_segment};
 use crate::shard::Generation;
 use crate::sources::{FamilySources, Source};
 use crate::stored::{StoredSegmentWriter, StoredSource};
-use crate::table::Table;
+use crate::table::{Table, TableFamily};
 use crate::{FileStore, JobInputs, TableEdit};
 
 /// The number of row records whose cache misses overlap.
@@ -157,7 +157,12 @@ impl JobContext {
                 select_live_entries(list_memtables(family_id), view.get_liveness(family_id));
             let run =
                 self.write_source_file(family_id, tier, &selections, |output| match family_id {
-                    ROWS_FAMILY => write_row_records(view, &selections, output),
+                    ROWS_FAMILY => write_row_records(
+                        view,
+                        &selections,
+                        &self.table.families[ROWS_FAMILY],
+                        output,
+                    ),
                     _ => self.copy_entries(
                         family_id,
                         &selections,
@@ -341,10 +346,11 @@ impl JobContext {
     }
 }
 
-/// Writes the record of each selected row from the directory. The first merge compresses those that are still live.
+/// Writes the record of each selected row from the directory.
 fn write_row_records(
     view: DirectoryView<'_>,
     selections: &[Selection],
+    family: &TableFamily,
     output: &mut FileWriter,
 ) -> io::Result<()> {
     let entries = selections.iter().flat_map(|item| {
@@ -367,6 +373,8 @@ fn write_row_records(
             ranges[item as u32 as usize] = start_offset..records.len();
         }
     }
+    let mut encoder =
+        choose_record_encoder(ranges.iter().map(|range| &records[range.clone()]), family);
     let mut writer = StoredSegmentWriter::new(output, entries.len());
     for (entries, ranges) in entries
         .chunks(RECORD_WINDOW_ROW_COUNT)
@@ -375,10 +383,13 @@ fn write_row_records(
         ranges
             .iter()
             .for_each(|range| prefetch_bytes(&records[range.clone()]));
-        entries
-            .iter()
-            .zip(ranges)
-            .try_for_each(|(&entry, range)| writer.append_entry(entry, &records[range.clone()]))?;
+        for (&entry, range) in entries.iter().zip(ranges) {
+            let record = &records[range.clone()];
+            let payload = encoder
+                .as_mut()
+                .map_or(record, |encoder| encoder.encode_payload(record));
+            writer.append_entry(entry, payload)?;
+        }
     }
-    writer.finish_segment(None)
+    writer.finish_segment(encoder.as_ref().map(|encoder| &**encoder.get_table()))
 }

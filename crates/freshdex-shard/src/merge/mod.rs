@@ -16,13 +16,15 @@ pub use job::Job;
 pub(crate) use reservation::Reservation;
 
 use crate::directory::Directory;
-use crate::layout::{FamilyId, FamilyKind, TEXT_FAMILY};
+use crate::layout::{FamilyId, FamilyKind};
 use crate::shard::Tiers;
 use crate::sources::FamilySources;
 use crate::table::{Table, TableFile};
-use crate::{FileLimits, FileStore, ShardOptions};
+use crate::{FileStore, IndexLimits, ShardOptions};
 use job::{JobContext, JobKind};
-use policy::{FileSummary, Urgency, can_promote_runs, choose_merge};
+use policy::{
+    Action, FileSummary, MergeChoice, choose_index_merge, choose_reclamation, choose_stored_merge,
+};
 use reservation::Reservations;
 
 /// Which merges [`crate::Shard::plan_merge`] may choose.
@@ -128,21 +130,8 @@ impl JobPlanner {
         let summaries: Vec<_> = (0..families.len())
             .map(|family_id| self.summarize_files(&table, family_id))
             .collect();
-        let candidates = summaries
-            .iter()
-            .enumerate()
-            .filter_map(|(family_id, files)| {
-                Some((
-                    family_id,
-                    choose_merge(
-                        files,
-                        &self.get_limits(family_id),
-                        self.options.base_merge_delay,
-                        goal,
-                    )?,
-                ))
-            });
-        let (family_id, (urgency, inputs)) = candidates.min_by_key(|(_, (urgency, _))| *urgency)?;
+        let (family_id, MergeChoice { inputs, action, .. }) =
+            self.choose_merge(&summaries, goal)?;
         let input_summaries = &summaries[family_id][inputs.clone()];
         if self.exceeds_rewrite_limit(&summaries, input_summaries) {
             return None;
@@ -152,24 +141,42 @@ impl JobPlanner {
             .iter()
             .map(|file| file.description.file.name.clone())
             .collect();
-        let enters_base = matches!(urgency, Urgency::BaseMerge { .. });
-        // A merge bounds the file count of an index, and compresses row records.
-        let is_promotion = enters_base
-            && matches!(goal, MergeGoal::Background { .. })
-            && matches!(
-                families[family_id].kind,
-                FamilyKind::Members { .. } | FamilyKind::Vectors
-            )
-            && can_promote_runs(input_summaries, &self.get_limits(family_id));
-        let kind = match is_promotion {
-            true => JobKind::Promotion { family_id, inputs },
-            false => JobKind::Merge {
+        let kind = match action {
+            Action::Promote => JobKind::Promotion { family_id, inputs },
+            _ => JobKind::Merge {
                 family_id,
                 inputs,
-                enters_base,
+                enters_base: action == Action::MergeIntoBase,
             },
         };
         self.create_job(name_prefix, table, kind, resources)
+    }
+
+    /// `summaries` holds the files of each family.
+    fn choose_merge(
+        &self,
+        summaries: &[Vec<FileSummary>],
+        goal: MergeGoal,
+    ) -> Option<(FamilyId, MergeChoice)> {
+        let delay = self.options.base_merge_delay;
+        let stored_limits = &self.options.stored_limits;
+        let families = summaries.iter().map(Vec::as_slice).enumerate();
+        let choices = families.clone().filter_map(|(family_id, files)| {
+            let choice = match self.get_index_limits(family_id) {
+                Some(limits) => choose_index_merge(files, limits, delay, goal),
+                None => choose_stored_merge(files, stored_limits, delay, goal),
+            };
+            Some((family_id, choice?))
+        });
+        let choice = choices.min_by_key(|(_, choice)| choice.urgency);
+        if choice.is_some() || !matches!(goal, MergeGoal::Background { .. }) {
+            return choice;
+        }
+        let stored_families =
+            families.filter(|&(family_id, _)| self.get_index_limits(family_id).is_none());
+        choose_reclamation(stored_families, stored_limits, || {
+            self.store.get_free_bytes()
+        })
     }
 
     /// An output coexists with its inputs on the disk and in memory, and delays other transfers. Merges of runs are
@@ -193,7 +200,9 @@ impl JobPlanner {
             .map(count_base_bytes)
             .sum();
         let new_bytes: u64 = inputs.iter().map(count_base_bytes).sum();
-        running_bytes > 0
+        let has_run = inputs.iter().any(|file| file.oldest_write.is_some());
+        !has_run
+            && running_bytes > 0
             && new_bytes > 0
             && running_bytes + new_bytes > self.options.max_concurrent_rewrite_bytes
     }
@@ -208,6 +217,7 @@ impl JobPlanner {
                 oldest_write: file.description.tier.get_oldest_write(),
                 live_bytes,
                 dead_bytes: size_bytes - live_bytes,
+                age: table.manifest.flushed.version - file.opened_version,
                 has_old_quantizer: file.description.quantizer != family.quantizer_file,
                 is_reserved: self.reservations.is_reserved(&file.description.file.name),
             }
@@ -215,17 +225,13 @@ impl JobPlanner {
         family.files.iter().map(summarize_file).collect()
     }
 
-    fn get_limits(&self, family_id: FamilyId) -> FileLimits {
-        let (options, family) = (&self.options, &self.directory.layout.families[family_id]);
-        let max_dead_fraction = match family.kind {
-            _ if family.is_index() => return options.index_limits.clone(),
-            FamilyKind::Vectors => options.max_dead_vector_fraction,
-            _ if family_id == TEXT_FAMILY => options.max_dead_text_fraction,
-            _ => options.stored_limits.max_dead_fraction,
-        };
-        FileLimits {
-            max_dead_fraction,
-            ..options.stored_limits
+    /// Returns `None` for a stored family.
+    fn get_index_limits(&self, family_id: FamilyId) -> Option<&IndexLimits> {
+        match self.directory.layout.families[family_id].kind {
+            FamilyKind::AttributeIndex { .. } => Some(&self.options.attribute_index_limits),
+            FamilyKind::TextIndex { .. } => Some(&self.options.text_index_limits),
+            FamilyKind::VectorIndex { .. } => Some(&self.options.vector_index_limits),
+            _ => None,
         }
     }
 

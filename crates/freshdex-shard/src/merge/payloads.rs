@@ -1,13 +1,14 @@
 //! Writes the selected entries of stored sources as one segment, and chooses its compression.
 
 use std::io::{self, Write};
+use std::sync::Arc;
 
 use bumpalo::Bump;
 use itertools::Itertools;
 
 use super::selection::Selection;
 use crate::sources::Source;
-use crate::stored::{PayloadEncoder, StoredSegmentWriter, StoredSource};
+use crate::stored::{PayloadEncoder, StoredSegmentWriter, StoredSource, SymbolTable};
 use crate::table::TableFamily;
 
 /// The approximate size of the sample that decides on a symbol table.
@@ -31,20 +32,30 @@ pub fn choose_encoder(selections: &[Selection], family: &TableFamily) -> Option<
         .sorted_by_key(|source| source.get_size_bytes())
         .rev())
     .find_map(StoredSource::get_symbol_table);
-    let family_table = family
-        .files
-        .iter()
-        .rev()
-        .find_map(|file| match &file.source {
-            Source::Stored(source) => source.get_symbol_table(),
-            _ => None,
-        });
     let step = sources().map(StoredSource::get_size_bytes).sum::<u64>() as usize / SAMPLE_BYTES + 1;
     let arena = Bump::new();
     let payloads = sources().flat_map(|source| {
         let ordinals = (0..source.get_entry_count()).step_by(step);
         ordinals.map(|ordinal| source.decode_payload(source.get_payload(ordinal), &arena))
     });
+    choose_encoder_for_payloads(payloads, input_table, family)
+}
+
+/// Like [`choose_encoder`], for `records` that are not in a source yet.
+pub fn choose_record_encoder<'a>(
+    records: impl Iterator<Item = &'a [u8]> + Clone,
+    family: &TableFamily,
+) -> Option<PayloadEncoder> {
+    let step = records.clone().map(<[u8]>::len).sum::<usize>() / SAMPLE_BYTES + 1;
+    choose_encoder_for_payloads(records.step_by(step), None, family)
+}
+
+fn choose_encoder_for_payloads<'a>(
+    payloads: impl Iterator<Item = &'a [u8]>,
+    input_table: Option<&Arc<SymbolTable>>,
+    family: &TableFamily,
+) -> Option<PayloadEncoder> {
+    let family_table = family.list_symbol_tables().next_back();
     let sample = payloads.flat_map(|payload| {
         payload
             .chunks(SAMPLE_PIECE_BYTES)

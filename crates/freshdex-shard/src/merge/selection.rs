@@ -109,7 +109,7 @@ pub fn select_flushed_entries(
     selections
 }
 
-/// Estimates the fraction of a file that a merge would keep. A result below 1 means that it would drop an entry.
+/// Estimates the fraction of the bytes of a file that a merge would keep. A result below 1 means that it would drop an entry.
 pub fn estimate_live_fraction(
     directory: &Directory,
     family_id: FamilyId,
@@ -119,16 +119,28 @@ pub fn estimate_live_fraction(
     let column_id = directory.layout.families[family_id].stamp_column;
     let entry_count = file.get_entry_count();
     let step = entry_count.div_ceil(SAMPLE_ENTRY_COUNT).max(1);
-    let sample: Vec<_> = (step / 2..entry_count)
-        .step_by(step as usize)
-        .map(|ordinal| file.get_entry(ordinal))
+    let ordinals = (step / 2..entry_count).step_by(step as usize);
+    let sample: Vec<_> = ordinals
+        .map(|ordinal| (file.get_entry(ordinal), estimate_entry_bytes(file, ordinal)))
         .collect();
-    sample
-        .iter()
-        .for_each(|entry| directory.prefetch_cell(column_id, entry.row_id));
-    let is_kept = |entry: &&EntryId| {
+    for (entry, _) in &sample {
+        directory.prefetch_cell(column_id, entry.row_id);
+    }
+    let is_kept = |entry: &EntryId| {
         let newest_version = directory.load_stamp(column_id, entry.row_id).get_version();
         newest_version == entry.version || newest_version > flushed_version
     };
-    sample.iter().filter(is_kept).count() as f64 / sample.len().max(1) as f64
+    let kept_entries = sample.iter().filter(|(entry, _)| is_kept(entry));
+    let kept_bytes: usize = kept_entries.map(|(_, bytes)| bytes).sum();
+    let sample_bytes: usize = sample.iter().map(|(_, bytes)| bytes).sum();
+    kept_bytes as f64 / sample_bytes.max(1) as f64
+}
+
+/// The entries of an index count as equal.
+fn estimate_entry_bytes(file: &Source, ordinal: u32) -> usize {
+    const ENTRY_OVERHEAD_BYTES: usize = 10;
+    match file {
+        Source::Stored(source) => ENTRY_OVERHEAD_BYTES + source.get_payload(ordinal).len(),
+        _ => ENTRY_OVERHEAD_BYTES,
+    }
 }

@@ -112,7 +112,7 @@ fn list_file_names(shard: &TestShard, family: &str) -> Vec<String> {
 }
 
 #[test]
-fn stored_runs_enter_base_without_rewrite_unless_most_of_them_is_dead() {
+fn stored_runs_enter_base_without_rewrite_and_dead_ones_are_removed() {
     let mut shard = create_shard_with_runs(1);
     let run_names = list_file_names(&shard, ".text");
     shard.finish_merges(MergeGoal::Background {
@@ -135,7 +135,7 @@ fn stored_runs_enter_base_without_rewrite_unless_most_of_them_is_dead() {
     shard.finish_merges(MergeGoal::Background {
         now: Timestamp::MAX,
     });
-    assert_eq!(list_file_names(&shard, ".text").len(), 2);
+    assert_eq!(list_file_names(&shard, ".text").len(), 1);
 }
 
 #[test]
@@ -395,9 +395,10 @@ fn replica_opens_from_compressed_row_records() {
     };
     shard.apply_writes(&(0..1000).map(create_write).collect::<Vec<_>>());
     shard.flush_memtables();
-    let run_bytes = sum_record_bytes(&shard);
+    // Uncompressed, a record has over 55 bytes.
+    assert!(sum_record_bytes(&shard) < 1000 * 40);
     shard.finish_merges(ALL_WRITES);
-    assert!(sum_record_bytes(&shard) < run_bytes * 3 / 4);
+    assert!(sum_record_bytes(&shard) < 1000 * 40);
     assert_eq!(
         read_rows(
             &shard

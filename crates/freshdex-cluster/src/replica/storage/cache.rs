@@ -56,7 +56,7 @@ pub trait CacheDirectory: FileStore {
 /// Files on a local disk, read through memory maps.
 pub struct DiskCache {
     root: PathBuf,
-    lock: File,
+    _lock: File,
 }
 
 impl DiskCache {
@@ -76,7 +76,7 @@ impl DiskCache {
                 fs::remove_file(shard_directory.join(name))?;
             }
         }
-        Ok(Self { root, lock })
+        Ok(Self { root, _lock: lock })
     }
 }
 
@@ -131,9 +131,12 @@ impl Cache for DiskCache {
     }
 
     fn get_free_bytes(&self) -> u64 {
-        rustix::fs::fstatvfs(&self.lock)
-            .map_or(0, |file_system| file_system.f_bavail * file_system.f_frsize)
+        read_free_bytes(&self.root)
     }
+}
+
+fn read_free_bytes(path: &Path) -> u64 {
+    rustix::fs::statvfs(path).map_or(0, |file_system| file_system.f_bavail * file_system.f_frsize)
 }
 
 struct DiskDirectory(PathBuf);
@@ -158,6 +161,10 @@ impl FileStore for DiskDirectory {
 
     fn open_file_on_demand(&self, name: &str) -> io::Result<Bytes> {
         self.map_file(name, &memmap2::MmapOptions::new())
+    }
+
+    fn get_free_bytes(&self) -> u64 {
+        read_free_bytes(&self.0)
     }
 }
 
