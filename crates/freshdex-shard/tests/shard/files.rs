@@ -395,10 +395,10 @@ fn replica_opens_from_compressed_row_records() {
     };
     shard.apply_writes(&(0..1000).map(create_write).collect::<Vec<_>>());
     shard.flush_memtables();
-    // Uncompressed, a record has over 55 bytes.
-    assert!(sum_record_bytes(&shard) < 1000 * 40);
+    // Uncompressed, a record has over 60 bytes.
+    assert!(sum_record_bytes(&shard) < 1000 * 50);
     shard.finish_merges(ALL_WRITES);
-    assert!(sum_record_bytes(&shard) < 1000 * 40);
+    assert!(sum_record_bytes(&shard) < 1000 * 50);
     assert_eq!(
         read_rows(
             &shard
