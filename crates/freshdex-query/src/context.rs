@@ -24,6 +24,11 @@ pub(crate) struct SearchContext<'a> {
 }
 
 impl SearchContext<'_> {
+    /// Returns the shard's expected fraction of the index's rows.
+    pub fn get_row_share(&self) -> f32 {
+        (self.snapshot.get_definition().get_shard_count() as f32).recip()
+    }
+
     /// Returns whether to use an index, given whether it `is_cheaper` than the alternative.
     #[inline]
     pub fn chooses_index(&self, is_cheaper: bool) -> bool {

@@ -35,8 +35,6 @@ pub(crate) struct KnnSearch<'a, 'q> {
     pub space: VectorSpace,
     pub vector: &'q [f32],
     pub neighbor_count: usize,
-    /// See [`VectorQuery::expected_result_count`].
-    pub expected_result_count: usize,
 }
 
 /// A score and its row.
@@ -98,7 +96,7 @@ impl KnnSearch<'_, '_> {
         let query = VectorQuery {
             vector: self.vector,
             neighbor_count: self.neighbor_count,
-            expected_result_count: self.expected_result_count,
+            row_share: self.context.get_row_share(),
             selectivity: selectivity as f32,
             max_version: self.context.snapshot.get_version(),
         };

@@ -313,7 +313,7 @@ fn main() {
                 selectivity: filter.selectivity,
                 vector: dataset.get_vector(arguments.rows + query_index),
                 neighbor_count: arguments.neighbors,
-                expected_result_count: arguments.neighbors.div_ceil(arguments.shards),
+                row_share: 1.0 / arguments.shards as f32,
                 max_version: u64::MAX,
             };
             let search_shard = |sources: &Vec<_>| {

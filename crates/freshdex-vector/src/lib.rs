@@ -10,6 +10,7 @@ mod exact;
 mod kernels;
 mod memtable;
 mod merge;
+mod outliers;
 mod quantizer;
 mod search;
 mod segment;

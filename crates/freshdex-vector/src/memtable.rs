@@ -12,7 +12,8 @@ use std::sync::{Arc, OnceLock};
 use freshdex_core::EntryId;
 
 use crate::kernels::prefetch_slice;
-use crate::quantizer::{Encoder, Quantizer};
+use crate::outliers::OutlierCells;
+use crate::quantizer::{Encoder, Quantizer, get_record_scale};
 use crate::source::{ENTRY_WORD_COUNT, decode_entry, encode_entry};
 
 /// Chunk `i` holds `FIRST_CHUNK_NODE_COUNT << i` nodes.
@@ -30,6 +31,7 @@ pub struct VectorMemtable {
     copy_count: u32,
     entry_count: AtomicU32,
     size_bytes: AtomicUsize,
+    pub(crate) outlier_cells: OutlierCells,
 }
 
 /// Returns the chunk of a node and its index there.
@@ -133,6 +135,7 @@ impl VectorMemtableWriter {
             chunks: Default::default(),
             entry_count: AtomicU32::new(0),
             size_bytes: AtomicUsize::new(0),
+            outlier_cells: OutlierCells::default(),
         };
         Self {
             memtable: Arc::new(memtable),
@@ -164,6 +167,11 @@ impl VectorMemtableWriter {
             (ordinal * memtable.copy_count..).zip(encoder.assign_cells(&memtable.quantizer, vector))
         {
             let record = encoder.encode_record(&memtable.quantizer, cell);
+            memtable.outlier_cells.observe_record(
+                &memtable.quantizer,
+                cell,
+                get_record_scale(record),
+            );
             let (chunk_index, _) = locate_node(position);
             let chunk_word_count =
                 (FIRST_CHUNK_NODE_COUNT << chunk_index) * memtable.node_word_count;

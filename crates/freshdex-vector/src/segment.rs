@@ -12,7 +12,9 @@ use bytes::Bytes;
 use freshdex_core::{EntryId, Error, Result};
 
 use crate::Quantizer;
+use crate::kernels::factors::unpack_scale;
 use crate::kernels::{LANE_COUNT, prefetch_bytes};
+use crate::outliers::OutlierCells;
 use crate::source::{ENTRY_WORD_COUNT, decode_entry};
 
 const MAGIC: [u8; 4] = *b"FDVS";
@@ -60,6 +62,7 @@ pub struct VectorSegment {
     cell_starts: Bytes,
     ordinals: Bytes,
     entries: Bytes,
+    pub(crate) outlier_cells: OutlierCells,
 }
 
 impl VectorSegment {
@@ -119,7 +122,7 @@ impl VectorSegment {
             ));
         }
         let ordinals = bytes.split_to(4 * record_count);
-        Ok(Self {
+        let segment = Self {
             quantizer,
             header,
             record_bytes,
@@ -127,7 +130,22 @@ impl VectorSegment {
             cell_starts,
             ordinals,
             entries: bytes,
-        })
+            outlier_cells: OutlierCells::default(),
+        };
+        if segment.quantizer.tracks_outliers() {
+            segment.find_outlier_cells();
+        }
+        Ok(segment)
+    }
+
+    fn find_outlier_cells(&self) {
+        for cell in 0..self.quantizer.get_cell_count() {
+            let scales = self
+                .get_cell_range(cell)
+                .map(|position| self.get_scale(position));
+            self.outlier_cells
+                .observe_record(&self.quantizer, cell, scales.fold(0.0, f32::max));
+        }
     }
 
     /// Returns the number of entries, live or dead.
@@ -199,14 +217,24 @@ impl VectorSegment {
             ..positions.end as usize * self.record_bytes]
     }
 
-    pub(crate) fn read_record(&self, position: u32, record: &mut [u32]) {
+    /// Returns a function from the index of a word to that word of the record at `position`.
+    fn locate_record(&self, position: u32) -> impl Fn(usize) -> u32 {
         let block_width = self.header.block_width;
         let lane = position & (block_width - 1);
         let (words, _) = self
             .get_record_bytes(position - lane..position - lane + block_width)
             .as_chunks();
+        move |index| u32::from_le_bytes(words[index * block_width as usize + lane as usize])
+    }
+
+    pub(crate) fn get_scale(&self, position: u32) -> f32 {
+        unpack_scale(self.locate_record(position)(self.record_bytes / 4 - 1))
+    }
+
+    pub(crate) fn read_record(&self, position: u32, record: &mut [u32]) {
+        let get_word = self.locate_record(position);
         for (index, word) in record.iter_mut().enumerate() {
-            *word = u32::from_le_bytes(words[index * block_width as usize + lane as usize]);
+            *word = get_word(index);
         }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use freshdex_core::EntryId;
 
+use crate::outliers::OutlierCells;
 use crate::{Quantizer, VectorMemtable, VectorSegment};
 
 pub(crate) const ENTRY_WORD_COUNT: usize = 3;
@@ -60,6 +61,13 @@ impl VectorSource {
         match self {
             Self::Memtable(memtable) => memtable.get_quantizer(),
             Self::Segment(segment) => segment.get_quantizer(),
+        }
+    }
+
+    pub(crate) fn get_outlier_cells(&self) -> &OutlierCells {
+        match self {
+            Self::Memtable(memtable) => &memtable.outlier_cells,
+            Self::Segment(segment) => &segment.outlier_cells,
         }
     }
 

@@ -225,11 +225,14 @@ impl Centroids {
         group.cells.append_distances(relative_point, distances);
     }
 
-    pub fn read_centroid(&self, cell: usize, centroid: &mut [f32]) {
-        let group = &self.groups[self
-            .groups
+    pub fn find_group_index(&self, cell: usize) -> usize {
+        self.groups
             .partition_point(|group| group.first_cell as usize <= cell)
-            - 1];
+            - 1
+    }
+
+    pub fn read_centroid(&self, cell: usize, centroid: &mut [f32]) {
+        let group = &self.groups[self.find_group_index(cell)];
         let offsets = group.cells.matrix.get_row(cell - group.first_cell as usize);
         for ((component, center), offset) in centroid.iter_mut().zip(&group.centroid).zip(offsets) {
             *component = center + group.cells.scale * f32::from(offset);

@@ -41,6 +41,9 @@ const MIN_CODE_DIMENSION: usize = 128;
 /// The variance of one component of a sign code's error, in units of its squared scale: `1 - 2 / pi`.
 const SIGN_ERROR_VARIANCE: f32 = 0.3634;
 
+/// A residual is an outlier from this multiple of the length that is typical for its cell.
+const MIN_OUTLIER_LENGTH_FACTOR: f32 = 1.5;
+
 /// The stored form of a quantizer.
 #[derive(Serialize, Deserialize)]
 struct Parameters {
@@ -141,6 +144,8 @@ pub struct Quantizer {
     centroids: Centroids,
     /// The mean of `cell_squared_norms` in each group.
     group_squared_norms: Vec<f32>,
+    /// The mean of `group_squared_norms`.
+    mean_squared_norm: f32,
 }
 
 impl Quantizer {
@@ -178,7 +183,7 @@ impl Quantizer {
     fn from_parameters(parameters: Parameters) -> Self {
         let code_dimension = get_code_dimension(parameters.dimension);
         let centroids = Centroids::new(&parameters.groups);
-        let group_squared_norms = (0..centroids.get_group_count())
+        let group_squared_norms: Vec<f32> = (0..centroids.get_group_count())
             .filter_map(|group_index| {
                 parameters
                     .cell_squared_norms
@@ -201,6 +206,8 @@ impl Quantizer {
             subspace,
             shaper,
             centroids,
+            mean_squared_norm: group_squared_norms.iter().sum::<f32>()
+                / group_squared_norms.len() as f32,
             group_squared_norms,
             parameters,
         }
@@ -258,6 +265,23 @@ impl Quantizer {
         self.parameters
             .calibration
             .compute_threshold(neighbor_share)
+    }
+
+    /// Returns whether sources keep [`OutlierCells`](crate::outliers::OutlierCells).
+    pub(crate) fn tracks_outliers(&self) -> bool {
+        !self.parameters.cell_squared_norms.is_empty()
+    }
+
+    /// Returns by how much the residual of a record with `scale` is longer than the shortest outlier of `cell`.
+    pub(crate) fn compute_excess_length(&self, cell: usize, scale: f32) -> Option<f32> {
+        let relative_squared_norm =
+            self.parameters.cell_squared_norms.get(cell)? / self.mean_squared_norm;
+        let typical_scale =
+            self.parameters.baseline.mean_scale * relative_squared_norm.max(1.0).sqrt();
+        let length_per_scale =
+            ((1.0 - SIGN_ERROR_VARIANCE) * self.get_code_dimension() as f32).sqrt();
+        let excess_scale = scale - MIN_OUTLIER_LENGTH_FACTOR * typical_scale;
+        (excess_scale > 0.0).then_some(excess_scale * length_per_scale)
     }
 
     /// Returns the highest version that training saw.

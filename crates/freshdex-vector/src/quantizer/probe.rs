@@ -8,6 +8,7 @@ use super::{Coordinates, Quantizer};
 use crate::kernels::distance::compute_squared_norm;
 use crate::kernels::select::{clamp_key, take_smallest};
 use crate::kernels::{LANE_COUNT, Lanes, flatten_lanes, flatten_lanes_mut};
+use crate::outliers::OutlierCell;
 
 /// The number of centroids that are compared with the query per probed cell.
 const EXPANSION_FACTOR: usize = 16;
@@ -22,6 +23,8 @@ const FIRST_ROUND_CELL_COUNT: usize = 16;
 /// Gaps are measured from the key of the cell with this rank, which varies less than that of the nearest cell.
 const REFERENCE_RANK: usize = 7;
 const MAX_GAP_FROM_NEIGHBOR: f32 = 0.75;
+/// The assumed bound on the cosine between the query and an outlier's residual.
+const MAX_OUTLIER_COSINE: f32 = 0.7;
 
 /// A query in code space.
 pub struct TransformedQuery {
@@ -45,9 +48,7 @@ impl TransformedQuery {
         }
         // -2 <q, x> = |q - x|^2 - |x|^2 - |q|^2. Scaling q to the norm of the data preserves the ranking, and brings it
         // near the centroids, where estimates are most accurate.
-        let squared_norms = &quantizer.group_squared_norms;
-        let mean_squared_norm = squared_norms.iter().sum::<f32>() / squared_norms.len() as f32;
-        let factor = Some((mean_squared_norm / compute_squared_norm(query)).sqrt());
+        let factor = Some((quantizer.mean_squared_norm / compute_squared_norm(query)).sqrt());
         let factor = factor.filter(|factor| factor.is_normal()).unwrap_or(1.0);
         let scaled_query: Vec<f32> = query.iter().map(|component| component * factor).collect();
         quantizer.transform_vector(bytemuck::cast_slice(&scaled_query), &mut vector);
@@ -71,6 +72,12 @@ pub struct CellProbe {
     key: f32,
 }
 
+#[derive(Clone, Copy, Default)]
+struct CellDistance {
+    key: f32,
+    squared_distance: f32,
+}
+
 pub struct ProbeSequence<'a> {
     quantizer: &'a Quantizer,
     /// The query in the space of the centroids.
@@ -86,8 +93,8 @@ pub struct ProbeSequence<'a> {
     expanded_cell_count: usize,
     probed_cell_count: usize,
     min_round_cell_count: usize,
-    reference_key: f32,
-    reference_squared_distance: f32,
+    nearest: CellDistance,
+    reference: CellDistance,
     relative_point: Vec<f32>,
     taken: Vec<(f32, u32)>,
 }
@@ -121,8 +128,8 @@ impl<'a> ProbeSequence<'a> {
             expanded_cell_count: 0,
             probed_cell_count: 0,
             min_round_cell_count: FIRST_ROUND_CELL_COUNT,
-            reference_key: 0.0,
-            reference_squared_distance: 0.0,
+            nearest: CellDistance::default(),
+            reference: CellDistance::default(),
             relative_point: Vec::new(),
             taken: Vec::with_capacity(64),
         }
@@ -148,30 +155,87 @@ impl<'a> ProbeSequence<'a> {
         self.expand_groups((first_rank + count) * factor);
         take_smallest(&mut self.cell_keys, count, f32::MAX, &mut self.taken);
         self.probed_cell_count += self.taken.len();
-        let parameters = &self.quantizer.parameters;
-        let [inside_variance, outside_variance] = parameters.error_variances;
         probes.clear();
         for (rank, &(key, index)) in (first_rank..).zip(&self.taken) {
             let cell = self.first_cells[index as usize / LANE_COUNT] as usize
                 + index as usize % LANE_COUNT;
-            let squared_distance =
-                (key + parameters.cell_squared_norms.get(cell).unwrap_or(&0.0)).max(0.0);
-            let error_variance =
-                inside_variance * squared_distance + outside_variance * self.outside_energy;
+            let probe = self.create_probe(cell, key, rank as u32);
             if rank <= REFERENCE_RANK {
-                (self.reference_key, self.reference_squared_distance) = (
-                    key + self.key_offset,
-                    squared_distance + self.outside_energy,
+                self.reference = CellDistance {
+                    key: probe.key,
+                    squared_distance: (key + self.get_squared_norm(cell)).max(0.0)
+                        + self.outside_energy,
+                };
+            }
+            if rank == 0 {
+                self.nearest = self.reference;
+            }
+            probes.push(probe);
+        }
+    }
+
+    /// Returns the term that a cell's key subtracts from its squared distance.
+    fn get_squared_norm(&self, cell: usize) -> f32 {
+        let squared_norms = &self.quantizer.parameters.cell_squared_norms;
+        squared_norms.get(cell).copied().unwrap_or(0.0)
+    }
+
+    fn create_probe(&self, cell: usize, key: f32, rank: u32) -> CellProbe {
+        let [inside_variance, outside_variance] = self.quantizer.parameters.error_variances;
+        let squared_distance = (key + self.get_squared_norm(cell)).max(0.0);
+        let error_variance =
+            inside_variance * squared_distance + outside_variance * self.outside_energy;
+        CellProbe {
+            cell,
+            base: squared_distance + self.key_offset,
+            margin: 2.0 * ERROR_MARGIN * error_variance.sqrt(),
+            rank,
+            key: key + self.key_offset,
+        }
+    }
+
+    /// Returns the probes of those `outlier_cells`, which ascend, whose residuals can bring a key down to `max_key`.
+    pub fn select_outlier_probes(
+        &mut self,
+        outlier_cells: &[OutlierCell],
+        max_key: f32,
+    ) -> Vec<CellProbe> {
+        let centroids = &self.quantizer.centroids;
+        let query_norm = self.quantizer.mean_squared_norm.sqrt();
+        let mut probes = Vec::new();
+        let mut group_cells = 0..0;
+        let mut distances = Vec::new();
+        for &(cell, excess_length) in outlier_cells {
+            if !group_cells.contains(&cell) {
+                let group_index = centroids.find_group_index(cell);
+                group_cells = centroids.get_cell_range(group_index);
+                distances.clear();
+                centroids.append_cell_distances(
+                    group_index,
+                    &self.point,
+                    &mut self.relative_point,
+                    &mut distances,
                 );
             }
-            probes.push(CellProbe {
-                cell,
-                base: squared_distance + self.key_offset,
-                margin: 2.0 * ERROR_MARGIN * error_variance.sqrt(),
-                rank: rank as u32,
-                key: key + self.key_offset,
-            });
+            let squared_distance = flatten_lanes(&distances)[cell - group_cells.start];
+            let key = clamp_key(squared_distance - self.get_squared_norm(cell));
+            let probe = self.create_probe(cell, key, 0);
+            if probe.key - 2.0 * MAX_OUTLIER_COSINE * query_norm * excess_length <= max_key {
+                probes.push(probe);
+            }
         }
+        probes.dedup_by_key(|probe| probe.cell);
+        probes
+    }
+
+    /// Returns the squared distance of the nearest centroid divided by that of an entry with `neighbor_key`. For the
+    /// inner product, the entry is assumed to have the norm of that cell.
+    pub fn compute_centroid_ratio(&self, neighbor_key: f32) -> f32 {
+        let CellDistance {
+            key,
+            squared_distance,
+        } = self.nearest;
+        squared_distance / (neighbor_key + (squared_distance - key)).max(f32::MIN_POSITIVE)
     }
 
     /// Returns how far `probe` lies beyond the reference cell, if the k-th neighbor has `neighbor_key`.
@@ -179,7 +243,7 @@ impl<'a> ProbeSequence<'a> {
     /// The gap is the excess of the cell's key, weighted with the square root of its rank: together they predict
     /// whether a cell holds a neighbor better than either does.
     pub fn compute_relative_gap(&self, probe: &CellProbe, neighbor_key: f32) -> f32 {
-        self.compute_gap_from(self.reference_key, probe, neighbor_key)
+        self.compute_gap_from(self.reference.key, probe, neighbor_key)
     }
 
     /// Returns whether `probe` is within `gap_limit`, or about as near as the k-th neighbor. Calibration does not cover
@@ -196,7 +260,7 @@ impl<'a> ProbeSequence<'a> {
         // An inner product is not a length.
         let is_inner_product = self.quantizer.get_space() == VectorSpace::InnerProduct;
         let unit = if is_inner_product {
-            self.reference_squared_distance
+            self.reference.squared_distance
         } else {
             neighbor_key
         };

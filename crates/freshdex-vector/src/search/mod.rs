@@ -5,30 +5,30 @@
 //! exactly in key order, while their key is below the k-th distance.
 //!
 //! Invariant: until k entries are accepted, no entry is skipped and probing continues, so a search returns
-//! k neighbors whenever they exist. After that, the quantizer's calibration decides how far to probe.
+//! k neighbors whenever they exist. After that, the quantizer's calibration and `probe_limit` decide how far to probe.
 
 mod cost;
+mod probe_limit;
 mod reranker;
 mod scanner;
 
 use freshdex_core::{EntryId, Error, Result, RowId, Version};
 
 pub use self::cost::{estimate_exact_cost_ns, estimate_search_cost_ns};
+use self::probe_limit::compute_rank_factor;
 use self::reranker::{MAX_BATCH_SIZE, Reranker};
 use self::scanner::Scanner;
 use crate::kernels::flatten_lanes;
 use crate::kernels::scan::LookupTables;
 use crate::kernels::select::{clamp_key, take_small_keys};
+use crate::outliers::OutlierCell;
 use crate::quantizer::{CellProbe, ProbeSequence, TransformedQuery};
 use crate::{ExactScorer, Quantizer, VectorSource, VectorStore};
 
 /// Bounds the memory of a scan and the time between budget checks, for cells of average size.
 const MAX_SCAN_ENTRY_COUNT: usize = 1 << 16;
-/// Probing continues past the calibrated limit while more than this share of the neighbors come from the later half
-/// of the probes. That happens if the vectors drifted, or if the filter correlates with them.
-const MAX_LATE_NEIGHBOR_SHARE: f32 = 0.3;
-/// That share refers to at least this many neighbors, because in a smaller result a few late ones are chance.
-const MIN_LATE_SAMPLE_SIZE: usize = 10;
+/// A shard rarely holds more of the result than its share plus this many standard deviations.
+const RESULT_SHARE_DEVIATIONS: f32 = 2.0;
 const MIN_CANDIDATE_COUNT: usize = 24;
 
 /// Decides which entries a search may return. Every `FnMut(EntryId) -> bool` is one.
@@ -54,13 +54,22 @@ impl<F: FnMut(EntryId) -> bool> EntryFilter for F {
 pub struct VectorQuery<'a> {
     pub vector: &'a [f32],
     pub neighbor_count: usize,
-    /// How many of these neighbors are expected in the result of all shards. A smaller value saves work, and
-    /// lowers the recall of the neighbors beyond twice this count.
-    pub expected_result_count: usize,
+    /// The shard's fraction of all rows. Only the neighbors that it can plausibly contribute to the `neighbor_count`
+    /// nearest of all shards get the full recall.
+    pub row_share: f32,
     /// An estimate of the fraction of the entries that the filter accepts, which sizes the first steps.
     pub selectivity: f32,
     /// Entries with a higher version are skipped.
     pub max_version: Version,
+}
+
+impl VectorQuery<'_> {
+    /// Returns a probable bound on the shard's number of final neighbors, which is binomial.
+    fn compute_leading_count(&self) -> usize {
+        let mean = self.neighbor_count as f32 * self.row_share;
+        let deviation = (mean * (1.0 - self.row_share)).sqrt();
+        ((mean + RESULT_SHARE_DEVIATIONS * deviation).ceil() as usize).min(self.neighbor_count)
+    }
 }
 
 /// A search result.
@@ -120,6 +129,18 @@ fn count_entries(sources: &[&VectorSource]) -> usize {
         .sum()
 }
 
+/// Returns the outlier cells of `sources` other than `probed_cells`, in ascending order.
+fn list_outlier_cells(sources: &[&VectorSource], mut probed_cells: Vec<usize>) -> Vec<OutlierCell> {
+    let mut cells = Vec::new();
+    for source in sources {
+        source.get_outlier_cells().append_cells(&mut cells);
+    }
+    probed_cells.sort_unstable();
+    cells.retain(|(cell, _)| probed_cells.binary_search(cell).is_err());
+    cells.sort_by_key(|(cell, _)| *cell);
+    cells
+}
+
 /// Groups the sources that are not empty. The largest group is first, because it gives the tightest distance limit.
 fn group_by_quantizer(sources: &[VectorSource]) -> Vec<Vec<&VectorSource>> {
     let mut groups: Vec<Vec<&VectorSource>> = Vec::new();
@@ -170,34 +191,68 @@ impl<F: EntryFilter> Search<'_, F> {
         // A first round with few accepted entries gives a loose limit, and the next rounds then test too many.
         let round_factor = self.reranker.get_rejection_factor().sqrt();
         let mut sequence = ProbeSequence::new(quantizer, query).with_round_factor(round_factor);
+        let cell_size = count_entries(sources) as f32 / quantizer.get_cell_count() as f32;
+        let cell_size_per_neighbor = cell_size / self.reranker.get_leading_count() as f32;
         let first_rank = self.probed_cell_count;
         let mut pending_probes: Vec<CellProbe> = Vec::with_capacity(64);
+        let mut probed_cells = Vec::new();
         loop {
             if pending_probes.is_empty() {
                 sequence.take_cells(&mut pending_probes);
             }
             let neighbor_key = self.get_key_limit(distance_factor);
-            let gap_limit = self.compute_gap_limit(quantizer, first_rank);
-            let is_beyond_limit =
-                |probe: &CellProbe| !sequence.is_worth_probing(probe, neighbor_key, gap_limit);
+            let gap_limit = self.compute_gap_limit(quantizer);
+            let rank_factor = compute_rank_factor(
+                sequence.compute_centroid_ratio(neighbor_key),
+                cell_size_per_neighbor,
+                self.query.row_share,
+            );
+            let min_probe_count = rank_factor * self.reranker.compute_mean_probe_count(first_rank);
+            let is_needed = |probe: &&CellProbe| {
+                (probe.rank as f32) < min_probe_count
+                    || sequence.is_worth_probing(probe, neighbor_key, gap_limit)
+            };
             let probe_count = pending_probes
                 .iter()
-                .position(is_beyond_limit)
-                .unwrap_or(pending_probes.len());
-            let probe_count = probe_count.min(max_probe_count);
-            let probes = &mut pending_probes[..probe_count];
-            if probes.is_empty() {
-                return Ok(());
+                .take(max_probe_count)
+                .take_while(is_needed)
+                .count();
+            if probe_count == 0 {
+                break;
             }
-            // Cells of one group are adjacent in a segment, and often share pages and cache lines.
-            probes.sort_unstable_by_key(|probe| probe.cell);
-            scanner.scan_cells(probes);
-            self.probed_cell_count += probes.len() as u32;
-            self.rerank_keys(&mut scanner, distance_factor, |probe_index| {
-                first_rank + probes[probe_index].rank
-            })?;
+            let probes = &mut pending_probes[..probe_count];
+            self.probe_cells(&mut scanner, probes, distance_factor, first_rank)?;
+            if quantizer.tracks_outliers() {
+                probed_cells.extend(probes.iter().map(|probe| probe.cell));
+            }
             pending_probes.drain(..probe_count);
         }
+        if quantizer.tracks_outliers() {
+            let outlier_cells = list_outlier_cells(sources, probed_cells);
+            let max_key = self.get_key_limit(distance_factor);
+            let mut probes = sequence.select_outlier_probes(&outlier_cells, max_key);
+            for probes in probes.chunks_mut(max_probe_count) {
+                self.probe_cells(&mut scanner, probes, distance_factor, first_rank)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Scans `probes` and reranks their entries. The probes of their group start at `first_rank`.
+    fn probe_cells(
+        &mut self,
+        scanner: &mut Scanner,
+        probes: &mut [CellProbe],
+        distance_factor: f32,
+        first_rank: u32,
+    ) -> Result<()> {
+        // Cells of one group are adjacent in a segment, and often share pages and cache lines.
+        probes.sort_unstable_by_key(|probe| probe.cell);
+        scanner.scan_cells(probes);
+        self.probed_cell_count += probes.len() as u32;
+        self.rerank_keys(scanner, distance_factor, |probe_index| {
+            first_rank + probes[probe_index].rank
+        })
     }
 
     /// Returns the largest key that can belong to a neighbor.
@@ -207,23 +262,13 @@ impl<F: EntryFilter> Search<'_, F> {
             .map_or(f32::MAX, |distance| clamp_key(distance * distance_factor))
     }
 
-    /// Returns the largest relative gap to probe in the group whose probes start at `first_rank`.
-    fn compute_gap_limit(&self, quantizer: &Quantizer, first_rank: u32) -> f32 {
-        let VectorQuery {
-            neighbor_count,
-            expected_result_count,
-            ..
-        } = *self.query;
-        let late_count = self
-            .reranker
-            .count_neighbors_from(first_rank.midpoint(self.probed_cell_count));
-        let max_late_count =
-            MAX_LATE_NEIGHBOR_SHARE * neighbor_count.max(MIN_LATE_SAMPLE_SIZE) as f32;
-        if self.reranker.get_distance_limit().is_none() || late_count as f32 > max_late_count {
+    /// Returns the calibrated limit of a probe's relative gap.
+    fn compute_gap_limit(&self, quantizer: &Quantizer) -> f32 {
+        if self.reranker.get_distance_limit().is_none() {
             return f32::INFINITY;
         }
-        let neighbor_rank = expected_result_count.clamp(1, neighbor_count) as f32
-            * self.reranker.get_rejection_factor();
+        let result_count = (self.query.neighbor_count as f32 * self.query.row_share).max(1.0);
+        let neighbor_rank = result_count * self.reranker.get_rejection_factor();
         quantizer.compute_gap_limit(neighbor_rank / self.entry_count as f32)
     }
 

@@ -5,6 +5,7 @@ use std::collections::BinaryHeap;
 
 use freshdex_core::{EntryId, Error, Result, RowId, Version};
 
+use super::probe_limit::MIN_RANK_SAMPLE_SIZE;
 use super::{Candidate, EntryFilter, Neighbor, VectorQuery};
 use crate::store::visit_vectors;
 use crate::{ExactScorer, VectorStore};
@@ -62,8 +63,6 @@ impl TopEntries {
     }
 }
 
-/// A shard rarely holds more than this multiple of its expected share of a result.
-const RESULT_COUNT_FACTOR: usize = 2;
 const MIN_BATCH_SIZE: usize = 8;
 pub const MAX_BATCH_SIZE: usize = 256;
 const MIN_SELECTIVITY: f32 = 1e-3;
@@ -75,7 +74,9 @@ pub struct Reranker<'a, F> {
     max_version: Version,
     filter: F,
     vectors: &'a dyn VectorStore,
-    neighbors: TopEntries,
+    neighbor_count: usize,
+    /// At least `neighbor_count`.
+    best_entries: TopEntries,
     /// The neighbors that may reach the result of all shards.
     leading_neighbors: TopEntries,
     tested_count: usize,
@@ -97,14 +98,9 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
             max_version: query.max_version,
             filter,
             vectors,
-            neighbors: TopEntries::new(query.neighbor_count),
-            leading_neighbors: TopEntries::new(
-                query
-                    .expected_result_count
-                    .max(1)
-                    .saturating_mul(RESULT_COUNT_FACTOR)
-                    .min(query.neighbor_count),
-            ),
+            neighbor_count: query.neighbor_count,
+            best_entries: TopEntries::new(query.neighbor_count.max(MIN_RANK_SAMPLE_SIZE)),
+            leading_neighbors: TopEntries::new(query.compute_leading_count()),
             // One accepted entry at the estimated selectivity, until the filter shows its own.
             tested_count: query.selectivity.clamp(MIN_SELECTIVITY, 1.0).recip() as usize,
             accepted_count: 1,
@@ -115,7 +111,7 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
 
     /// Returns the distance beyond which entries do not matter, once there are k neighbors.
     pub fn get_distance_limit(&self) -> Option<f32> {
-        let is_full = self.neighbors.heap.len() == self.neighbors.capacity;
+        let is_full = self.best_entries.heap.len() >= self.neighbor_count;
         self.leading_neighbors
             .heap
             .peek()
@@ -125,7 +121,9 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
 
     /// Returns how many accepted candidates to score before the distance limit is read again.
     pub fn get_batch_size(&self) -> usize {
-        (self.neighbors.capacity - self.neighbors.heap.len()).clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE)
+        self.neighbor_count
+            .saturating_sub(self.best_entries.heap.len())
+            .clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE)
     }
 
     /// Returns the number of entries that the filter tested per entry that it accepted.
@@ -133,13 +131,17 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
         self.tested_count as f32 / self.accepted_count as f32
     }
 
-    /// Returns the number of current neighbors whose probe rank is at least `min_rank`.
-    pub fn count_neighbors_from(&self, min_rank: u32) -> usize {
-        self.neighbors
-            .heap
-            .iter()
-            .filter(|neighbor| neighbor.probe_rank >= min_rank)
-            .count()
+    /// Returns how many neighbors determine the distance limit.
+    pub fn get_leading_count(&self) -> usize {
+        self.leading_neighbors.capacity
+    }
+
+    /// Returns the mean number of probes from `first_rank` on that it took to reach the best entries.
+    pub fn compute_mean_probe_count(&self, first_rank: u32) -> f32 {
+        let entries = &self.best_entries.heap;
+        let count_probes =
+            |ranked: &RankedEntry| (ranked.probe_rank + 1).saturating_sub(first_rank) as f32;
+        entries.iter().map(count_probes).sum::<f32>() / entries.len().max(1) as f32
     }
 
     /// Removes the rejected ones from `candidates`.
@@ -184,7 +186,7 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
                     entry,
                     probe_rank,
                 };
-                self.neighbors.insert_entry(ranked);
+                self.best_entries.insert_entry(ranked);
                 self.leading_neighbors.insert_entry(ranked);
             },
         );
@@ -199,7 +201,7 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
 
     /// Returns the neighbors by descending score, then by row id.
     pub fn into_neighbors(self) -> Vec<Neighbor> {
-        let mut neighbors: Vec<Neighbor> = (self.neighbors.heap.iter())
+        let mut neighbors: Vec<Neighbor> = (self.best_entries.heap.iter())
             .map(|ranked| Neighbor {
                 entry: ranked.entry,
                 score: self.scorer.convert_to_score(ranked.distance),
@@ -211,6 +213,7 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
                 .total_cmp(&left.score)
                 .then(left.entry.row_id.cmp(&right.entry.row_id))
         });
+        neighbors.truncate(self.neighbor_count);
         neighbors
     }
 }

@@ -1,6 +1,7 @@
 //! Tests of the public API against exact search.
 
 mod dataset;
+mod drift;
 mod recall;
 mod sources;
 
@@ -63,7 +64,7 @@ fn create_query(vector: &[f32], neighbor_count: usize) -> VectorQuery<'_> {
     VectorQuery {
         vector,
         neighbor_count,
-        expected_result_count: neighbor_count,
+        row_share: 1.0,
         selectivity: 1.0,
         max_version: u64::MAX,
     }

@@ -207,7 +207,7 @@ fn recall_of_the_merged_result_holds_when_each_shard_expects_its_share() {
     let mut recall = 0.0;
     for query_row in 2 * ROW_COUNT..2 * ROW_COUNT + QUERY_COUNT {
         let query = VectorQuery {
-            expected_result_count: 3,
+            row_share: 0.25,
             ..create_query(dataset.get_vector(query_row), 10)
         };
         let mut actual: Vec<_> = shards

@@ -1,0 +1,47 @@
+//! The probes that a query needs beyond the calibrated limit.
+//!
+//! Calibration describes queries that resemble the rows at training time. For any other query, the ranks of the cells
+//! in which its best entries were found show how widely its neighbors are spread, so probing continues to a multiple of
+//! their mean. `journal/vector-recall.md` has the measurements behind the constants.
+
+use std::ops::Range;
+
+/// The mean probe rank is that of at least this many entries.
+pub const MIN_RANK_SAMPLE_SIZE: usize = 10;
+
+/// The calibrated limit of a typical query is about 7 times the mean rank, so this rarely adds a probe.
+const BASE_RANK_FACTOR: f32 = 4.0;
+/// Added in proportion to the shard's share of the rows. With many shards, only the very nearest entries matter.
+const ROW_SHARE_RANK_FACTOR: f32 = 1.5;
+
+/// Applies if the neighbors are farther than the nearest centroid: the nearer rows are deleted or rejected, or the query
+/// lies between clusters.
+const DISTANT_NEIGHBOR_RANK_FACTOR: f32 = 7.5;
+const DISTANT_NEIGHBOR_RATIOS: Range<f32> = 0.68..0.88;
+/// Those ratios hold at this many entries per cell and neighbor, and grow with this power of that number.
+const REFERENCE_CELL_SIZE_PER_NEIGHBOR: f32 = 5.0;
+const CELL_SIZE_EXPONENT: f32 = 0.125;
+
+/// Added if the neighbors are much nearer than any centroid. They form a cluster that training did not see, whose rows
+/// are spread over many cells at about the same distance.
+const DISTANT_CENTROID_RANK_FACTOR: f32 = 15.0;
+const DISTANT_CENTROID_RATIOS: Range<f32> = 1.5..2.5;
+
+/// Returns how many times the mean probe rank of its best entries a query probes.
+///
+/// `centroid_ratio` is the squared distance of the nearest centroid divided by that of the last neighbor.
+pub fn compute_rank_factor(
+    centroid_ratio: f32,
+    cell_size_per_neighbor: f32,
+    row_share: f32,
+) -> f32 {
+    let relative_cell_size = cell_size_per_neighbor / REFERENCE_CELL_SIZE_PER_NEIGHBOR;
+    let ratio = centroid_ratio / relative_cell_size.powf(CELL_SIZE_EXPONENT);
+    let interpolate =
+        |range: Range<f32>| ((ratio - range.start) / (range.end - range.start)).clamp(0.0, 1.0);
+    let base_factor = BASE_RANK_FACTOR + ROW_SHARE_RANK_FACTOR * row_share;
+    base_factor
+        + (DISTANT_NEIGHBOR_RANK_FACTOR - base_factor)
+            * (1.0 - interpolate(DISTANT_NEIGHBOR_RATIOS))
+        + DISTANT_CENTROID_RANK_FACTOR * interpolate(DISTANT_CENTROID_RATIOS)
+}
