@@ -6,10 +6,13 @@
 //! moves. So readers take no lock and see every completed append.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+#[cfg(not(all(test, feature = "loom")))]
 use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use freshdex_core::EntryId;
+#[cfg(all(test, feature = "loom"))]
+use loom::sync::atomic::{AtomicU32, AtomicUsize};
 
 use crate::kernels::prefetch_slice;
 use crate::outliers::OutlierCells;
@@ -188,5 +191,68 @@ impl VectorMemtableWriter {
             heads[cell].store(position + 1, Release);
         }
         memtable.entry_count.store(ordinal + 1, Release);
+    }
+}
+
+#[cfg(all(test, feature = "loom"))]
+mod loom_tests {
+    use freshdex_core::schema::VectorSpace;
+
+    use super::*;
+
+    const VECTORS: [[f32; 2]; 3] = [[1.0, 0.0], [0.0, 2.0], [-3.0, 1.0]];
+
+    fn create_entry(ordinal: u32) -> EntryId {
+        EntryId {
+            row_id: ordinal + 1,
+            version: u64::from(ordinal + 1) << 32 | 7,
+        }
+    }
+
+    /// Runs `read` while the writer appends all but the first of `VECTORS`.
+    fn check_reader(read: fn(&VectorMemtable)) {
+        let mut builder = loom::model::Builder::new();
+        builder.preemption_bound.get_or_insert(3);
+        builder.check(move || {
+            let quantizer = Quantizer::new_untrained(VectorSpace::L2, 2);
+            let mut writer = VectorMemtableWriter::new(Arc::new(quantizer));
+            // The first append allocates through `OnceLock`, whose synchronization loom does not see.
+            writer.append_entry(create_entry(0), &VECTORS[0]);
+            let memtable = writer.get_reader();
+            let reader = loom::thread::spawn(move || read(&memtable));
+            writer.append_entry(create_entry(1), &VECTORS[1]);
+            writer.append_entry(create_entry(2), &VECTORS[2]);
+            reader.join().unwrap();
+        });
+    }
+
+    #[test]
+    fn counted_entries_are_complete_during_appends() {
+        check_reader(|memtable| {
+            for ordinal in 0..memtable.get_entry_count() {
+                assert_eq!(memtable.get_entry(ordinal), create_entry(ordinal));
+            }
+        });
+    }
+
+    #[test]
+    fn cell_list_has_complete_nodes_and_every_counted_entry_during_appends() {
+        check_reader(|memtable| {
+            let entry_count = memtable.get_entry_count();
+            let first_position = memtable.get_first_position(0).unwrap();
+            assert!(first_position + 1 >= entry_count);
+            let mut encoder = Encoder::new(&memtable.quantizer);
+            for position in (0..=first_position).rev() {
+                let vector = bytemuck::cast_slice(&VECTORS[position as usize]);
+                assert!(encoder.assign_cells(&memtable.quantizer, vector).eq([0]));
+                let record: Vec<_> = memtable.read_record(position).collect();
+                assert_eq!(record, encoder.encode_record(&memtable.quantizer, 0));
+                assert_eq!(memtable.get_entry(position), create_entry(position));
+                assert_eq!(
+                    memtable.get_next_position(position),
+                    position.checked_sub(1)
+                );
+            }
+        });
     }
 }

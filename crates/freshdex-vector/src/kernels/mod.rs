@@ -73,6 +73,13 @@ pub fn detect_instruction_set() -> InstructionSet {
     supported
 }
 
+/// A function of the tuple `Arguments` that is generic over the register type.
+pub trait Kernel<Arguments> {
+    type Output;
+
+    fn run<R: register::Register>(arguments: Arguments) -> Self::Output;
+}
+
 /// Defines a function whose body is compiled once per instruction set and selected at run time. In the body, `R` is
 /// that set's register type. Whatever the body calls with it must be `#[inline(always)]`.
 macro_rules! define_kernel {
@@ -84,27 +91,19 @@ macro_rules! define_kernel {
             #[allow(clippy::extra_unused_type_parameters, reason = "flat loops are left to the auto-vectorizer")]
             fn run_generic<R: $crate::kernels::register::Register>($($argument: $type),*) $(-> $output)? $body
 
-            #[cfg(target_arch = "x86_64")]
-            #[target_feature(enable = "avx2,popcnt")]
-            fn run_avx2($($argument: $type),*) $(-> $output)? {
-                run_generic::<$crate::kernels::register::x86::Avx2>($($argument),*)
+            struct Body;
+
+            impl $crate::kernels::Kernel<($($type,)*)> for Body {
+                #[allow(unused_parens, reason = "without an output, this is the unit type")]
+                type Output = ($($output)?);
+
+                #[inline(always)]
+                fn run<R: $crate::kernels::register::Register>(($($argument,)*): ($($type,)*)) -> Self::Output {
+                    run_generic::<R>($($argument),*)
+                }
             }
 
-            #[cfg(target_arch = "x86_64")]
-            #[target_feature(enable = "avx512f,popcnt")]
-            fn run_avx512($($argument: $type),*) $(-> $output)? {
-                run_generic::<$crate::kernels::register::x86::Avx512>($($argument),*)
-            }
-
-            match $crate::kernels::detect_instruction_set() {
-                #[cfg(target_arch = "x86_64")]
-                // SAFETY: the processor supports AVX-512F, and with it POPCNT.
-                $crate::kernels::InstructionSet::Avx512 => unsafe { run_avx512($($argument),*) },
-                #[cfg(target_arch = "x86_64")]
-                // SAFETY: the processor supports AVX2, and with it POPCNT.
-                $crate::kernels::InstructionSet::Avx2 => unsafe { run_avx2($($argument),*) },
-                _ => run_generic::<$crate::kernels::Lanes>($($argument),*),
-            }
+            $crate::kernels::register::run_kernel::<Body, _>(($($argument,)*))
         }
     };
 }

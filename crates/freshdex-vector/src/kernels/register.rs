@@ -150,15 +150,51 @@ impl Register for Lanes {
     }
 }
 
-/// Invariant: only `define_kernel!` names these types, in code that runs after the instruction set was detected.
 #[cfg(target_arch = "x86_64")]
-pub mod x86 {
+pub use x86::run_kernel;
+
+#[cfg(not(target_arch = "x86_64"))]
+pub fn run_kernel<K: super::Kernel<A>, A>(arguments: A) -> K::Output {
+    K::run::<Lanes>(arguments)
+}
+
+/// Invariant: the register types are private, and only `run_kernel` passes one on, after detecting its instructions.
+#[cfg(target_arch = "x86_64")]
+mod x86 {
     use std::arch::x86_64::*;
     use std::ops::{Add, Mul, Sub};
 
     use bytemuck::cast;
 
     use super::{LANE_COUNT, Lanes, Register};
+    use crate::kernels::{InstructionSet, Kernel, detect_instruction_set};
+
+    /// Runs `K` with the widest register type that the processor supports.
+    #[inline(always)]
+    pub fn run_kernel<K: Kernel<A>, A>(arguments: A) -> K::Output {
+        match detect_instruction_set() {
+            // SAFETY: the processor supports AVX-512F, and with it POPCNT.
+            InstructionSet::Avx512 => unsafe { run_avx512::<K, A>(arguments) },
+            // SAFETY: the processor supports AVX2, and with it POPCNT.
+            InstructionSet::Avx2 => unsafe { run_avx2::<K, A>(arguments) },
+            InstructionSet::Portable => run_portable::<K, A>(arguments),
+        }
+    }
+
+    #[target_feature(enable = "avx512f,popcnt")]
+    fn run_avx512<K: Kernel<A>, A>(arguments: A) -> K::Output {
+        K::run::<Avx512>(arguments)
+    }
+
+    #[target_feature(enable = "avx2,popcnt")]
+    fn run_avx2<K: Kernel<A>, A>(arguments: A) -> K::Output {
+        K::run::<Avx2>(arguments)
+    }
+
+    #[inline(never)]
+    fn run_portable<K: Kernel<A>, A>(arguments: A) -> K::Output {
+        K::run::<Lanes>(arguments)
+    }
 
     macro_rules! call_intrinsics {
         ($body:expr) => {

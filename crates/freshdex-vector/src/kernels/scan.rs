@@ -92,7 +92,7 @@ fn sum_word<R: Register>(tables: &WordTables, words: WordLanes) -> R {
 }
 
 define_kernel! {
-    fn scan_ranges(tables: &[WordTables], ranges: &[RangeScan], keys: &mut Vec<Lanes>) {
+    fn scan_ranges(tables: &[WordTables], ranges: &[RangeScan<'_>], keys: &mut Vec<Lanes>) {
         let word_count = tables.len() + 1;
         let block_bytes = word_count * size_of::<WordLanes>();
         let mut prefetcher = Prefetcher { lines: &[], later_ranges: ranges.iter() };
