@@ -37,6 +37,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [keyword-index](keyword-index.md) | Postings and top-k search over all tiers |
 | [tokenizer](tokenizer.md) | The same tokens as OpenSearch for all of Unicode, and analyzer versions |
 | [vector-index](vector-index.md) | Quantized codes, when to stop probing, and retraining |
+| [vector-recall](vector-recall.md) | Recall after deletes, in new clusters and with grown norms |
 | [query-plans](query-plans.md) | The plans of filters, sorts and aggregations |
 | [workload-shapes](workload-shapes.md) | The slow cases outside the reference workload |
 

@@ -4,8 +4,8 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 
-use crate::FieldId;
 use crate::value::Scalar;
+use crate::{FieldId, RowId, ShardId};
 
 /// A predicate over rows, with a score for each match. Scores follow OpenSearch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,13 +59,15 @@ pub enum Query {
         query: Box<Query>,
         factor: f32,
     },
-    /// On each shard, the approximate `neighbor_count` nearest rows among those that match `filter`.
+    /// The approximate `neighbor_count` nearest rows among those that match `filter`.
     Knn {
         field_id: FieldId,
         vector: Vec<f32>,
         neighbor_count: u32,
         filter: Option<Box<Query>>,
     },
+    /// The rows that a [`Self::Knn`] clause has found on all shards, at the timestamp of the same search.
+    Neighbors(Vec<Neighbor>),
     /// Every row that matches `filter` and has a vector, scored by its exact distance in `space`.
     ExactVector {
         field_id: FieldId,
@@ -73,6 +75,64 @@ pub enum Query {
         space: crate::schema::VectorSpace,
         filter: Box<Query>,
     },
+}
+
+/// Expands to the listed subqueries and the boxed subquery of `$query`, borrowed as it is.
+macro_rules! list_children {
+    ($query:expr) => {{
+        let mut lists = [None, None, None, None];
+        let mut child = None;
+        match $query {
+            Query::Bool(BoolQuery {
+                must,
+                filter,
+                should,
+                must_not,
+                ..
+            }) => lists = [must, filter, should, must_not].map(Some),
+            Query::DisjunctionMax { queries, .. } => lists[0] = Some(queries),
+            Query::ConstantScore { filter: query, .. }
+            | Query::Boost { query, .. }
+            | Query::Knn {
+                filter: Some(query),
+                ..
+            }
+            | Query::ExactVector { filter: query, .. } => child = Some(query),
+            Query::MatchAll
+            | Query::MatchNone
+            | Query::Ids(_)
+            | Query::Terms { .. }
+            | Query::Range { .. }
+            | Query::Exists { .. }
+            | Query::Prefix { .. }
+            | Query::Match { .. }
+            | Query::Phrase { .. }
+            | Query::Knn { filter: None, .. }
+            | Query::Neighbors(_) => {}
+        }
+        (lists.into_iter().flatten().flatten(), child)
+    }};
+}
+
+impl Query {
+    /// Returns the direct subqueries.
+    pub fn list_children(&self) -> impl Iterator<Item = &Self> {
+        let (clauses, child) = list_children!(self);
+        clauses.chain(child.map(Box::as_ref))
+    }
+
+    /// Like [`Self::list_children`], in the same order.
+    pub fn list_children_mut(&mut self) -> impl Iterator<Item = &mut Self> {
+        let (clauses, child) = list_children!(self);
+        clauses.chain(child.map(Box::as_mut))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Neighbor {
+    pub shard_id: ShardId,
+    pub row_id: RowId,
+    pub score: f32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -29,6 +29,17 @@ pub struct SearchRequest {
     pub aggregations: Vec<Aggregation>,
 }
 
+impl SearchRequest {
+    /// Returns how many hits have to be ranked: those of the page and those before it.
+    pub fn get_window_size(&self) -> u32 {
+        if self.limit == 0 {
+            0
+        } else {
+            self.offset.saturating_add(self.limit)
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SortKey {
     pub target: SortTarget,

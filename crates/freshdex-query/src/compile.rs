@@ -8,7 +8,7 @@ use std::rc::Rc;
 use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::schema::FieldKind;
 use freshdex_core::scoring::ScoringStatistics;
-use freshdex_core::{Error, FieldId, Result};
+use freshdex_core::{Error, FieldId, Result, ShardId};
 use freshdex_shard::VectorIndex;
 use freshdex_text::{TextQuery, TextSearcher};
 use freshdex_vector::ExactScorer;
@@ -36,6 +36,14 @@ impl<'a> CompiledQuery<'a> {
         }
     }
 
+    fn from_rows(rows: ScoredRows) -> Self {
+        let rows = Rc::new(rows);
+        Self {
+            filter: Filter::Rows(rows.clone()),
+            scorer: Scorer::Rows(rows),
+        }
+    }
+
     fn from_attribute(filter: AttributeFilter<'a>) -> Self {
         Self::from_filter(Filter::from_attribute(filter))
     }
@@ -44,11 +52,10 @@ impl<'a> CompiledQuery<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Compiler<'a> {
     pub context: SearchContext<'a>,
+    pub shard_id: ShardId,
     /// If false, the scorer is never evaluated.
     pub needs_scores: bool,
     pub statistics: &'a ScoringStatistics,
-    /// For a query that is a `knn` clause ranked by score: how many hits the response can use.
-    pub neighbor_window: Option<u32>,
 }
 
 impl<'a> Compiler<'a> {
@@ -132,6 +139,18 @@ impl<'a> Compiler<'a> {
                 neighbor_count,
                 filter,
             } => self.compile_knn(*field_id, vector, *neighbor_count, filter.as_deref())?,
+            Query::Neighbors(neighbors) => {
+                let (row_ids, scores): (Vec<_>, Vec<_>) = neighbors
+                    .iter()
+                    .filter(|neighbor| neighbor.shard_id == self.shard_id)
+                    .map(|neighbor| (neighbor.row_id, neighbor.score))
+                    .unzip();
+                CompiledQuery::from_rows(ScoredRows::new(
+                    snapshot.get_block_count(),
+                    &row_ids,
+                    &scores,
+                ))
+            }
             Query::ExactVector {
                 field_id,
                 vector,
@@ -156,7 +175,6 @@ impl<'a> Compiler<'a> {
     fn compile_filter(self, query: &Query) -> Result<Filter<'a>> {
         Ok(Self {
             needs_scores: false,
-            neighbor_window: None,
             ..self
         }
         .compile_query(query)?
@@ -296,24 +314,15 @@ impl<'a> Compiler<'a> {
         else {
             unreachable!("open_vector_index checks the field's kind")
         };
-        let shard_count = self.context.snapshot.get_definition().get_shard_count();
-        let window_share = self.neighbor_window.map_or(u32::MAX, |window| {
-            window.min(neighbor_count).div_ceil(shard_count)
-        });
         let search = KnnSearch {
             context: self.context,
             index,
             space,
             vector,
             neighbor_count: neighbor_count as usize,
-            expected_result_count: neighbor_count.min(window_share.max(1)) as usize,
         };
         let filter = filter.map_or(Ok(Filter::ALL), |filter| self.compile_filter(filter))?;
-        let neighbors = Rc::new(search.find_neighbors(&filter)?);
-        Ok(CompiledQuery {
-            filter: Filter::Rows(neighbors.clone()),
-            scorer: Scorer::Rows(neighbors),
-        })
+        search.find_neighbors(&filter).map(CompiledQuery::from_rows)
     }
 
     fn open_vector_index(self, field_id: FieldId, vector: &[f32]) -> Result<VectorIndex<'a>> {

@@ -14,7 +14,9 @@ mod compile;
 mod context;
 mod fetch;
 mod filter;
+mod hit_limit;
 mod knn;
+mod neighbors;
 mod order;
 mod rank;
 mod results;
@@ -30,6 +32,12 @@ pub use aggregation::MAX_BUCKET_COUNT;
 pub use budget::Budget;
 pub use context::PlanHint;
 pub use fetch::{fetch_documents, get_documents};
-pub use results::{MergedResult, RankedRow, ShardResult, merge_results, select_best_hits};
-pub use search::{QueryClass, classify_request, search_shard, search_shard_with_hint};
+pub use hit_limit::choose_hit_limit;
+pub use neighbors::{bind_neighbors, list_neighbor_requests};
+pub use results::{
+    MergedResult, RankedRow, ShardResult, list_incomplete_shards, merge_hits, merge_results,
+};
+pub use search::{
+    QueryClass, classify_request, search_shard, search_shard_with_hint, search_shard_with_limit,
+};
 pub use text_statistics::collect_text_statistics;

@@ -1,6 +1,6 @@
 //! The total order of hits, which shards and the gateway share.
 //!
-//! Invariant: hits compare by their sort values, then by shard, then by row id. Row ids are identical on all
+//! Invariant: hits compare by their sort values, and within a shard then by row id. Row ids are identical on all
 //! replicas and unaffected by flushes and merges, so the order of ties depends on neither.
 
 use std::cmp::Ordering;

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use freshdex_core::query::Query;
 use freshdex_core::search::{AggregationResult, SearchRequest, SortValue};
 use freshdex_core::{Result, RowId, ShardId};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::Budget;
 use crate::aggregation::merge_aggregations;
@@ -21,15 +23,17 @@ pub struct RankedRow {
     /// `None` if the sort does not use the score.
     pub score: Option<f32>,
     /// One value per key of the request's `sort`.
-    pub sort_values: Vec<SortValue>,
+    pub sort_values: SmallVec<[SortValue; 1]>,
 }
 
 /// One shard's part of a search result; the input of [`merge_results`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ShardResult {
     pub(crate) shard_id: ShardId,
-    /// The first `offset + limit` hits, in order.
+    /// The first hits, in order.
     pub(crate) hits: Vec<RankedRow>,
+    /// Whether a hit limit below the request's window size was reached.
+    pub(crate) is_truncated: bool,
     pub(crate) match_count: u64,
     pub(crate) max_score: Option<f32>,
     /// The encoded partial results.
@@ -37,7 +41,11 @@ pub struct ShardResult {
 }
 
 impl ShardResult {
-    /// Returns the shard's first `offset + limit` hits, of which the final hits are a subset.
+    pub fn get_shard_id(&self) -> ShardId {
+        self.shard_id
+    }
+
+    /// Returns the shard's first hits, in order.
     pub fn get_hits(&self) -> &[RankedRow] {
         &self.hits
     }
@@ -52,7 +60,7 @@ pub struct MergedResult {
     pub aggregations: Vec<AggregationResult>,
 }
 
-/// Combines one result per shard. The outcome does not depend on the order of `shard_results`.
+/// Combines one result per shard, none of which is incomplete. The outcome does not depend on the order of `shard_results`.
 pub fn merge_results(
     request: &SearchRequest,
     mut shard_results: Vec<ShardResult>,
@@ -68,13 +76,11 @@ pub fn merge_results(
         .filter_map(|result| result.max_score)
         .reduce(f32::max);
 
-    let mut hits: Vec<_> = shard_results
-        .iter_mut()
-        .flat_map(|result| std::mem::take(&mut result.hits))
+    let hits = merge_hits(request, &shard_results)
+        .take(get_final_window_size(request))
+        .skip(request.offset as usize)
+        .cloned()
         .collect();
-    hits.sort_by(|left, right| compare_hits(request, left, right));
-    hits.truncate((u64::from(request.offset) + u64::from(request.limit)).min(match_limit) as usize);
-    hits.drain(..hits.len().min(request.offset as usize));
 
     let partial_aggregations = shard_results.iter().map(|result| &result.aggregations[..]);
     Ok(MergedResult {
@@ -91,24 +97,74 @@ pub fn merge_results(
     })
 }
 
-/// Returns the best `row_count` hits of some shards, which are their likeliest to be among the final hits.
-pub fn select_best_hits<'a>(
+/// Returns the shards that may have final hits beyond their hit limit, and have to be searched without one.
+pub fn list_incomplete_shards(
     request: &SearchRequest,
-    shard_results: &'a [ShardResult],
-    row_count: usize,
-) -> Vec<&'a RankedRow> {
-    let mut hits: Vec<_> = shard_results
-        .iter()
-        .flat_map(|result| result.hits.iter().take(row_count))
-        .collect();
-    hits.sort_by(|left, right| {
-        compare_hits(request, left, right).then(left.shard_id.cmp(&right.shard_id))
-    });
-    hits.truncate(row_count);
-    hits
+    shard_results: &[ShardResult],
+) -> Vec<ShardId> {
+    let truncated_results = || shard_results.iter().filter(|result| result.is_truncated);
+    if truncated_results().next().is_none() {
+        return Vec::new();
+    }
+    let last_final_hit =
+        merge_tied_hits(request, shard_results).nth(get_final_window_size(request) - 1);
+    let is_incomplete = |result: &&ShardResult| {
+        let last_hits = number_ties(request, &result.hits)
+            .last()
+            .zip(last_final_hit);
+        last_hits
+            .is_none_or(|(own, last_final)| compare_tied_hits(request, own, last_final).is_lt())
+    };
+    truncated_results()
+        .filter(is_incomplete)
+        .map(|result| result.shard_id)
+        .collect()
 }
 
-/// Sorts are stable, so ties keep the order of shards and each shard's own order.
+/// Returns the hits of any shards in their final order.
+pub fn merge_hits<'a>(
+    request: &'a SearchRequest,
+    shard_results: &'a [ShardResult],
+) -> impl Iterator<Item = &'a RankedRow> {
+    merge_tied_hits(request, shard_results).map(|(hit, _)| hit)
+}
+
+/// A hit, and the number of equal hits before it in its shard.
+type TiedHit<'a> = (&'a RankedRow, u32);
+
+fn merge_tied_hits<'a>(
+    request: &'a SearchRequest,
+    shard_results: &'a [ShardResult],
+) -> impl Iterator<Item = TiedHit<'a>> {
+    shard_results
+        .iter()
+        .map(|result| number_ties(request, &result.hits))
+        .kmerge_by(|left, right| compare_tied_hits(request, *left, *right).is_lt())
+}
+
+fn number_ties<'a>(
+    request: &'a SearchRequest,
+    hits: &'a [RankedRow],
+) -> impl Iterator<Item = TiedHit<'a>> {
+    let mut tie_index = 0;
+    hits.iter().enumerate().map(move |(index, hit)| {
+        let is_tied = index > 0 && compare_hits(request, &hits[index - 1], hit).is_eq();
+        tie_index = if is_tied { tie_index + 1 } else { 0 };
+        (hit, tie_index)
+    })
+}
+
+/// Equal hits alternate between the shards, so that each shard's number of final hits stays near its share.
+fn compare_tied_hits(
+    request: &SearchRequest,
+    (left, left_index): TiedHit<'_>,
+    (right, right_index): TiedHit<'_>,
+) -> Ordering {
+    compare_hits(request, left, right)
+        .then(left_index.cmp(&right_index))
+        .then(left.shard_id.cmp(&right.shard_id))
+}
+
 fn compare_hits(request: &SearchRequest, left: &RankedRow, right: &RankedRow) -> Ordering {
     if request.sort.is_empty() {
         right
@@ -125,10 +181,14 @@ fn compare_hits(request: &SearchRequest, left: &RankedRow, right: &RankedRow) ->
 }
 
 /// Returns `k` of a top-level `knn` query, which bounds the hits of all shards together.
-pub(crate) fn get_neighbor_count(query: &Query) -> Option<u32> {
+fn get_neighbor_count(query: &Query) -> Option<u32> {
     match query {
         Query::Knn { neighbor_count, .. } => Some(*neighbor_count),
-        Query::Boost { query, .. } => get_neighbor_count(query),
         _ => None,
     }
+}
+
+fn get_final_window_size(request: &SearchRequest) -> usize {
+    let neighbor_count = get_neighbor_count(&request.query).unwrap_or(u32::MAX);
+    request.get_window_size().min(neighbor_count) as usize
 }

@@ -11,12 +11,11 @@ use crate::aggregation::collect_aggregations;
 use crate::compile::{CompiledQuery, Compiler};
 use crate::context::SearchContext;
 use crate::filter::access::AccessPlan;
-use crate::order::{is_sorted_by_score, uses_score};
+use crate::order::uses_score;
 use crate::rank::{
     Ranker, rank_by_exact_vector, rank_by_ordered_index, rank_by_text_index, rank_matches,
     rank_rows,
 };
-use crate::results::get_neighbor_count;
 use crate::{Budget, PlanHint, ShardResult};
 
 /// Searches one shard. Fails with `DeadlineExceeded` once `budget` is exceeded; a result is never partial.
@@ -37,25 +36,29 @@ pub fn search_shard_with_hint(
     budget: &Budget<'_>,
     plan_hint: PlanHint,
 ) -> Result<ShardResult> {
+    let hit_limit = request.get_window_size();
+    search_shard_with_limit(snapshot, shard_id, request, budget, plan_hint, hit_limit)
+}
+
+/// Like [`search_shard_with_hint`], but ranks only `hit_limit` hits, which is positive unless the request has none.
+pub fn search_shard_with_limit(
+    snapshot: &Snapshot,
+    shard_id: ShardId,
+    request: &SearchRequest,
+    budget: &Budget<'_>,
+    plan_hint: PlanHint,
+    hit_limit: u32,
+) -> Result<ShardResult> {
     let context = SearchContext {
         snapshot,
         budget,
         plan_hint,
     };
-    let hit_limit = if request.limit == 0 {
-        0
-    } else {
-        request.offset.saturating_add(request.limit)
-    };
-    let is_plain_knn = get_neighbor_count(&request.query).is_some()
-        && is_sorted_by_score(request)
-        && request.aggregations.is_empty()
-        && request.search_after.is_none();
     let compiler = Compiler {
         context,
         statistics: &request.statistics,
         needs_scores: hit_limit > 0 && uses_score(request),
-        neighbor_window: is_plain_knn.then_some(hit_limit),
+        shard_id,
     };
     let CompiledQuery { filter, scorer } = compiler.compile_query(&request.query)?;
     let access_plan = LazyCell::new(|| AccessPlan::new(context, &filter));
@@ -111,6 +114,8 @@ pub fn search_shard_with_hint(
             None => rank_matches(context, &filter, &access_plan, &mut ranker)?,
         }
         (result.hits, result.max_score) = ranker.into_hits(shard_id);
+        result.is_truncated =
+            hit_limit < request.get_window_size() && result.hits.len() == hit_limit as usize;
     }
     budget.check_never_exceeded()?;
     Ok(result)
@@ -131,32 +136,13 @@ pub fn classify_request(request: &SearchRequest) -> QueryClass {
 }
 
 fn classify_query(query: &Query) -> QueryClass {
-    let classify_all = |queries: &[Query]| {
-        queries
-            .iter()
-            .map(classify_query)
-            .max()
-            .unwrap_or(QueryClass::Filter)
-    };
     match query {
         Query::Match { .. } | Query::Phrase { .. } => QueryClass::Keyword,
-        Query::Knn { .. } => QueryClass::Vector,
+        Query::Knn { .. } | Query::Neighbors(_) => QueryClass::Vector,
         Query::ExactVector { .. } => QueryClass::ExactVector,
-        Query::Bool(query) => [&query.must, &query.filter, &query.should, &query.must_not]
-            .into_iter()
-            .fold(QueryClass::Filter, |class, clauses| {
-                class.max(classify_all(clauses))
-            }),
-        Query::DisjunctionMax { queries, .. } => classify_all(queries),
-        Query::ConstantScore { filter: query, .. } | Query::Boost { query, .. } => {
-            classify_query(query)
-        }
-        Query::MatchAll
-        | Query::MatchNone
-        | Query::Ids(_)
-        | Query::Terms { .. }
-        | Query::Range { .. }
-        | Query::Exists { .. }
-        | Query::Prefix { .. } => QueryClass::Filter,
+        _ => query
+            .list_children()
+            .map(classify_query)
+            .fold(QueryClass::Filter, Ord::max),
     }
 }

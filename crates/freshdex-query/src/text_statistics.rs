@@ -70,6 +70,7 @@ fn add_scored_tokens<'q>(
         | Query::Prefix { .. }
         | Query::ConstantScore { .. }
         | Query::Knn { .. }
+        | Query::Neighbors(_)
         | Query::ExactVector { .. } => {}
     }
 }

@@ -7,6 +7,7 @@ mod export;
 mod inbox;
 mod scatter;
 mod scoring;
+mod search;
 mod service;
 mod view;
 pub(crate) mod write;

@@ -2,21 +2,20 @@
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Result, ShardId, Timestamp};
-use freshdex_query::{QueryClass, classify_request, merge_results};
 use freshdex_runtime::Time;
 use futures::future::try_join_all;
 
 use super::Gateway;
 use crate::catalog::NodeId;
 use crate::metrics::Counter;
-use crate::replica::read::{assemble_response, group_by_shard, restore_order};
+use crate::replica::read::{group_by_shard, restore_order};
 use crate::replica::read_request::{ReadReply, ReadRequest, ShardRead};
 use crate::rpc::{Alternative, create_reply_error};
 
@@ -26,17 +25,21 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(25);
 /// and repeated restarts would keep it overloaded.
 const REPLICA_SWITCH_PERIOD: Duration = Duration::from_millis(100);
 
-const SLOW_QUERY_THRESHOLD: Duration = Duration::from_millis(1500);
-
-/// For more hits, the rows that are fetched unnecessarily cost more than a round trip.
-const MAX_PREFETCHED_HITS: usize = 100;
-
 /// The timestamp and the replicas of one attempt.
 pub(super) struct ReadPlan {
     index_id: u64,
     pub timestamp: Timestamp,
     /// One element per node, with the shards that it reads.
     pub assignments: Vec<Assignment>,
+}
+
+impl ReadPlan {
+    pub fn count_shards(&self) -> u32 {
+        self.assignments
+            .iter()
+            .map(|assignment| assignment.shard_ids.len() as u32)
+            .sum()
+    }
 }
 
 pub(super) struct Assignment {
@@ -189,7 +192,7 @@ impl Gateway {
     }
 
     /// Sends each group to the node that reads its shard, and returns the groups' documents.
-    async fn read_documents<T: Clone>(
+    pub(super) async fn read_documents<T: Clone>(
         &self,
         plan: &ReadPlan,
         groups: &[(ShardId, Vec<T>)],
@@ -274,99 +277,6 @@ impl Gateway {
     ) -> Result<SearchResponse> {
         let shard_count = index.definition.get_shard_count();
         let plan = &self.plan_read(index, 0..shard_count, start_time).await?;
-        let request = &self.resolve_statistics(plan, request).await?;
-        if let [assignment] = &plan.assignments[..] {
-            return match self
-                .read_from_node(
-                    plan,
-                    assignment,
-                    ShardRead::Search {
-                        shard_count,
-                        request: request.clone(),
-                    },
-                )
-                .await?
-            {
-                ReadReply::Searched(response) => Ok(response),
-                reply => Err(create_reply_error(&reply)),
-            };
-        }
-        let is_slow = classify_request(request) == QueryClass::ExactVector
-            || self.runtime.get_elapsed(start_time) >= SLOW_QUERY_THRESHOLD;
-        let mut calls = Vec::new();
-        for assignment in &plan.assignments {
-            let share = assignment.shard_ids.len() as f64 / f64::from(shard_count);
-            let prefetch_count = choose_prefetch_count(request, share, is_slow);
-            calls.push(async move {
-                let read = ShardRead::Rank {
-                    shard_ids: assignment.shard_ids.clone(),
-                    request: request.clone(),
-                    prefetch_count,
-                };
-                match self.read_from_node(plan, assignment, read).await? {
-                    ReadReply::Ranked { results, documents } => Ok((results, documents)),
-                    reply => Err(create_reply_error(&reply)),
-                }
-            });
-        }
-        let (results, prefetched): (Vec<_>, Vec<_>) =
-            try_join_all(calls).await?.into_iter().unzip();
-        let merged = merge_results(request, results.into_iter().flatten().collect())?;
-        let mut prefetched: BTreeMap<_, _> = prefetched.into_iter().flatten().collect();
-        let mut documents: Vec<_> = merged
-            .hits
-            .iter()
-            .map(|hit| prefetched.remove(&(hit.shard_id, hit.row_id)))
-            .collect();
-
-        let missing: Vec<_> = merged
-            .hits
-            .iter()
-            .zip(&mut documents)
-            .filter(|(_, document)| document.is_none())
-            .collect();
-        if !missing.is_empty() {
-            self.metrics.add_count(Counter::SearchesWithSecondPhase, 1);
-            let rows = group_by_shard(missing.iter().map(|(hit, _)| (hit.shard_id, hit.row_id)));
-            let filter = Arc::new(request.source_filter.clone());
-            let groups = self
-                .read_documents(plan, &rows, |rows| ShardRead::Fetch {
-                    rows,
-                    filter: filter.clone(),
-                })
-                .await?;
-            let fetched: Vec<_> =
-                restore_order(missing.iter().map(|(hit, _)| hit.shard_id), groups).collect();
-            missing
-                .into_iter()
-                .zip(fetched)
-                .for_each(|((_, slot), document)| *slot = document);
-        }
-        request.source_filter.check_size(
-            documents
-                .iter()
-                .flatten()
-                .map(|document| document.source_json.len())
-                .sum(),
-        )?;
-        assemble_response(merged, documents)
+        self.search_shards(plan, request, start_time).await
     }
-}
-
-/// Returns how many of its best hits a node with `share` of the shards fetches while it ranks.
-///
-/// Keys are spread by hash, so its number of final hits is binomial. Two standard deviations above the mean spare
-/// most searches the second round trip. A slow search fetches all that it can need, because its snapshots may be
-/// released before a second one.
-fn choose_prefetch_count(request: &SearchRequest, share: f64, is_slow: bool) -> usize {
-    let ranked_count = request.offset as usize + request.limit as usize;
-    if is_slow {
-        return ranked_count;
-    }
-    if request.offset > 0 || ranked_count > MAX_PREFETCHED_HITS {
-        return 0;
-    }
-    let mean = ranked_count as f64 * share;
-    ((mean + 2.0 * (mean * (1.0 - share)).sqrt()).round() as usize)
-        .clamp(ranked_count.min(1), ranked_count)
 }

@@ -16,6 +16,7 @@ use super::log_check::RequirementReads;
 use super::quarantine::ApplyMarker;
 use super::read::MAX_PENDING_QUERIES;
 use super::recovery::MAX_CONCURRENT_DOWNLOAD_MIB;
+use super::retained_snapshots::RetainedSnapshots;
 use super::storage::ReplicaStorage;
 use super::storage::cache::Cache;
 use crate::catalog::{IndexState, NodeId, ShardKey};
@@ -35,6 +36,7 @@ pub(crate) struct ReplicaHost {
     /// Of the open replicas.
     pub storages: ArcSwap<BTreeMap<ShardKey, Arc<ReplicaStorage>>>,
     pub exports: PinnedExports,
+    pub(super) retained_snapshots: RetainedSnapshots,
     pub query_permits: Semaphore,
     pub download_permits: Semaphore,
     pub transfer_throttle: Arc<TransferThrottle>,
@@ -62,6 +64,7 @@ impl ReplicaHost {
             cache,
             storages: ArcSwap::default(),
             exports: PinnedExports::default(),
+            retained_snapshots: RetainedSnapshots::default(),
             query_permits: Semaphore::new(MAX_PENDING_QUERIES),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),
             transfer_throttle: Arc::new(TransferThrottle::new()),

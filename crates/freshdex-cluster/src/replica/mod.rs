@@ -12,6 +12,7 @@ pub(crate) mod read;
 pub(crate) mod read_request;
 mod recovery;
 pub(crate) mod requests;
+mod retained_snapshots;
 pub(crate) mod storage;
 mod stream;
 

@@ -13,12 +13,13 @@ use freshdex_core::search::{Document, Hit, SearchRequest, SearchResponse, Source
 use freshdex_core::service::IndexId;
 use freshdex_core::{Error, ErrorKind, Result, RowId, ShardId, Timestamp};
 use freshdex_query::{
-    Budget, MergedResult, QueryClass, ShardResult, classify_request, collect_text_statistics,
-    fetch_documents, get_documents, merge_results, search_shard, select_best_hits,
+    Budget, MergedResult, PlanHint, QueryClass, ShardResult, choose_hit_limit, classify_request,
+    collect_text_statistics, fetch_documents, get_documents, list_incomplete_shards, merge_hits,
+    merge_results, search_shard, search_shard_with_limit,
 };
 use freshdex_runtime::{Pool, contain_panic, get_thread_cpu_time};
 use freshdex_shard::Snapshot;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::ReplicaHost;
 use super::read_request::{ReadReply, ShardRead};
@@ -57,8 +58,12 @@ impl ReplicaHost {
             ShardRead::Search { shard_count, .. } => (0..*shard_count).collect(),
         };
         let get_snapshot = |shard_id| {
-            self.find_storage(ShardKey { index_id, shard_id })?
-                .get_snapshot(timestamp)
+            let key = ShardKey { index_id, shard_id };
+            let snapshot = self.find_snapshot(key, timestamp)?;
+            if matches!(&read, ShardRead::Rank { options, .. } if options.retains_snapshots) {
+                self.retain_snapshot(key, timestamp, &snapshot);
+            }
+            Ok(snapshot)
         };
         let snapshots = shard_ids
             .into_iter()
@@ -116,7 +121,7 @@ impl PinnedRead {
             ShardRead::Get { keys, .. } => keys.iter().map(|(_, keys)| keys.len()).sum(),
             ShardRead::Fetch { rows, .. } => rows.iter().map(|(_, rows)| rows.len()).sum(),
             ShardRead::Statistics { .. } => 0,
-            ShardRead::Rank { prefetch_count, .. } => *prefetch_count,
+            ShardRead::Rank { options, .. } => options.prefetch_count as usize,
             ShardRead::Search { request, .. } => request.limit as usize,
         }
     }
@@ -181,16 +186,26 @@ impl PinnedRead {
         )
     }
 
+    /// Searches those of `shard_ids` that no earlier attempt has finished, and returns the results of all.
+    fn rank_shards(
+        &self,
+        shard_ids: impl Iterator<Item = ShardId>,
+        request: &SearchRequest,
+        hit_limit: u32,
+        budget: &Budget<'_>,
+    ) -> Result<MutexGuard<'_, Vec<ShardResult>>> {
+        let mut results = self.finished_results.lock();
+        for (shard_id, snapshot) in shard_ids.zip(&self.snapshots).skip(results.len()) {
+            let plan_hint = PlanHint::Cheapest;
+            results.push(search_shard_with_limit(
+                snapshot, shard_id, request, budget, plan_hint, hit_limit,
+            )?);
+        }
+        Ok(results)
+    }
+
     fn read_snapshots(&self, budget: &Budget<'_>) -> Result<ReadReply> {
         let snapshots = self.snapshots.iter();
-        let rank_shards =
-            |shard_ids: &mut dyn Iterator<Item = ShardId>, request: &SearchRequest| -> Result<_> {
-                let mut results = self.finished_results.lock();
-                for (shard_id, snapshot) in shard_ids.zip(&self.snapshots).skip(results.len()) {
-                    results.push(search_shard(snapshot, shard_id, request, budget)?);
-                }
-                Ok(std::mem::take(&mut *results))
-            };
         // Each shard checks the source limit for itself, and this checks it for all of them.
         let source_bytes = Cell::new(0);
         let check_sources = |filter: &SourceFilter, documents: Vec<Option<Document>>| {
@@ -234,11 +249,19 @@ impl PinnedRead {
             ShardRead::Rank {
                 shard_ids,
                 request,
-                prefetch_count,
+                options,
             } => {
-                let results = rank_shards(&mut shard_ids.iter().copied(), request)?;
-                let best_hits = select_best_hits(request, &results, *prefetch_count);
-                let mut documents = Vec::with_capacity(best_hits.len());
+                let mut finished_results = self.rank_shards(
+                    shard_ids.iter().copied(),
+                    request,
+                    options.hit_limit,
+                    budget,
+                )?;
+                let results = std::mem::take(&mut *finished_results);
+                let best_hits: Vec<_> = merge_hits(request, &results)
+                    .take(options.prefetch_count as usize)
+                    .collect();
+                let mut prefetched = Vec::with_capacity(shard_ids.len());
                 for (&shard_id, snapshot) in shard_ids.iter().zip(snapshots) {
                     let row_ids: Vec<_> = best_hits
                         .iter()
@@ -248,20 +271,29 @@ impl PinnedRead {
                     // Prefetched rows may exceed the source limit although the final hits do not.
                     let fetched =
                         fetch_rows(snapshot, &row_ids, &request.source_filter).unwrap_or_default();
-                    documents.extend(
+                    prefetched.push(
                         row_ids
                             .into_iter()
-                            .map(|row_id| (shard_id, row_id))
-                            .zip(fetched.into_iter().flatten()),
+                            .zip(fetched.into_iter().flatten())
+                            .collect(),
                     );
                 }
-                Ok(ReadReply::Ranked { results, documents })
+                Ok(ReadReply::Ranked {
+                    results,
+                    prefetched,
+                })
             }
             ShardRead::Search {
                 shard_count,
                 request,
             } => {
-                let merged = merge_results(request, rank_shards(&mut (0..*shard_count), request)?)?;
+                let hit_limit = choose_hit_limit(request, *shard_count);
+                let mut results = self.rank_shards(0..*shard_count, request, hit_limit, budget)?;
+                for shard_id in list_incomplete_shards(request, &results) {
+                    let snapshot = &self.snapshots[shard_id as usize];
+                    results[shard_id as usize] = search_shard(snapshot, shard_id, request, budget)?;
+                }
+                let merged = merge_results(request, std::mem::take(&mut *results))?;
                 let fetch_shard = |(shard_id, row_ids): (ShardId, Vec<RowId>)| {
                     Ok((
                         shard_id,
@@ -328,7 +360,7 @@ pub(crate) fn assemble_response(
             Ok(Hit {
                 document,
                 score: row.score,
-                sort_values: row.sort_values,
+                sort_values: row.sort_values.into_vec(),
             })
         });
     let MergedResult {

@@ -41,11 +41,11 @@ pub(crate) enum ShardRead {
         shard_ids: Vec<ShardId>,
         request: Arc<SearchRequest>,
     },
-    /// The first phase of a search across nodes. It also fetches the node's best `prefetch_count` hits.
+    /// The first phase of a search across nodes.
     Rank {
         shard_ids: Vec<ShardId>,
         request: Arc<SearchRequest>,
-        prefetch_count: usize,
+        options: RankOptions,
     },
     /// The second phase, for final hits that were not prefetched.
     Fetch {
@@ -59,13 +59,37 @@ pub(crate) enum ShardRead {
     },
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RankOptions {
+    /// How many hits each shard ranks.
+    pub hit_limit: u32,
+    /// For how many of its best hits the node fetches the documents.
+    pub prefetch_count: u32,
+    /// Whether the snapshots stay available to later phases, however long this one takes.
+    pub retains_snapshots: bool,
+}
+
+impl RankOptions {
+    pub fn new(hit_limit: u32, prefetch_count: u32) -> Self {
+        Self {
+            hit_limit,
+            prefetch_count,
+            retains_snapshots: false,
+        }
+    }
+}
+
+/// The documents of a shard's first hits, in order.
+pub(crate) type PrefetchedRows = Vec<(RowId, Document)>;
+
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ReadReply {
     /// One list per requested shard.
     Documents(Vec<Vec<Option<Document>>>),
     Ranked {
         results: Vec<ShardResult>,
-        documents: Vec<((ShardId, RowId), Document)>,
+        /// One element per result.
+        prefetched: Vec<PrefetchedRows>,
     },
     Searched(SearchResponse),
     Statistics(TextStatistics),

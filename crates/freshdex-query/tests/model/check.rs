@@ -1,13 +1,14 @@
 //! Compares the engine's answers with the model's.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshdex_core::query::Query;
 use freshdex_core::search::{SearchRequest, SortKey, SortTarget, SourceFilter};
 use freshdex_core::{EntryId, ShardId};
 use freshdex_query::{
-    Budget, MergedResult, PlanHint, RankedRow, ShardResult, fetch_documents, get_documents,
-    merge_results, search_shard_with_hint,
+    Budget, MergedResult, PlanHint, RankedRow, ShardResult, bind_neighbors, fetch_documents,
+    get_documents, list_incomplete_shards, list_neighbor_requests, merge_results,
+    search_shard_with_limit,
 };
 use freshdex_shard::Snapshot;
 use rand::Rng;
@@ -36,27 +37,39 @@ pub struct ShardView {
     pub table: Table,
 }
 
-/// Searches all `shards` and merges their results, which pass through their wire encoding.
+/// Runs the phases of a search on all `shards`, whose results pass through their wire encoding. Several shards get a hit
+/// limit that is often too low.
 pub fn run_search(
     shards: &[ShardView],
     request: &SearchRequest,
     plan_hint: PlanHint,
 ) -> MergedResult {
-    let search_one = |(shard_id, shard): (usize, &ShardView)| -> ShardResult {
-        let result = search_shard_with_hint(
-            &shard.snapshot,
-            shard_id as ShardId,
-            request,
-            &Budget::unlimited(),
-            plan_hint,
-        );
+    let clause_requests = list_neighbor_requests(request);
+    if shards.len() > 1 && !clause_requests.is_empty() {
+        let mut request = request.clone();
+        let mut results = clause_requests
+            .iter()
+            .map(|request| run_search(shards, request, plan_hint));
+        bind_neighbors(&mut request.query, &mut results);
+        return run_search(shards, &request, plan_hint);
+    }
+    let search_one = |shard_id: ShardId, hit_limit| -> ShardResult {
+        let snapshot = &shards[shard_id as usize].snapshot;
+        let budget = Budget::unlimited();
+        let result =
+            search_shard_with_limit(snapshot, shard_id, request, &budget, plan_hint, hit_limit);
         postcard::from_bytes(&postcard::to_stdvec(&result.unwrap()).unwrap()).unwrap()
     };
-    merge_results(
-        request,
-        shards.iter().enumerate().rev().map(search_one).collect(),
-    )
-    .unwrap()
+    let shard_count = shards.len() as u32;
+    let hit_limit = request.get_window_size().div_ceil(shard_count);
+    let mut results: Vec<_> = (0..shard_count)
+        .map(|shard_id| search_one(shard_id, hit_limit))
+        .collect();
+    for shard_id in list_incomplete_shards(request, &results) {
+        results[shard_id as usize] = search_one(shard_id, request.get_window_size());
+    }
+    results.reverse();
+    merge_results(request, results).unwrap()
 }
 
 /// Checks key lookups, the content of every index, and generated searches of each shape with their next page.
@@ -75,7 +88,7 @@ pub fn check_shards(shards: &[ShardView], generator: &mut Generator) {
             request.search_after = result
                 .hits
                 .choose(&mut generator.rng)
-                .map(|hit| hit.sort_values.clone());
+                .map(|hit| hit.sort_values.to_vec());
             (request.offset, request.aggregations) = (0, Vec::new());
             check_search(shards, &request);
         }
@@ -263,6 +276,21 @@ fn rank_model_rows<'a>(
         compare_sort_values(sort_keys, &left.sort_values, &right.sort_values)
             .then(get_tie_rank(left).cmp(&get_tie_rank(right)))
     });
+    // Ties alternate between the shards.
+    for ties in matches.chunk_by_mut(|(left, ..), (right, ..)| {
+        compare_sort_values(sort_keys, &left.sort_values, &right.sort_values).is_eq()
+    }) {
+        let mut tie_counts = vec![0; shards.len()];
+        let count_tie = |(hit, ..): &(RankedRow, _, _)| {
+            tie_counts[hit.shard_id as usize] += 1;
+            (
+                (hit.shard_id, hit.row_id),
+                tie_counts[hit.shard_id as usize],
+            )
+        };
+        let tie_numbers: BTreeMap<_, _> = ties.iter().map(count_tie).collect();
+        ties.sort_by_key(|(hit, ..)| tie_numbers[&(hit.shard_id, hit.row_id)]);
+    }
     matches
         .iter_mut()
         .for_each(|(hit, ..)| hit.sort_values.truncate(request.sort.len()));

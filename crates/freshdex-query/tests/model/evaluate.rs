@@ -30,6 +30,7 @@ pub fn evaluate_query(snapshot: &Snapshot, query: &Query, key: &str, row: &Row) 
     match query {
         Query::MatchAll => Some(1.0),
         Query::MatchNone => None,
+        Query::Neighbors(_) => unreachable!("the model evaluates the clauses of the client"),
         Query::Ids(keys) => keys.iter().any(|candidate| candidate == key).then_some(1.0),
         Query::Terms { field_id, values } => row
             .get_values(*field_id)

@@ -91,7 +91,7 @@ fn sorted_pages_equal_model_for_every_kind_of_sort_key() {
                 request.search_after = check_search(&views, &request)
                     .hits
                     .last()
-                    .map(|hit| hit.sort_values.clone());
+                    .map(|hit| hit.sort_values.to_vec());
                 check_search(&views, &request);
             }
         }
@@ -174,7 +174,7 @@ fn sorts_equal_model_when_newer_and_older_snapshots_alternate_on_the_block_bound
                     request.search_after = check_search(views, &request)
                         .hits
                         .last()
-                        .map(|hit| hit.sort_values.clone());
+                        .map(|hit| hit.sort_values.to_vec());
                     check_search(views, &request);
                 }
             }

@@ -115,7 +115,7 @@ fn ranking_and_counting_of_many_text_matches_equal_model() {
             };
             let result = check_search(std::slice::from_ref(&view), &request);
             if let Some(last_hit) = result.hits.last().filter(|_| !sort.is_empty()) {
-                request.search_after = Some(last_hit.sort_values.clone());
+                request.search_after = Some(last_hit.sort_values.to_vec());
                 check_search(std::slice::from_ref(&view), &request);
             }
         }

@@ -8,6 +8,7 @@ mod membership;
 mod overload;
 mod released_format;
 mod scores;
+mod search;
 mod startup;
 mod storage;
 mod values;

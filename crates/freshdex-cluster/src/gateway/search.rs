@@ -1,0 +1,286 @@
+//! The phases of one search across nodes, all at the timestamp of its plan.
+//!
+//! Most searches need one round trip: each shard ranks its likely share of the hits, and each node adds the sources of
+//! its best ones. A shard whose share was too small is asked for all hits, and missing sources are fetched last.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_core::search::{Document, SearchRequest, SearchResponse};
+use freshdex_core::{Result, ShardId};
+use freshdex_query::{
+    MergedResult, QueryClass, RankedRow, ShardResult, bind_neighbors, choose_hit_limit,
+    classify_request, list_incomplete_shards, list_neighbor_requests, merge_results,
+};
+use freshdex_runtime::Time;
+use futures::future::try_join_all;
+
+use super::Gateway;
+use super::scatter::{Assignment, ReadPlan};
+use crate::metrics::Counter;
+use crate::replica::read::{assemble_response, group_by_shard, restore_order};
+use crate::replica::read_request::{PrefetchedRows, RankOptions, ReadReply, ShardRead};
+use crate::rpc::create_reply_error;
+
+/// From this age on, a search may have lost an attempt because its snapshots were released between two phases.
+const SLOW_QUERY_THRESHOLD: Duration = Duration::from_millis(1500);
+
+/// For more hits, the rows that are fetched unnecessarily cost more than a round trip.
+const MAX_PREFETCHED_HITS: u32 = 100;
+
+/// The most `knn` clauses of one search that run at once.
+const MAX_CONCURRENT_CLAUSES: usize = 8;
+
+/// Parallel lists with one element per shard.
+#[derive(Default)]
+struct RankedShards {
+    results: Vec<ShardResult>,
+    prefetched: Vec<PrefetchedRows>,
+}
+
+impl RankedShards {
+    /// Replaces the elements of the shards that `other` has.
+    fn replace_shards(&mut self, other: Self) {
+        for (result, rows) in other.results.into_iter().zip(other.prefetched) {
+            let shard_id = result.get_shard_id();
+            if let Some(index) = self
+                .results
+                .iter()
+                .position(|old| old.get_shard_id() == shard_id)
+            {
+                self.results[index] = result;
+                self.prefetched[index] = rows;
+            }
+        }
+    }
+
+    /// Returns the merged result, and for each of its hits the document if it was prefetched.
+    fn merge_shards(
+        self,
+        request: &SearchRequest,
+    ) -> Result<(MergedResult, Vec<Option<Document>>)> {
+        let shard_ids = self.results.iter().map(ShardResult::get_shard_id);
+        let mut cursors: Vec<_> = shard_ids
+            .zip(self.prefetched.into_iter().map(Vec::into_iter))
+            .collect();
+        cursors.sort_unstable_by_key(|(shard_id, _)| *shard_id);
+        let merged = merge_results(request, self.results)?;
+        let take_document = |hit: &RankedRow| {
+            let index = cursors
+                .binary_search_by_key(&hit.shard_id, |(shard_id, _)| *shard_id)
+                .ok()?;
+            let (_, document) = cursors[index].1.find(|(row_id, _)| *row_id == hit.row_id)?;
+            Some(document)
+        };
+        let documents = merged.hits.iter().map(take_document).collect();
+        Ok((merged, documents))
+    }
+}
+
+impl Gateway {
+    pub(super) async fn search_shards(
+        &self,
+        plan: &ReadPlan,
+        request: &Arc<SearchRequest>,
+        start_time: Time,
+    ) -> Result<SearchResponse> {
+        let shard_count = plan.count_shards();
+        let is_slow = self.runtime.get_elapsed(start_time) >= SLOW_QUERY_THRESHOLD;
+        let request = &self
+            .resolve_neighbors(plan, request.clone(), is_slow)
+            .await?;
+        let request = &self.resolve_statistics(plan, request).await?;
+        if let [assignment] = &plan.assignments[..] {
+            let read = ShardRead::Search {
+                shard_count,
+                request: request.clone(),
+            };
+            return match self.read_from_node(plan, assignment, read).await? {
+                ReadReply::Searched(response) => Ok(response),
+                reply => Err(create_reply_error(&reply)),
+            };
+        }
+
+        let needs_single_phase = is_slow || classify_request(request) == QueryClass::ExactVector;
+        let window_size = request.get_window_size();
+        let hit_limit = choose_hit_limit(request, shard_count);
+        let choose_options = |assignment: &Assignment| {
+            if needs_single_phase {
+                return RankOptions::new(window_size, window_size);
+            }
+            // Local rows are fetched without a round trip, once it is known which are needed.
+            if self.is_local(assignment) {
+                return RankOptions::new(hit_limit, 0);
+            }
+            let share = assignment.shard_ids.len() as f64 / f64::from(shard_count);
+            RankOptions::new(hit_limit, choose_prefetch_count(request, share))
+        };
+        let mut ranked = self
+            .rank_shards(plan, request, |_| true, choose_options)
+            .await?;
+
+        let incomplete_shard_ids = list_incomplete_shards(request, &ranked.results);
+        let is_incomplete = |shard_id| incomplete_shard_ids.contains(&shard_id);
+        if !incomplete_shard_ids.is_empty() {
+            let options = RankOptions::new(window_size, choose_prefetch_count(request, 1.0));
+            ranked.replace_shards(
+                self.rank_shards(plan, request, is_incomplete, |_| options)
+                    .await?,
+            );
+        }
+
+        let (merged, mut documents) = ranked.merge_shards(request)?;
+        let fetched_shard_ids = self
+            .fetch_missing_documents(plan, request, &merged.hits, &mut documents)
+            .await?;
+        let remote_assignments = plan
+            .assignments
+            .iter()
+            .filter(|assignment| !self.is_local(assignment));
+        let mut remote_shard_ids = remote_assignments.flat_map(|assignment| &assignment.shard_ids);
+        if remote_shard_ids
+            .any(|shard_id| is_incomplete(*shard_id) || fetched_shard_ids.contains(shard_id))
+        {
+            self.metrics.add_count(Counter::SearchesWithSecondPhase, 1);
+        }
+        let source_sizes = documents
+            .iter()
+            .flatten()
+            .map(|document| document.source_json.len());
+        request.source_filter.check_size(source_sizes.sum())?;
+        assemble_response(merged, documents)
+    }
+
+    fn is_local(&self, assignment: &Assignment) -> bool {
+        assignment.node_id == self.endpoint.member.id
+    }
+
+    /// Returns `request` with the rows of each `knn` clause that needs a phase of its own.
+    async fn resolve_neighbors(
+        &self,
+        plan: &ReadPlan,
+        mut request: Arc<SearchRequest>,
+        is_slow: bool,
+    ) -> Result<Arc<SearchRequest>> {
+        if plan.count_shards() == 1 {
+            return Ok(request);
+        }
+        loop {
+            let clause_requests: Vec<_> = list_neighbor_requests(&request)
+                .into_iter()
+                .map(Arc::new)
+                .collect();
+            if clause_requests.is_empty() {
+                return Ok(request);
+            }
+            let mut results = Vec::new();
+            for chunk in clause_requests.chunks(MAX_CONCURRENT_CLAUSES) {
+                let searches = chunk
+                    .iter()
+                    .map(|request| self.find_neighbors(plan, request, is_slow));
+                results.extend(try_join_all(searches).await?);
+            }
+            bind_neighbors(
+                &mut Arc::make_mut(&mut request).query,
+                &mut results.into_iter(),
+            );
+        }
+    }
+
+    async fn find_neighbors(
+        &self,
+        plan: &ReadPlan,
+        request: &Arc<SearchRequest>,
+        is_slow: bool,
+    ) -> Result<MergedResult> {
+        let options = RankOptions {
+            retains_snapshots: is_slow,
+            ..RankOptions::new(request.limit, 0)
+        };
+        let ranked = self
+            .rank_shards(plan, request, |_| true, |_| options)
+            .await?;
+        merge_results(request, ranked.results)
+    }
+
+    /// Sends one request to each node that reads a shard for which `is_selected` holds.
+    async fn rank_shards(
+        &self,
+        plan: &ReadPlan,
+        request: &Arc<SearchRequest>,
+        is_selected: impl Fn(ShardId) -> bool,
+        choose_options: impl Fn(&Assignment) -> RankOptions,
+    ) -> Result<RankedShards> {
+        let calls = plan.assignments.iter().filter_map(|assignment| {
+            let mut shard_ids = assignment.shard_ids.clone();
+            shard_ids.retain(|shard_id| is_selected(*shard_id));
+            if shard_ids.is_empty() {
+                return None;
+            }
+            let read = ShardRead::Rank {
+                shard_ids,
+                request: request.clone(),
+                options: choose_options(assignment),
+            };
+            Some(self.read_from_node(plan, assignment, read))
+        });
+        let mut ranked = RankedShards::default();
+        for reply in try_join_all(calls).await? {
+            let ReadReply::Ranked {
+                results,
+                prefetched,
+            } = reply
+            else {
+                return Err(create_reply_error(&reply));
+            };
+            ranked.results.extend(results);
+            ranked.prefetched.extend(prefetched);
+        }
+        Ok(ranked)
+    }
+
+    /// Fills the empty elements of `documents`, which is parallel to `hits`. Returns the shards that it has read.
+    async fn fetch_missing_documents(
+        &self,
+        plan: &ReadPlan,
+        request: &SearchRequest,
+        hits: &[RankedRow],
+        documents: &mut [Option<Document>],
+    ) -> Result<Vec<ShardId>> {
+        let missing: Vec<_> = hits
+            .iter()
+            .zip(documents)
+            .filter(|(_, document)| document.is_none())
+            .collect();
+        if missing.is_empty() {
+            return Ok(Vec::new());
+        }
+        let rows = group_by_shard(missing.iter().map(|(hit, _)| (hit.shard_id, hit.row_id)));
+        let filter = Arc::new(request.source_filter.clone());
+        let create_read = |rows| ShardRead::Fetch {
+            rows,
+            filter: filter.clone(),
+        };
+        let groups = self.read_documents(plan, &rows, create_read).await?;
+        let fetched: Vec<_> =
+            restore_order(missing.iter().map(|(hit, _)| hit.shard_id), groups).collect();
+        for ((_, slot), document) in missing.into_iter().zip(fetched) {
+            *slot = document;
+        }
+        Ok(rows.into_iter().map(|(shard_id, _)| shard_id).collect())
+    }
+}
+
+/// Returns how many of its best hits a node with `share` of the shards fetches while it ranks.
+///
+/// Keys are spread by hash, so its number of final hits is binomial. Two standard deviations above the mean spare
+/// most searches the second round trip.
+fn choose_prefetch_count(request: &SearchRequest, share: f64) -> u32 {
+    let window_size = request.get_window_size();
+    if request.offset > 0 || window_size > MAX_PREFETCHED_HITS {
+        return 0;
+    }
+    let mean = f64::from(window_size) * share;
+    let count = mean + 2.0 * (mean * (1.0 - share)).sqrt();
+    (count.round() as u32).clamp(window_size.min(1), window_size)
+}

@@ -1,0 +1,70 @@
+//! Gives a `knn` clause one set of rows across all shards.
+//!
+//! Invariant: a shard's candidates depend only on the clause and the snapshot, and the clause matches the best `k`
+//! candidates of all shards. If the clause is the whole query and only its ranking is requested, the merge of the hits
+//! makes that cut. Any other request first searches each clause by itself, and replaces it with the rows found.
+
+use freshdex_core::query::{Neighbor, Query};
+use freshdex_core::search::{SearchRequest, SourceFilter};
+
+use crate::MergedResult;
+use crate::order::is_sorted_by_score;
+
+/// Returns the searches whose results [`bind_neighbors`] needs before `request` can run on several shards. The filter of
+/// a clause can contain other clauses, so the caller repeats both steps until there is none.
+pub fn list_neighbor_requests(request: &SearchRequest) -> Vec<SearchRequest> {
+    let is_cut_by_merge = is_innermost_knn(&request.query)
+        && is_sorted_by_score(request)
+        && request.aggregations.is_empty()
+        && request.search_after.is_none();
+    let mut requests = Vec::new();
+    if !is_cut_by_merge {
+        append_requests(&request.query, &mut requests);
+    }
+    requests
+}
+
+/// Replaces the clauses of [`list_neighbor_requests`] with the hits of `results`, which have the same order.
+pub fn bind_neighbors(query: &mut Query, results: &mut impl Iterator<Item = MergedResult>) {
+    if !is_innermost_knn(query) {
+        for child in query.list_children_mut() {
+            bind_neighbors(child, results);
+        }
+    } else if let Some(result) = results.next() {
+        let neighbors = result.hits.iter().map(|hit| Neighbor {
+            shard_id: hit.shard_id,
+            row_id: hit.row_id,
+            score: hit.score.unwrap_or_default(),
+        });
+        *query = Query::Neighbors(neighbors.collect());
+    }
+}
+
+fn append_requests(query: &Query, requests: &mut Vec<SearchRequest>) {
+    match query {
+        Query::Knn { neighbor_count, .. } if is_innermost_knn(query) => {
+            requests.push(SearchRequest {
+                query: query.clone(),
+                offset: 0,
+                limit: *neighbor_count,
+                sort: Vec::new(),
+                search_after: None,
+                count_limit: 0,
+                source_filter: SourceFilter::default(),
+                aggregations: Vec::new(),
+                statistics: Default::default(),
+            });
+        }
+        _ => query
+            .list_children()
+            .for_each(|child| append_requests(child, requests)),
+    }
+}
+
+fn is_innermost_knn(query: &Query) -> bool {
+    matches!(query, Query::Knn { .. }) && !query.list_children().any(contains_knn)
+}
+
+fn contains_knn(query: &Query) -> bool {
+    matches!(query, Query::Knn { .. }) || query.list_children().any(contains_knn)
+}
