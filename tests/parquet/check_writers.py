@@ -163,10 +163,10 @@ def check_duckdb(importer: Importer) -> None:
         "uuid": (f"'{UUID_TEXT}'::UUID", UUID_TEXT, "keyword"),
         "serial": (f"{10**30 + 1}::DECIMAL(38, 0)", 10**30 + 1, "keyword"),
     }
-    duckdb.sql(format_select(columns)).write_parquet(str(importer.directory / "duckdb-types"))
+    duckdb.execute(f"COPY ({format_select(columns)}) TO '{importer.directory}/duckdb-types' (FORMAT parquet)")
     importer.check_columns("duckdb-types", columns)
 
-    duckdb.sql("SELECT {'a': 1}::VARIANT AS extra").write_parquet(str(importer.directory / "duckdb-variant"))
+    duckdb.execute(f"COPY (SELECT [1]::VARIANT AS extra) TO '{importer.directory}/duckdb-variant' (FORMAT parquet)")
     importer.check_refusal("duckdb-variant", "extra")
 
     relation = duckdb.from_arrow(pa.Table.from_pylist(PARTITIONED_ROWS))
