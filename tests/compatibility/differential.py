@@ -17,6 +17,7 @@ from urllib.parse import quote
 
 from comparison import compare_responses
 from documents import KEYS, MAPPING
+from edge_cases import INDEX_NAME, list_edge_cases
 from reads import ReadGenerator
 from servers import REPOSITORY_ROOT, Connection, Json, Node, Request, Response, run_freshdex, run_opensearch
 from writes import SequenceLookup, WriteGenerator
@@ -104,6 +105,9 @@ def run_tests(options: argparse.Namespace, freshdex_nodes: list[Node], opensearc
 
     with ThreadPoolExecutor(len(INDEX_SETTINGS)) as pool:
         tests = list(pool.map(run_test, INDEX_SETTINGS))
+    tests.append(IndexTest(INDEX_NAME, options.seed, freshdex_nodes, opensearch_node))
+    for request in list_edge_cases():
+        tests[-1].compare_request(request)
     mismatches = [mismatch for test in tests for mismatch in test.mismatches]
     for mismatch in mismatches[:MAX_PRINTED_MISMATCHES]:
         request = mismatch.request

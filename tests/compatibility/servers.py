@@ -33,12 +33,12 @@ class Node:
 class Request:
     method: str
     path: str
-    # A list is sent as JSON Lines, and a string as it is.
+    # A list is sent as JSON Lines, and a string or bytes as they are.
     body: Json = None
 
     def encode_body(self) -> bytes | None:
-        if self.body is None:
-            return None
+        if self.body is None or isinstance(self.body, bytes):
+            return self.body
         if isinstance(self.body, list):
             return "".join(f"{encode_json(line)}\n" for line in self.body).encode()
         return encode_json(self.body).encode()

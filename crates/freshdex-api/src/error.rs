@@ -72,6 +72,11 @@ impl ApiError {
         }
     }
 
+    /// Returns whether a repetition of the request would fail too.
+    pub(crate) fn is_permanent(&self) -> bool {
+        self.status.is_client_error() && self.status != StatusCode::TOO_MANY_REQUESTS
+    }
+
     /// Appends `"type":...,"reason":...`.
     pub(crate) fn write_cause(&self, output: &mut JsonBuffer) {
         output

@@ -35,5 +35,5 @@ pub use server::serve;
 pub mod codec {
     pub use crate::error::ApiError;
     pub use crate::search::parse_search_body;
-    pub use crate::write::{Batch, ResponseFormat, parse_bulk};
+    pub use crate::write::{Batch, Bulk, ResponseFormat, parse_bulk};
 }

@@ -10,6 +10,7 @@ pub const MAX_HEADER_COUNT: usize = 100;
 pub const MAX_ACTION_LINE_BYTES: usize = 64 << 10;
 pub const MAX_KEY_BYTES: usize = 512;
 pub const MAX_BULK_ITEM_COUNT: usize = 100_000;
+pub const MAX_BULK_INDEX_COUNT: usize = 1000;
 pub const MAX_MULTI_GET_COUNT: usize = 10_000;
 pub const MAX_MULTI_SEARCH_COUNT: usize = 256;
 /// Gets and searches that one HTTP thread has admitted and not answered.

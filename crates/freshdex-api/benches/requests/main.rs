@@ -144,8 +144,8 @@ fn main() {
     let index = workload.index.clone();
     let definition = &index.definition;
     let parse_body = |body: &Bytes| {
-        let mut batch = parse_bulk(definition, Some("listings"), body).unwrap();
-        let shards = batch.take_operations();
+        let mut bulk = parse_bulk(definition, body).unwrap();
+        let shards = bulk.batches[0].take_operations();
         assert_eq!(
             shards
                 .iter()
@@ -153,7 +153,7 @@ fn main() {
                 .sum::<usize>(),
             BULK_ITEM_COUNT
         );
-        (batch, shards)
+        (bulk, shards)
     };
     let mixed_bulks = workload.create_bulks(0..100);
     let long_bulks = Workload {
@@ -189,17 +189,13 @@ fn main() {
     let batches: Vec<_> = mixed_bulks
         .iter()
         .map(parse_body)
-        .map(|(batch, shards)| (batch, create_results(&shards)))
+        .map(|(bulk, shards)| (bulk, [Ok(create_results(&shards))]))
         .collect();
     measure_function(
         "write response item",
         &batches,
         BULK_ITEM_COUNT,
-        |(batch, results)| {
-            batch
-                .write_bulk_response(results, ResponseFormat::default(), Duration::ZERO)
-                .unwrap()
-        },
+        |(bulk, results)| bulk.write_response(results, ResponseFormat::default(), Duration::ZERO),
     );
     let searches = workload.create_searches();
     for (name, bodies) in &searches {

@@ -33,7 +33,7 @@ type EntryResult = Result<Option<Document>, ApiError>;
 
 pub async fn get_document(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let filter = parse_source_parameters(request)?;
-    let index = request.find_cached_index(None).await?;
+    let index = request.find_cached_index().await?;
     let key = request.route.key.as_deref().unwrap_or_default();
     let mut quota = SourceQuota::new(&request.api.response_budget, 1)?;
     let document = fetch_documents(request.api, &index, &[key], &filter, &mut quota, &mut 0)

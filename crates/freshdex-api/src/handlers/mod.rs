@@ -38,21 +38,17 @@ pub struct Request<'a> {
     pub start_time: Instant,
     /// The class under which the request is measured. A search refines it once its query is parsed.
     pub class: &'a mut RequestClass,
-    /// A cached index that the handler has used, and that no committed write has shown to be current.
+    /// A cached index that a read has used.
     pub unconfirmed_index: Option<Index>,
 }
 
-/// Runs the endpoint's handler. An answer that rests only on a cached index definition, such as a validation error
-/// or a bulk whose items are all invalid, is given only once that definition is known to be current.
+/// Runs the endpoint's handler. A read's error that rests only on a cached index definition, such as a validation
+/// error, is returned only once that definition is known to be current.
 pub async fn run_handler(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let result = run_endpoint(request).await;
-    let needs_confirmation = match &result {
-        Ok(_) => !request.route.endpoint.is_read(),
-        Err(error) => {
-            error.status.is_client_error() && error.status != StatusCode::TOO_MANY_REQUESTS
-        }
-    };
-    if needs_confirmation && let Some(index) = &request.unconfirmed_index {
+    if result.as_ref().is_err_and(ApiError::is_permanent)
+        && let Some(index) = &request.unconfirmed_index
+    {
         request.api.service.confirm_index(index).await?;
     }
     result
@@ -121,9 +117,9 @@ impl Request<'_> {
         self.api.find_index(self.route.index_name.as_deref()).await
     }
 
-    /// Finds the index `name`, or else the path's, without waiting for the cluster. See [`run_handler`].
-    async fn find_cached_index(&mut self, name: Option<&str>) -> Result<Index, ApiError> {
-        let name = parse_index_name(name.or(self.route.index_name.as_deref()))?;
+    /// Finds the index that the path names, without waiting for the cluster. See [`run_handler`].
+    async fn find_cached_index(&mut self) -> Result<Index, ApiError> {
+        let name = parse_index_name(self.route.index_name.as_deref())?;
         let index = self.api.service.find_cached_index(name).await?;
         self.unconfirmed_index = Some(index.clone());
         Ok(index)

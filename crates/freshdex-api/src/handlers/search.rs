@@ -37,7 +37,7 @@ struct SearchHeader {
 }
 
 pub async fn search_index(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    let index = request.find_cached_index(None).await?;
+    let index = request.find_cached_index().await?;
     let (body, parameters) = (
         std::mem::take(&mut request.body),
         std::mem::take(&mut request.parameters),
@@ -57,7 +57,7 @@ pub async fn search_index(request: &mut Request<'_>) -> Result<Response, ApiErro
 }
 
 pub async fn count_documents(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    let index = request.find_cached_index(None).await?;
+    let index = request.find_cached_index().await?;
     let search = parse_body(
         request.api,
         &index,

@@ -8,7 +8,6 @@ use freshdex_core::operation::Condition;
 use freshdex_core::{Error, Result};
 
 use crate::error::ApiError;
-use crate::limits::{MAX_ACTION_LINE_BYTES, check_limit};
 
 const MAX_VERSION: u64 = i64::MAX as u64;
 
@@ -33,6 +32,8 @@ pub struct ActionMetadata<'a> {
     pub action: Action,
     pub index_name: Option<Cow<'a, str>>,
     pub key: Option<Cow<'a, str>>,
+    /// Why the item fails, although its action line is well-formed.
+    pub error: Option<Box<ApiError>>,
     if_sequence_number: Option<u64>,
     if_primary_term: Option<u64>,
     version: Option<u64>,
@@ -57,6 +58,7 @@ impl<'a> ActionMetadata<'a> {
             action,
             index_name: None,
             key,
+            error: None,
             if_sequence_number: None,
             if_primary_term: None,
             version: None,
@@ -67,7 +69,6 @@ impl<'a> ActionMetadata<'a> {
     /// Parses a bulk action line such as `{"update":{"_id":"7"}}`.
     #[inline]
     pub fn parse_line(line: &'a str) -> Result<Self> {
-        check_limit("bytes in an action line", line.len(), MAX_ACTION_LINE_BYTES)?;
         let mut reader = JsonReader::new(line);
         let mut metadata = Self::new(Action::Index, None);
         let mut action_count = 0;
@@ -89,11 +90,21 @@ impl<'a> ActionMetadata<'a> {
             })
         })?;
         reader.expect_end()?;
+        if reader.has_unpaired_surrogate_since(&JsonReader::new(line)) {
+            metadata.set_error(Error::invalid_request(
+                "[_id] or [_index] has an unpaired surrogate",
+            ));
+        }
         if action_count == 1 {
             Ok(metadata)
         } else {
             Err(create_action_error(line))
         }
+    }
+
+    #[cold]
+    pub fn set_error(&mut self, error: Error) {
+        self.error = Some(Box::new(error.into()));
     }
 
     /// Sets a parameter other than the index name and the key.
@@ -131,6 +142,9 @@ impl<'a> ActionMetadata<'a> {
             // A patch is merged at apply, so it never conflicts with a concurrent one.
             "retry_on_conflict" => drop(value.expect_integer(name, 0..=u32::MAX)?),
             "require_alias" if !value.expect_boolean(name)? => {}
+            "require_alias" | "routing" | "pipeline" => {
+                self.set_error(create_unsupported_error(name, self.action.get_name()));
+            }
             _ => return Err(create_unsupported_error(name, self.action.get_name())),
         }
         Ok(())

@@ -1,6 +1,7 @@
-//! Encodes the items of one write request into one buffer per shard.
+//! Encodes a request's writes to one index into one buffer per shard.
 //!
-//! An invalid value fails only its item, and leaves no bytes behind. A malformed request fails as a whole.
+//! Invalid data or an unsupported feature fails only its item, and leaves no bytes behind. A malformed request, which
+//! OpenSearch refuses too, fails as a whole.
 
 use std::sync::Arc;
 
@@ -15,10 +16,11 @@ use freshdex_core::operation::{
 use freshdex_core::service::ShardOperations;
 use freshdex_core::value::STRICT_ERROR_PREFIX;
 use freshdex_core::{Error, IndexDefinition, Schema, ShardId};
+use serde::de::IgnoredAny;
 
 use super::{Action, ActionMetadata};
 use crate::error::ApiError;
-use crate::limits::{MAX_BULK_ITEM_COUNT, MAX_KEY_BYTES, check_limit};
+use crate::limits::MAX_KEY_BYTES;
 
 /// One item, with what its response needs after the request body is dropped.
 pub(super) struct Item {
@@ -36,9 +38,19 @@ struct ShardBuffer {
     encoded: Vec<u8>,
 }
 
-/// The items of one write request.
+/// The index that a batch writes to.
+pub enum Target {
+    Index(Arc<IndexDefinition>),
+    /// The lookup of `name` failed, and so does each item.
+    Unresolved {
+        name: String,
+        error: Box<ApiError>,
+    },
+}
+
+/// A request's items for one index.
 pub struct Batch {
-    pub(super) definition: Arc<IndexDefinition>,
+    target: Target,
     pub(super) items: Vec<Item>,
     /// The concatenated keys of `items`.
     pub(super) keys: String,
@@ -49,8 +61,21 @@ pub struct Batch {
 }
 
 enum SourceError {
-    Item(Error),
+    Item(ApiError),
     Request(ApiError),
+}
+
+impl SourceError {
+    #[cold]
+    fn from_invalid_document(error: Error) -> Self {
+        let is_strict = error.message.starts_with(STRICT_ERROR_PREFIX);
+        let error_type = if is_strict {
+            "strict_dynamic_mapping_exception"
+        } else {
+            "mapper_parsing_exception"
+        };
+        Self::Item(ApiError::with_type(error_type, error))
+    }
 }
 
 impl From<JsonError> for SourceError {
@@ -67,14 +92,13 @@ impl From<Error> for SourceError {
 
 impl Batch {
     /// Creates an empty batch with space for about `item_count` items of `body_bytes` in total.
-    pub(crate) fn new(
-        definition: Arc<IndexDefinition>,
-        body_bytes: usize,
-        item_count: usize,
-    ) -> Self {
-        let shard_count = definition.get_shard_count() as usize;
+    pub(crate) fn new(target: Target, body_bytes: usize, item_count: usize) -> Self {
+        let shard_count = match &target {
+            Target::Index(definition) => definition.get_shard_count() as usize,
+            Target::Unresolved { .. } => 0,
+        };
         Self {
-            definition,
+            target,
             items: Vec::with_capacity(item_count),
             keys: String::with_capacity(item_count * 20),
             shard_positions: Vec::new(),
@@ -83,18 +107,25 @@ impl Batch {
         }
     }
 
+    #[inline]
+    pub fn get_index_name(&self) -> &str {
+        match &self.target {
+            Target::Index(definition) => &definition.name,
+            Target::Unresolved { name, .. } => name,
+        }
+    }
+
     pub fn get_item_count(&self) -> usize {
         self.items.len()
     }
 
-    /// Adds an item. `source` is the document or the update body; a delete ignores it.
+    /// Adds an item. `source` is the document or the update body, or why it is not text; a delete ignores it.
     #[inline]
     pub(crate) fn push_item(
         &mut self,
         metadata: &ActionMetadata<'_>,
-        source: &str,
+        source: Result<&str, Error>,
     ) -> Result<(), ApiError> {
-        check_limit("bulk items", self.items.len() + 1, MAX_BULK_ITEM_COUNT)?;
         let condition = metadata.get_condition()?;
         let key_start = self.keys.len();
         match (&metadata.key, metadata.action) {
@@ -113,31 +144,11 @@ impl Batch {
                 return Err(ApiError::failed_validation("[_id] is missing"));
             }
         }
-        let key = &self.keys[key_start..];
-        let shard_id = self.definition.route_key(key);
-        let buffer = &mut self.buffers[shard_id as usize];
-        if buffer.encoded.capacity() == 0 {
-            buffer.encoded.reserve_exact(self.buffer_capacity_bytes);
-        }
-        let error = if key.is_empty() {
-            Some(Box::new(ApiError::illegal_argument(
-                "[_id] must not be empty",
-            )))
-        } else {
-            match encode_item(
-                &mut buffer.encoded,
-                &self.definition.schema,
-                metadata.action,
-                condition,
-                key,
-                source,
-            ) {
-                Ok(()) => None,
-                Err(SourceError::Item(error)) => Some(Box::new(create_mapping_error(error))),
-                Err(SourceError::Request(error)) => return Err(error),
-            }
+        let (shard_id, error) = match self.push_operation(metadata, condition, key_start, source) {
+            Ok(shard_id) => (shard_id, None),
+            Err(SourceError::Item(error)) => (0, Some(Box::new(error))),
+            Err(SourceError::Request(error)) => return Err(error),
         };
-        buffer.operation_count += u32::from(error.is_none());
         self.items.push(Item {
             action: metadata.action,
             key_end: self.keys.len() as u32,
@@ -145,6 +156,45 @@ impl Batch {
             error,
         });
         Ok(())
+    }
+
+    /// Encodes the item whose key is the end of `keys` from `key_start`, and returns its shard.
+    #[inline]
+    fn push_operation(
+        &mut self,
+        metadata: &ActionMetadata<'_>,
+        condition: Condition,
+        key_start: usize,
+        source: Result<&str, Error>,
+    ) -> Result<ShardId, SourceError> {
+        let definition = match (&self.target, &metadata.error) {
+            (_, Some(error)) | (Target::Unresolved { error, .. }, _) => {
+                return Err(SourceError::Item(ApiError::clone(error)));
+            }
+            (Target::Index(definition), None) => definition,
+        };
+        let key = &self.keys[key_start..];
+        if key.is_empty() {
+            return Err(SourceError::Item(ApiError::illegal_argument(
+                "[_id] must not be empty",
+            )));
+        }
+        let source = source.map_err(SourceError::from_invalid_document)?;
+        let shard_id = definition.route_key(key);
+        let buffer = &mut self.buffers[shard_id as usize];
+        if buffer.encoded.capacity() == 0 {
+            buffer.encoded.reserve_exact(self.buffer_capacity_bytes);
+        }
+        encode_item(
+            &mut buffer.encoded,
+            &definition.schema,
+            metadata.action,
+            condition,
+            key,
+            source,
+        )?;
+        buffer.operation_count += 1;
+        Ok(shard_id)
     }
 
     /// Removes and returns the operations of the valid items, for the shards that have any.
@@ -195,7 +245,7 @@ fn encode_item(
             let mut reader = JsonReader::new(source);
             read_document(schema, &mut reader, encoder)
                 .and_then(|()| Ok(reader.expect_end()?))
-                .map_err(SourceError::Item)
+                .map_err(SourceError::from_invalid_document)
         }
         Action::Update => {
             (kind, detects_noop) = encode_update(schema, source, condition, encoder)?;
@@ -217,10 +267,12 @@ fn encode_update(
     condition: Condition,
     encoder: &mut MembersEncoder<'_>,
 ) -> Result<(OperationKind, bool), SourceError> {
-    check_document_size(source).map_err(SourceError::Item)?;
+    check_document_size(source).map_err(SourceError::from_invalid_document)?;
     // As in OpenSearch, a syntax error in an update body fails the request, and a value error fails the item.
-    let classify_error = |error| {
-        JsonValue::parse_text(source).map_or_else(SourceError::from, |_| SourceError::Item(error))
+    // `IgnoredAny` checks only the syntax, at any depth.
+    let classify_error = |error: Error| match serde_json::from_str::<IgnoredAny>(source) {
+        Ok(_) => SourceError::from_invalid_document(error),
+        Err(error) => Error::invalid_request(format!("invalid JSON: {error}")).into(),
     };
     let mut reader = JsonReader::new(source);
     let (mut has_patch, mut is_patch_upserted, mut upsert_reader) = (false, false, None);
@@ -231,12 +283,17 @@ fn encode_update(
             return read_document(schema, reader, encoder).map_err(classify_error);
         }
         let value_reader = reader.clone();
-        let value = JsonValue::read_value(reader)?;
+        let value = JsonValue::read_value(reader).map_err(classify_error)?;
         match name.as_ref() {
             "doc_as_upsert" => is_patch_upserted = value.expect_boolean(&name)?,
             "upsert" => upsert_reader = (value != JsonValue::Null).then_some(value_reader),
             "detect_noop" => detects_noop = value.expect_boolean(&name)?,
-            "_source" if value == JsonValue::Boolean(false) => {}
+            "_source" | "scripted_upsert" if value == JsonValue::Boolean(false) => {}
+            "_source" | "script" | "scripted_upsert" | "if_seq_no" | "if_primary_term" => {
+                return Err(SourceError::Item(
+                    create_unsupported_error(&name, "update body").into(),
+                ));
+            }
             "doc" => return Err(Error::invalid_request("duplicate field [doc]").into()),
             _ => {
                 return Err(
@@ -260,7 +317,7 @@ fn encode_update(
     }
     if let Some(mut reader) = upsert_reader.filter(|_| !is_patch_upserted) {
         encoder.start_upsert_document();
-        read_document(schema, &mut reader, encoder).map_err(SourceError::Item)?;
+        read_document(schema, &mut reader, encoder).map_err(SourceError::from_invalid_document)?;
     }
     let kind = if is_upsert {
         OperationKind::Upsert
@@ -268,17 +325,4 @@ fn encode_update(
         OperationKind::Update
     };
     Ok((kind, detects_noop))
-}
-
-#[cold]
-fn create_mapping_error(error: Error) -> ApiError {
-    let is_strict = error.message.starts_with(STRICT_ERROR_PREFIX);
-    ApiError::with_type(
-        if is_strict {
-            "strict_dynamic_mapping_exception"
-        } else {
-            "mapper_parsing_exception"
-        },
-        error,
-    )
 }

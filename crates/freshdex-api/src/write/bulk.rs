@@ -1,110 +1,173 @@
-//! Splits a `_bulk` body into action and source lines. A byte order mark, CRLF, blank lines and a missing final
-//! line break do not change the result.
+//! Splits a `_bulk` body into action and source lines, and those into one batch per index. A byte order mark, CRLF,
+//! blank lines and a missing final line break do not change the result.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshdex_core::IndexDefinition;
 use freshdex_core::json::decode_text;
+use freshdex_core::{Error, IndexDefinition};
 
-use super::{Action, ActionMetadata, Batch};
+use super::{Action, ActionMetadata, Batch, Target};
 use crate::error::ApiError;
-use crate::limits::{MAX_ACTION_LINE_BYTES, MAX_BULK_ITEM_COUNT};
+use crate::limits::{
+    MAX_ACTION_LINE_BYTES, MAX_BULK_INDEX_COUNT, MAX_BULK_ITEM_COUNT, MAX_NAME_BYTES, check_limit,
+};
 
 /// The size of a typical action line with its source line, which only sizes the first allocations.
 const TYPICAL_ITEM_BYTES: usize = 256;
 
-/// Returns the index that the first action names, or else `default_name`.
-pub fn find_bulk_index_name(body: &[u8], default_name: Option<&str>) -> Result<String, ApiError> {
-    let lines = body
-        .strip_prefix("\u{feff}".as_bytes())
-        .unwrap_or(body)
-        .trim_ascii_start();
-    if lines.is_empty() {
-        return Err(ApiError::missing_body());
-    }
-    let prefix = &lines[..lines.len().min(MAX_ACTION_LINE_BYTES + 1)];
-    let first_line = &prefix[..memchr::memchr(b'\n', prefix).unwrap_or(prefix.len())];
-    let metadata = decode_text(first_line).and_then(ActionMetadata::parse_line);
-    let metadata = metadata
-        .map_err(|error| ApiError::illegal_argument(format!("first action line: {error}")))?;
-    let index_name = metadata.index_name.as_deref().or(default_name);
-    index_name
-        .map(str::to_owned)
-        .ok_or_else(|| ApiError::failed_validation("[_index] is missing"))
+/// Consecutive items that belong to one batch.
+pub(super) struct ItemRun {
+    pub batch_index: usize,
+    pub item_count: usize,
 }
 
-/// Validates and encodes `body`, whose actions must all name the index of `definition`, directly or by `default_name`.
-pub fn parse_bulk(
-    definition: &Arc<IndexDefinition>,
-    default_name: Option<&str>,
-    body: &[u8],
-) -> Result<Batch, ApiError> {
-    let mut lines = Lines {
-        remainder: decode_text(body)?,
-        line_number: 0,
-    };
-    let expected_item_count = (body.len() / TYPICAL_ITEM_BYTES + 1).min(MAX_BULK_ITEM_COUNT);
-    let mut batch = Batch::new(definition.clone(), body.len(), expected_item_count);
-    let is_default_target = default_name == Some(&definition.name);
-    let mut push_items = || {
-        while let Some(action_line) = lines.read_line() {
-            let metadata = ActionMetadata::parse_line(action_line)?;
-            if !metadata
-                .index_name
-                .as_ref()
-                .map_or(is_default_target, |name| *name == definition.name)
-            {
-                return Err(create_index_error(
-                    metadata.index_name.as_deref().or(default_name),
-                    &definition.name,
-                ));
-            }
-            let source = if metadata.action == Action::Delete {
-                Some("")
-            } else {
-                lines.read_line()
-            };
-            batch.push_item(
-                &metadata,
-                source.ok_or_else(|| ApiError::illegal_argument("action has no source line"))?,
-            )?;
+/// The items of a `_bulk` body, as far as it is parsed. The caller looks up each index that the body names.
+#[derive(Default)]
+pub struct Bulk {
+    pub batches: Vec<Batch>,
+    /// The order of the items in the request.
+    pub(super) runs: Vec<ItemRun>,
+    /// The position of each batch but the first, by the name of its index.
+    later_batch_indexes: BTreeMap<String, usize>,
+    item_count: usize,
+    position: LinePosition,
+}
+
+/// Parses a body whose actions all name the index of `definition`, or none.
+pub fn parse_bulk(definition: &Arc<IndexDefinition>, body: &[u8]) -> Result<Bulk, ApiError> {
+    let mut bulk = Bulk::default();
+    bulk.add_target(Target::Index(definition.clone()), body.len());
+    match bulk.parse_items(body, Some(&definition.name))? {
+        Some(name) => Err(ApiError::illegal_argument(format!(
+            "unexpected index [{name}]"
+        ))),
+        None => Ok(bulk),
+    }
+}
+
+impl Bulk {
+    pub fn get_item_count(&self) -> usize {
+        self.item_count
+    }
+
+    /// Adds the batch for the index that [`Self::parse_items`] returned.
+    pub fn add_target(&mut self, target: Target, body_bytes: usize) {
+        // Most bulks have one index.
+        let expected_bytes = if self.batches.is_empty() {
+            body_bytes
+        } else {
+            0
+        };
+        let expected_item_count =
+            (expected_bytes / TYPICAL_ITEM_BYTES + 1).min(MAX_BULK_ITEM_COUNT);
+        let batch = Batch::new(target, expected_bytes, expected_item_count);
+        if !self.batches.is_empty() {
+            self.later_batch_indexes
+                .insert(batch.get_index_name().to_owned(), self.batches.len());
         }
-        Ok(())
-    };
-    match push_items() {
-        Ok(()) => Ok(batch),
-        Err(error) => Err(ApiError {
-            reason: format!("line {}: {}", lines.line_number, error.reason),
-            ..error
-        }),
+        self.batches.push(batch);
+    }
+
+    /// Continues to validate and encode `body`, up to its end or to an item whose index has no batch. Returns the name
+    /// of that index.
+    pub fn parse_items(
+        &mut self,
+        body: &[u8],
+        default_name: Option<&str>,
+    ) -> Result<Option<String>, ApiError> {
+        self.push_items(body, default_name)
+            .map_err(|error| ApiError {
+                reason: format!("line {}: {}", self.position.line_number, error.reason),
+                ..error
+            })
+    }
+
+    fn push_items(
+        &mut self,
+        body: &[u8],
+        default_name: Option<&str>,
+    ) -> Result<Option<String>, ApiError> {
+        loop {
+            let item_position = self.position;
+            let Some(action_line) = self.position.read_line(body) else {
+                return Ok(None);
+            };
+            check_limit(
+                "bytes in an action line",
+                action_line.len(),
+                MAX_ACTION_LINE_BYTES,
+            )?;
+            let lossy_line;
+            let metadata = match decode_text(action_line) {
+                Ok(text) => ActionMetadata::parse_line(text)?,
+                Err(error) => {
+                    lossy_line = String::from_utf8_lossy(action_line);
+                    let mut metadata = ActionMetadata::parse_line(&lossy_line)?;
+                    metadata.set_error(error);
+                    metadata
+                }
+            };
+            let index_name = (metadata.index_name.as_deref().or(default_name))
+                .ok_or_else(|| ApiError::failed_validation("[_index] is missing"))?;
+            let Some(batch_index) = self.find_batch(index_name) else {
+                check_limit(
+                    "indexes in one bulk",
+                    self.batches.len() + 1,
+                    MAX_BULK_INDEX_COUNT,
+                )?;
+                check_limit("bytes in an index name", index_name.len(), MAX_NAME_BYTES)?;
+                self.position = item_position;
+                return Ok(Some(index_name.to_owned()));
+            };
+            self.item_count += 1;
+            check_limit("bulk items", self.item_count, MAX_BULK_ITEM_COUNT)?;
+            let source = match metadata.action {
+                Action::Delete => Ok(""),
+                _ if self.position.offset == body.len() => {
+                    return Err(ApiError::illegal_argument("action has no source line"));
+                }
+                _ => self.position.read_source(body),
+            };
+            self.batches[batch_index].push_item(&metadata, source)?;
+            match self.runs.last_mut() {
+                Some(run) if run.batch_index == batch_index => run.item_count += 1,
+                _ => self.runs.push(ItemRun {
+                    batch_index,
+                    item_count: 1,
+                }),
+            }
+        }
+    }
+
+    #[inline]
+    fn find_batch(&self, index_name: &str) -> Option<usize> {
+        if self.batches.first()?.get_index_name() == index_name {
+            return Some(0);
+        }
+        self.later_batch_indexes.get(index_name).copied()
     }
 }
 
-#[cold]
-fn create_index_error(index_name: Option<&str>, first_index_name: &str) -> ApiError {
-    let Some(index_name) = index_name else {
-        return ApiError::failed_validation("[_index] is missing");
-    };
-    ApiError::illegal_argument(format!(
-        "a bulk request is atomic and writes to one index, but it names [{first_index_name}] and [{index_name:.300}]"
-    ))
-}
-
-struct Lines<'a> {
-    remainder: &'a str,
+#[derive(Clone, Copy, Default)]
+struct LinePosition {
+    /// The start of the next line.
+    offset: usize,
     /// The number of the line returned last, starting at 1.
     line_number: usize,
 }
 
-impl<'a> Lines<'a> {
+impl LinePosition {
     /// Returns the next line that is not blank.
     #[inline]
-    fn read_line(&mut self) -> Option<&'a str> {
-        while !self.remainder.is_empty() {
-            let length = memchr::memchr(b'\n', self.remainder.as_bytes())
-                .map_or(self.remainder.len(), |index| index + 1);
-            let line;
-            (line, self.remainder) = self.remainder.split_at(length);
+    fn read_line<'a>(&mut self, body: &'a [u8]) -> Option<&'a [u8]> {
+        while self.offset < body.len() {
+            let remainder = &body[self.offset..];
+            let length =
+                memchr::memchr(b'\n', remainder).map_or(remainder.len(), |index| index + 1);
+            let line = &remainder[..length];
+            let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line);
+            self.offset += length;
             self.line_number += 1;
             if !line.trim_ascii_start().is_empty() {
                 return Some(line);
@@ -112,4 +175,23 @@ impl<'a> Lines<'a> {
         }
         None
     }
+
+    /// Returns the source after an action line. A blank line is an empty source, unless a source follows it.
+    #[inline]
+    fn read_source<'a>(&mut self, body: &'a [u8]) -> Result<&'a str, Error> {
+        let start = *self;
+        let source = self.read_line(body).map(decode_text);
+        let follows_blank_line = self.line_number > start.line_number + 1;
+        match source {
+            Some(Ok(text)) if follows_blank_line && is_action_line(text) => *self = start,
+            Some(source) => return source,
+            None => {}
+        }
+        Err(Error::invalid_request("the source line is empty"))
+    }
+}
+
+#[cold]
+fn is_action_line(text: &str) -> bool {
+    text.len() <= MAX_ACTION_LINE_BYTES && ActionMetadata::parse_line(text).is_ok()
 }

@@ -6,6 +6,6 @@ mod bulk;
 mod response;
 
 pub use action::{Action, ActionMetadata};
-pub use batch::Batch;
-pub use bulk::{find_bulk_index_name, parse_bulk};
-pub use response::ResponseFormat;
+pub use batch::{Batch, Target};
+pub use bulk::{Bulk, parse_bulk};
+pub use response::{BatchResult, ResponseFormat};

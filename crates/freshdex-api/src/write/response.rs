@@ -1,5 +1,6 @@
 //! Writes the response to a bulk or to a single-document write.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use freshdex_core::operation::{OperationResult, OperationStatus};
 use http::StatusCode;
 use smallvec::SmallVec;
 
-use super::{Action, Batch};
+use super::{Action, Batch, Bulk};
 use crate::error::ApiError;
 use crate::filter_path::FilterPath;
 use crate::response::{JsonBuffer, Response};
@@ -59,80 +60,123 @@ struct Success {
     result: OperationResult,
 }
 
+/// The results of [`Batch::take_operations`], or why the batch has none.
+pub type BatchResult = Result<Vec<Vec<OperationResult>>, ApiError>;
+
+struct Outcome<'a> {
+    action: Action,
+    key: &'a str,
+    result: Result<Success, Cow<'a, ApiError>>,
+}
+
+#[inline]
+fn classify_result(
+    action: Action,
+    key: &str,
+    result: OperationResult,
+) -> Result<Success, ApiError> {
+    let (status, result_name) = match result.status {
+        OperationStatus::Created => (StatusCode::CREATED, "created"),
+        OperationStatus::Updated => (StatusCode::OK, "updated"),
+        OperationStatus::Deleted => (StatusCode::OK, "deleted"),
+        OperationStatus::NotFound => (StatusCode::NOT_FOUND, "not_found"),
+        OperationStatus::Noop => (StatusCode::OK, "noop"),
+        _ => return Err(create_item_error(action, key, result)),
+    };
+    Ok(Success {
+        status,
+        result_name,
+        result,
+    })
+}
+
 impl Batch {
-    /// Passes the action, key and outcome of each item to `visit`. `results` answer [`Self::take_operations`].
-    fn visit_outcomes(
-        &self,
-        results: &[Vec<OperationResult>],
-        mut visit: impl FnMut(Action, &str, Result<Success, &ApiError>),
-    ) -> Result<(), ApiError> {
-        let mut shard_results: SmallVec<[_; 8]> =
-            results.iter().map(|results| results.iter()).collect();
+    /// Iterates over the outcome of each item.
+    #[inline]
+    fn list_outcomes<'a>(
+        &'a self,
+        batch_result: &'a BatchResult,
+    ) -> impl Iterator<Item = Outcome<'a>> {
+        let mut shard_results: SmallVec<[_; 8]> = batch_result
+            .iter()
+            .flatten()
+            .map(|results| results.iter())
+            .collect();
         let mut key_start = 0;
-        for item in &self.items {
+        self.items.iter().map(move |item| {
+            let action = item.action;
             let key = &self.keys[key_start..item.key_end as usize];
             key_start = item.key_end as usize;
-            if let Some(error) = &item.error {
-                visit(item.action, key, Err(error));
-                continue;
+            if let Some(error) = batch_result.as_ref().err().or(item.error.as_deref()) {
+                return Outcome {
+                    action,
+                    key,
+                    result: Err(Cow::Borrowed(error)),
+                };
             }
             let position = self.shard_positions[item.shard_id as usize] as usize;
-            let result = *shard_results
-                .get_mut(position)
-                .and_then(Iterator::next)
-                .ok_or_else(|| {
-                    Error::internal(format!(
-                        "shard {} applied the batch but returned too few results",
-                        item.shard_id
-                    ))
-                })?;
-            let (status, result_name) = match result.status {
-                OperationStatus::Created => (StatusCode::CREATED, "created"),
-                OperationStatus::Updated => (StatusCode::OK, "updated"),
-                OperationStatus::Deleted => (StatusCode::OK, "deleted"),
-                OperationStatus::NotFound => (StatusCode::NOT_FOUND, "not_found"),
-                OperationStatus::Noop => (StatusCode::OK, "noop"),
-                OperationStatus::DocumentMissing
-                | OperationStatus::VersionConflict
-                | OperationStatus::RowTooLarge
-                | OperationStatus::Overloaded => {
-                    visit(
-                        item.action,
-                        key,
-                        Err(&create_item_error(item.action, key, result)),
-                    );
-                    continue;
-                }
+            let result = match shard_results.get_mut(position).and_then(Iterator::next) {
+                Some(result) => classify_result(action, key, *result),
+                None => Err(Error::internal(format!(
+                    "shard {} returned too few results",
+                    item.shard_id
+                ))
+                .into()),
             };
-            visit(
-                item.action,
+            Outcome {
+                action,
                 key,
-                Ok(Success {
-                    status,
-                    result_name,
-                    result,
-                }),
-            );
-        }
-        Ok(())
+                result: result.map_err(Cow::Owned),
+            }
+        })
     }
 
-    /// Returns the body of a `_bulk` response.
-    pub fn write_bulk_response(
+    /// Returns the response to a request with one item.
+    pub(crate) fn write_single_response(
         &self,
-        results: &[Vec<OperationResult>],
+        result: &BatchResult,
+        format: ResponseFormat,
+    ) -> Result<Response, ApiError> {
+        let outcome =
+            (self.list_outcomes(result).next()).expect("a single-document write has an item");
+        let success = outcome.result.map_err(Cow::into_owned)?;
+        let index_name = self.get_index_name();
+        let mut output = JsonBuffer::with_capacity(192 + index_name.len() + outcome.key.len());
+        output.push_identity(index_name, outcome.key);
+        write_success(&mut output, &success, format, false);
+        output.push_raw("}");
+        Ok(output.into_response(success.status))
+    }
+}
+
+impl Bulk {
+    /// Returns the body of the response. `results` has one element per batch.
+    pub fn write_response(
+        &self,
+        results: &[BatchResult],
         format: ResponseFormat,
         elapsed: Duration,
-    ) -> Result<Bytes, ApiError> {
-        let has_errors = self.items.iter().any(|item| item.error.is_some())
-            || (results.iter().flatten()).any(|result| result.status.is_error());
+    ) -> Bytes {
+        let batches = self.batches.iter().zip(results);
+        let has_errors = batches.clone().any(|(batch, result)| match result {
+            Ok(results) => {
+                batch.items.iter().any(|item| item.error.is_some())
+                    || results
+                        .iter()
+                        .flatten()
+                        .any(|result| result.status.is_error())
+            }
+            Err(_) => true,
+        });
+        let estimate_size = |batch: &Batch| {
+            batch.keys.len() + batch.items.len() * (192 + batch.get_index_name().len())
+        };
         let item_bytes = if format.omits_successes == [true; 4] {
             0
         } else {
-            192 + self.definition.name.len()
+            self.batches.iter().map(estimate_size).sum()
         };
-        let mut output =
-            JsonBuffer::with_capacity(64 + self.keys.len() + self.items.len() * item_bytes);
+        let mut output = JsonBuffer::with_capacity(64 + item_bytes);
         output
             .push_raw(r#"{"took":"#)
             .push_integer(elapsed.as_millis() as u64);
@@ -141,55 +185,50 @@ impl Batch {
         } else {
             r#","errors":false,"items":["#
         });
-        self.visit_outcomes(results, |action, key, outcome| {
-            if outcome.is_ok() && format.omits_successes[action as usize] {
-                return;
-            }
-            output
-                .push_separator()
-                .push_raw("{\"")
-                .push_raw(action.get_name())
-                .push_raw("\":");
-            output.push_identity(&self.definition.name, key);
-            match outcome {
-                Ok(success) => {
-                    write_success(&mut output, &success, format, true);
-                    output
-                        .push_raw(r#","status":"#)
-                        .push_raw(success.status.as_str())
-                        .push_raw("}}");
-                }
-                Err(error) => {
-                    output
-                        .push_raw(r#","status":"#)
-                        .push_raw(error.status.as_str());
-                    error.write_cause(output.push_raw(r#","error":{"#));
-                    output.push_raw("}}}");
+        let mut outcomes: Vec<_> = batches
+            .map(|(batch, result)| batch.list_outcomes(result))
+            .collect();
+        for run in &self.runs {
+            let index_name = self.batches[run.batch_index].get_index_name();
+            for outcome in outcomes[run.batch_index].by_ref().take(run.item_count) {
+                if outcome.result.is_err() || !format.omits_successes[outcome.action as usize] {
+                    write_item(&mut output, index_name, outcome, format);
                 }
             }
-        })?;
+        }
         output.push_raw("]}");
-        Ok(output.into_bytes())
+        output.into_bytes()
     }
+}
 
-    /// Returns the response to a request with one item.
-    pub(crate) fn write_single_response(
-        &self,
-        results: &[Vec<OperationResult>],
-        format: ResponseFormat,
-    ) -> Result<Response, ApiError> {
-        let mut output =
-            JsonBuffer::with_capacity(192 + self.definition.name.len() + self.keys.len());
-        let mut status = Ok(StatusCode::OK);
-        self.visit_outcomes(results, |_, key, outcome| {
-            status = outcome.map_err(ApiError::clone).map(|success| {
-                output.push_identity(&self.definition.name, key);
-                write_success(&mut output, &success, format, false);
-                success.status
-            });
-        })?;
-        output.push_raw("}");
-        Ok(output.into_response(status?))
+#[inline]
+fn write_item(
+    output: &mut JsonBuffer,
+    index_name: &str,
+    outcome: Outcome<'_>,
+    format: ResponseFormat,
+) {
+    output
+        .push_separator()
+        .push_raw("{\"")
+        .push_raw(outcome.action.get_name())
+        .push_raw("\":");
+    output.push_identity(index_name, outcome.key);
+    match outcome.result {
+        Ok(success) => {
+            write_success(output, &success, format, true);
+            output
+                .push_raw(r#","status":"#)
+                .push_raw(success.status.as_str())
+                .push_raw("}}");
+        }
+        Err(error) => {
+            output
+                .push_raw(r#","status":"#)
+                .push_raw(error.status.as_str());
+            error.write_cause(output.push_raw(r#","error":{"#));
+            output.push_raw("}}}");
+        }
     }
 }
 

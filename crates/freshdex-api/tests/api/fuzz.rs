@@ -111,8 +111,8 @@ fn run_fuzzer(seeds: &[&str], decode: impl Fn(&[u8]) -> bool) {
 
 /// Returns whether `body` is accepted, and then asserts that it can be applied and answered.
 fn check_bulk(definition: &Arc<IndexDefinition>, body: &[u8]) -> bool {
-    let mut batch = match parse_bulk(definition, Some("shop"), body) {
-        Ok(batch) => batch,
+    let mut bulk = match parse_bulk(definition, body) {
+        Ok(bulk) => bulk,
         Err(error) => {
             assert_eq!(error.status, 400);
             return false;
@@ -123,18 +123,16 @@ fn check_bulk(definition: &Arc<IndexDefinition>, body: &[u8]) -> bool {
         document_version: 1,
         sequence_number: 1,
     };
-    let shards = batch.take_operations();
+    let shards = bulk.batches[0].take_operations();
     let results: Vec<_> = shards
         .iter()
         .map(|shard| vec![result; describe_operations(definition, shard).len()])
         .collect();
-    let response = batch
-        .write_bulk_response(&results, ResponseFormat::default(), Duration::ZERO)
-        .unwrap();
+    let response = bulk.write_response(&[Ok(results)], ResponseFormat::default(), Duration::ZERO);
     let response: serde_json::Value = serde_json::from_slice(&response).unwrap();
     assert_eq!(
         response["items"].as_array().unwrap().len(),
-        batch.get_item_count()
+        bulk.get_item_count()
     );
     true
 }

@@ -182,14 +182,6 @@ async fn malformed_bulk_is_refused_whole_and_writes_nothing() {
         (r#"{"index":{},"delete":{}}"#, "exactly one of"),
         (r#"{"delete":{"_id":"1"}} x"#, "invalid JSON"),
         (r#"{"delete":{"_id":["1"]}}"#, "[_id] must be a string"),
-        (
-            r#"{"delete":{"_id":"1","routing":"r"}}"#,
-            "[routing] is not supported",
-        ),
-        (
-            r#"{"delete":{"_index":"other","_id":"1"}}"#,
-            "[shop] and [other]",
-        ),
         (r#"{"delete":{}}"#, "[_id] is missing"),
         (&long_key, "513 bytes"),
         (&long_key.repeat(200), "65536 bytes in an action line"),
@@ -235,10 +227,6 @@ async fn malformed_bulk_is_refused_whole_and_writes_nothing() {
             "[price] is not supported",
         ),
         (
-            "{\"update\":{\"_id\":1}}\n{\"script\":\"x\"}",
-            "[script] is not supported",
-        ),
-        (
             "{\"update\":{\"_id\":1}}\n{\"upsert\":{}}",
             "[doc] is missing",
         ),
@@ -258,15 +246,11 @@ async fn malformed_bulk_is_refused_whole_and_writes_nothing() {
         .await
         .assert_error(400, "body is required");
     server
-        .send_request("POST /shop/_bulk", b"{\"index\":{}}\n{\"brand\":\"\xe9\"}")
-        .await
-        .assert_error(400, "UTF-8");
-    server
         .send_request("POST /_bulk", BULK)
         .await
         .assert_error(400, "[_index] is missing");
     server
-        .send_request("POST /absent/_bulk", BULK)
+        .send_request("POST /absent/_bulk", BULK.replace("shop", "absent"))
         .await
         .assert_error(404, "index_not_found_exception");
     server
@@ -430,4 +414,109 @@ async fn service_error_has_retry_after_only_if_write_is_never_applied() {
         response.assert_error(status, "a \"quoted\" cause");
         assert_eq!(response.headers.contains_key("retry-after"), is_retryable);
     }
+}
+
+fn list_members(response: &Value, name: &str) -> Value {
+    list_items(response)
+        .iter()
+        .map(|item| item[name].clone())
+        .collect()
+}
+
+#[tokio::test]
+async fn item_with_undecodable_data_or_unsupported_feature_fails_alone() {
+    let server = TestServer::start().await;
+    let index: &[u8] = br#"{"index":{"_id":"x"}}"#;
+    let update: &[u8] = br#"{"update":{"_id":"x"}}"#;
+    let nested = format!("{}1{}", r#"{"a":"#.repeat(5000), "}".repeat(5000));
+    let nested_patch = format!(r#"{{"doc":{nested}}}"#);
+    let nested_upsert = format!(r#"{{"upsert":{nested},"doc":{{}}}}"#);
+    let items: [(&[u8], &[u8]); 13] = [
+        (index, b"{\"brand\":\"caf\xe9\"}"),
+        (update, b"{\"doc\":{\"brand\":\"caf\xe9\"}}"),
+        (index, b""),
+        (update, b" \r"),
+        (index, nested.as_bytes()),
+        (update, nested_patch.as_bytes()),
+        (update, nested_upsert.as_bytes()),
+        (update, br#"{"doc":{"a":1,"a":2}}"#),
+        (update, br#"{"script":"ctx._source.price++"}"#),
+        (b"{\"index\":{\"_id\":\"caf\xe9\"}}", b"{}"),
+        (br#"{"index":{"_id":"\ud83d"}}"#, b"{}"),
+        (br#"{"index":{"routing":"a"}}"#, b"{}"),
+        (br#"{"index":{"_index":"s*"}}"#, b"{}"),
+    ];
+    let delete = br#"{"delete":{"_id":"a"}}"#;
+    for (action, source) in items {
+        let body = [delete, action, source, delete, action, source, b""].join(&b'\n');
+        let response = server
+            .send_request("POST /shop/_bulk", body)
+            .await
+            .expect_json(200);
+        assert_eq!(response["errors"], true);
+        assert_eq!(
+            list_members(&response, "status"),
+            json!([200, 400, 200, 400]),
+            "{response}"
+        );
+        assert_eq!(
+            server.lock_state().batches.pop().unwrap(),
+            ["a Delete None ()"; 2]
+        );
+    }
+}
+
+#[tokio::test]
+async fn source_keeps_an_unpaired_surrogate() {
+    let server = TestServer::start().await;
+    let body = r#"{"doc":{"brand":"a\ud83d"}}"#;
+    server
+        .send_request("POST /shop/_update/a", body)
+        .await
+        .expect_json(200);
+    assert_eq!(
+        server.lock_state().batches,
+        [[r#"a Update None (brand="a\ud83d")"#]]
+    );
+}
+
+#[tokio::test]
+async fn bulk_over_several_indexes_commits_one_batch_for_each() {
+    let server = TestServer::start().await;
+    server.send_request("PUT /other", "").await.expect_json(200);
+    let names = ["absent", "shop", "other", "other", "shop", "absent"];
+    let format_item =
+        |(key, name)| format!("{}\n", json!({"delete": {"_index": name, "_id": key}}));
+    let body: String = names.iter().enumerate().map(format_item).collect();
+    let response = server
+        .send_request("POST /_bulk", &body)
+        .await
+        .expect_json(200);
+    assert_eq!(list_members(&response, "_index"), json!(names));
+    assert_eq!(
+        list_members(&response, "_id"),
+        json!(["0", "1", "2", "3", "4", "5"])
+    );
+    assert_eq!(
+        list_members(&response, "status"),
+        json!([404, 200, 200, 200, 200, 404])
+    );
+    assert_eq!(
+        server.lock_state().batches,
+        [
+            ["1 Delete None ()", "4 Delete None ()"],
+            ["2 Delete None ()", "3 Delete None ()"]
+        ]
+    );
+
+    // The mock service lists shards only for `shop`, so only its batch is refused.
+    let request_line = "POST /_bulk?wait_for_active_shards=3&timeout=1ms";
+    let response = server
+        .send_request(request_line, &body)
+        .await
+        .expect_json(200);
+    assert_eq!(
+        list_members(&response, "status"),
+        json!([404, 503, 200, 200, 503, 404])
+    );
 }
