@@ -46,6 +46,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | Entry | Decision |
 |---|---|
 | [request-parsing](request-parsing.md) | JSON parsing and the HTTP layer |
+| [values](values.md) | One conversion per type, missing sort values, date formats, and what fails a bulk |
 | [shutdown](shutdown.md) | Stopping a node without a failed request, and reusing pooled connections |
 | [compatibility](compatibility.md) | Differential tests against OpenSearch, and the response budget |
 | [export-snapshot](export-snapshot.md) | Long-lived snapshots, and the import and export pipelines |
