@@ -37,8 +37,8 @@ def list_load_requests() -> Iterator[Request]:
         index = row_index // COPY_COUNT
         source = {name: values[index] for name, (_, values) in FIELDS.items() if index < len(values)}
         lines += [{"index": {"_id": row_index * 5 % ROW_COUNT}}, source]
-    for source in [{"millis": "2026-03-29"}, {"day": "2026-03-29T10:00"}, {"day": 5}, {"instant": "2026-03-29"}]:
-        lines += [{"index": {"_id": "invalid"}}, source]
+    for invalid in [{"millis": "2026-03-29"}, {"day": "2026-03-29T10:00"}, {"day": 5}, {"instant": "2026-03-29"}]:
+        lines += [{"index": {"_id": "invalid"}}, invalid]
     yield Request("POST", f"/{INDEX_NAME}/_bulk?refresh=true", lines)
 
 
@@ -46,8 +46,8 @@ def list_searches(name: str, values: list[Json]) -> Iterator[Json]:
     yield {"size": 0, "aggs": {"terms": {"terms": {"field": name}}, "max": {"max": {"field": name}}}}
     for value in (value for value in values if value is not None):
         ranges = {"range": {"field": name, "ranges": [{"to": value}, {"from": value}]}}
-        # Difference "Edges of buckets": OpenSearch rounds a `long` to a double, and truncates an edge on integers.
-        if name != "long" and value != "7.9":
+        # Difference "Edges of buckets".
+        if name not in ("integer", "long") and value != "16777217.000000001":
             yield {"size": 0, "aggs": {"ranges": ranges}}
         yield {"size": 0, "query": {"term": {name: value}}}
         for operator in ["gt", "gte", "lt", "lte"]:

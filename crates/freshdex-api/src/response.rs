@@ -8,6 +8,9 @@ use http::StatusCode;
 
 pub const JSON_CONTENT_TYPE: &str = "application/json; charset=UTF-8";
 
+/// Deeper values are written on one line, which bounds the growth of a response through `pretty`.
+const MAX_INDENTED_LEVELS: usize = 32;
+
 pub struct Response {
     pub status: StatusCode,
     pub content_type: &'static str,
@@ -111,7 +114,10 @@ impl JsonBuffer {
 
     /// Appends `value`, with line breaks if `indentation` is the current number of levels.
     pub fn push_value(&mut self, value: &JsonValue<'_>, indentation: Option<usize>) -> &mut Self {
-        match (value, indentation) {
+        match (
+            value,
+            indentation.filter(|&level| level < MAX_INDENTED_LEVELS),
+        ) {
             (JsonValue::Object(members), Some(level)) if !members.is_empty() => {
                 self.push_raw("{");
                 for (key, value) in members {

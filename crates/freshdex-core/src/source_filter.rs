@@ -55,7 +55,7 @@ impl SourceFilter {
     ) -> Result<()> {
         match (selection, value) {
             (MemberSelection::Excluded, _) => {}
-            (MemberSelection::Partial, SourceValue::Json(json)) => {
+            (MemberSelection::Partial, SourceValue::Json(json)) if json.starts_with(['{', '[']) => {
                 let mut value = JsonValue::parse_text(json)?;
                 if self.filter_value(name, &mut value) {
                     write_key(output, name);

@@ -215,7 +215,7 @@ fn parse_entries(body: &[u8], default_name: Option<&str>) -> Result<Vec<Entry>, 
     }
     let mut entries = Vec::new();
     for (list_name, list) in
-        JsonValue::parse_text(decode_text(body)?)?.expect_object("request body")?
+        JsonValue::parse_request(decode_text(body)?)?.expect_object("request body")?
     {
         if !matches!(list_name, "ids" | "docs") {
             return Err(create_unsupported_error(list_name, "_mget").into());

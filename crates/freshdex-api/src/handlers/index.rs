@@ -132,7 +132,7 @@ pub async fn update_settings(request: &mut Request<'_>) -> Result<Response, ApiE
     let body = std::mem::take(&mut request.body);
     let size_bytes = body.len();
     let check = move || {
-        Ok(check_settings_update(&JsonValue::parse_text(
+        Ok(check_settings_update(&JsonValue::parse_request(
             decode_text(&body)?,
         )?)?)
     };

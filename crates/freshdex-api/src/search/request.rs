@@ -137,7 +137,7 @@ pub fn parse_search_type(value: &JsonValue<'_>) -> Result<ScoringStatistics> {
 
 fn parse_optional_object(body: &[u8]) -> Result<JsonValue<'_>> {
     let text = decode_text(body)?;
-    JsonValue::parse_text(if text.trim_ascii_start().is_empty() {
+    JsonValue::parse_request(if text.trim_ascii_start().is_empty() {
         "{}"
     } else {
         text

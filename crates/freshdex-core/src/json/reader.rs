@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use super::float::parse_plain_decimal;
 use crate::Error;
 
-/// The deepest accepted nesting of objects and arrays. It bounds every recursion over JSON.
-pub const MAX_NESTING_DEPTH: u32 = 64;
+/// The deepest accepted nesting of objects and arrays, as in OpenSearch. It bounds every recursion over JSON.
+pub const MAX_NESTING_DEPTH: u32 = 1000;
 
 const UNICODE_ESCAPE_BYTES: usize = r"\u0000".len();
 

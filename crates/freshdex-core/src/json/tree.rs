@@ -7,6 +7,9 @@ use std::fmt;
 use super::{JsonReader, MAX_NESTING_DEPTH, write_string};
 use crate::{Error, Result};
 
+/// The deepest nesting of a query or a mapping, whose parsers need much more per level than those of documents.
+const MAX_REQUEST_DEPTH: u32 = 64;
+
 /// The members of an object. Keys are unique.
 pub type JsonMembers<'a> = Vec<(Cow<'a, str>, JsonValue<'a>)>;
 
@@ -25,21 +28,33 @@ pub enum JsonValue<'a> {
 impl<'a> JsonValue<'a> {
     /// Parses exactly one value. Duplicate keys and nesting beyond [`MAX_NESTING_DEPTH`] are errors.
     pub fn parse_text(text: &'a str) -> Result<Self> {
+        Self::parse_with_limit::<MAX_NESTING_DEPTH>(text)
+    }
+
+    /// Like [`Self::parse_text`], with the lower nesting limit of searches and index definitions.
+    pub fn parse_request(text: &'a str) -> Result<Self> {
+        Self::parse_with_limit::<MAX_REQUEST_DEPTH>(text)
+    }
+
+    fn parse_with_limit<const MAX_DEPTH: u32>(text: &'a str) -> Result<Self> {
         let mut reader = JsonReader::new(text);
-        let value = Self::read_value(&mut reader)?;
+        let value = Self::read_nested_value::<MAX_DEPTH>(&mut reader, 0)?;
         reader.expect_end()?;
         Ok(value)
     }
 
     /// Reads the next value of `reader`.
     pub fn read_value(reader: &mut JsonReader<'a>) -> Result<Self> {
-        Self::read_nested_value(reader, 0)
+        Self::read_nested_value::<MAX_NESTING_DEPTH>(reader, 0)
     }
 
-    fn read_nested_value(reader: &mut JsonReader<'a>, depth: u32) -> Result<Self> {
+    fn read_nested_value<const MAX_DEPTH: u32>(
+        reader: &mut JsonReader<'a>,
+        depth: u32,
+    ) -> Result<Self> {
         Ok(match reader.peek_byte() {
             Some(b'"') => Self::String(reader.read_string()?),
-            Some(b'{' | b'[') if depth == MAX_NESTING_DEPTH => {
+            Some(b'{' | b'[') if depth == MAX_DEPTH => {
                 return Err(Error::invalid_request(format!(
                     "JSON nesting exceeds the limit of {depth} levels"
                 )));
@@ -47,7 +62,7 @@ impl<'a> JsonValue<'a> {
             Some(b'{') => {
                 let mut members = JsonMembers::new();
                 reader.read_object(|reader, key| {
-                    Self::read_nested_value(reader, depth + 1)
+                    Self::read_nested_value::<MAX_DEPTH>(reader, depth + 1)
                         .map(|value| members.push((key, value)))
                 })?;
                 if members.len() > 1 {
@@ -58,7 +73,8 @@ impl<'a> JsonValue<'a> {
             Some(b'[') => {
                 let mut elements = Vec::new();
                 reader.read_array(|reader| {
-                    Self::read_nested_value(reader, depth + 1).map(|value| elements.push(value))
+                    Self::read_nested_value::<MAX_DEPTH>(reader, depth + 1)
+                        .map(|value| elements.push(value))
                 })?;
                 Self::Array(elements)
             }

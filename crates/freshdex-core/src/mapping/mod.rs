@@ -47,7 +47,7 @@ const TUNING_SETTINGS: [&str; 8] = [
 pub fn parse_index_definition(name: &str, body: &[u8]) -> Result<IndexDefinition> {
     validate_index_name(name)?;
     let text = decode_text(body)?;
-    let body = JsonValue::parse_text(if text.trim_ascii().is_empty() {
+    let body = JsonValue::parse_request(if text.trim_ascii().is_empty() {
         "{}"
     } else {
         text

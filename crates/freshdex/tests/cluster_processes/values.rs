@@ -222,3 +222,59 @@ async fn terms_bounds_buckets_and_cursors_agree_on_every_value() -> Result<()> {
     }
     check_extreme_and_formatted_results(client).await
 }
+
+#[tokio::test]
+async fn deepest_document_and_unpaired_surrogate_survive_patch_flush_and_source_filter()
+-> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let properties =
+        json!({"title": {"type": "text"}, "tag": {"type": "keyword", "null_value": "none"}});
+    client
+        .send_request(
+            Method::PUT,
+            "/values",
+            json!({"mappings": {"properties": properties}}),
+        )
+        .await?;
+    let nest_value = |open: &str, value, close: &str| {
+        format!("{}{value}{}", open.repeat(990), close.repeat(990))
+    };
+    let nest_object = |value| nest_value(r#"{"a":"#, value, "}");
+    let tags = nest_value("[", "null", "]");
+    let document = format!(
+        r#"{{"title":"red \ud83d","tag":{tags},"a":{}}}"#,
+        nest_object(r#"{"x":1}"#)
+    );
+    client.post_json("/values/_doc/1", document).await?;
+    let patch = format!(r#"{{"doc":{{"a":{}}}}}"#, nest_object(r#"{"y":2,"z":3}"#));
+    client.post_json("/values/_update/1", &patch).await?;
+    client.post_json("/values/_flush", "").await?;
+    assert_eq!(
+        client.post_json("/values/_update/1", patch).await?["result"],
+        "noop"
+    );
+    assert_eq!(
+        count_matches(client, json!({"match": {"title": "red"}})).await?,
+        1
+    );
+    assert_eq!(
+        count_matches(client, json!({"term": {"tag": "none"}})).await?,
+        1
+    );
+
+    let url = format!("{}/values/_doc/1?_source_excludes=*.z", client.get_url());
+    let text = reqwest::Client::builder()
+        .no_proxy()
+        .build()?
+        .get(url)
+        .send()
+        .await?
+        .text()
+        .await?;
+    for expected in [r#""red \ud83d""#, &tags, &nest_object(r#"{"x":1,"y":2}"#)] {
+        assert!(text.contains(expected), "{text}");
+    }
+    Ok(())
+}
