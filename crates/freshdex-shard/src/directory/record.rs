@@ -5,6 +5,7 @@
 //! Records are written by the flush from a commit point, not by the apply path. See `docs/formats/table.md`.
 
 use freshdex_core::{RowId, Version};
+use smallvec::{SmallVec, smallvec};
 
 use super::{DirectoryView, KeywordId, Stamp};
 use crate::layout::{
@@ -46,32 +47,86 @@ fn read_string<'a>(input: &mut &'a [u8]) -> Option<&'a str> {
     std::str::from_utf8(input.split_off(..length)?).ok()
 }
 
+/// Starts the record of an existing row since table format 2. Other records start with the length of a key.
+const COMPACT_MARKER: u8 = 0;
+
+/// Codes the group versions of one compact record. Most equal the row's version or each other, and take one byte then.
+/// No code is zero, because FSST cannot compress a sequence of zero bytes.
+struct VersionCoder {
+    /// The row's version, then the first other versions of the record.
+    versions: SmallVec<[Version; Self::CAPACITY]>,
+}
+
+impl VersionCoder {
+    const CAPACITY: usize = 6;
+    const ABSENT_CODE: u64 = 1;
+    const FIRST_INDEX_CODE: u64 = 2;
+    const FIRST_DISTANCE_CODE: u64 = Self::FIRST_INDEX_CODE + Self::CAPACITY as u64;
+
+    fn new(row_version: Version) -> Self {
+        Self {
+            versions: smallvec![row_version],
+        }
+    }
+
+    #[inline(always)]
+    fn remember_version(&mut self, version: Version) {
+        if self.versions.len() < Self::CAPACITY {
+            self.versions.push(version);
+        }
+    }
+
+    #[inline(always)]
+    fn encode_stamp(&mut self, stamp: Stamp) -> u64 {
+        if !stamp.is_present() {
+            return Self::ABSENT_CODE;
+        }
+        let version = stamp.get_version();
+        if let Some(index) = self.versions.iter().position(|&known| known == version) {
+            return Self::FIRST_INDEX_CODE + index as u64;
+        }
+        self.remember_version(version);
+        Self::FIRST_DISTANCE_CODE + (self.versions[0] - version)
+    }
+
+    /// `code` is not [`Self::ABSENT_CODE`]. Returns `None` if it is invalid.
+    #[inline(always)]
+    fn decode_version(&mut self, code: u64) -> Option<Version> {
+        let Some(distance) = code.checked_sub(Self::FIRST_DISTANCE_CODE) else {
+            let index = code.checked_sub(Self::FIRST_INDEX_CODE)?;
+            return self.versions.get(index as usize).copied();
+        };
+        let version = self.versions[0].checked_sub(distance)?;
+        self.remember_version(version);
+        Some(version)
+    }
+}
+
 /// Appends the record of a row's last change in `view`.
 pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec<u8>) {
     let (layout, state) = (view.get_layout(), view.read_stamp(STATE_COLUMN, row_id));
     let Some(key) = view.get_key(row_id) else {
         return;
     };
+    if state.is_present() {
+        output.push(COMPACT_MARKER);
+    }
     write_string(output, key);
     write_varint(output, view.read_bits(DOCUMENT_VERSION_COLUMN, row_id));
     if !state.is_present() {
         return write_varint(output, view.read_bits(DELETE_EXPIRY_COLUMN, row_id));
     }
-    write_varint(output, 0);
-    let encode_stamp = |column_id| {
-        let stamp = view.read_stamp(column_id, row_id);
-        match stamp.is_present() {
-            true => state.get_version() - stamp.get_version() + 1,
-            false => 0,
-        }
-    };
+    let mut coder = VersionCoder::new(state.get_version());
     for &column_id in &layout.stamp_columns {
-        write_varint(output, encode_stamp(column_id));
+        write_varint(
+            output,
+            coder.encode_stamp(view.read_stamp(column_id, row_id)),
+        );
     }
     for column in (0..layout.attributes.len()).map(|attribute_id| view.get_attribute(attribute_id))
     {
         let values = column.get_values(row_id);
-        write_varint(output, values.len() as u64);
+        write_varint(output, values.len() as u64 + 1);
         for &value in values.iter() {
             match column.get_dictionary() {
                 Some(dictionary) => write_string(
@@ -82,10 +137,12 @@ pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec
             }
         }
     }
-    let suffix = [
-        encode_stamp(layout.get_delta_column()),
-        view.read_bits(DELETE_EXPIRY_COLUMN, row_id),
-    ];
+    let delta_stamp = view.read_stamp(layout.get_delta_column(), row_id);
+    let delta_distance = match delta_stamp.is_present() {
+        true => state.get_version() - delta_stamp.get_version() + 1,
+        false => 0,
+    };
+    let suffix = [delta_distance, view.read_bits(DELETE_EXPIRY_COLUMN, row_id)];
     if suffix != [0; 2] {
         suffix
             .into_iter()
@@ -121,21 +178,36 @@ pub(super) fn decode_record<'a>(
     if record.is_empty() {
         return Some(RowKind::Free);
     }
+    let is_compact = record[0] == COMPACT_MARKER;
+    record = &record[usize::from(is_compact)..];
     visit(RecordPart::Key(read_string(&mut record)?));
     visit(RecordPart::Cell(
         DOCUMENT_VERSION_COLUMN,
         read_varint(&mut record)?,
     ));
-    let delete_expiry = read_varint(&mut record)?;
+    let delete_expiry = if is_compact {
+        0
+    } else {
+        read_varint(&mut record)?
+    };
     if delete_expiry != 0 {
         visit(RecordPart::Cell(DELETE_EXPIRY_COLUMN, delete_expiry));
         return record.is_empty().then_some(RowKind::RememberedDelete);
     }
+    let mut coder = VersionCoder::new(version);
     for &column_id in &layout.stamp_columns {
-        read_stamp(&mut record, version, column_id, &mut visit)?;
+        if !is_compact {
+            read_stamp(&mut record, version, column_id, &mut visit)?;
+            continue;
+        }
+        let code = read_varint(&mut record)?;
+        if code != VersionCoder::ABSENT_CODE {
+            let stamp = Stamp::new(coder.decode_version(code)?, true);
+            visit(RecordPart::Cell(column_id, stamp.0));
+        }
     }
     for (attribute_id, attribute) in layout.attributes.iter().enumerate() {
-        let value_count = read_varint(&mut record)? as usize;
+        let value_count = read_varint(&mut record)?.checked_sub(is_compact.into())? as usize;
         if value_count > 0 {
             visit(RecordPart::ValueCount(attribute_id, value_count));
         }
