@@ -23,7 +23,7 @@ pub(crate) const BLOCK_NANOS: u64 = 15;
 const LOOKUP_BLOCK_NANOS: u64 = 250;
 
 /// Estimated cost of reading one index entry and checking that it is live.
-const ENTRY_NANOS: u64 = 8;
+pub(crate) const ENTRY_NANOS: u64 = 8;
 
 /// Estimated cost of reading one row's cell as part of a batch.
 pub(crate) const CELL_NANOS: u64 = 4;
@@ -238,9 +238,12 @@ impl<'a> IndexPath<'a> {
             visit(&mut buffer)
         };
         match &self.source {
-            CandidateSource::Attribute(ranges) => {
-                ranges.visit_rows(|row_ids| visit_candidates(row_ids))
-            }
+            CandidateSource::Attribute(ranges) => ranges.visit_rows(|row_ids, dead_count| {
+                match budget.charge_work(dead_count as u64 * ENTRY_NANOS) {
+                    Ok(()) => visit_candidates(row_ids),
+                    Err(_) => ControlFlow::Break(()),
+                }
+            }),
             CandidateSource::Text(clause) if clause.prefers_materialization() => clause
                 .materialize_matches()
                 .rows

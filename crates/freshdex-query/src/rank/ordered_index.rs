@@ -3,13 +3,13 @@
 //! The index yields the rows in the final order, so the scan stops after about `hit_limit / selectivity` entries.
 
 use freshdex_core::{Result, RowId};
-use freshdex_shard::{AttributeIndex, MISSING_CELL, MULTIPLE_CELL};
+use freshdex_shard::{AttributeColumn, AttributeIndex, MISSING_CELL, MULTIPLE_CELL};
 use smallvec::SmallVec;
 
 use super::Ranker;
 use crate::context::SearchContext;
 use crate::filter::Filter;
-use crate::filter::access::AccessPlan;
+use crate::filter::access::{AccessPlan, ENTRY_NANOS};
 use crate::filter::attribute::Interval;
 
 /// The most values of the first field, each of which needs its own cursor.
@@ -17,6 +17,9 @@ const MAX_CURSOR_COUNT: usize = 64;
 
 /// Estimated cost of reading one entry in order and checking its row.
 const ORDERED_ENTRY_NANOS: u64 = 60;
+
+/// Reading the list of values of a row costs about as much as this many entries.
+const LIST_ENTRY_COUNT: u64 = 3;
 
 /// Entries that are read, beyond four per hit, before other access paths are estimated.
 const UNPLANNED_ENTRY_COUNT: u64 = 256;
@@ -54,12 +57,9 @@ pub(crate) fn rank_by_ordered_index<'a>(
     let has_multiple_cells = sort_attribute.column.may_have_multiple_cells();
     let mut indexes = context.snapshot.list_attribute_indexes();
     let find_sorted_index = || {
-        // A row with several values sorts by one that need not be in the scanned range.
-        let mut indexes = context
+        context
             .snapshot
             .list_attribute_indexes()
-            .filter(|_| !has_multiple_cells);
-        indexes
             .find(|index| index.get_fields() == [sort_attribute.field_id])
             .map(|index| (index, None, SmallVec::new()))
     };
@@ -72,16 +72,22 @@ pub(crate) fn rank_by_ordered_index<'a>(
     first_values.sort_unstable();
     first_values.dedup();
 
-    let (mut lower, mut upper) = (MISSING_CELL + 1, MULTIPLE_CELL - 1);
-    let mut allows_missing = true;
-    for conjunct in filter.list_attribute_conjuncts(sort_attribute.field_id) {
-        let hull = conjunct.get_hull();
-        (lower, upper, allows_missing) = (lower.max(hull.0), upper.min(hull.1), false);
-    }
+    // The second component of a key is a cell, and the first one a value.
+    let is_composite = index.get_fields().len() > 1;
+    let (mut lower, mut upper) = match is_composite {
+        true => (MISSING_CELL + 1, MULTIPLE_CELL - 1),
+        false => (i64::MIN, i64::MAX),
+    };
     match ranker.get_search_after_number() {
         Some(after) if sort_key.is_descending => upper = upper.min(after),
         Some(after) => lower = lower.max(after),
         None => {}
+    }
+    let hit_numbers = (lower, upper);
+    let mut allows_missing = true;
+    for conjunct in filter.list_attribute_conjuncts(sort_attribute.field_id) {
+        let hull = conjunct.get_hull();
+        (lower, upper, allows_missing) = (lower.max(hull.0), upper.min(hull.1), false);
     }
 
     // The key ranges decide these conjuncts.
@@ -98,15 +104,17 @@ pub(crate) fn rank_by_ordered_index<'a>(
         filter,
         residual,
         index,
+        list_column: (has_multiple_cells && !is_composite).then_some(sort_attribute.column),
         offered_rows: (first_values.len() > 1).then(foldhash::HashSet::default),
         entry_count: 0,
         entry_limit: UNPLANNED_ENTRY_COUNT
             + 4 * (ranker.hit_limit * first_values.len().max(1)) as u64,
         is_limit_final: false,
     };
-    if index.get_fields().len() == 1 {
+    if !is_composite {
         // This index has no entry for a row without a value.
         let is_complete = !(allows_missing && sort_key.is_missing_first)
+            && scan.offer_lists_before_range((lower, upper), hit_numbers, ranker)?
             && scan.offer_range(None, (lower, upper), ranker)?
             && (!allows_missing || ranker.get_threshold_number().is_some());
         if !is_complete {
@@ -138,6 +146,8 @@ struct OrderedScan<'a> {
     /// What the row of a live entry must still satisfy.
     residual: Filter<'a>,
     index: AttributeIndex<'a>,
+    /// The sort attribute, if a row can have several entries because it has several values of it.
+    list_column: Option<AttributeColumn<'a>>,
     /// With several cursors, a row with several values of the first field is found repeatedly.
     offered_rows: Option<foldhash::HashSet<RowId>>,
     entry_count: u64,
@@ -145,7 +155,71 @@ struct OrderedScan<'a> {
     is_limit_final: bool,
 }
 
+/// Returns the value by which a row with [`MULTIPLE_CELL`] sorts.
+fn read_sort_number(column: AttributeColumn<'_>, row_id: RowId, is_descending: bool) -> i64 {
+    let values = column.get_values(row_id);
+    values[if is_descending { values.len() - 1 } else { 0 }]
+}
+
 impl OrderedScan<'_> {
+    /// Offers the rows that match by one value but sort by another, which precedes `range`. `hit_numbers` is the range
+    /// without the filter's bounds. Returns false if that is too expensive.
+    fn offer_lists_before_range(
+        &mut self,
+        range: Interval,
+        hit_numbers: Interval,
+        ranker: &mut Ranker<'_>,
+    ) -> Result<bool> {
+        let is_descending = ranker.sort_keys[0].is_descending;
+        let precedes_range = |number| {
+            if is_descending {
+                number > range.1
+            } else {
+                number < range.0
+            }
+        };
+        let first_number = if is_descending {
+            hit_numbers.1
+        } else {
+            hit_numbers.0
+        };
+        let Some(column) = self.list_column.filter(|_| precedes_range(first_number)) else {
+            return Ok(true);
+        };
+        if !self.extend_scan(column.count_multiple_blocks().into(), 1) {
+            return Ok(false);
+        }
+        for row_id in column.list_multiple_rows(self.context.snapshot.get_row_id_bound()) {
+            if precedes_range(read_sort_number(column, row_id, is_descending))
+                && self.residual.matches_row(row_id)
+            {
+                ranker.offer_row(row_id, 0.0, None);
+            }
+            if !self.charge_entries(LIST_ENTRY_COUNT, 1)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Offers a matching row by its entry with `number`, and returns whether the row follows `search_after`.
+    #[inline]
+    fn offer_entry(&self, row_id: RowId, number: Option<i64>, ranker: &mut Ranker<'_>) -> bool {
+        let list_column = self
+            .list_column
+            .filter(|column| column.get_cell(row_id) == MULTIPLE_CELL);
+        match (number, list_column) {
+            (Some(number), None) => ranker.offer_row_with_number(row_id, number),
+            (Some(number), Some(column))
+                if number
+                    != read_sort_number(column, row_id, ranker.sort_keys[0].is_descending) =>
+            {
+                false
+            }
+            _ => ranker.offer_row(row_id, 0.0, None),
+        }
+    }
+
     /// Offers the competitive rows with a sort cell in `cells` and, in a composite index, with `first_value`. Returns
     /// false if the scan has become too expensive.
     fn offer_range(
@@ -160,7 +234,8 @@ impl OrderedScan<'_> {
         let is_descending = ranker.sort_keys[0].is_descending;
         // Rows with several values sort by one that the key does not hold, so all of them are offered.
         let yields_final_order = ranker.sort_keys.len() == 1 && cells.0 != MULTIPLE_CELL;
-        let has_sort_values = cells.0 != MULTIPLE_CELL && cells.0 != MISSING_CELL;
+        let has_sort_values =
+            first_value.is_none() || !matches!(cells.0, MULTIPLE_CELL | MISSING_CELL);
         let [lower, upper] =
             [cells.0, cells.1].map(|cell| first_value.map_or([cell, 0], |value| [value, cell]));
         let sort_component = usize::from(first_value.is_some());
@@ -168,8 +243,15 @@ impl OrderedScan<'_> {
         let mut accepted_count = 0;
         loop {
             for _ in 0..CHARGED_ENTRY_COUNT {
-                let Some(entry) = entries.read_entry(|row_id| self.residual.prefetch_row(row_id))
-                else {
+                let prefetch_row = |row_id| {
+                    self.residual.prefetch_row(row_id);
+                    if let Some(column) = &self.list_column {
+                        column.prefetch_cell(row_id);
+                    }
+                };
+                let charge_dead_entries =
+                    |count| self.context.budget.charge_work(count as u64 * ENTRY_NANOS);
+                let Some(entry) = entries.read_entry(prefetch_row, charge_dead_entries)? else {
                     return Ok(true);
                 };
                 let (row_id, number) = (
@@ -195,10 +277,7 @@ impl OrderedScan<'_> {
                         .as_mut()
                         .is_none_or(|rows| rows.insert(row_id))
                 {
-                    accepted_count += usize::from(match number {
-                        Some(number) => ranker.offer_row_with_number(row_id, number),
-                        None => ranker.offer_row(row_id, 0.0, None),
-                    });
+                    accepted_count += usize::from(self.offer_entry(row_id, number, ranker));
                     if yields_final_order && accepted_count >= ranker.hit_limit {
                         return Ok(true);
                     }
@@ -222,12 +301,17 @@ impl OrderedScan<'_> {
         self.context
             .budget
             .charge_work(entry_count * ORDERED_ENTRY_NANOS * self.filter.count_leaves())?;
+        Ok(self.extend_scan(entry_count, length_factor))
+    }
+
+    /// Like [`Self::charge_entries`], but leaves the budget alone.
+    fn extend_scan(&mut self, entry_count: u64, length_factor: u64) -> bool {
         self.entry_count += entry_count;
         if self.entry_count > self.entry_limit && !self.is_limit_final {
             self.entry_limit = AccessPlan::new(self.context, self.filter).estimate_cost_nanos()
                 / ORDERED_ENTRY_NANOS;
             self.is_limit_final = true;
         }
-        Ok(!self.is_limit_final || self.entry_count * length_factor <= self.entry_limit)
+        !self.is_limit_final || self.entry_count * length_factor <= self.entry_limit
     }
 }

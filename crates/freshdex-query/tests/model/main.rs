@@ -2,6 +2,7 @@
 //!
 //! `FRESHDEX_MODEL_SEEDS` is the number of random histories and `FRESHDEX_MODEL_FIRST_SEED` the first seed.
 
+mod changed_rows;
 mod check;
 mod evaluate;
 mod failure_modes;

@@ -82,7 +82,7 @@ pub fn measure_reads(snapshot: &Snapshot, workload: &mut Workload) {
                     ([hash_keyword(&format!("seller-{}", key % 200_003)), 0], 0);
                 let _ = index
                     .find_ranges(&[(seller, seller)])
-                    .visit_rows(|row_ids| {
+                    .visit_rows(|row_ids, _| {
                         row_count += row_ids.len();
                         ControlFlow::Continue(())
                     });

@@ -3,6 +3,7 @@
 use std::ops::Deref;
 
 use freshdex_core::RowId;
+use freshdex_core::bitmap::iterate_word;
 
 use super::column::Column;
 use super::kernels::select_bits;
@@ -119,9 +120,23 @@ impl<'a> AttributeColumn<'a> {
 
     /// Returns false only if no row has [`MULTIPLE_CELL`].
     pub fn may_have_multiple_cells(&self) -> bool {
-        !self.view.directory.columns
-            [self.view.get_layout().attributes[self.attribute_id].list_column]
-            .is_unused()
+        self.count_multiple_blocks() > 0
+    }
+
+    /// Returns the number of blocks that [`Self::list_multiple_rows`] reads.
+    #[inline]
+    pub fn count_multiple_blocks(&self) -> u32 {
+        self.view.directory.list_blocks[self.attribute_id].count_blocks()
+    }
+
+    /// Iterates over the rows with [`MULTIPLE_CELL`]. `row_id_bound` is that of the snapshot.
+    pub fn list_multiple_rows(&self, row_id_bound: RowId) -> impl Iterator<Item = RowId> {
+        let blocks = self.view.directory.list_blocks[self.attribute_id].list_blocks(row_id_bound);
+        let candidates = blocks.flat_map(|block| {
+            let newest_rows = self.column.match_block(block, 0, 0).multiple;
+            iterate_word(block, newest_rows | self.view.find_changed_rows(block))
+        });
+        candidates.filter(|&row_id| self.get_cell(row_id) == MULTIPLE_CELL)
     }
 
     /// Reads the cells of all rows of a block.

@@ -118,11 +118,6 @@ impl Column {
         self.words.prefetch_word(self.get_word_index(row_id));
     }
 
-    /// Returns whether no cell was ever stored.
-    pub fn is_unused(&self) -> bool {
-        self.words.is_unused()
-    }
-
     /// Returns the bits of [`MULTIPLE_CELL`], the highest of the column.
     #[inline(always)]
     pub fn get_multiple_bits(&self) -> u64 {

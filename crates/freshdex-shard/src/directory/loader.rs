@@ -157,6 +157,7 @@ struct RangeSummary {
     /// The keywords that were found without the lock, and whose references are not counted yet.
     keyword_references: Vec<(u32, KeywordId)>,
     absent_rows: Vec<(EntryId, RowKind)>,
+    lists: Vec<(AttributeId, RowId)>,
     highest_version: Version,
 }
 
@@ -259,6 +260,9 @@ impl<R: RowRecords> DirectoryLoader<R> {
         for &(attribute_id, id) in &summary.keyword_references {
             writer.keyword_references[attribute_id as AttributeId].add_reference(id);
         }
+        for &(attribute_id, row_id) in &summary.lists {
+            writer.count_list(attribute_id, row_id);
+        }
         writer.version = writer.version.max(summary.highest_version);
         writer.row_count += (row_ids.len() - summary.absent_rows.len()) as u32;
         for &(entry, kind) in &summary.absent_rows {
@@ -342,6 +346,7 @@ impl<R: RowRecords> DirectoryLoader<R> {
             // SAFETY: `assert_column_kinds` has checked that the column holds neither addresses nor states.
             unsafe { column.store_bits(row_id, inline_bits.unwrap_or(column.get_multiple_bits())) };
             if inline_bits.is_none() {
+                summary.lists.push((attribute_id, row_id));
                 let address = ThinBytes::allocate_bytes(bytemuck::cast_slice(values));
                 // SAFETY: the address is new, and is not that of a key.
                 unsafe { directory.columns[attribute.list_column].store_bits(row_id, address) };

@@ -15,6 +15,7 @@ mod commit_point;
 mod dictionary;
 mod kernels;
 mod key_range;
+mod list_blocks;
 mod loader;
 mod record;
 mod undo;
@@ -44,6 +45,7 @@ use crate::memory::{AtomicArray, HashIndex, ThinBytes};
 use bounds::BlockBounds;
 use column::Column;
 use dictionary::Dictionary;
+use list_blocks::ListBlocks;
 
 /// The alignment keeps the reference count, which every batch changes, off the cache lines that readers load.
 #[repr(align(64))]
@@ -63,6 +65,8 @@ pub struct Directory {
     /// Per attribute.
     attribute_bounds: Box<[BlockBounds]>,
     key_bounds: BlockBounds,
+    /// Per attribute.
+    list_blocks: Box<[ListBlocks]>,
     /// What a dropped writer had not freed yet, and the row id bound that it reached.
     remains: Mutex<(Vec<writer::Garbage>, RowId)>,
 }
@@ -136,6 +140,11 @@ impl Directory {
                 .map(|_| BlockBounds::default())
                 .collect(),
             key_bounds: BlockBounds::default(),
+            list_blocks: layout
+                .attributes
+                .iter()
+                .map(|_| ListBlocks::default())
+                .collect(),
             remains: Mutex::default(),
             layout,
         }

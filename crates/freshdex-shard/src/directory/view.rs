@@ -387,6 +387,31 @@ impl Liveness<'_> {
         }
     }
 
+    /// Returns the bitmap of the live ones of `entries`. Consecutive entries of one row, which a hot row has by the
+    /// thousand, cost one check.
+    pub(crate) fn find_live_entries(&self, entries: &[EntryId; u32::BITS as usize]) -> u32 {
+        let rows = entries.chunk_by(|left, right| left.row_id == right.row_id);
+        rows.clone()
+            .for_each(|entries| self.prefetch_row(entries[0].row_id));
+        let mut live_entries = 0u32;
+        for entries in rows {
+            let live_version = self
+                .view
+                .read_stamp(self.stamp_column, entries[0].row_id)
+                .get_version();
+            for entry in entries {
+                live_entries =
+                    (live_entries | u32::from(entry.version == live_version)).rotate_right(1);
+            }
+        }
+        live_entries
+    }
+
+    /// Returns the snapshot's highest version.
+    pub(crate) fn get_version(&self) -> Version {
+        self.view.version
+    }
+
     /// Returns whether `other`, from the same snapshot, decides by the same stamps.
     pub fn has_same_entries(&self, other: &Self) -> bool {
         self.stamp_column == other.stamp_column

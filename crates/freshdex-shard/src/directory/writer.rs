@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use super::column::Column;
 use super::commit_point::CommitState;
 use super::dictionary::KeywordReferences;
+use super::list_blocks::ListCounts;
 use super::undo::{UndoChunk, UndoLog};
 use super::{
     BLOCK_ROW_COUNT, CellValues, CommitPoint, Directory, DirectoryView, KeywordId, Stamp,
@@ -30,6 +31,7 @@ pub enum Garbage {
     KeySlot { hash: u64, row_id: RowId },
     KeywordReference(AttributeId, KeywordId),
     KeywordId(AttributeId, KeywordId),
+    List(AttributeId, RowId),
 }
 
 pub struct DirectoryWriter {
@@ -50,6 +52,7 @@ pub struct DirectoryWriter {
     staged_cells: Vec<(ColumnId, u64)>,
     undo_log: UndoLog,
     pub(super) keyword_references: Vec<KeywordReferences>,
+    list_counts: Vec<ListCounts>,
     /// In ascending order of the batch that unlinked it.
     garbage: VecDeque<(u64, Garbage)>,
 }
@@ -63,6 +66,7 @@ impl DirectoryWriter {
                 .iter()
                 .map(|_| KeywordReferences::default())
                 .collect(),
+            list_counts: vec![ListCounts::default(); layout.attributes.len()],
             directory: Arc::new(Directory::new(layout, row_id_bound as usize)),
             batch_number: 0,
             text_totals: TextTotals::default(),
@@ -230,7 +234,18 @@ impl DirectoryWriter {
                 inline_bits.is_none().then(|| bytemuck::cast_slice(values)),
             );
         }
+        match (had_list, inline_bits) {
+            (false, None) => self.count_list(attribute_id, row_id),
+            (true, Some(_)) => self.retire_garbage(Garbage::List(attribute_id, row_id)),
+            _ => {}
+        }
         true
+    }
+
+    /// Records that a row is about to have a list of values.
+    pub(super) fn count_list(&mut self, attribute_id: AttributeId, row_id: RowId) {
+        let blocks = &self.directory.list_blocks[attribute_id];
+        self.list_counts[attribute_id].add_list(blocks, get_block(row_id));
     }
 
     /// Like [`Self::stage_attribute`] for one number. Stages nothing and returns `None` if the old or the new cell
@@ -337,6 +352,10 @@ impl DirectoryWriter {
                 }
                 Some(Garbage::KeywordReference(attribute_id, id)) => {
                     self.release_keyword(attribute_id, id)
+                }
+                Some(Garbage::List(attribute_id, row_id)) => {
+                    let blocks = &self.directory.list_blocks[attribute_id];
+                    self.list_counts[attribute_id].remove_list(blocks, get_block(row_id));
                 }
                 Some(Garbage::KeywordId(attribute_id, id)) => {
                     self.keyword_references[attribute_id].free_ids.push(id)

@@ -111,13 +111,6 @@ impl AtomicArray {
         prefetch_line(self.find_word(index));
     }
 
-    /// Returns whether no word was ever stored.
-    pub fn is_unused(&self) -> bool {
-        self.segments
-            .iter()
-            .all(|segment| segment.load(Ordering::Acquire).is_null())
-    }
-
     #[cold]
     fn allocate_segment(&self, index: u32) -> &[AtomicU64] {
         let (segment, _) = locate_word(index);

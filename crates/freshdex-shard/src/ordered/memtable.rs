@@ -77,7 +77,7 @@ impl OrderedMemtable {
         arrays.segments.iter().for_each(&mut visit);
         let tail = arrays.read_tail(lower, upper);
         if !tail.is_empty() {
-            visit(&Arc::new(OrderedSegment::Memory(tail)));
+            visit(&Arc::new(OrderedSegment::from_sorted_entries(tail)));
         }
     }
 }
@@ -119,13 +119,13 @@ impl OrderedMemtableWriter {
             let length = segment.get_entry_count();
             length <= entries.len() * SIZE_RATIO && length + entries.len() <= MAX_MERGED_ENTRY_COUNT
         }) {
-            let OrderedSegment::Memory(older_entries) = &*segment else {
-                unreachable!("a memtable has no file")
-            };
+            let older_entries = segment
+                .get_memory_entries()
+                .expect("a memtable has no file");
             entries = merge_entries(older_entries, &entries);
         }
         if !entries.is_empty() {
-            segments.push(Arc::new(OrderedSegment::Memory(entries)));
+            segments.push(Arc::new(OrderedSegment::from_sorted_entries(entries)));
         }
         let tail = (0..TAIL_ENTRY_COUNT).map(|_| Default::default()).collect();
         let tail_keys = (0..TAIL_ENTRY_COUNT).map(|_| AtomicI64::new(0)).collect();

@@ -2,6 +2,7 @@
 //!
 //! Files and memtables both consist of sorted arrays, so one cursor serves every tier.
 
+mod dead_blocks;
 mod memtable;
 mod segment;
 

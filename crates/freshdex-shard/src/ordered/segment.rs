@@ -9,6 +9,7 @@ use bytes::Bytes;
 use freshdex_core::{EntryId, Error, Result, RowId, Version};
 use itertools::Itertools;
 
+use super::dead_blocks::DeadBlocks;
 use crate::file_store::FileTrailer;
 use crate::memory::prefetch_line;
 use crate::packed_table::{PackedTable, write_packed_table};
@@ -74,60 +75,88 @@ impl PartialOrd for PackedEntry {
     }
 }
 
-pub enum OrderedSegment {
+pub struct OrderedSegment {
+    entries: Entries,
+    pub(super) dead_blocks: DeadBlocks,
+}
+
+enum Entries {
     /// The columns are the fields of [`PackedEntry`].
     File(PackedTable<4>),
     Memory(Vec<PackedEntry>),
 }
 
 impl OrderedSegment {
+    fn new(entries: Entries) -> Self {
+        Self {
+            entries,
+            dead_blocks: DeadBlocks::default(),
+        }
+    }
+
+    pub(super) fn from_sorted_entries(entries: Vec<PackedEntry>) -> Self {
+        Self::new(Entries::Memory(entries))
+    }
+
+    /// Returns `None` for a file.
+    pub(super) fn get_memory_entries(&self) -> Option<&[PackedEntry]> {
+        match &self.entries {
+            Entries::File(_) => None,
+            Entries::Memory(entries) => Some(entries),
+        }
+    }
+
     pub fn open(content: Bytes) -> Result<Self> {
         let mut content = TRAILER.strip_trailer(content)?;
         let table = PackedTable::split_from(&mut content).filter(|_| content.is_empty());
-        table.map(Self::File).ok_or_else(|| {
-            Error::internal("the footer of the ordered segment does not match its size")
-        })
+        table
+            .map(|table| Self::new(Entries::File(table)))
+            .ok_or_else(|| {
+                Error::internal("the footer of the ordered segment does not match its size")
+            })
     }
 
     #[inline]
     pub fn get_entry_count(&self) -> usize {
-        match self {
-            Self::File(table) => table.get_row_count() as usize,
-            Self::Memory(entries) => entries.len(),
+        match &self.entries {
+            Entries::File(table) => table.get_row_count() as usize,
+            Entries::Memory(entries) => entries.len(),
         }
     }
 
     #[inline(always)]
     fn get_key(&self, ordinal: usize) -> IndexKey {
-        match self {
-            Self::File(table) => [table.get_value(ordinal, 0), table.get_value(ordinal, 1)],
-            Self::Memory(entries) => entries[ordinal].key,
+        match &self.entries {
+            Entries::File(table) => [table.get_value(ordinal, 0), table.get_value(ordinal, 1)],
+            Entries::Memory(entries) => entries[ordinal].key,
         }
     }
 
     #[inline(always)]
     pub fn get_id(&self, ordinal: usize) -> EntryId {
-        match self {
-            Self::File(table) => read_id(table, ordinal),
-            Self::Memory(entries) => entries[ordinal].get_id(),
+        match &self.entries {
+            Entries::File(table) => read_id(table, ordinal),
+            Entries::Memory(entries) => entries[ordinal].get_id(),
         }
     }
 
     /// Prefetches the entries of `ordinals`, of which a cache line holds at least two.
     #[inline]
     pub fn prefetch_entries(&self, ordinals: Range<usize>) {
-        ordinals.step_by(2).for_each(|ordinal| match self {
-            Self::File(table) => table.prefetch_row(ordinal),
-            Self::Memory(entries) => prefetch_line(entries.as_ptr().wrapping_add(ordinal)),
+        ordinals.step_by(2).for_each(|ordinal| match &self.entries {
+            Entries::File(table) => table.prefetch_row(ordinal),
+            Entries::Memory(entries) => prefetch_line(entries.as_ptr().wrapping_add(ordinal)),
         });
     }
 
     /// Appends [`Self::get_id`] of each of `ordinals`.
     #[inline]
     pub fn append_ids(&self, ordinals: Range<usize>, ids: &mut Vec<EntryId>) {
-        match self {
-            Self::File(table) => ids.extend(ordinals.map(|ordinal| read_id(table, ordinal))),
-            Self::Memory(entries) => ids.extend(entries[ordinals].iter().map(PackedEntry::get_id)),
+        match &self.entries {
+            Entries::File(table) => ids.extend(ordinals.map(|ordinal| read_id(table, ordinal))),
+            Entries::Memory(entries) => {
+                ids.extend(entries[ordinals].iter().map(PackedEntry::get_id))
+            }
         }
     }
 
@@ -221,7 +250,7 @@ fn advance_searches<const SIDE: usize>(searches: &mut [RangeSearch<'_>]) {
             search.choice_count -= half;
             is_searching = true;
             // Unlike the next round's load, a prefetch does not hold up the other searches.
-            if let OrderedSegment::File(table) = search.segment {
+            if let Entries::File(table) = &search.segment.entries {
                 table.prefetch_row(
                     (search.ordinals[SIDE] + search.choice_count / 2).saturating_sub(1),
                 );
@@ -267,7 +296,7 @@ mod tests {
             write_ordered_segment(std::iter::once(entries.iter().copied()), &mut content).unwrap();
             let segments = [
                 OrderedSegment::open(content.into()).unwrap(),
-                OrderedSegment::Memory(entries.clone()),
+                OrderedSegment::from_sorted_entries(entries.clone()),
             ];
             let lowers = -1..=2 * i64::from(entry_count / repeat_count) + 1;
             for (segment, lower, width) in iproduct!(&segments, lowers, [0, 1, 70, 900]) {

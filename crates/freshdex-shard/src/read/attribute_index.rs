@@ -1,9 +1,10 @@
 //! Range scans over all sources of an ordered attribute index.
 
+use std::convert::Infallible;
 use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::Arc;
 
-use freshdex_core::{EntryId, FieldId, RowId, Version};
+use freshdex_core::{EntryId, FieldId, RowId};
 use itertools::Itertools;
 use smallvec::SmallVec;
 
@@ -16,6 +17,9 @@ use crate::{IndexEntry, IndexKey, Liveness};
 /// scan is probably about to end, and more as it goes on.
 const MAX_WINDOW_ENTRY_COUNT: usize = 24;
 const MIN_WINDOW_ENTRY_COUNT: usize = 6;
+
+/// A scan tries to skip dead entries once it has passed this many more of them than of live ones.
+const SKIP_DEAD_ENTRY_COUNT: usize = 12;
 
 /// The number of binary searches whose cache misses overlap.
 const SEARCH_WINDOW_COUNT: usize = 32;
@@ -140,7 +144,7 @@ impl<'a> AttributeIndex<'a> {
             cursors,
             candidates,
             window_count: 0,
-            last_dead_row: None,
+            dead_surplus: 0,
         }
     }
 }
@@ -163,28 +167,37 @@ impl IndexRanges<'_> {
     }
 
     /// Visits the row of each live entry, in batches and in no particular order. Faster than an [`IndexScan`].
+    /// `visit` also gets the number of dead entries that were checked since its last call.
     pub fn visit_rows(
         &self,
-        mut visit: impl FnMut(&mut Vec<RowId>) -> ControlFlow<()>,
+        mut visit: impl FnMut(&mut Vec<RowId>, usize) -> ControlFlow<()>,
     ) -> ControlFlow<()> {
-        let (mut entries, mut row_ids) = (Vec::with_capacity(BATCH_ENTRY_COUNT), Vec::new());
-        let mut visit_entries = |entries: &mut Vec<EntryId>| {
-            row_ids.clear();
-            self.liveness.append_live_rows(entries, &mut row_ids);
-            entries.clear();
-            visit(&mut row_ids)
-        };
-        for (segment_index, Range { mut start, end }) in self.parts.iter().cloned() {
-            while start < end {
-                let ordinals = start..end.min(start + BATCH_ENTRY_COUNT - entries.len());
-                start = ordinals.end;
-                self.segments[segment_index].append_ids(ordinals, &mut entries);
-                if entries.len() == BATCH_ENTRY_COUNT {
-                    visit_entries(&mut entries)?;
+        let mut entries: Vec<EntryId> = Vec::with_capacity(BATCH_ENTRY_COUNT);
+        let mut row_ids = Vec::new();
+        for (segment_index, mut ordinals) in self.parts.iter().cloned() {
+            let segment = &self.segments[segment_index];
+            while !ordinals.is_empty() {
+                let batch_end = ordinals
+                    .end
+                    .min(ordinals.start + BATCH_ENTRY_COUNT - entries.len());
+                segment.append_ids(ordinals.start..batch_end, &mut entries);
+                ordinals.start = batch_end;
+                if entries.len() < BATCH_ENTRY_COUNT {
+                    break;
                 }
+                self.liveness.append_live_rows(&entries, &mut row_ids);
+                let mut dead_count = entries.len() - row_ids.len();
+                if row_ids.is_empty() {
+                    dead_count += segment.skip_dead_entries(&mut ordinals, false, &self.liveness);
+                }
+                visit(&mut row_ids, dead_count)?;
+                entries.clear();
+                row_ids.clear();
             }
         }
-        visit_entries(&mut entries)
+        self.liveness.append_live_rows(&entries, &mut row_ids);
+        let dead_count = entries.len() - row_ids.len();
+        visit(&mut row_ids, dead_count)
     }
 }
 
@@ -205,49 +218,78 @@ pub struct IndexScan<'a> {
     candidates: Vec<PackedEntry>,
     /// How often `candidates` was filled.
     window_count: usize,
-    /// The row of the last dead entry, and its live version. A hot row leaves long sequences of dead entries, which
-    /// the cursors skip without a liveness check.
-    last_dead_row: Option<(RowId, Option<Version>)>,
+    /// The dead entries since the last skip, less the live ones that followed them.
+    dead_surplus: usize,
 }
 
 impl IndexScan<'_> {
-    fn pop_entry(&mut self) -> Option<PackedEntry> {
+    /// Returns the index of the cursor with the next entry.
+    #[inline(always)]
+    fn find_next_cursor(&self) -> Option<usize> {
         let heads = self.cursors.iter().map(|cursor| &cursor.head).enumerate();
-        let (index, &entry) = if self.is_descending {
-            heads.max_by_key(|head| head.1)
-        } else {
-            heads.min_by_key(|head| head.1)
-        }?;
+        let (index, _) = match self.is_descending {
+            true => heads.max_by_key(|head| head.1)?,
+            false => heads.min_by_key(|head| head.1)?,
+        };
+        Some(index)
+    }
+
+    /// Reads the head of a cursor whose ordinals have changed, or removes the cursor at the end of the range.
+    #[inline(always)]
+    fn reload_cursor(&mut self, index: usize) {
         let Cursor {
             segment,
             ordinals,
             head,
         } = &mut self.cursors[index];
-        let may_be_live = |entry: EntryId| {
-            self.last_dead_row.is_none_or(|(row_id, version)| {
-                entry.row_id != row_id || version == Some(entry.version)
-            })
-        };
-        let next_ordinal = match self.is_descending {
-            true => (ordinals.start..ordinals.end - 1)
-                .rfind(|&ordinal| may_be_live(segment.get_id(ordinal))),
-            false => (ordinals.start + 1..ordinals.end)
-                .find(|&ordinal| may_be_live(segment.get_id(ordinal))),
-        };
-        let next_entry = next_ordinal.map(|ordinal| (ordinal, segment.get_entry(ordinal)));
-        match next_entry.filter(|(_, entry)| self.keys.contains(&{ entry.key })) {
-            Some((ordinal, entry)) if self.is_descending => {
-                (ordinals.end, *head) = (ordinal + 1, entry)
+        if ordinals.start < ordinals.end {
+            *head = segment.get_entry(if self.is_descending {
+                ordinals.end - 1
+            } else {
+                ordinals.start
+            });
+            if self.keys.contains(&{ head.key }) {
+                return;
             }
-            Some((ordinal, entry)) => (ordinals.start, *head) = (ordinal, entry),
-            None => drop(self.cursors.swap_remove(index)),
         }
+        self.cursors.swap_remove(index);
+    }
+
+    fn pop_entry(&mut self) -> Option<PackedEntry> {
+        let index = self.find_next_cursor()?;
+        let cursor = &mut self.cursors[index];
+        let entry = cursor.head;
+        match self.is_descending {
+            true => cursor.ordinals.end -= 1,
+            false => cursor.ordinals.start += 1,
+        }
+        self.reload_cursor(index);
         Some(entry)
     }
 
+    /// Advances the next cursor over its dead entries. Returns the number of entries that this has checked.
+    #[cold]
+    fn skip_dead_entries(&mut self) -> usize {
+        self.dead_surplus = 0;
+        let Some(index) = self.find_next_cursor() else {
+            return 0;
+        };
+        let Cursor {
+            segment, ordinals, ..
+        } = &mut self.cursors[index];
+        let checked_count = segment.skip_dead_entries(ordinals, self.is_descending, &self.liveness);
+        self.reload_cursor(index);
+        checked_count
+    }
+
     /// Like `next`. `prefetch_row` is called some entries earlier, when the row's liveness is prefetched.
+    /// `charge_dead_entries` gets the number of entries that were checked without a result, and can end the scan.
     #[inline]
-    pub fn read_entry(&mut self, prefetch_row: impl Fn(RowId)) -> Option<IndexEntry> {
+    pub fn read_entry<E>(
+        &mut self,
+        prefetch_row: impl Fn(RowId),
+        charge_dead_entries: impl Fn(usize) -> Result<(), E>,
+    ) -> Result<Option<IndexEntry>, E> {
         loop {
             if self.candidates.is_empty() {
                 let entry_count = match self.window_count {
@@ -264,18 +306,21 @@ impl IndexScan<'_> {
                 }
                 self.candidates.reverse();
             }
-            let candidate = self.candidates.pop()?;
-            if self.liveness.is_live(candidate.get_id()) {
-                return Some(IndexEntry {
+            let Some(candidate) = self.candidates.pop() else {
+                return Ok(None);
+            };
+            let entry = candidate.get_id();
+            if self.liveness.is_live(entry) {
+                self.dead_surplus = self.dead_surplus.saturating_sub(1);
+                return Ok(Some(IndexEntry {
                     key: candidate.key,
-                    entry: candidate.get_id(),
-                });
+                    entry,
+                }));
             }
-            let live_version = self
-                .liveness
-                .get_entry(candidate.row_id)
-                .map(|entry| entry.version);
-            self.last_dead_row = Some((candidate.row_id, live_version));
+            self.dead_surplus += 1;
+            if self.dead_surplus == SKIP_DEAD_ENTRY_COUNT {
+                charge_dead_entries(SKIP_DEAD_ENTRY_COUNT + self.skip_dead_entries())?;
+            }
         }
     }
 }
@@ -284,6 +329,7 @@ impl Iterator for IndexScan<'_> {
     type Item = IndexEntry;
 
     fn next(&mut self) -> Option<IndexEntry> {
-        self.read_entry(|_| {})
+        let Ok(entry) = self.read_entry(|_| {}, |_| Ok::<_, Infallible>(()));
+        entry
     }
 }

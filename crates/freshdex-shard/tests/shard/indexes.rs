@@ -165,7 +165,7 @@ fn verify_attribute_index(index: AttributeIndex<'_>, expected: &BTreeMap<RowId, 
         let ranges = index.find_ranges(&[(lower, upper)]);
         assert!(ranges.count_entries() >= entries.len() as u64);
         let mut row_ids = Vec::new();
-        let _ = ranges.visit_rows(|batch| {
+        let _ = ranges.visit_rows(|batch, _| {
             row_ids.append(batch);
             ControlFlow::Continue(())
         });
