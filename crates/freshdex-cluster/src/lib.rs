@@ -24,10 +24,13 @@ mod coordinator;
 
 mod gateway;
 
+mod inspect;
+
 mod node;
 
 pub use catalog::{ClusterIdentity, NodeDescriptor, NodeId};
 pub use config::NodeConfig;
+pub use inspect::{CatalogInspection, IndexInspector, ShardInspection, inspect_catalog};
 pub use node::{Node, NodeResources, describe_message, get_message_type};
 pub use replica::storage::cache::{Cache, DiskCache, MemoryCache};
 pub use rpc::{Message, MessageReceiver, Network, TcpNetwork};

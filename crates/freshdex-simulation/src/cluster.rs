@@ -188,8 +188,8 @@ impl Cluster {
             .store(is_full, Ordering::Relaxed);
     }
 
-    /// Truncates or changes some cached files of a machine whose node is stopped.
-    pub(crate) fn corrupt_cache(&self, machine: usize) -> std::io::Result<()> {
+    /// Truncates or changes each cached file of a machine with `probability`. Opened files keep their bytes.
+    pub fn corrupt_cache(&self, machine: usize, probability: f64) -> std::io::Result<()> {
         let cache = self
             .machines
             .lock()
@@ -202,7 +202,7 @@ impl Cluster {
             for name in directory
                 .list_cached_files()
                 .into_iter()
-                .filter(|_| self.random.draw_bool(0.3))
+                .filter(|_| self.random.draw_bool(probability))
             {
                 let mut content = directory.open_file(&name)?.to_vec();
                 let offset = self.random.draw_value(0..=content.len());

@@ -15,6 +15,7 @@ use crate::cluster::Cluster;
 use crate::coverage::{FaultCounts, FaultEffect};
 use crate::model::{Batch, ReadKind, create_definition};
 use crate::network::{LinkFault, MESSAGE_TYPES};
+use crate::object_loss::list_detectable_losses;
 use crate::random::Random;
 use crate::store::{Method, ObjectKind, StoreFault, StoreRequest};
 use crate::workload::{Workload, read_keys};
@@ -43,6 +44,8 @@ pub(crate) enum FaultKind {
     UnreliableStore,
     StoreOutage,
     StorePartition,
+    NotFoundBurst,
+    MissingObject,
     PauseMerges,
     Maintenance,
     RecreateIndex,
@@ -218,6 +221,13 @@ impl Injector {
                     request.machine == machine && (is_total || matches_request(request))
                 });
             }
+            (FaultKind::NotFoundBurst, _) => {
+                let matches_request = self.generate_request_filter();
+                self.add_store_rule(duration, move |request| {
+                    matches_request(request).then_some(StoreFault::NotFound)
+                });
+            }
+            (FaultKind::MissingObject, _) => self.lose_object(&index).await?,
             (FaultKind::PauseMerges, _) => {
                 let is_paused = random.draw_bool(0.7);
                 self.call_gateway(|node| async move { node.set_merges_paused(is_paused).await })
@@ -307,12 +317,41 @@ impl Injector {
         {
             match self.random.draw_value(0..3) {
                 0 => self.cluster.clear_cache(machine),
-                1 => self.cluster.corrupt_cache(machine)?,
+                1 => self.cluster.corrupt_cache(machine, 0.3)?,
                 _ => {}
             }
             self.cluster.start_node(machine);
         }
         Ok(())
+    }
+
+    /// Removes an object of `index` for a while, and sometimes restarts all nodes so that a recovery needs it.
+    async fn lose_object(&self, index: &Index) -> Result<()> {
+        use ObjectKind::{Manifest, Segment, TableFile};
+        let store = &self.cluster.store;
+        let kind = self.random.choose_element(&[Manifest, Segment, TableFile]);
+        let paths = list_detectable_losses(&store.list_objects(), index.id, kind);
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let path = self.random.choose_element(&paths);
+        tracing::info!(path, "removing object");
+        let mut machines = self.cluster.list_machines();
+        if self.random.draw_bool(0.5) {
+            machines.clear();
+        }
+        let restarter = Self {
+            effect: FaultEffect::default(),
+            ..self.clone()
+        };
+        let (is_removed, result) = futures::join!(
+            store.lose_object(path, self.duration),
+            restarter.restart_nodes(&machines)
+        );
+        if is_removed {
+            self.effect.record_effect();
+        }
+        result
     }
 
     fn choose_cut(&self) -> LinkFault {

@@ -12,6 +12,7 @@ mod faults;
 pub mod history;
 mod model;
 pub mod network;
+mod object_loss;
 pub mod process;
 pub mod random;
 pub mod runner;

@@ -83,6 +83,8 @@ impl StoreRequest {
 pub enum StoreFault {
     /// A 500 or 503, without effect.
     Fail,
+    /// A 404 `NoSuchKey`, without effect, whether or not the object exists.
+    NotFound,
     /// A 409 for a PUT, without effect.
     Conflict,
     /// The request takes effect, and its sender receives an error.
@@ -111,6 +113,7 @@ struct Bucket {
 pub struct SimulatedStore {
     random: Random,
     bucket: Mutex<Bucket>,
+    loss_lock: tokio::sync::Mutex<()>,
     /// Each rule with its end time.
     rules: Mutex<Vec<(Instant, Box<SelectFault>)>>,
 }
@@ -120,6 +123,7 @@ impl SimulatedStore {
         Arc::new(Self {
             random,
             bucket: Mutex::default(),
+            loss_lock: Default::default(),
             rules: Mutex::default(),
         })
     }
@@ -153,6 +157,25 @@ impl SimulatedStore {
 
     pub fn list_objects(&self) -> BTreeMap<String, Bytes> {
         self.bucket.lock().objects.clone()
+    }
+
+    /// Removes an object, as a lifecycle rule or an operator would.
+    pub fn remove_object(&self, path: &str) -> Option<Bytes> {
+        self.bucket.lock().objects.remove(path)
+    }
+
+    /// Removes an object for `duration`, unless it is written again. Does nothing while another one is removed this way,
+    /// because that one could be the proof of this loss. Returns whether the object was removed.
+    pub(crate) async fn lose_object(&self, path: String, duration: Duration) -> bool {
+        let Ok(_guard) = self.loss_lock.try_lock() else {
+            return false;
+        };
+        let Some(content) = self.remove_object(&path) else {
+            return false;
+        };
+        sleep(duration).await;
+        self.bucket.lock().objects.entry(path).or_insert(content);
+        true
     }
 
     /// Overwrites an object, as a defect of the store would.
@@ -286,6 +309,17 @@ impl Client {
         tracing::debug!(?method, path, size_bytes, ?fault);
         match fault {
             Some(StoreFault::Discard) => std::future::pending().await,
+            Some(StoreFault::NotFound) => {
+                sleep(latency).await;
+                let source = "404".into();
+                // The client reports the 404 of a PUT with `If-Match` as a failed precondition.
+                return Err(match (method, object_kind) {
+                    (Method::Put, ObjectKind::Manifest | ObjectKind::Lease) => {
+                        Error::Precondition { path, source }
+                    }
+                    _ => Error::NotFound { path, source },
+                });
+            }
             Some(StoreFault::Fail | StoreFault::Conflict) => {
                 sleep(latency).await;
                 let is_conflict =

@@ -163,7 +163,7 @@ async fn list_segments(
         .collect()
 }
 
-/// Omits the objects that the store reports as absent.
+/// Fails if the store reports a listed object as absent, because it could be the witness of a loss.
 async fn read_segments(
     store: &Store,
     directory: &str,
@@ -180,7 +180,11 @@ async fn read_segments(
         .buffer_unordered(CONCURRENT_READS);
     let mut segments = BTreeMap::new();
     while let Some((position, segment)) = reads.next().await {
-        segments.extend(segment?.map(|segment| (position, segment)));
+        let create_error = || {
+            let path = position.to_path(directory);
+            Error::unavailable(format!("object {path} is missing: it was listed"))
+        };
+        segments.insert(position, segment?.ok_or_else(create_error)?);
     }
     Ok(segments)
 }

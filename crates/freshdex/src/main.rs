@@ -4,6 +4,7 @@ mod allocator;
 mod client;
 mod demo;
 mod dev;
+mod inspect;
 mod logging;
 mod node;
 mod process;
@@ -54,6 +55,8 @@ enum Command {
     Export(freshdex_transfer::ExportArgs),
     /// Print a cluster's health and shards
     Status(status::StatusArgs),
+    /// Print a store's catalog, manifests and logs, and verify its checksums, without a running node
+    Inspect(inspect::InspectArgs),
 }
 
 fn main() -> ExitCode {
@@ -91,6 +94,7 @@ fn run_command(cli: Cli) -> anyhow::Result<()> {
         ),
         Command::Import(args) => run_async(core_count, freshdex_transfer::run_import(args)),
         Command::Export(args) => run_async(core_count, freshdex_transfer::run_export(args)),
+        Command::Inspect(args) => inspect::run(args),
         Command::Status(args) => run_async(1, status::run(args)),
     }
 }

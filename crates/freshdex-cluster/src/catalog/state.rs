@@ -45,6 +45,10 @@ impl ShardKey {
         format!("shard-{}-{}", self.index_id, self.shard_id)
     }
 
+    pub(crate) fn to_files_directory(self) -> String {
+        format!("{}/files", self.to_directory())
+    }
+
     pub(crate) fn to_wal_directory(self) -> String {
         format!("{}/wal", self.to_directory())
     }

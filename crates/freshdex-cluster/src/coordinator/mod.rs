@@ -21,8 +21,9 @@ use freshdex_core::service::IndexId;
 use freshdex_runtime::Time;
 
 use self::administration::{DeferredReply, IndexCollector};
+pub(crate) use self::election::LeaseRecord;
 pub(crate) use self::election::{Candidate, LEASE_PATH};
-use self::election::{LEASE_DURATION, LeaseRecord, RENEWAL_INTERVAL};
+use self::election::{LEASE_DURATION, RENEWAL_INTERVAL};
 pub(crate) use self::host::{CoordinatorEvent, CoordinatorHost};
 use self::losses::Losses;
 use self::membership::Membership;

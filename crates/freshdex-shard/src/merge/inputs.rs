@@ -7,7 +7,7 @@ use freshdex_core::Result;
 use crate::FileStore;
 use crate::table::TableFile;
 
-/// The files whose entries a [`Job`](super::Job) copies.
+/// The files that a [`Job`](super::Job) merges, or moves into the base.
 #[derive(Default)]
 pub struct JobInputs {
     pub(super) files: Vec<TableFile>,

@@ -73,9 +73,10 @@ impl Job {
     }
 
     pub fn get_inputs(&self) -> JobInputs {
-        let JobKind::Merge {
+        let (JobKind::Merge {
             family_id, inputs, ..
-        } = &self.kind
+        }
+        | JobKind::Promotion { family_id, inputs }) = &self.kind
         else {
             return JobInputs::default();
         };

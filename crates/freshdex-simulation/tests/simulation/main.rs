@@ -5,6 +5,7 @@ mod containment;
 mod corruption;
 mod delete_retention;
 mod fencing;
+mod missing_objects;
 mod protocol_rules;
 mod random_faults;
 mod replication;

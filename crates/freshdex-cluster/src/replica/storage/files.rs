@@ -33,7 +33,7 @@ const CHUNK_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) struct ShardFiles {
     store: Store,
     runtime: Runtime,
-    store_directory: String,
+    key: ShardKey,
     pub cache: Arc<dyn CacheDirectory>,
 }
 
@@ -49,21 +49,61 @@ fn count_chunks(file: &FileReference) -> usize {
     (file.size_bytes as usize).div_ceil(CHUNK_BYTES)
 }
 
+fn create_corruption_error(key: ShardKey, file: &FileReference) -> Error {
+    let directory = key.to_files_directory();
+    Error::internal(format!(
+        "file {directory}/{} is corrupt: its size or checksum is wrong",
+        file.name
+    ))
+}
+
+fn get_chunk_path(key: ShardKey, file: &FileReference, chunk_index: usize) -> String {
+    format!("{}/{}/{chunk_index}", key.to_files_directory(), file.name)
+}
+
+/// Checks a file against the `sizes` of the stored objects, and if `reads_content` against its checksum.
+pub(crate) async fn verify_stored_file(
+    store: &Store,
+    key: ShardKey,
+    file: &FileReference,
+    sizes: &BTreeMap<String, u64>,
+    reads_content: bool,
+) -> Result<()> {
+    let paths = (0..count_chunks(file)).map(|chunk_index| get_chunk_path(key, file, chunk_index));
+    let get_size = |path: String| sizes.get(&path).ok_or_else(|| create_missing_error(&path));
+    let mut is_intact = paths.clone().map(get_size).sum::<Result<u64>>()? == file.size_bytes;
+    if reads_content {
+        let read_chunk = |path: String| async move {
+            store
+                .get_object(&path, CHUNK_BYTES)
+                .await
+                .ok_or_else(|| create_missing_error(&path))
+        };
+        let mut chunks = stream::iter(paths)
+            .map(read_chunk)
+            .buffered(CONCURRENT_CHUNKS_PER_FILE);
+        let mut hasher = crc32fast::Hasher::new();
+        while let Some(chunk) = chunks.try_next().await? {
+            hasher.update(&chunk.value);
+        }
+        is_intact &= hasher.finalize() == file.checksum;
+    }
+    is_intact
+        .then_some(())
+        .ok_or_else(|| create_corruption_error(key, file))
+}
+
 impl ShardFiles {
     pub(super) fn new(host: &ReplicaHost, key: ShardKey) -> Result<Self> {
         Ok(Self {
             store: host.transfer_store.clone(),
             runtime: host.runtime.clone(),
-            store_directory: format!("{}/files", key.to_directory()),
+            key,
             cache: host
                 .cache
                 .open_directory(&key.to_cache_name())
                 .map_err(convert_cache_error)?,
         })
-    }
-
-    fn get_chunk_path(&self, file: &FileReference, chunk_index: usize) -> String {
-        format!("{}/{}/{chunk_index}", self.store_directory, file.name)
     }
 
     /// Fails if the cache has altered a file. The store cannot notice that, because its checksum is of the altered bytes.
@@ -84,7 +124,7 @@ impl ShardFiles {
             contents.push((file.clone(), content.clone()));
             for chunk_index in 0..count_chunks(file) {
                 chunks.push((
-                    self.get_chunk_path(file, chunk_index),
+                    get_chunk_path(self.key, file, chunk_index),
                     content.split_to(content.len().min(CHUNK_BYTES)),
                 ));
             }
@@ -113,7 +153,7 @@ impl ShardFiles {
         stored_chunks: &BTreeMap<String, String>,
     ) -> Result<()> {
         let missing_path = (0..count_chunks(file))
-            .map(|chunk_index| self.get_chunk_path(file, chunk_index))
+            .map(|chunk_index| get_chunk_path(self.key, file, chunk_index))
             .find(|path| !stored_chunks.contains_key(path));
         let Some(path) = missing_path else {
             return Ok(());
@@ -164,10 +204,7 @@ impl ShardFiles {
                 return Ok(());
             }
             host.metrics.add_count(Counter::CorruptObjects, 1);
-            Err(Error::internal(format!(
-                "file {}/{} is corrupt: its size or checksum is wrong",
-                self.store_directory, file.name
-            )))
+            Err(create_corruption_error(self.key, &file))
         };
         stream::iter(files)
             .map(Ok)
@@ -209,7 +246,7 @@ impl ShardFiles {
             .create_file(&file.name)
             .map_err(convert_cache_error)?;
         let download_chunk = |chunk_index| async move {
-            let path = self.get_chunk_path(file, chunk_index);
+            let path = get_chunk_path(self.key, file, chunk_index);
             let deadline = self.runtime.get_time() + upload_timeout;
             loop {
                 let download = self
@@ -243,7 +280,10 @@ impl ShardFiles {
 
     /// Returns the path of every stored chunk, with the name of its file.
     pub(super) async fn list_stored_chunks(&self) -> BTreeMap<String, String> {
-        let objects = self.store.list_objects(&self.store_directory).await;
+        let objects = self
+            .store
+            .list_objects(&self.key.to_files_directory())
+            .await;
         objects
             .into_iter()
             .filter_map(|(path, _)| Some((path.clone(), path.rsplit('/').nth(1)?.to_owned())))
@@ -257,5 +297,45 @@ impl ShardFiles {
                 names.iter().for_each(|name| cache.remove_cached_file(name))
             })
             .await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshdex_runtime::SimulatedEnvironment;
+    use freshdex_shard::MemoryFileStore;
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::flow::throttle::TransferThrottle;
+
+    #[tokio::test(start_paused = true)]
+    async fn upload_fails_if_the_cache_has_altered_the_file() {
+        let runtime = Runtime::new(SimulatedEnvironment::new(1, 1.0));
+        let cache = Arc::<MemoryFileStore>::default();
+        let files = ShardFiles {
+            store: Store::new(
+                vec![Arc::new(InMemory::new())],
+                runtime.clone(),
+                Arc::default(),
+            ),
+            runtime,
+            key: ShardKey {
+                index_id: 0,
+                shard_id: 0,
+            },
+            cache: cache.clone(),
+        };
+        let references = [FileReference {
+            name: "file".into(),
+            size_bytes: 4,
+            checksum: crc32fast::hash(b"77.5"),
+        }];
+        let limit = TransferLimit::for_background(&Arc::new(TransferThrottle::new()));
+        for (content, is_intact) in [("77.5", true), ("77.4", false), ("77", false)] {
+            cache.insert_file("file", content.into());
+            let result = files.upload_files(&references, &limit).await;
+            assert_eq!(result.is_ok(), is_intact, "{content}: {result:?}");
+        }
     }
 }

@@ -1,0 +1,200 @@
+//! Reads a cluster's store as a recovery would, without changing it.
+
+use std::fmt;
+
+use freshdex_core::service::Index;
+use freshdex_core::{Error, Result, ShardId};
+use freshdex_shard::FileReference;
+use freshdex_wal::{LogContent, Store, read_log};
+
+use crate::catalog::{IndexState, ShardKey};
+use crate::commit::record::decode_log;
+use crate::coordinator::{LEASE_PATH, LeaseRecord};
+use crate::replica::log_check::{LogRequirements, ReplicaPosition};
+use crate::replica::storage::files::verify_stored_file;
+use crate::replica::storage::manifest::{Manifest, ManifestObject};
+
+/// A running owner deletes objects once it has replaced their manifest, so a shard may have to be read again.
+const MAX_ATTEMPT_COUNT: usize = 8;
+
+/// The stored cluster state.
+pub struct CatalogInspection {
+    pub revision: u64,
+    pub term: u64,
+    pub node_names: Vec<String>,
+    pub indexes: Vec<IndexInspector>,
+}
+
+pub async fn inspect_catalog(store: &Store) -> Result<CatalogInspection> {
+    let stored = store.get_record::<LeaseRecord>(LEASE_PATH).await?;
+    let Some(LeaseRecord { state, .. }) = stored.map(|stored| stored.value) else {
+        return Err(Error::invalid_request(format!(
+            "the store holds no cluster: object {LEASE_PATH} is missing"
+        )));
+    };
+    let create_inspector = |state: &IndexState| IndexInspector {
+        store: store.clone(),
+        state: state.clone(),
+        requirements: Default::default(),
+    };
+    Ok(CatalogInspection {
+        revision: state.revision,
+        term: state.term,
+        node_names: state
+            .members
+            .values()
+            .map(|member| member.name.clone())
+            .collect(),
+        indexes: state.indexes.values().map(create_inspector).collect(),
+    })
+}
+
+pub struct IndexInspector {
+    store: Store,
+    state: IndexState,
+    requirements: tokio::sync::OnceCell<LogRequirements>,
+}
+
+/// What the store holds of one shard. It is displayed as one line per manifest, epoch, file and problem.
+#[derive(Default)]
+pub struct ShardInspection {
+    manifest: Option<Manifest>,
+    log_lines: Vec<String>,
+    intact_files: Vec<FileReference>,
+    /// Each names an object that is missing or corrupt.
+    pub problems: Vec<Error>,
+}
+
+impl IndexInspector {
+    pub fn get_index(&self) -> &Index {
+        &self.state.index
+    }
+
+    /// Downloads the shard's table files only if `reads_files`, and otherwise checks that they are listed.
+    pub async fn inspect_shard(&self, shard_id: ShardId, reads_files: bool) -> ShardInspection {
+        let key = ShardKey {
+            index_id: self.state.index.id,
+            shard_id,
+        };
+        let read_requirements = || LogRequirements::read_index(&self.store, &self.state);
+        let requirements = self.requirements.get_or_init(read_requirements).await;
+        let mut object = ManifestObject::new(&self.store, &self.state, key);
+        object.must_exist |= requirements.requires_manifests();
+        let mut inspection = ShardInspection::default();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let inspected_revision = inspection
+                .manifest
+                .as_ref()
+                .map(|manifest| manifest.revision);
+            let manifest = match object.read_manifest().await {
+                Ok(manifest) if Some(manifest.revision) == inspected_revision => break,
+                Ok(manifest) => manifest,
+                Err(error) => {
+                    inspection.problems.push(error);
+                    break;
+                }
+            };
+            let log = self.describe_log(key, &manifest, requirements).await;
+            inspection.problems = log.as_ref().err().cloned().into_iter().collect();
+            inspection.log_lines = log.unwrap_or_default();
+            self.verify_files(key, &manifest, reads_files, &mut inspection)
+                .await;
+            inspection.manifest = Some(manifest);
+            if inspection.problems.is_empty() {
+                break;
+            }
+        }
+        inspection
+    }
+
+    async fn describe_log(
+        &self,
+        key: ShardKey,
+        manifest: &Manifest,
+        requirements: &LogRequirements,
+    ) -> Result<Vec<String>> {
+        let directory = key.to_wal_directory();
+        let mut end_epoch = manifest.epoch + 1;
+        loop {
+            let content =
+                read_log(&self.store, &directory, manifest.replay_point, end_epoch).await?;
+            if !content.has_later_epoch {
+                requirements.verify_log(key, ReplicaPosition::from_manifest(manifest), &content)?;
+                return format_log(&content);
+            }
+            end_epoch += 1;
+        }
+    }
+
+    async fn verify_files(
+        &self,
+        key: ShardKey,
+        manifest: &Manifest,
+        reads_files: bool,
+        inspection: &mut ShardInspection,
+    ) {
+        let listing = self.store.list_objects(&key.to_files_directory()).await;
+        let sizes = listing.into_iter().collect();
+        let verified_files = std::mem::take(&mut inspection.intact_files);
+        for file in manifest.table.list_files() {
+            let result = match verified_files.contains(file) {
+                true => Ok(()),
+                false => verify_stored_file(&self.store, key, file, &sizes, reads_files).await,
+            };
+            match result {
+                Ok(()) => inspection.intact_files.push(file.clone()),
+                Err(error) => inspection.problems.push(error),
+            }
+        }
+    }
+}
+
+fn format_log(content: &LogContent) -> Result<Vec<String>> {
+    let prepares = decode_log(content.list_records())?.prepares;
+    let undecided = prepares
+        .iter()
+        .filter(|prepare| prepare.commit_timestamp.is_none());
+    let mut lines = vec![format!(
+        "log: {} batches, {} without an outcome",
+        prepares.len(),
+        undecided.count()
+    )];
+    for epoch in &content.epochs {
+        lines.push(format!(
+            "log epoch {}: {} records, {} at sequence {}",
+            epoch.end.epoch,
+            epoch.records.len(),
+            if epoch.is_sealed { "sealed" } else { "open" },
+            epoch.end.sequence
+        ));
+    }
+    Ok(lines)
+}
+
+impl fmt::Display for ShardInspection {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(Manifest {
+            revision,
+            epoch,
+            replay_point,
+            ..
+        }) = &self.manifest
+        {
+            writeln!(
+                formatter,
+                "manifest: revision {revision}, epoch {epoch}, replay from epoch {} sequence {}",
+                replay_point.epoch, replay_point.sequence
+            )?;
+        }
+        for line in &self.log_lines {
+            writeln!(formatter, "{line}")?;
+        }
+        for file in &self.intact_files {
+            writeln!(formatter, "file {}: {} bytes", file.name, file.size_bytes)?;
+        }
+        for problem in &self.problems {
+            writeln!(formatter, "problem: {problem}")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,98 @@
+//! `freshdex inspect`: prints what a cluster's store holds and lacks. It only reads.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use clap::Args;
+use freshdex_cluster::inspect_catalog;
+use freshdex_runtime::{Executor, Runtime, Threads};
+use freshdex_wal::Store;
+use futures::{StreamExt, stream};
+
+use crate::store_client::{ClientFactory, StoreOptions};
+
+const CONCURRENT_SHARDS: usize = 8;
+
+/// Store requests are retried without a limit, so the command ends when none has been answered for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Args)]
+pub struct InspectArgs {
+    #[command(flatten)]
+    store: StoreOptions,
+
+    /// The index to inspect [default: all]
+    #[arg(long, env = "FRESHDEX_INSPECT_INDEX", value_name = "NAME")]
+    index: Option<String>,
+
+    /// Check only that the table files exist, instead of downloading them to verify their checksums
+    #[arg(long, env = "FRESHDEX_SKIP_FILE_CHECKSUMS")]
+    skip_file_checksums: bool,
+}
+
+pub fn run(args: InspectArgs) -> anyhow::Result<()> {
+    let threads = Threads::start(1)?;
+    let runtime = threads.get_runtime();
+    threads.get_handle(Executor::Transfer).block_on(async {
+        let clients = ClientFactory::new(&args.store)?.create_clients()?;
+        let store = Store::new(clients, runtime.clone(), Arc::default());
+        tokio::select! {
+            result = print_store(&args, &store) => result,
+            () = wait_for_silence(&store, &runtime) => {
+                bail!("the object store has answered no request for {SILENCE_TIMEOUT:?}")
+            }
+        }
+    })
+}
+
+async fn wait_for_silence(store: &Store, runtime: &Runtime) {
+    loop {
+        let last_answer_time = store.get_last_answer_time();
+        runtime.sleep(SILENCE_TIMEOUT).await;
+        if store.get_last_answer_time() == last_answer_time {
+            return;
+        }
+    }
+}
+
+async fn print_store(args: &InspectArgs, store: &Store) -> anyhow::Result<()> {
+    let mut output = std::io::stdout();
+    let mut catalog = inspect_catalog(store).await?;
+    let node_names = catalog.node_names.join(", ");
+    writeln!(
+        output,
+        "cluster: revision {}, term {}, nodes {node_names}",
+        catalog.revision, catalog.term
+    )?;
+    if let Some(name) = &args.index {
+        catalog
+            .indexes
+            .retain(|inspector| inspector.get_index().definition.name == *name);
+        ensure!(!catalog.indexes.is_empty(), "no such index [{name}]");
+    }
+    let mut problem_count = 0;
+    for inspector in &catalog.indexes {
+        let index = inspector.get_index();
+        let shard_count = index.definition.get_shard_count();
+        writeln!(
+            output,
+            "index {}: id {}, {shard_count} shards",
+            index.definition.name, index.id
+        )?;
+        let mut inspections = stream::iter(0..shard_count)
+            .map(|shard_id| inspector.inspect_shard(shard_id, !args.skip_file_checksums))
+            .buffered(CONCURRENT_SHARDS)
+            .enumerate();
+        while let Some((shard_id, inspection)) = inspections.next().await {
+            writeln!(output, "  shard {shard_id}")?;
+            for line in inspection.to_string().lines() {
+                writeln!(output, "    {line}")?;
+            }
+            problem_count += inspection.problems.len();
+        }
+    }
+    ensure!(problem_count == 0, "problems found: {problem_count}");
+    Ok(writeln!(output, "no problem found")?)
+}
