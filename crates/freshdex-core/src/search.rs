@@ -140,6 +140,36 @@ pub struct SearchResponse {
     pub aggregations: Vec<AggregationResult>,
 }
 
+impl Document {
+    /// Returns about the size of the document in a message or a response.
+    pub fn estimate_size_bytes(&self) -> usize {
+        128 + self.key.len() + self.source_json.len()
+    }
+}
+
+impl SearchResponse {
+    /// Returns about the size of the hits and aggregations in a message or a response.
+    pub fn estimate_size_bytes(&self) -> usize {
+        let hit_sizes = self
+            .hits
+            .iter()
+            .map(|hit| hit.document.estimate_size_bytes());
+        256 + hit_sizes.sum::<usize>() + estimate_aggregation_bytes(&self.aggregations)
+    }
+}
+
+fn estimate_aggregation_bytes(results: &[AggregationResult]) -> usize {
+    let estimate_bucket = |bucket: &Bucket| 64 + estimate_aggregation_bytes(&bucket.children);
+    let estimate_result = |result: &AggregationResult| match result {
+        AggregationResult::Buckets { buckets, .. } => buckets.iter().map(estimate_bucket).sum(),
+        AggregationResult::Statistics(_) => 0,
+    };
+    results
+        .iter()
+        .map(|result| 128 + estimate_result(result))
+        .sum()
+}
+
 /// An aggregation over an attribute of the matching rows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Aggregation {

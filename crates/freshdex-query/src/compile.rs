@@ -21,6 +21,9 @@ use crate::knn::KnnSearch;
 use crate::row_set::ScoredRows;
 use crate::scorer::Scorer;
 
+/// Estimated cost of finding one key or term.
+const LOOKUP_NANOS: u64 = 150;
+
 /// A query bound to a snapshot.
 pub(crate) struct CompiledQuery<'a> {
     pub filter: Filter<'a>,
@@ -64,10 +67,16 @@ impl<'a> Compiler<'a> {
             snapshot, budget, ..
         } = self.context;
         budget.charge_work(200)?;
+        let charge_lookups = |lookup_count: usize| {
+            let work_nanos = lookup_count as u64 * LOOKUP_NANOS;
+            budget.reserve_work(work_nanos)?;
+            budget.charge_work(work_nanos)
+        };
         Ok(match query {
             Query::MatchAll => CompiledQuery::from_filter(Filter::ALL),
             Query::MatchNone => CompiledQuery::from_filter(Filter::NONE),
             Query::Ids(keys) => {
+                charge_lookups(keys.len())?;
                 let row_ids: Vec<_> = keys
                     .iter()
                     .filter_map(|key| snapshot.find_row(key))
@@ -78,9 +87,11 @@ impl<'a> Compiler<'a> {
                     &[],
                 ))))
             }
-            Query::Terms { field_id, values } => CompiledQuery::from_attribute(
-                AttributeFilter::from_terms(Attribute::open(snapshot, *field_id)?, values)?,
-            ),
+            Query::Terms { field_id, values } => {
+                charge_lookups(values.len())?;
+                let attribute = Attribute::open(snapshot, *field_id)?;
+                CompiledQuery::from_attribute(AttributeFilter::from_terms(attribute, values)?)
+            }
             Query::Range {
                 field_id,
                 lower,

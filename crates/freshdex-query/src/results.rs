@@ -45,6 +45,11 @@ impl ShardResult {
         self.shard_id
     }
 
+    /// Returns the size of the partial aggregation results, to which the cost of their merge is proportional.
+    pub fn get_aggregation_bytes(&self) -> usize {
+        self.aggregations.len()
+    }
+
     /// Returns the shard's first hits, in order.
     pub fn get_hits(&self) -> &[RankedRow] {
         &self.hits
@@ -64,6 +69,7 @@ pub struct MergedResult {
 pub fn merge_results(
     request: &SearchRequest,
     mut shard_results: Vec<ShardResult>,
+    budget: &Budget<'_>,
 ) -> Result<MergedResult> {
     shard_results.sort_unstable_by_key(|result| result.shard_id);
     let match_limit = get_neighbor_count(&request.query).map_or(u64::MAX, u64::from);
@@ -89,11 +95,7 @@ pub fn merge_results(
             .min(match_limit)
             .min(request.count_limit.saturating_add(1)),
         max_score,
-        aggregations: merge_aggregations(
-            &request.aggregations,
-            partial_aggregations,
-            &Budget::unlimited(),
-        )?,
+        aggregations: merge_aggregations(&request.aggregations, partial_aggregations, budget)?,
     })
 }
 

@@ -22,7 +22,7 @@ use crate::metrics::RequestClass;
 use crate::parameters::Parameters;
 use crate::response::{JsonBuffer, Response};
 use crate::route::{Endpoint, INDEX_OPTIONS, SEARCH_HINTS};
-use crate::search::{ResponseFormat, Search, parse_count_body, parse_search, parse_search_type};
+use crate::search::{Search, parse_count_body, parse_search, parse_search_type};
 
 /// The searches of one `_msearch` that run at the same time.
 const MULTI_SEARCH_CONCURRENCY: usize = 8;
@@ -171,7 +171,7 @@ async fn run_search(
             .map(|hit| hit.document.source_json.len() as u64)
             .sum(),
     )?;
-    let size_bytes = ResponseFormat::estimate_size(&response);
+    let size_bytes = response.estimate_size_bytes();
     let write = move || {
         let mut output = JsonBuffer::with_capacity(size_bytes);
         search.format.write_response(

@@ -23,13 +23,6 @@ pub struct ResponseFormat {
 }
 
 impl ResponseFormat {
-    /// Returns about the size of the hits of `response` as text.
-    pub fn estimate_size(response: &SearchResponse) -> usize {
-        let estimate_hit =
-            |hit: &Hit| 128 + hit.document.key.len() + hit.document.source_json.len();
-        256 + response.hits.iter().map(estimate_hit).sum::<usize>()
-    }
-
     /// Appends the members of the response to an open object.
     pub fn write_response(
         &self,

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::search::{Document, SearchRequest, SearchResponse};
-use freshdex_core::{Result, ShardId};
+use freshdex_core::{Error, Result, ShardId};
 use freshdex_query::{
-    MergedResult, QueryClass, RankedRow, ShardResult, bind_neighbors, choose_hit_limit,
+    Budget, MergedResult, QueryClass, RankedRow, ShardResult, bind_neighbors, choose_hit_limit,
     classify_request, list_incomplete_shards, list_neighbor_requests, merge_results,
 };
-use freshdex_runtime::Time;
+use freshdex_runtime::{Pool, Time, contain_panic};
 use futures::future::try_join_all;
 
 use super::Gateway;
@@ -30,6 +30,11 @@ const MAX_PREFETCHED_HITS: u32 = 100;
 
 /// The most `knn` clauses of one search that run at once.
 const MAX_CONCURRENT_CLAUSES: usize = 8;
+
+/// Merging this many bytes of partial aggregation results takes about as long as a query's first time slice.
+const MAX_INLINE_MERGE_BYTES: usize = 256 << 10;
+/// The same for its time slice on [`Pool::Query`].
+const MAX_QUERY_POOL_MERGE_BYTES: usize = 4 << 20;
 
 /// Parallel lists with one element per shard.
 #[derive(Default)]
@@ -58,13 +63,14 @@ impl RankedShards {
     fn merge_shards(
         self,
         request: &SearchRequest,
+        budget: &Budget<'_>,
     ) -> Result<(MergedResult, Vec<Option<Document>>)> {
         let shard_ids = self.results.iter().map(ShardResult::get_shard_id);
         let mut cursors: Vec<_> = shard_ids
             .zip(self.prefetched.into_iter().map(Vec::into_iter))
             .collect();
         cursors.sort_unstable_by_key(|(shard_id, _)| *shard_id);
-        let merged = merge_results(request, self.results)?;
+        let merged = merge_results(request, self.results, budget)?;
         let take_document = |hit: &RankedRow| {
             let index = cursors
                 .binary_search_by_key(&hit.shard_id, |(shard_id, _)| *shard_id)
@@ -129,7 +135,7 @@ impl Gateway {
             );
         }
 
-        let (merged, mut documents) = ranked.merge_shards(request)?;
+        let (merged, mut documents) = self.merge_shards(request, ranked).await?;
         let fetched_shard_ids = self
             .fetch_missing_documents(plan, request, &merged.hits, &mut documents)
             .await?;
@@ -149,6 +155,38 @@ impl Gateway {
             .map(|document| document.source_json.len());
         request.source_filter.check_size(source_sizes.sum())?;
         assemble_response(merged, documents)
+    }
+
+    /// Merges on the threads on which a query of the same cost would run.
+    async fn merge_shards(
+        &self,
+        request: &Arc<SearchRequest>,
+        ranked: RankedShards,
+    ) -> Result<(MergedResult, Vec<Option<Document>>)> {
+        let size_bytes: usize = ranked
+            .results
+            .iter()
+            .map(ShardResult::get_aggregation_bytes)
+            .sum();
+        if size_bytes <= MAX_INLINE_MERGE_BYTES {
+            return ranked.merge_shards(request, &Budget::unlimited());
+        }
+        let pool = if size_bytes <= MAX_QUERY_POOL_MERGE_BYTES {
+            Pool::Query
+        } else {
+            Pool::Scan
+        };
+        let caller = Arc::new(());
+        let weak_caller = Arc::downgrade(&caller);
+        let request = request.clone();
+        let job = move || {
+            let is_abandoned = || weak_caller.strong_count() == 0;
+            contain_panic(|| ranked.merge_shards(&request, &Budget::new(&is_abandoned)))
+        };
+        self.runtime
+            .run_job(pool, job)
+            .await
+            .map_err(Error::internal)?
     }
 
     fn is_local(&self, assignment: &Assignment) -> bool {
@@ -200,7 +238,7 @@ impl Gateway {
         let ranked = self
             .rank_shards(plan, request, |_| true, |_| options)
             .await?;
-        merge_results(request, ranked.results)
+        merge_results(request, ranked.results, &Budget::unlimited())
     }
 
     /// Sends one request to each node that reads a shard for which `is_selected` holds.

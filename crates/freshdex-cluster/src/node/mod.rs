@@ -178,6 +178,17 @@ impl MessageReceiver for Node {
             Header::Relay { to, kind } => (self.event_sink)(Event::Relay { to, kind, body }),
             Header::Request { call_id, kind } => self.serve_call(from, call_id, kind, body)?,
             Header::Reply { call_id, .. } => self.endpoint.receive_reply(call_id, body),
+            Header::ReplyPart {
+                call_id,
+                lane,
+                is_last,
+            } => {
+                self.endpoint
+                    .receive_reply_part(from, call_id, lane, body.decode_value()?, is_last)
+            }
+            Header::PartReceipt { call_id, .. } => {
+                self.endpoint.receive_part_receipt(from, call_id)
+            }
             Header::Probe { call_id, lane } => self.endpoint.answer_probe(from, call_id, lane),
             Header::ProbeReply {
                 call_id,

@@ -293,7 +293,7 @@ impl PinnedRead {
                     let snapshot = &self.snapshots[shard_id as usize];
                     results[shard_id as usize] = search_shard(snapshot, shard_id, request, budget)?;
                 }
-                let merged = merge_results(request, std::mem::take(&mut *results))?;
+                let merged = merge_results(request, std::mem::take(&mut *results), budget)?;
                 let fetch_shard = |(shard_id, row_ids): (ShardId, Vec<RowId>)| {
                     Ok((
                         shard_id,

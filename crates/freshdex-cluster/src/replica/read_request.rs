@@ -24,6 +24,33 @@ impl Request for ReadRequest {
     type Reply = ReadReply;
     type Server = ReplicaHost;
 
+    fn estimate_reply_bytes(reply: &ReadReply) -> usize {
+        match reply {
+            ReadReply::Documents(lists) => lists
+                .iter()
+                .flatten()
+                .flatten()
+                .map(Document::estimate_size_bytes)
+                .sum(),
+            ReadReply::Ranked {
+                results,
+                prefetched,
+            } => {
+                let document_sizes = prefetched
+                    .iter()
+                    .flatten()
+                    .map(|(_, document)| document.estimate_size_bytes());
+                results
+                    .iter()
+                    .map(ShardResult::get_aggregation_bytes)
+                    .chain(document_sizes)
+                    .sum()
+            }
+            ReadReply::Searched(response) => response.estimate_size_bytes(),
+            ReadReply::Statistics(_) => 0,
+        }
+    }
+
     async fn handle_request(self, host: &Arc<ReplicaHost>) -> Result<ReadReply> {
         host.execute_read(self.index_id, self.timestamp, self.read)
             .await

@@ -2,15 +2,18 @@
 //!
 //! A call has no timeout of its own. While it is slow the caller probes the callee, and gives up only if the probe is
 //! not answered, so an expensive query is never duplicated and a dead node is left within two probe intervals.
+//!
+//! A large reply is encoded and decoded on a pool, and sent in parts, so that the lane's other calls and probes pass it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshdex_core::{Error, Result};
-use freshdex_runtime::Time;
+use freshdex_runtime::{Pool, Time};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -26,12 +29,22 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(60);
 /// A node that is the only one to ask gets this many probe intervals to answer.
 const MAX_UNANSWERED_PROBES: u32 = 24;
 
+const REPLY_PART_BYTES: usize = 1 << 20;
+
+/// Without a receipt after this time, the part or the receipt was lost, or the caller has given up.
+const PART_RECEIPT_TIMEOUT: Duration = PROBE_INTERVAL.saturating_mul(MAX_UNANSWERED_PROBES);
+
 /// A message that is answered by a handler outside the control loop.
 pub(crate) trait Request: Serialize + DeserializeOwned + Send + 'static {
     const KIND: RequestKind;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     /// The part of a node that answers.
     type Server: Send + Sync + 'static;
+
+    /// Returns about the encoded size of a reply, if that can exceed [`REPLY_PART_BYTES`].
+    fn estimate_reply_bytes(_reply: &Self::Reply) -> usize {
+        0
+    }
 
     fn handle_request(
         self,
@@ -43,12 +56,24 @@ pub(crate) trait Request: Serialize + DeserializeOwned + Send + 'static {
 pub(super) struct Calls {
     call_count: AtomicU64,
     outgoing: Mutex<BTreeMap<u64, OutgoingCall>>,
-    incoming: Mutex<BTreeSet<(NodeId, u64)>>,
+    incoming: Mutex<BTreeMap<(NodeId, u64), IncomingCall>>,
     suspects: Mutex<BTreeMap<NodeId, Suspicion>>,
 }
 
+#[derive(Default)]
+struct IncomingCall {
+    /// Set while a part of the reply is on its way.
+    part_receipt: Option<oneshot::Sender<()>>,
+}
+
+enum ReplyBody {
+    Whole(Body),
+    Parts(Vec<Bytes>),
+}
+
 struct OutgoingCall {
-    reply: oneshot::Sender<Body>,
+    reply: oneshot::Sender<ReplyBody>,
+    reply_parts: Vec<Bytes>,
     unanswered_probe_count: u32,
 }
 
@@ -120,6 +145,7 @@ impl Endpoint {
             call_id,
             OutgoingCall {
                 reply,
+                reply_parts: Vec::new(),
                 unanswered_probe_count: 0,
             },
         );
@@ -145,7 +171,13 @@ impl Endpoint {
             {
                 let body =
                     reply.map_err(|_| Error::unavailable("a message between nodes was lost"))?;
-                return body.decode_value()?;
+                return match body {
+                    ReplyBody::Whole(body) => body.decode_value()?,
+                    ReplyBody::Parts(parts) => {
+                        let decode = move || Body::Encoded(parts.concat().into()).decode_value();
+                        self.runtime.run_job(Pool::Query, decode).await?
+                    }
+                };
             }
             let has_given_up = self
                 .calls
@@ -177,12 +209,78 @@ impl Endpoint {
     pub(crate) fn receive_reply(&self, call_id: u64, body: Body) {
         let call = self.calls.outgoing.lock().remove(&call_id);
         if let Some(call) = call {
-            drop(call.reply.send(body));
+            drop(call.reply.send(ReplyBody::Whole(body)));
+        }
+    }
+
+    pub(crate) fn receive_reply_part(
+        &self,
+        from: NodeId,
+        call_id: u64,
+        lane: Lane,
+        part: Bytes,
+        is_last: bool,
+    ) {
+        let mut outgoing = self.calls.outgoing.lock();
+        let Some(call) = outgoing.get_mut(&call_id) else {
+            return;
+        };
+        call.reply_parts.push(part);
+        call.unanswered_probe_count = 0;
+        if is_last && let Some(call) = outgoing.remove(&call_id) {
+            drop(call.reply.send(ReplyBody::Parts(call.reply_parts)));
+        }
+        drop(outgoing);
+        self.send_call_message(from, Header::PartReceipt { call_id, lane }, ());
+    }
+
+    pub(crate) fn receive_part_receipt(&self, from: NodeId, call_id: u64) {
+        let mut incoming = self.calls.incoming.lock();
+        let call = incoming.get_mut(&(from, call_id));
+        if let Some(receipt) = call.and_then(|call| call.part_receipt.take()) {
+            _ = receipt.send(());
+        }
+    }
+
+    async fn send_reply_in_parts(
+        &self,
+        to: NodeId,
+        call_id: u64,
+        lane: Lane,
+        reply: impl BodyValue,
+    ) {
+        let encode = move || {
+            let mut encoded = Vec::new();
+            reply.encode_value(&mut encoded);
+            Bytes::from(encoded)
+        };
+        let mut remainder = self.runtime.run_job(Pool::Query, encode).await;
+        while !remainder.is_empty() {
+            let part = remainder.split_to(remainder.len().min(REPLY_PART_BYTES));
+            let is_last = remainder.is_empty();
+            let (sender, receipt) = oneshot::channel();
+            let call = IncomingCall {
+                part_receipt: Some(sender),
+            };
+            self.calls.incoming.lock().insert((to, call_id), call);
+            self.send_call_message(
+                to,
+                Header::ReplyPart {
+                    call_id,
+                    lane,
+                    is_last,
+                },
+                part,
+            );
+            let receipt = self.runtime.run_with_timeout(PART_RECEIPT_TIMEOUT, receipt);
+            if receipt.await.is_none() {
+                return;
+            }
         }
     }
 
     pub(crate) fn answer_probe(&self, from: NodeId, call_id: u64, lane: Lane) {
-        let is_running = self.calls.incoming.lock().contains(&(from, call_id));
+        let is_running = self.calls.incoming.lock().contains_key(&(from, call_id));
         self.send_call_message(
             from,
             Header::ProbeReply {
@@ -215,10 +313,19 @@ impl Endpoint {
         let lane = R::KIND.get_lane();
         let endpoint = self.clone();
         let server = server.clone();
-        self.calls.incoming.lock().insert((from, call_id));
+        self.calls
+            .incoming
+            .lock()
+            .insert((from, call_id), IncomingCall::default());
         let call = async move {
             let reply = request.handle_request(&server).await;
-            endpoint.send_call_message(from, Header::Reply { call_id, lane }, reply);
+            if reply.as_ref().map_or(0, R::estimate_reply_bytes) > REPLY_PART_BYTES {
+                endpoint
+                    .send_reply_in_parts(from, call_id, lane, reply)
+                    .await;
+            } else {
+                endpoint.send_call_message(from, Header::Reply { call_id, lane }, reply);
+            }
             endpoint.calls.incoming.lock().remove(&(from, call_id));
         };
         self.runtime.spawn_task(lane.get_executor(), call.boxed());

@@ -120,6 +120,16 @@ pub(crate) enum Header {
         call_id: u64,
         lane: Lane,
     },
+    /// Some bytes of a large reply. The next part is sent only after the [`Self::PartReceipt`] of this one.
+    ReplyPart {
+        call_id: u64,
+        lane: Lane,
+        is_last: bool,
+    },
+    PartReceipt {
+        call_id: u64,
+        lane: Lane,
+    },
     /// Asks whether a slow call is still running.
     Probe {
         call_id: u64,
@@ -176,6 +186,8 @@ impl Message {
             Header::Relay { .. } => Lane::Write,
             Header::Request { kind, .. } => kind.get_lane(),
             Header::Reply { lane, .. }
+            | Header::ReplyPart { lane, .. }
+            | Header::PartReceipt { lane, .. }
             | Header::Probe { lane, .. }
             | Header::ProbeReply { lane, .. } => lane,
         }

@@ -96,7 +96,7 @@ fn format_samples(samples: &[f64]) -> String {
 fn search_rows(snapshot: &Snapshot, request: &SearchRequest, plan_hint: PlanHint) -> Vec<u32> {
     let result =
         search_shard_with_hint(snapshot, 0, request, &Budget::unlimited(), plan_hint).unwrap();
-    merge_results(request, vec![result])
+    merge_results(request, vec![result], &Budget::unlimited())
         .unwrap()
         .hits
         .iter()

@@ -69,7 +69,7 @@ pub fn run_search(
         results[shard_id as usize] = search_one(shard_id, request.get_window_size());
     }
     results.reverse();
-    merge_results(request, results).unwrap()
+    merge_results(request, results, &Budget::unlimited()).unwrap()
 }
 
 /// Checks key lookups, the content of every index, and generated searches of each shape with their next page.

@@ -230,7 +230,7 @@ fn invalid_requests_fail_with_message_that_names_the_cause() {
     for (request, expected_message) in cases {
         let result = search_shard(&snapshot, 0, &request, &Budget::unlimited());
         let error = result
-            .and_then(|result| merge_results(&request, vec![result]))
+            .and_then(|result| merge_results(&request, vec![result], &Budget::unlimited()))
             .unwrap_err();
         assert!(
             error.kind == ErrorKind::InvalidRequest && error.message.contains(expected_message),
@@ -336,8 +336,12 @@ fn search_returns_all_hits_when_boosts_make_scores_infinite_or_nan() {
     }];
     let search_one =
         |shard_id| search_shard(&snapshot, shard_id, &request, &Budget::unlimited()).unwrap();
-    let hits = merge_results(&request, vec![search_one(0), search_one(1)])
-        .unwrap()
-        .hits;
+    let hits = merge_results(
+        &request,
+        vec![search_one(0), search_one(1)],
+        &Budget::unlimited(),
+    )
+    .unwrap()
+    .hits;
     assert_eq!(hits.len(), 300);
 }

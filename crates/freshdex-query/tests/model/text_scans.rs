@@ -185,7 +185,9 @@ fn count_of_dense_matches_equals_model_and_fails_at_once_only_if_they_exceed_the
         };
         let budget = Budget::unlimited().with_time_slice(Duration::from_micros(500));
         let result = search_shard(&snapshot, 0, &request, &budget).map_err(|error| error.kind)?;
-        Ok(merge_results(&request, vec![result]).unwrap().match_count)
+        Ok(merge_results(&request, vec![result], &Budget::unlimited())
+            .unwrap()
+            .match_count)
     };
     assert_eq!(
         count_matches(["red", "shoe"], u64::MAX),

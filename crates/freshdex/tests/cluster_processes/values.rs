@@ -8,7 +8,7 @@ use freshdex_check::cluster::Cluster;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::fixture::create_options;
+use crate::fixture::{TIMEOUT, create_options};
 
 /// Each value is in this many rows, so that pages end between equal values.
 const COPY_COUNT: usize = 3;
@@ -276,5 +276,47 @@ async fn deepest_document_and_unpaired_surrogate_survive_patch_flush_and_source_
     for expected in [r#""red \ud83d""#, &tags, &nest_object(r#"{"x":1,"y":2}"#)] {
         assert!(text.contains(expected), "{text}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn top_terms_are_exact_above_a_million_values_on_each_node() -> Result<()> {
+    const ROW_COUNT: usize = 2400;
+    const CODES_PER_ROW: usize = 1000;
+    let (_directory, options) = create_options(2, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0].with_timeout(TIMEOUT);
+    let properties =
+        json!({"codes": {"type": "long", "index": false}, "price": {"type": "integer"}});
+    let settings = json!({"number_of_shards": 2, "number_of_replicas": 0});
+    let body = json!({"settings": settings, "mappings": {"properties": properties}});
+    client.send_request(Method::PUT, "/values", body).await?;
+    // A row's last code is the first one of the next row.
+    let format_item = |row_index: usize| {
+        let codes: Vec<_> = (row_index * CODES_PER_ROW..=(row_index + 1) * CODES_PER_ROW).collect();
+        format!(
+            "{}\n{}\n",
+            json!({"index": {"_id": row_index}}),
+            json!({"codes": codes, "price": row_index})
+        )
+    };
+    let body: String = (0..ROW_COUNT).map(format_item).collect();
+    assert_eq!(
+        client.post_json("/values/_bulk", body).await?["errors"],
+        false
+    );
+
+    let terms =
+        json!({"terms": {"field": "codes"}, "aggs": {"price": {"avg": {"field": "price"}}}});
+    let result = run_aggregation(client, &json!({"match_all": {}}), terms).await?;
+    let create_bucket = |index| json!({"key": index * CODES_PER_ROW, "doc_count": 2, "price": {"value": index as f64 - 0.5}});
+    assert_eq!(
+        result["buckets"],
+        (1..=10).map(create_bucket).collect::<Value>()
+    );
+    assert_eq!(
+        result["sum_other_doc_count"],
+        ROW_COUNT * (CODES_PER_ROW + 1) - 20
+    );
     Ok(())
 }
