@@ -16,7 +16,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use super::content::*;
-use super::{Objects, get_store_directory, start_cluster};
+use super::{Objects, get_store_directory, start_cluster_with_options};
 use crate::fixture::*;
 
 /// The cluster state keeps the node's address. Nothing can listen on port 0, so later nodes reach no other process.
@@ -64,7 +64,7 @@ async fn send_bulk(
     Ok(())
 }
 
-async fn download_objects(cluster: &Cluster) -> Result<Objects> {
+pub async fn download_objects(cluster: &Cluster) -> Result<Objects> {
     let (store, mut objects) = (connect_to_store(cluster, 0)?, Objects::new());
     for object in list_objects(&store).await? {
         let path = object.location.as_ref()[STORE_PREFIX.len() + 1..].to_owned();
@@ -113,16 +113,7 @@ fn truncate_wal(objects: &mut Objects, shard: usize, stage: Stage) -> Result<()>
 #[tokio::test]
 #[ignore = "writes to the source tree; run it once for each new format"]
 async fn generate_released_store() -> Result<()> {
-    let directory = get_store_directory(
-        &std::env::var("FRESHDEX_NEW_STORE").context("FRESHDEX_NEW_STORE is not set")?,
-    );
-    ensure!(
-        !directory.exists(),
-        "{} exists, and a released store is never regenerated",
-        directory.display()
-    );
-    let (_directory, mut cluster) = start_cluster(create_test_identity(), 1, &NODE_FLAGS).await?;
-    cluster.wait_until_green(TIMEOUT).await?;
+    let (_directory, mut cluster) = start_release_cluster().await?;
     let client = &cluster.get_clients()[0].clone();
     client
         .send_request(Method::PUT, "/products", get_products_definition())
@@ -169,7 +160,38 @@ async fn generate_released_store() -> Result<()> {
             "no file is in {tier}"
         );
     }
-    for (path, bytes) in objects {
+    save_store(objects)
+}
+
+/// Starts one node of `FRESHDEX_RELEASE_BINARY`, or else of this build, on a new store.
+pub async fn start_release_cluster() -> Result<(TestDirectory, Cluster)> {
+    let (directory, mut options) = create_options(1, &NODE_FLAGS)?;
+    if let Some(binary) = std::env::var_os("FRESHDEX_RELEASE_BINARY") {
+        options.binary = binary.into();
+    }
+    let cluster = start_cluster_with_options(create_test_identity(), options).await?;
+    cluster.wait_until_green(TIMEOUT).await?;
+    Ok((directory, cluster))
+}
+
+/// Writes `objects` to the directory that `FRESHDEX_NEW_STORE` names, and compresses the large ones.
+pub fn save_store(objects: Objects) -> Result<()> {
+    let directory = get_store_directory(
+        &std::env::var("FRESHDEX_NEW_STORE").context("FRESHDEX_NEW_STORE is not set")?,
+    );
+    ensure!(
+        !directory.exists(),
+        "{} exists, and a released store is never regenerated",
+        directory.display()
+    );
+    for (mut path, mut bytes) in objects {
+        if bytes.len() > 1 << 20 {
+            let mut encoder =
+                flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::best());
+            std::io::Write::write_all(&mut encoder, &bytes)?;
+            bytes = encoder.finish()?;
+            path += ".gz";
+        }
         let path = directory.join(path);
         std::fs::create_dir_all(path.parent().context("an object has no directory")?)?;
         std::fs::write(path, bytes)?;

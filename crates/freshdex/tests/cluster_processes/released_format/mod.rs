@@ -6,13 +6,15 @@
 
 mod content;
 mod generator;
+mod killed_store;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use freshdex_check::client::Client;
-use freshdex_check::cluster::{CacheFault, Cluster, STORE_PREFIX};
+use freshdex_check::cluster::{CacheFault, Cluster, ClusterOptions, STORE_PREFIX};
 use freshdex_check::wait_until;
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
@@ -34,10 +36,14 @@ fn read_objects(name: &str) -> Result<Objects> {
     for entry in walkdir::WalkDir::new(&directory) {
         let path = entry?.into_path();
         if path.is_file() {
-            objects.insert(
-                path.strip_prefix(&directory)?.display().to_string(),
-                std::fs::read(&path)?,
-            );
+            let name = path.strip_prefix(&directory)?.display().to_string();
+            let mut file = std::fs::File::open(&path)?;
+            let mut bytes = Vec::new();
+            match name.ends_with(".gz") {
+                true => flate2::read::GzDecoder::new(file).read_to_end(&mut bytes)?,
+                false => file.read_to_end(&mut bytes)?,
+            };
+            objects.insert(name.trim_end_matches(".gz").to_owned(), bytes);
         }
     }
     Ok(objects)
@@ -50,6 +56,13 @@ async fn start_cluster(
     node_flags: &[&str],
 ) -> Result<(TestDirectory, Cluster)> {
     let (directory, options) = create_options(node_count, node_flags)?;
+    Ok((
+        directory,
+        start_cluster_with_options(objects, options).await?,
+    ))
+}
+
+async fn start_cluster_with_options(objects: Objects, options: ClusterOptions) -> Result<Cluster> {
     let mut cluster = Cluster::start_without_nodes(options).await?;
     let store = &connect_to_store(&cluster, 0)?;
     let uploads = objects.into_iter().map(async |(path, bytes)| {
@@ -61,7 +74,7 @@ async fn start_cluster(
     });
     futures::future::try_join_all(uploads).await?;
     cluster.start_missing_nodes()?;
-    Ok((directory, cluster))
+    Ok(cluster)
 }
 
 /// Returns the hits in the order of the response. Retries while a shard is unavailable.
