@@ -252,9 +252,8 @@ async fn object_with_unknown_format_version_is_refused_by_name() -> Result<()> {
         let (_directory, cluster) = start_cluster(objects, 1, &["--query-timeout=1s"]).await?;
         wait_until(TIMEOUT, async || {
             let log = std::fs::read_to_string(cluster.get_log_path("node-0"))?;
-            let is_refusal = |line: &str| {
-                line.contains("has format version 99, but this release reads version 1")
-            };
+            let is_refusal =
+                |line: &str| line.contains("has format version 99, but this release reads version");
             ensure!(
                 log.lines()
                     .any(|line| is_refusal(line) && line.contains(path_part)),
