@@ -82,6 +82,25 @@ impl Response {
     }
 }
 
+/// The growing delays between the attempts of one request.
+pub struct Backoff {
+    start_time: Instant,
+    timeout: Duration,
+    delay: Duration,
+}
+
+impl Backoff {
+    /// Returns false at once if the retry timeout has passed.
+    pub async fn wait_for_retry(&mut self) -> bool {
+        if self.start_time.elapsed() >= self.timeout {
+            return false;
+        }
+        tokio::time::sleep(self.delay.mul_f64(rand::random_range(0.5..1.0))).await;
+        self.delay = (self.delay * 2).min(MAX_RETRY_DELAY);
+        true
+    }
+}
+
 impl Client {
     /// A URL without a scheme means `http://`.
     pub fn new(args: &ConnectionArgs) -> Result<Self> {
@@ -116,9 +135,17 @@ impl Client {
         })
     }
 
+    pub fn create_backoff(&self) -> Backoff {
+        Backoff {
+            start_time: Instant::now(),
+            timeout: self.retry_timeout,
+            delay: MIN_RETRY_DELAY,
+        }
+    }
+
     /// Returns the first response that is not a refusal, or the last refusal at the retry timeout.
     pub async fn send_request(&self, method: Method, path: &str, body: Bytes) -> Result<Response> {
-        let (start_time, mut delay) = (Instant::now(), MIN_RETRY_DELAY);
+        let mut backoff = self.create_backoff();
         let mut attempt_count = 0;
         loop {
             let result = self.send_once(method.clone(), path, body.clone()).await;
@@ -137,11 +164,9 @@ impl Client {
                             || attempt_count < self.base_urls.len())
                 }
             };
-            if !is_repeatable || start_time.elapsed() >= self.retry_timeout {
+            if !is_repeatable || !backoff.wait_for_retry().await {
                 return Ok(result?);
             }
-            tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-            delay = (delay * 2).min(MAX_RETRY_DELAY);
         }
     }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
 use freshdex_core::Schema;
 use freshdex_core::json::write_string;
 use indicatif::ProgressBar;
@@ -182,71 +183,107 @@ impl BulkSender {
                 && row_count < REQUEST_ROW_COUNT
                 && let Ok(next) = queue.try_recv()
             {
-                (size_bytes, row_count) = (
-                    size_bytes + next.0.body.len(),
-                    row_count + next.0.row_numbers.len(),
-                );
+                size_bytes += next.0.body.len();
+                row_count += next.0.row_numbers.len();
                 parts.push(next);
             }
             let mut body = Vec::with_capacity(size_bytes);
             parts
                 .iter_mut()
                 .for_each(|(part, _)| body.extend(std::mem::take(&mut part.body)));
-            self.send_bulk(body, &parts, row_count).await?;
+            self.send_bulk(body, &parts).await?;
         }
         Ok(())
     }
 
-    async fn send_bulk(&self, body: Vec<u8>, parts: &[QueuedPart], row_count: usize) -> Result<()> {
-        let first_part = &parts[0].0;
-        let describe_request = || {
-            let first_row = first_part.file.describe_row(first_part.row_numbers[0]);
-            format!("the request that starts at {first_row} failed")
-        };
+    /// Sends the rows of `parts`, and again those that get 429 individually.
+    async fn send_bulk(&self, body: Vec<u8>, parts: &[QueuedPart]) -> Result<()> {
+        let mut body = Bytes::from(body);
+        let mut rows: Vec<_> = parts
+            .iter()
+            .flat_map(|(part, _)| part.row_numbers.iter().map(move |&number| (part, number)))
+            .collect();
+        let mut backoff = self.client.create_backoff();
+        while let Some(&(first_part, first_row_number)) = rows.first() {
+            let outcomes = self
+                .fetch_outcomes(body.clone(), rows.len())
+                .await
+                .with_context(|| {
+                    format!(
+                        "the request that starts at {} failed",
+                        first_part.file.describe_row(first_row_number)
+                    )
+                })?;
+            let is_refused = |item: &BulkItem| item.index.status == StatusCode::TOO_MANY_REQUESTS;
+            let is_repeated = outcomes.iter().any(is_refused) && backoff.wait_for_retry().await;
+            let mut lines = body.split_inclusive(|byte| *byte == b'\n');
+            let mut repeated_body = Vec::new();
+            let mut repeated_rows = Vec::new();
+            let mut finished_rows = Vec::new();
+            for (index, (part, row_number)) in rows.into_iter().enumerate() {
+                let outcome = outcomes.get(index);
+                if is_repeated {
+                    let item_lines: Vec<_> = lines
+                        .by_ref()
+                        .take(if part.is_delete { 1 } else { 2 })
+                        .collect();
+                    if outcome.is_some_and(is_refused) {
+                        repeated_body.extend(item_lines.concat());
+                        repeated_rows.push((part, row_number));
+                        continue;
+                    }
+                }
+                finished_rows.push((part, row_number, outcome.map(|item| &item.index)));
+            }
+            self.count_outcomes(&finished_rows)?;
+            rows = repeated_rows;
+            body = repeated_body.into();
+        }
+        Ok(())
+    }
+
+    /// Returns no items if all have succeeded.
+    async fn fetch_outcomes(&self, body: Bytes, row_count: usize) -> Result<Vec<BulkItem>> {
         let response = self
             .client
-            .send_request(Method::POST, &self.bulk_path, body.into())
-            .await;
-        let body = response
-            .and_then(|response| response.check_status())
-            .with_context(describe_request)?
-            .body;
-        let mut outcomes = Vec::new().into_iter();
+            .send_request(Method::POST, &self.bulk_path, body)
+            .await?;
+        let body = response.check_status()?.body;
         // The flag precedes the items, so the response to a request without errors needs no parse.
-        if memchr::memmem::find(&body[..body.len().min(64)], br#""errors":false"#).is_none() {
-            let BulkResponse { items } =
-                serde_json::from_slice(&body).with_context(describe_request)?;
-            ensure!(
-                items.len() == row_count,
-                "{}: the response has {} items",
-                describe_request(),
-                items.len()
-            );
-            outcomes = items.into_iter();
+        if memchr::memmem::find(&body[..body.len().min(64)], br#""errors":false"#).is_some() {
+            return Ok(Vec::new());
         }
+        let BulkResponse { items } = serde_json::from_slice(&body)?;
+        ensure!(
+            items.len() == row_count,
+            "the response has {} items",
+            items.len()
+        );
+        Ok(items)
+    }
+
+    fn count_outcomes(&self, rows: &[(&BulkPart, u64, Option<&ItemOutcome>)]) -> Result<()> {
         let mut errors = Vec::new();
-        for (part, _) in parts {
-            let mut applied_count = 0;
-            for &row_number in &part.row_numbers {
-                match outcomes.next().map(|item| item.index) {
-                    Some(ItemOutcome { status, .. }) if status == StatusCode::CONFLICT => {
-                        self.superseded_count.fetch_add(1, Relaxed);
-                    }
-                    Some(ItemOutcome {
-                        error: Some(error), ..
-                    }) => errors
-                        .push(anyhow!(error.reason).context(part.file.describe_row(row_number))),
-                    _ => applied_count += 1,
-                }
+        let mut row_count = 0;
+        let mut delete_count = 0;
+        let mut superseded_count = 0;
+        for &(part, row_number, outcome) in rows {
+            match outcome {
+                Some(outcome) if outcome.status == StatusCode::CONFLICT => superseded_count += 1,
+                Some(ItemOutcome {
+                    error: Some(error), ..
+                }) => errors.push(anyhow!(
+                    "{}: {}",
+                    part.file.describe_row(row_number),
+                    error.reason
+                )),
+                _ if part.is_delete => delete_count += 1,
+                _ => row_count += 1,
             }
-            let counter = if part.is_delete {
-                &self.restored_delete_count
-            } else {
-                &self.imported_row_count
-            };
-            counter.fetch_add(applied_count, Relaxed);
         }
-        let total_count = self.imported_row_count.load(Relaxed);
+        self.superseded_count.fetch_add(superseded_count, Relaxed);
+        self.restored_delete_count.fetch_add(delete_count, Relaxed);
+        let total_count = self.imported_row_count.fetch_add(row_count, Relaxed) + row_count;
         self.progress_bar
             .set_message(format_row_rate(&self.progress_bar, total_count));
         errors

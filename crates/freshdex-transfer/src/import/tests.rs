@@ -517,6 +517,53 @@ fn exported_page_restores_the_text_of_every_member() {
     );
 }
 
+#[tokio::test]
+async fn only_the_items_that_got_429_are_sent_again() {
+    use clap::{Args, FromArgMatches};
+    use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = listener.local_addr().unwrap().to_string();
+    let (file, _) = open_content(b"{\"a\":1}\n{\"a\":2}\n{\"a\":3}").unwrap();
+    let arguments = [
+        "import",
+        "--url",
+        &url,
+        "--connections",
+        "1",
+        "shop",
+        file.path().to_str().unwrap(),
+    ];
+    let matches =
+        ImportArgs::augment_args(clap::Command::new("import")).get_matches_from(arguments);
+    let created = json!({"index": {"status": 201}});
+    let refused = json!({"index": {"status": 429, "error": {"reason": "overloaded"}}});
+    let responses = [
+        json!({}),
+        json!({"shop": {"mappings": {}}}),
+        json!({"errors": true, "items": [created, refused, created]}),
+        json!({"errors": false}),
+    ];
+    let serve_requests = async {
+        let mut body = Vec::new();
+        for response in responses {
+            let mut stream = BufReader::new(listener.accept().await?.0);
+            let mut head = String::new();
+            while stream.read_line(&mut head).await? > 2 {}
+            let length = head
+                .lines()
+                .find_map(|line| line.strip_prefix("content-length: "));
+            body = vec![0; length.unwrap_or("0").parse()?];
+            stream.read_exact(&mut body).await?;
+            let response = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{response}");
+            stream.write_all(response.as_bytes()).await?;
+        }
+        Ok(body)
+    };
+    let import = run_import(ImportArgs::from_arg_matches(&matches).unwrap());
+    let ((), last_body) = tokio::try_join!(import, serve_requests).unwrap();
+    assert_eq!(last_body, b"{\"index\":{}}\n{\"a\":2}\n");
+}
+
 fn mutate_content(content: &[u8], random: &mut StdRng) -> Vec<u8> {
     let mut content = content.to_vec();
     for _ in 0..random.random_range(1..4) {
