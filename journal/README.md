@@ -52,6 +52,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [shutdown](shutdown.md) | Stopping a node without a failed request, and reusing pooled connections |
 | [compatibility](compatibility.md) | Differential tests against OpenSearch, and the response budget |
 | [export-snapshot](export-snapshot.md) | Long-lived snapshots, and the import and export pipelines |
+| [restore-and-import-types](restore-and-import-types.md) | Versions and deletes in a restore, and the types of imported values |
 
 ## Verification
 

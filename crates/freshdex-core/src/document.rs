@@ -30,6 +30,7 @@ pub fn encode_document(
     encoder: &mut MembersEncoder<'_>,
 ) -> Result<()> {
     let mut reader = JsonReader::new(decode_text(json)?);
+    check_document_size(reader.get_remainder())?;
     read_document(schema, &mut reader, encoder)?;
     Ok(reader.expect_end()?)
 }
@@ -45,13 +46,12 @@ pub fn check_document_size(json: &str) -> Result<()> {
     }
 }
 
-/// Encodes the next value of `reader`, which is an object.
+/// Encodes the next value of `reader`, which is an object. The caller checks its size.
 pub fn read_document(
     schema: &Schema,
     reader: &mut JsonReader<'_>,
     encoder: &mut MembersEncoder<'_>,
 ) -> Result<()> {
-    check_document_size(reader.get_remainder())?;
     let start = reader.clone();
     encoder
         .push_atomically(|encoder| read_members(schema, reader, encoder))

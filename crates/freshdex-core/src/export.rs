@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::search::Document;
 use crate::{Error, FieldId, RowId, ShardId};
 
+/// The bulk action parameter that lets an exported row exceed [`crate::document::MAX_DOCUMENT_BYTES`]. Patches could
+/// grow a row beyond that before merged rows had a limit, and a `_source` can be longer than the text that was sent.
+pub const OVERSIZED_PARAMETER: &str = "restore_oversized";
+
 /// A random number that names the pinned snapshots of one export.
 pub type ExportId = u64;
 

@@ -129,6 +129,7 @@ async fn import_and_export_keep_their_guarantees() {
     let cluster = Cluster::start();
     check_round_trip(&cluster).await;
     check_restore(&cluster).await;
+    check_oversized_row(&cluster).await;
     check_last_duplicate_wins(&cluster).await;
     check_row_errors(&cluster).await;
     check_snapshot_under_writes(&cluster).await;
@@ -337,6 +338,38 @@ async fn check_restore(cluster: &Cluster) {
         .await
         .unwrap();
     assert_eq!(read_row("existing", "newer").await, json!([21, 10]));
+}
+
+/// A row above the size limit of a document is restored, and the limit holds for other writes.
+async fn check_oversized_row(cluster: &Cluster) {
+    let source = json!({"html": "x".repeat(9 << 20)}).to_string();
+    cluster.fetch_text(Method::PUT, "/grown", "{}").await;
+    let body = format!("{}\n{source}\n", json!({"index": {"_id": "1"}}));
+    let response = cluster
+        .send_request(Method::POST, "/grown/_bulk", &body)
+        .await;
+    assert!(response.text().await.unwrap().contains("exceeds the limit"));
+    let body = format!(
+        "{}\n{source}\n",
+        json!({"index": {"_id": "1", "restore_oversized": true}})
+    );
+    cluster
+        .fetch_text(Method::POST, "/grown/_bulk", &body)
+        .await;
+    for arguments in [
+        ["export", "grown", "grown.parquet"],
+        ["import", "grown-copy", "grown.parquet"],
+    ] {
+        cluster.run_command(&arguments).await.unwrap();
+    }
+    let restored = cluster
+        .fetch_text(Method::GET, "/grown-copy/_source/1", "")
+        .await;
+    assert!(
+        restored == source,
+        "the source has {} bytes",
+        restored.len()
+    );
 }
 
 async fn check_last_duplicate_wins(cluster: &Cluster) {

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use freshdex_core::export::ExportPage;
+use freshdex_core::document::MAX_DOCUMENT_BYTES;
+use freshdex_core::export::{ExportPage, OVERSIZED_PARAMETER};
 use freshdex_core::service::Index;
 use http::StatusCode;
 use serde_json::{Value, json};
@@ -79,13 +80,25 @@ fn describe_explicit_settings(index: &Index) -> Value {
     settings
 }
 
-fn write_action(output: &mut JsonBuffer, action: &str, key: &str, version: u64) {
+fn write_action(
+    output: &mut JsonBuffer,
+    action: &str,
+    key: &str,
+    version: u64,
+    source_bytes: usize,
+) {
     output
         .push_raw("{")
         .push_string(action)
         .push_raw(r#":{"_id":"#)
         .push_string(key);
     output.push_raw(r#","version":"#).push_integer(version);
+    if source_bytes > MAX_DOCUMENT_BYTES {
+        output
+            .push_raw(",")
+            .push_string(OVERSIZED_PARAMETER)
+            .push_raw(":true");
+    }
     output.push_raw(",\"version_type\":\"external_gte\"}}\n");
 }
 
@@ -105,7 +118,13 @@ pub async fn read_export_page(request: &mut Request<'_>) -> Result<Response, Api
     let write_page = move || {
         let mut output = JsonBuffer::with_capacity(size_bytes);
         for delete in &deletes {
-            write_action(&mut output, "delete", &delete.key, delete.document_version);
+            write_action(
+                &mut output,
+                "delete",
+                &delete.key,
+                delete.document_version,
+                0,
+            );
         }
         for document in &documents {
             write_action(
@@ -113,6 +132,7 @@ pub async fn read_export_page(request: &mut Request<'_>) -> Result<Response, Api
                 "index",
                 &document.key,
                 document.document_version,
+                document.source_json.len(),
             );
             // A source keeps the line breaks that it was sent with. They can only be between tokens.
             let mut start_offset = 0;

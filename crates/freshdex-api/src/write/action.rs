@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use freshdex_core::export::OVERSIZED_PARAMETER;
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::operation::Condition;
@@ -34,6 +35,8 @@ pub struct ActionMetadata<'a> {
     pub key: Option<Cow<'a, str>>,
     /// Why the item fails, although its action line is well-formed.
     pub error: Option<Box<ApiError>>,
+    /// See [`OVERSIZED_PARAMETER`].
+    pub allows_oversized_source: bool,
     if_sequence_number: Option<u64>,
     if_primary_term: Option<u64>,
     version: Option<u64>,
@@ -59,6 +62,7 @@ impl<'a> ActionMetadata<'a> {
             index_name: None,
             key,
             error: None,
+            allows_oversized_source: false,
             if_sequence_number: None,
             if_primary_term: None,
             version: None,
@@ -117,6 +121,7 @@ impl<'a> ActionMetadata<'a> {
             "if_primary_term" => {
                 self.if_primary_term = Some(value.expect_integer(name, 1..=MAX_VERSION)?)
             }
+            OVERSIZED_PARAMETER => self.allows_oversized_source = value.expect_boolean(name)?,
             "version" => self.version = Some(value.expect_integer(name, 0..=MAX_VERSION)?),
             "version_type" => {
                 self.create_version_condition = match value.expect_text(name)? {

@@ -188,7 +188,7 @@ impl Batch {
         encode_item(
             &mut buffer.encoded,
             &definition.schema,
-            metadata.action,
+            metadata,
             condition,
             key,
             source,
@@ -226,11 +226,12 @@ impl Batch {
 fn encode_item(
     output: &mut Vec<u8>,
     schema: &Schema,
-    action: Action,
+    metadata: &ActionMetadata<'_>,
     condition: Condition,
     key: &str,
     source: &str,
 ) -> Result<(), SourceError> {
+    let action = metadata.action;
     let operation_offset = output.len();
     let mut kind = match action {
         Action::Index => OperationKind::Index,
@@ -242,6 +243,9 @@ fn encode_item(
     encode_operation(output, kind, condition, key, |encoder| match action {
         Action::Delete => Ok(()),
         Action::Index | Action::Create => {
+            if !metadata.allows_oversized_source {
+                check_document_size(source).map_err(SourceError::from_invalid_document)?;
+            }
             let mut reader = JsonReader::new(source);
             read_document(schema, &mut reader, encoder)
                 .and_then(|()| Ok(reader.expect_end()?))

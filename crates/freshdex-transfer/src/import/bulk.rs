@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use freshdex_core::Schema;
+use freshdex_core::document::MAX_DOCUMENT_BYTES;
+use freshdex_core::export::OVERSIZED_PARAMETER;
 use freshdex_core::json::write_string;
 use indicatif::ProgressBar;
 use reqwest::{Method, StatusCode};
@@ -83,7 +85,7 @@ pub fn encode_chunk(
                 .map_or(row_number, |key| xxhash_rust::xxh3::xxh3_64(key.as_bytes()));
             let partition = (hash % options.partition_count as u64) as usize;
             let part = &mut open_parts[partition];
-            write_item(&mut part.body, &row, is_delete, options.restores_versions);
+            write_item(&mut part.body, &row, chunk, options.restores_versions);
             part.row_numbers.push(row_number);
             if part.row_numbers.len() == MAX_PART_ROW_COUNT || part.body.len() >= REQUEST_BYTES {
                 parts.push((partition, std::mem::replace(part, create_part())));
@@ -104,7 +106,8 @@ pub fn encode_chunk(
     })
 }
 
-fn write_item(body: &mut Vec<u8>, row: &Row<'_>, is_delete: bool, restores_version: bool) {
+fn write_item(body: &mut Vec<u8>, row: &Row<'_>, chunk: &Chunk, restores_version: bool) {
+    let is_delete = matches!(chunk.rows, Rows::Deletes(_));
     body.extend_from_slice(if is_delete {
         br#"{"delete":{"#
     } else {
@@ -118,10 +121,19 @@ fn write_item(body: &mut Vec<u8>, row: &Row<'_>, is_delete: bool, restores_versi
             body.extend_from_slice(version.as_bytes());
         }
     }
+    let parameters_end = body.len();
     body.extend_from_slice(b"}}\n");
-    if !is_delete {
-        row.write_document(body);
-        body.push(b'\n');
+    if is_delete {
+        return;
+    }
+    row.write_document(body);
+    body.push(b'\n');
+    if body.len() - parameters_end > MAX_DOCUMENT_BYTES
+        && row.key.is_some()
+        && chunk.file.get_export().is_some()
+    {
+        let parameter = format!(r#","{OVERSIZED_PARAMETER}":true"#);
+        body.splice(parameters_end..parameters_end, parameter.bytes());
     }
 }
 

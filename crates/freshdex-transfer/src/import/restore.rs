@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use freshdex_core::Schema;
-use freshdex_core::document::encode_document;
+use freshdex_core::document::read_document;
+use freshdex_core::json::{JsonReader, decode_text};
 use freshdex_core::operation::{Condition, OperationKind, encode_operation};
 use futures::TryStreamExt;
 
@@ -55,7 +56,13 @@ fn needs_extended_schema(chunk: &Chunk, [schema, extended_schema]: &[Schema; 2])
                 OperationKind::Index,
                 Condition::None,
                 "",
-                |members| encode_document(schema, &document, members),
+                |members| {
+                    read_document(
+                        schema,
+                        &mut JsonReader::new(decode_text(&document)?),
+                        members,
+                    )
+                },
             )
             .is_ok()
         };
