@@ -29,6 +29,7 @@ use crate::metrics::Counter;
 const INLINE_TIME_SLICE: Duration = Duration::from_millis(3);
 const POOL_TIME_SLICE: Duration = Duration::from_millis(25);
 const MAX_INLINE_ROWS: usize = 200;
+const MAX_INLINE_SOURCE_BYTES: u64 = 1 << 20;
 
 /// The most reads that wait for a pool or run on one.
 pub(crate) const MAX_PENDING_QUERIES: usize = 1024;
@@ -77,6 +78,7 @@ impl ReplicaHost {
         };
         if pinned.count_rows() <= MAX_INLINE_ROWS
             && !pinned.has_aggregations()
+            && !pinned.expects_large_sources()
             && let Some(reply) = pinned.run_read(INLINE_TIME_SLICE, &|| false)
         {
             return reply;
@@ -124,6 +126,18 @@ impl PinnedRead {
             ShardRead::Rank { options, .. } => options.prefetch_count as usize,
             ShardRead::Search { request, .. } => request.limit as usize,
         }
+    }
+
+    /// A read's source limit is high only if it has many rows, or if an earlier attempt exceeded a lower one.
+    fn expects_large_sources(&self) -> bool {
+        let filter = match &self.read {
+            ShardRead::Get { filter, .. } | ShardRead::Fetch { filter, .. } => filter,
+            ShardRead::Rank { request, .. } | ShardRead::Search { request, .. } => {
+                &request.source_filter
+            }
+            ShardRead::Statistics { .. } => return false,
+        };
+        filter.limit_bytes > Some(MAX_INLINE_SOURCE_BYTES)
     }
 
     /// An aggregation reads every match, so it would often lose its inline slice to a restart.

@@ -10,7 +10,7 @@ use freshdex_shard::KeywordId;
 use super::counts::{BucketCount, BucketCounter};
 use super::histogram::Histogram;
 use super::merge::compare_terms;
-use super::partial::{BucketKey, PartialStatistics, PartialWriter};
+use super::partial::{KeyKind, PartialStatistics, PartialWriter, encode_number_key};
 use super::values::{Bucketing, compute_statistics, count_ranges, list_range_rows};
 use super::{BUCKET_NANOS, MAX_PARTIAL_BYTES};
 use crate::context::SearchContext;
@@ -59,15 +59,6 @@ fn validate_children(parent: &Aggregation) -> Result<()> {
 
 fn create_aggregation_error(aggregation: &Aggregation, problem: &str) -> Error {
     Error::invalid_request(format!("aggregation [{}] {problem}", aggregation.name))
-}
-
-#[inline]
-fn get_term<'a>(attribute: &Attribute<'a>, cell: i64) -> BucketKey<'a> {
-    match attribute.dictionary {
-        Some(_) => BucketKey::String(attribute.get_keyword(cell).unwrap_or_default()),
-        None if attribute.is_float() => BucketKey::Float(cell),
-        None => BucketKey::Integer(cell),
-    }
 }
 
 struct Collector<'a> {
@@ -148,7 +139,8 @@ impl<'a> Collector<'a> {
             .collect::<Result<Vec<_>>>()?;
         let row_counts = count_ranges(attribute, &intervals, rows, budget)?;
         let other_row_count = 0_u64;
-        self.output.write_value(&other_row_count);
+        self.output
+            .write_value(&(KeyKind::Integer, other_row_count));
         for (position, row_count) in (0..)
             .zip(row_counts)
             .filter(|&(_, row_count)| row_count > 0)
@@ -160,7 +152,7 @@ impl<'a> Collector<'a> {
             };
             self.write_bucket(
                 aggregation,
-                BucketKey::Integer(position),
+                &encode_number_key(position),
                 row_count,
                 &row_ids,
             )?;
@@ -187,7 +179,12 @@ impl<'a> Collector<'a> {
             _ => counter.count_buckets(rows)?,
         };
         let other_row_count = self.prune_terms(attribute, &aggregation.kind, &mut counts)?;
-        self.output.write_value(&other_row_count);
+        let key_kind = match counter.bucketing {
+            Bucketing::Terms if attribute.dictionary.is_some() => KeyKind::String,
+            Bucketing::Terms if attribute.is_float() => KeyKind::Float,
+            _ => KeyKind::Integer,
+        };
+        self.output.write_value(&(key_kind, other_row_count));
         let child_count = aggregation.children.len() as u64;
         let bucket_nanos = BUCKET_NANOS + child_count * AGGREGATION_NANOS;
         counter
@@ -208,10 +205,10 @@ impl<'a> Collector<'a> {
                 ids.for_each(|id| dictionary.prefetch_value(id));
             }
             for &(key, row_count) in counts {
-                let key = match counter.bucketing {
-                    Bucketing::Terms => get_term(attribute, key),
-                    Bucketing::Histogram(_) => BucketKey::Integer(key),
-                };
+                let number_key = encode_number_key(key);
+                let key = attribute
+                    .get_keyword(key)
+                    .map_or(&number_key[..], str::as_bytes);
                 let row_ids = remaining_rows
                     .split_off(..row_count as usize)
                     .unwrap_or_default();
@@ -226,7 +223,7 @@ impl<'a> Collector<'a> {
     fn write_bucket(
         &mut self,
         aggregation: &Aggregation,
-        key: BucketKey<'_>,
+        key: &[u8],
         row_count: u32,
         row_ids: &[RowId],
     ) -> Result<()> {
@@ -235,7 +232,7 @@ impl<'a> Collector<'a> {
                 format!("exceeds the limit of {MAX_PARTIAL_BYTES} bytes of buckets on one shard");
             return Err(create_aggregation_error(aggregation, &problem));
         }
-        self.output.write_value(&(key, row_count));
+        self.output.start_bucket(key, row_count);
         if aggregation.children.is_empty() {
             return Ok(());
         }
@@ -263,9 +260,10 @@ impl<'a> Collector<'a> {
         if !is_local_order_final || counts.len() <= bucket_limit as usize {
             return Ok(0);
         }
+        let get_term = |key| (attribute.get_keyword(key), key);
         let compare = |left: &BucketCount, right: &BucketCount| {
             compare_terms(order, left.1.cmp(&right.1), || {
-                get_term(attribute, left.0).cmp(&get_term(attribute, right.0))
+                get_term(left.0).cmp(&get_term(right.0))
             })
         };
         let mut first_terms = TopBuffer::new(bucket_limit as usize);

@@ -21,30 +21,59 @@ pub(super) type BucketCount = (i64, u32);
 /// One `u32` per bucket key, initially zero.
 struct KeyTable {
     small_keys: Vec<u32>,
-    other_keys: HashMap<i64, u32>,
-    /// The keys of `other_keys` in order of insertion, which unlike the map's own order is deterministic.
-    insertion_order: Vec<i64>,
+    other_keys: SparseTable,
+}
+
+#[derive(Default)]
+struct SparseTable {
+    positions: HashMap<i64, u32>,
+    /// In order of insertion, which unlike the order of `positions` is deterministic.
+    entries: Vec<(i64, u32)>,
+}
+
+impl SparseTable {
+    // Not inlined, so that a loop over small keys stays short.
+    #[inline(never)]
+    fn get_or_insert(&mut self, key: i64, budget: &Budget<'_>) -> &mut u32 {
+        let position = *self.positions.entry(key).or_insert_with(|| {
+            // The budget remembers a failure, and the scan ends after its current batch.
+            _ = budget.charge_work(INSERTION_NANOS);
+            self.entries.push((key, 0));
+            self.entries.len() as u32 - 1
+        });
+        &mut self.entries[position as usize].1
+    }
+
+    #[inline(never)]
+    fn find_value(&mut self, key: i64) -> Option<&mut u32> {
+        let position = *self.positions.get(&key)?;
+        Some(&mut self.entries[position as usize].1)
+    }
 }
 
 impl KeyTable {
     #[inline(always)]
     fn get_or_insert(&mut self, key: i64, budget: &Budget<'_>) -> &mut u32 {
-        match self.small_keys.get_mut(key as usize) {
-            Some(value) => value,
-            None => self.other_keys.entry(key).or_insert_with(|| {
-                // The budget remembers a failure, and the scan ends after its current batch.
-                _ = budget.charge_work(INSERTION_NANOS);
-                self.insertion_order.push(key);
-                0
-            }),
-        }
+        (self.small_keys.get_mut(key as usize))
+            .unwrap_or_else(|| self.other_keys.get_or_insert(key, budget))
     }
 
     #[inline(always)]
     fn find_nonzero(&mut self, key: i64) -> Option<&mut u32> {
         let value =
-            (self.small_keys.get_mut(key as usize)).or_else(|| self.other_keys.get_mut(&key));
+            (self.small_keys.get_mut(key as usize)).or_else(|| self.other_keys.find_value(key));
         value.filter(|value| **value > 0)
+    }
+
+    #[inline(never)]
+    fn increment_keys(&mut self, keys: &[i64], budget: &Budget<'_>) {
+        let small_keys = &mut self.small_keys[..];
+        for &key in keys {
+            match small_keys.get_mut(key as usize) {
+                Some(count) => *count += 1,
+                None => *self.other_keys.get_or_insert(key, budget) += 1,
+            }
+        }
     }
 }
 
@@ -66,27 +95,17 @@ impl BucketCounter<'_> {
         self.budget.charge_work(array_length as u64)?;
         Ok(KeyTable {
             small_keys: vec![0; array_length],
-            other_keys: HashMap::default(),
-            insertion_order: Vec::new(),
+            other_keys: SparseTable::default(),
         })
     }
 
     /// Returns each bucket that has one of `rows`.
     pub fn count_buckets(&self, rows: &RowSet) -> Result<Vec<BucketCount>> {
         let table = self.count_keys(rows)?;
-        let other_counts = table
-            .insertion_order
-            .iter()
-            .map(|key| (*key, table.other_keys[key]));
         let small_counts = (0..)
             .zip(table.small_keys)
             .filter(|&(_, row_count)| row_count > 0);
-        let mut counts = Vec::new();
-        for count in small_counts.chain(other_counts) {
-            self.budget.charge_work(BUCKET_NANOS)?;
-            counts.push(count);
-        }
-        Ok(counts)
+        Ok(small_counts.chain(table.other_keys.entries).collect())
     }
 
     /// Returns each bucket that has one of `all_rows`, with its count of `rows`.
@@ -111,9 +130,7 @@ impl BucketCounter<'_> {
             self.bucketing,
             rows,
             self.budget,
-            |_, key| {
-                *table.get_or_insert(key, self.budget) += 1;
-            },
+            |_, keys| table.increment_keys(keys, self.budget),
         )?;
         Ok(table)
     }
@@ -134,10 +151,12 @@ impl BucketCounter<'_> {
             self.bucketing,
             rows,
             self.budget,
-            |row_id, key| {
-                if let Some(position) = table.find_nonzero(key) {
-                    row_ids[*position as usize - 1] = row_id;
-                    *position += 1;
+            |member_ids, keys| {
+                for (&row_id, &key) in member_ids.iter().zip(keys) {
+                    if let Some(position) = table.find_nonzero(key) {
+                        row_ids[*position as usize - 1] = row_id;
+                        *position += 1;
+                    }
                 }
             },
         )?;

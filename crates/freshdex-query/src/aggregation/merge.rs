@@ -15,8 +15,8 @@ use freshdex_core::value::Scalar;
 use freshdex_core::{Error, Result};
 
 use super::histogram::Histogram;
-use super::partial::{BucketKey, PartialBucket, PartialReader, PartialStatistics};
-use super::values::CompensatedSum;
+use super::partial::{KeyKind, PartialBucket, PartialReader, PartialStatistics};
+use super::sum::CompensatedSum;
 use super::{BUCKET_NANOS, EMPTY_STATISTICS, MAX_BUCKET_COUNT};
 use crate::Budget;
 use crate::rank::top_buffer::TopBuffer;
@@ -25,7 +25,14 @@ use crate::rank::top_buffer::TopBuffer;
 const PARTITION_BYTES: usize = 256 << 10;
 
 /// A bucket's key, and its row count on all shards.
-type BucketTotal<'a> = (BucketKey<'a>, u64);
+type BucketTotal<'a> = (&'a [u8], u64);
+
+/// A bucket of the response, with the lists of its children from the shards that have it.
+struct SelectedBucket<'a> {
+    key: Scalar,
+    row_count: u64,
+    child_lists: Vec<PartialReader<'a>>,
+}
 
 /// Merges `partial_lists`, which holds the encoded partial results of each shard.
 pub(crate) fn merge_aggregations<'a>(
@@ -93,13 +100,12 @@ impl Merger<'_> {
         mut partials: Vec<PartialReader<'_>>,
     ) -> Result<AggregationResult> {
         let mut other_row_count = 0;
+        let mut key_kind = KeyKind::Integer;
         for partial in &mut partials {
+            key_kind = partial.read_value()?;
             other_row_count += partial.read_value::<u64>()?;
         }
         let totals = self.select_buckets(aggregation, &partials, &mut other_row_count)?;
-        self.check_bucket_count(aggregation, totals.len() as u64)?;
-        self.bucket_count += totals.len() as u64;
-
         let mut child_lists = HashMap::<_, Vec<_>>::default();
         if !aggregation.children.is_empty() {
             child_lists.extend(totals.iter().map(|&(key, _)| (key, Vec::new())));
@@ -109,13 +115,26 @@ impl Merger<'_> {
                 }
             })?;
         }
-        let mut buckets = Vec::with_capacity(totals.len());
+        let mut selected = Vec::with_capacity(totals.len());
         for (key, row_count) in totals {
-            let lists = child_lists.remove(&key).unwrap_or_default();
-            buckets.push(Bucket {
-                key: convert_key(aggregation, key)?,
+            selected.push(SelectedBucket {
+                key: key_kind.decode_key(key)?,
                 row_count,
-                children: self.merge_list(&aggregation.children, lists)?,
+                child_lists: child_lists.remove(&key).unwrap_or_default(),
+            });
+        }
+        if let Some(indexes) = find_required_indexes(&aggregation.kind, &selected) {
+            selected = self.fill_gaps(aggregation, selected, indexes)?;
+        }
+        self.check_bucket_count(aggregation, selected.len() as u64)?;
+        self.bucket_count += selected.len() as u64;
+
+        let mut buckets = Vec::with_capacity(selected.len());
+        for bucket in selected {
+            buckets.push(Bucket {
+                key: convert_key(aggregation, bucket.key)?,
+                row_count: bucket.row_count,
+                children: self.merge_list(&aggregation.children, bucket.child_lists)?,
             });
         }
         Ok(AggregationResult::Buckets {
@@ -124,7 +143,7 @@ impl Merger<'_> {
         })
     }
 
-    /// Returns the buckets of the response in order, and adds the rows of the terms that are cut off to `other_row_count`.
+    /// Returns the shards' buckets that are in the response, in order, and adds the rows of the others to `other_row_count`.
     fn select_buckets<'a>(
         &self,
         aggregation: &Aggregation,
@@ -145,7 +164,7 @@ impl Merger<'_> {
             _ => (response_limit, TermsOrder::KeyAscending, 0),
         };
         let compare = |left: &BucketTotal<'_>, right: &BucketTotal<'_>| {
-            compare_terms(order, left.1.cmp(&right.1), || left.0.cmp(&right.0))
+            compare_terms(order, left.1.cmp(&right.1), || left.0.cmp(right.0))
         };
         let mut first_buckets = TopBuffer::new(bucket_limit as usize);
         self.visit_totals(aggregation, partials, |(key, row_count)| {
@@ -156,20 +175,7 @@ impl Merger<'_> {
         })?;
         let totals = first_buckets.into_sorted_items(compare);
         *other_row_count -= totals.iter().map(|(_, row_count)| row_count).sum::<u64>();
-        match (&aggregation.kind, totals.first(), totals.last()) {
-            (AggregationKind::Range { ranges }, ..) => {
-                self.fill_gaps(aggregation, totals, 0..=ranges.len() as i64 - 1)
-            }
-            (
-                AggregationKind::Histogram {
-                    minimum_row_count: 0,
-                    ..
-                },
-                Some(&(BucketKey::Integer(first), _)),
-                Some(&(BucketKey::Integer(last), _)),
-            ) => self.fill_gaps(aggregation, totals, first..=last),
-            _ => Ok(totals),
-        }
+        Ok(totals)
     }
 
     #[inline]
@@ -211,6 +217,7 @@ impl Merger<'_> {
         for partition in partitions {
             self.budget
                 .charge_work(partition.len() as u64 * BUCKET_NANOS)?;
+            totals.reserve(partition.len() / partials.len().max(1));
             for (key, row_count) in partition {
                 *totals.entry(key).or_default() += u64::from(row_count);
             }
@@ -223,13 +230,20 @@ impl Merger<'_> {
     fn fill_gaps<'a>(
         &self,
         aggregation: &Aggregation,
-        totals: Vec<BucketTotal<'a>>,
+        buckets: Vec<SelectedBucket<'a>>,
         indexes: RangeInclusive<i64>,
-    ) -> Result<Vec<BucketTotal<'a>>> {
+    ) -> Result<Vec<SelectedBucket<'a>>> {
         self.check_bucket_count(aggregation, indexes.end().abs_diff(*indexes.start() - 1))?;
-        let mut totals = totals.into_iter().peekable();
-        let take_bucket = |key| totals.next_if(|total| total.0 == key).unwrap_or((key, 0));
-        Ok(indexes.map(BucketKey::Integer).map(take_bucket).collect())
+        let mut buckets = buckets.into_iter().peekable();
+        let take_bucket = |key| {
+            let bucket = buckets.next_if(|bucket| bucket.key == key);
+            bucket.unwrap_or(SelectedBucket {
+                key,
+                row_count: 0,
+                child_lists: Vec::new(),
+            })
+        };
+        Ok(indexes.map(Scalar::Integer).map(take_bucket).collect())
     }
 
     fn check_bucket_count(&self, aggregation: &Aggregation, added_count: u64) -> Result<()> {
@@ -245,15 +259,34 @@ impl Merger<'_> {
     }
 }
 
-fn convert_key(aggregation: &Aggregation, key: BucketKey<'_>) -> Result<Scalar> {
+/// Returns the indexes that have a bucket in the response even if it is empty.
+fn find_required_indexes(
+    kind: &AggregationKind,
+    buckets: &[SelectedBucket<'_>],
+) -> Option<RangeInclusive<i64>> {
+    match kind {
+        AggregationKind::Range { ranges } => Some(0..=ranges.len() as i64 - 1),
+        AggregationKind::Histogram {
+            minimum_row_count: 0,
+            ..
+        } => match (&buckets.first()?.key, &buckets.last()?.key) {
+            (&Scalar::Integer(first), &Scalar::Integer(last)) => Some(first..=last),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// Replaces the index of a histogram bucket by its lower edge.
+fn convert_key(aggregation: &Aggregation, key: Scalar) -> Result<Scalar> {
     let (
         &AggregationKind::Histogram {
             interval, offset, ..
         },
-        BucketKey::Integer(index),
-    ) = (&aggregation.kind, key)
+        &Scalar::Integer(index),
+    ) = (&aggregation.kind, &key)
     else {
-        return Ok(key.into());
+        return Ok(key);
     };
     let key = Histogram { interval, offset }.get_key(index);
     if !key.is_finite() {
@@ -273,7 +306,7 @@ fn merge_statistics(partials: Vec<PartialReader<'_>>) -> Result<Statistics> {
         total.value_count += partial.value_count;
         total.min = total.min.min(partial.min);
         total.max = total.max.max(partial.max);
-        sum.add_term(partial.sum);
+        sum.add_terms(&[partial.sum], |term| term);
     }
     total.sum = sum.get_total();
     Ok(total)

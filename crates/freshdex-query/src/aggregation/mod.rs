@@ -5,6 +5,7 @@ mod counts;
 mod histogram;
 mod merge;
 mod partial;
+mod sum;
 mod values;
 
 pub(crate) use collect::collect_aggregations;

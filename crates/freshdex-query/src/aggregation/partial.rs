@@ -5,35 +5,45 @@
 //!
 //! ```text
 //! list      = (length:u32 partial)*, one per aggregation
-//! partial   = PartialStatistics | other_row_count (BucketKey row_count list)*
+//! partial   = PartialStatistics | KeyKind other_row_count (row_count:u32 key_length:u16 key list)*
 //! ```
 
 use freshdex_core::search::Statistics;
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, Result};
-use freshdex_shard::{Cell, decode_float};
+use freshdex_shard::decode_float;
 use serde::{Deserialize, Serialize};
 
 use super::EMPTY_STATISTICS;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
-/// A term, the position of a range or the index of a histogram bucket. All keys of an aggregation have one variant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(super) enum BucketKey<'a> {
-    Integer(i64),
-    Float(Cell),
-    String(&'a str),
+/// The type of an aggregation's keys. The bytes of keys have the order of their values.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum KeyKind {
+    /// An integer term, the position of a range or the index of a histogram bucket.
+    Integer,
+    /// The cell of a floating-point term.
+    Float,
+    String,
 }
 
-impl From<BucketKey<'_>> for Scalar {
-    fn from(key: BucketKey<'_>) -> Self {
-        match key {
-            BucketKey::Integer(integer) => Self::Integer(integer),
-            BucketKey::Float(cell) => Self::Float(decode_float(cell)),
-            BucketKey::String(string) => Self::String(string.to_owned()),
-        }
+impl KeyKind {
+    pub fn decode_key(self, key: &[u8]) -> Result<Scalar> {
+        let decode_number = || {
+            let bytes = key.try_into().map_err(|_| create_decode_error());
+            bytes.map(|bytes| i64::from_be_bytes(bytes) ^ i64::MIN)
+        };
+        Ok(match self {
+            Self::Integer => Scalar::Integer(decode_number()?),
+            Self::Float => Scalar::Float(decode_float(decode_number()?)),
+            Self::String => Scalar::String(String::from_utf8_lossy(key).into_owned()),
+        })
     }
+}
+
+pub(super) fn encode_number_key(number: i64) -> [u8; 8] {
+    (number ^ i64::MIN).to_be_bytes()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,6 +87,14 @@ impl PartialWriter {
         postcard::to_io(value, &mut self.0).expect("writing to memory cannot fail");
     }
 
+    /// Writes a bucket up to the list of its children. No keyword is too long for a `key`.
+    #[inline]
+    pub fn start_bucket(&mut self, key: &[u8], row_count: u32) {
+        self.0.extend_from_slice(&row_count.to_le_bytes());
+        self.0.extend_from_slice(&(key.len() as u16).to_le_bytes());
+        self.0.extend_from_slice(key);
+    }
+
     /// Starts a partial result, and returns the argument of [`Self::finish_partial`].
     pub fn start_partial(&mut self) -> usize {
         self.0.extend_from_slice(&[0; LENGTH_BYTES]);
@@ -93,7 +111,7 @@ impl PartialWriter {
 pub(super) struct PartialReader<'a>(pub &'a [u8]);
 
 pub(super) struct PartialBucket<'a> {
-    pub key: BucketKey<'a>,
+    pub key: &'a [u8],
     pub row_count: u32,
     /// Starts at the list of the bucket's children.
     pub children: PartialReader<'a>,
@@ -108,24 +126,33 @@ impl<'a> PartialReader<'a> {
         Ok(value)
     }
 
-    /// Reads the next element of a list.
     #[inline]
-    pub fn read_partial(&mut self) -> Result<Self> {
-        let (length, remainder) = self.0.split_first_chunk().ok_or_else(create_decode_error)?;
-        let length = u32::from_le_bytes(*length) as usize;
-        let (partial, remainder) = remainder
-            .split_at_checked(length)
-            .ok_or_else(create_decode_error)?;
-        self.0 = remainder;
-        Ok(Self(partial))
+    fn read_bytes(&mut self, length: usize) -> Result<&'a [u8]> {
+        self.0.split_off(..length).ok_or_else(create_decode_error)
     }
 
     #[inline]
+    fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH]> {
+        self.read_bytes(LENGTH)?
+            .try_into()
+            .map_err(|_| create_decode_error())
+    }
+
+    /// Reads the next element of a list.
+    #[inline]
+    pub fn read_partial(&mut self) -> Result<Self> {
+        let length = u32::from_le_bytes(self.read_array()?);
+        self.read_bytes(length as usize).map(Self)
+    }
+
+    #[inline(always)]
     pub fn read_bucket(&mut self, child_count: usize) -> Result<Option<PartialBucket<'a>>> {
         if self.0.is_empty() {
             return Ok(None);
         }
-        let (key, row_count) = self.read_value()?;
+        let row_count = u32::from_le_bytes(self.read_array()?);
+        let key_length = u16::from_le_bytes(self.read_array()?);
+        let key = self.read_bytes(key_length.into())?;
         let children = *self;
         for _ in 0..child_count {
             self.read_partial()?;

@@ -4,9 +4,11 @@ use freshdex_core::schema::FieldKind;
 use freshdex_core::search::Statistics;
 use freshdex_core::{Result, RowId};
 use freshdex_shard::{Cell, MISSING_CELL, MULTIPLE_CELL, decode_float};
+use itertools::Itertools;
 
 use super::EMPTY_STATISTICS;
-use super::histogram::{Histogram, convert_to_index};
+use super::histogram::Histogram;
+use super::sum::CompensatedSum;
 use crate::Budget;
 use crate::filter::attribute::{Attribute, Interval};
 use crate::row_set::RowSet;
@@ -140,79 +142,37 @@ fn list_members(
         .filter(move |&row_id| last_row.replace(row_id) != Some(row_id))
 }
 
-/// Visits each row once per bucket that it belongs to.
+/// Visits each row once per bucket that it belongs to: `visit(row_ids, keys)` gets parallel slices.
 #[inline]
 pub(super) fn visit_bucket_keys(
     attribute: Attribute<'_>,
     bucketing: Bucketing,
     rows: &RowSet,
     budget: &Budget<'_>,
-    mut visit: impl FnMut(RowId, i64),
+    mut visit: impl FnMut(&[RowId], &[i64]),
 ) -> Result<()> {
-    let mut quotients = Vec::new();
+    let mut indexes = Vec::new();
     visit_values(
         attribute,
         rows,
         budget,
-        |row_ids, values, has_repeated_row| match bucketing {
-            Bucketing::Terms => visit_distinct_keys(
-                row_ids,
-                values.iter().copied(),
-                has_repeated_row,
-                &mut visit,
-            ),
-            Bucketing::Histogram(histogram) => {
-                histogram.compute_quotients(attribute.kind, values, &mut quotients);
-                let indexes = quotients.iter().copied().map(convert_to_index);
-                visit_distinct_keys(row_ids, indexes, has_repeated_row, &mut visit);
+        |row_ids, values, has_repeated_row| {
+            let keys = match bucketing {
+                Bucketing::Terms => values,
+                Bucketing::Histogram(histogram) => {
+                    histogram.compute_indexes(attribute.kind, values, &mut indexes);
+                    &indexes
+                }
+            };
+            if !has_repeated_row {
+                return visit(row_ids, keys);
             }
+            // The keys of a row are sorted, so equal pairs are adjacent.
+            let pairs = row_ids.iter().copied().zip(keys.iter().copied());
+            let (row_ids, keys): (Vec<_>, Vec<_>) = pairs.dedup().unzip();
+            visit(&row_ids, &keys);
         },
     )
-}
-
-/// Visits each distinct pair of a row and its key. The keys of a row are sorted.
-#[inline(always)]
-fn visit_distinct_keys(
-    row_ids: &[RowId],
-    keys: impl Iterator<Item = i64>,
-    has_repeated_row: bool,
-    mut visit: impl FnMut(RowId, i64),
-) {
-    let (pairs, mut last_pair) = (row_ids.iter().copied().zip(keys), None);
-    if has_repeated_row {
-        pairs
-            .filter(|&pair| last_pair.replace(pair) != Some(pair))
-            .for_each(|(row_id, key)| visit(row_id, key));
-    } else {
-        pairs.for_each(|(row_id, key)| visit(row_id, key));
-    }
-}
-
-/// A floating-point sum that keeps its rounding errors, so that they do not grow with the number of terms.
-#[derive(Clone, Copy, Default)]
-pub(super) struct CompensatedSum {
-    sum: f64,
-    error: f64,
-}
-
-impl CompensatedSum {
-    /// Knuth's TwoSum, which has no branch.
-    #[inline]
-    pub fn add_term(&mut self, term: f64) {
-        let sum = self.sum + term;
-        let rounded_term = sum - self.sum;
-        self.error += (self.sum - (sum - rounded_term)) + (term - rounded_term);
-        self.sum = sum;
-    }
-
-    pub fn get_total(self) -> f64 {
-        // After an overflow the error is NaN.
-        if self.error.is_finite() {
-            self.sum + self.error
-        } else {
-            self.sum
-        }
-    }
 }
 
 pub(super) fn compute_statistics(
@@ -238,9 +198,7 @@ pub(super) fn compute_statistics(
         (min, max, high_sum, low_sum) =
             run_vectorized(|| values.iter().fold((min, max, 0, 0), add_value));
         if attribute.is_float() {
-            values
-                .iter()
-                .for_each(|&value| float_sum.add_term(decode_float(value)));
+            float_sum.add_terms(values, decode_float);
         } else {
             integer_sum += (i128::from(high_sum) << 32) + i128::from(low_sum);
         }
@@ -248,7 +206,8 @@ pub(super) fn compute_statistics(
     let sum = match attribute.kind {
         _ if value_count == 0 => return Ok(EMPTY_STATISTICS),
         FieldKind::ScaledFloat { scaling_factor } => integer_sum as f64 / scaling_factor,
-        _ => integer_sum as f64 + float_sum.get_total(),
+        FieldKind::Float | FieldKind::Double => float_sum.get_total(),
+        _ => integer_sum as f64,
     };
     Ok(Statistics {
         value_count,

@@ -356,10 +356,26 @@ impl<'a> AttributeFilter<'a> {
 
     #[inline]
     fn matches_cell(&self, row_id: RowId, cell: Cell) -> bool {
-        let mut is_match = false;
-        self.attribute
-            .visit_values(row_id, cell, |value| is_match |= self.matches_value(value));
-        is_match
+        match cell {
+            MISSING_CELL => false,
+            MULTIPLE_CELL => self.matches_any_value(&self.attribute.column.get_values(row_id)),
+            value => self.matches_value(value),
+        }
+    }
+
+    /// Looks up each element of the shorter list in the longer one, so that a row with many values stays cheap.
+    fn matches_any_value(&self, ascending_values: &[i64]) -> bool {
+        if ascending_values.len() <= self.intervals.len() {
+            return ascending_values
+                .iter()
+                .any(|&value| self.matches_value(value));
+        }
+        self.intervals.iter().any(|&(lower, upper)| {
+            let index = ascending_values.partition_point(|&value| value < lower);
+            ascending_values
+                .get(index)
+                .is_some_and(|&value| value <= upper)
+        })
     }
 
     #[inline]

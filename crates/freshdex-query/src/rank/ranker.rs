@@ -290,11 +290,16 @@ impl<'a> Ranker<'a> {
             MISSING_CELL => None,
             MULTIPLE_CELL => {
                 let values = attribute.column.get_values(row_id);
-                let cells = values.iter().copied().filter_map(convert_value);
-                if self.sort_keys[key_index].is_descending {
-                    cells.max()
-                } else {
-                    cells.min()
+                let mut cells = values.iter().copied().filter_map(convert_value);
+                // Numbers are stored in ascending order, and keywords in the order of their ids.
+                match (
+                    attribute.dictionary,
+                    self.sort_keys[key_index].is_descending,
+                ) {
+                    (None, false) => cells.next(),
+                    (None, true) => cells.next_back(),
+                    (Some(_), false) => cells.min(),
+                    (Some(_), true) => cells.max(),
                 }
             }
             value => convert_value(value),
