@@ -73,7 +73,7 @@ impl Default for ShardOptions {
                 max_small_file_count: 128,
                 max_file_bytes: 256 << 20,
                 dead_fractions: 0.12..=0.33,
-                free_disk_bytes: 2 << 30..=4 << 30,
+                free_disk_bytes: 1536 << 20..=2560 << 20,
             },
             attribute_index_limits: IndexLimits {
                 max_base_file_count: 3,

@@ -26,7 +26,8 @@ use clap::Parser;
 use freshdex_core::search::{SearchRequest, SourceFilter};
 use freshdex_core::source_filter::matches_wildcard;
 use freshdex_query::{
-    Budget, PlanHint, fetch_documents, get_documents, merge_results, search_shard_with_hint,
+    Budget, PlanHint, fetch_documents, get_documents, merge_hits, merge_results,
+    search_shard_with_hint, search_shard_with_limit,
 };
 use freshdex_runtime::get_thread_cpu_time;
 use freshdex_shard::Snapshot;
@@ -59,18 +60,27 @@ struct Arguments {
     /// Patches of one row before the snapshot is taken, and as many after.
     #[arg(long, default_value_t = 0)]
     hot_key_patches: u32,
+    /// Reads this many MiB before each request, which then finds the CPU caches as cold as on a busy node.
+    #[arg(long, default_value_t = 0)]
+    evicted_mib: usize,
+    /// Copies the files to the heap, which has huge pages even if --cache-dir is on tmpfs.
+    #[arg(long)]
+    copy_files: bool,
     /// Measures only the shapes whose name matches one of these patterns, such as `knn*`.
     names: Vec<String>,
 }
 
-/// Returns the CPU time of `run` in microseconds, for each of the inputs that fit into `duration`.
+/// Returns the CPU time of `run` in microseconds, for each of the inputs that fit into the duration.
 fn measure_samples<I, O>(
-    duration: Duration,
+    arguments: &Arguments,
     mut create_input: impl FnMut() -> I,
     mut run: impl FnMut(&I) -> O,
 ) -> Vec<f64> {
-    let (end_time, mut samples) = (get_thread_cpu_time() + duration, Vec::new());
+    let evicting_bytes = vec![1u8; arguments.evicted_mib << 20];
+    let end_time = get_thread_cpu_time() + Duration::from_millis(arguments.duration_ms);
+    let mut samples = Vec::new();
     while samples.len() < 5 || get_thread_cpu_time() < end_time {
+        black_box(black_box(&evicting_bytes).iter().step_by(64).max());
         let input = create_input();
         let start_time = get_thread_cpu_time();
         black_box(run(&input));
@@ -132,7 +142,6 @@ fn main() {
                 .iter()
                 .any(|part| matches_wildcard(part, name))
     };
-    let duration = Duration::from_millis(arguments.duration_ms);
     let catalog = workload::create_catalog(arguments.seed);
     let (_writer, snapshot) = table::build_churned_table(&catalog, &arguments);
     let rng = SmallRng::seed_from_u64(arguments.seed);
@@ -153,7 +162,7 @@ fn main() {
     };
     if is_selected("get") {
         let create_keys = || [catalog.format_id(generator.sample_key())];
-        let samples = measure_samples(duration, create_keys, |keys| {
+        let samples = measure_samples(&arguments, create_keys, |keys| {
             get_documents(&snapshot, keys, &source_filter)
         });
         println!("{:<30} {}", "get", format_samples(&samples));
@@ -165,15 +174,41 @@ fn main() {
                 .take(20)
                 .collect::<Vec<_>>()
         };
-        let samples = measure_samples(duration, create_rows, |row_ids| {
+        let samples = measure_samples(&arguments, create_rows, |row_ids| {
             fetch_documents(&snapshot, row_ids, &source_filter)
         });
         println!("{:<30} {}", "fetch_20", format_samples(&samples));
     }
+    if is_selected("shard_filter") {
+        // What one of four shards does for the reference filter.
+        let (_, create_request) = SHAPES[0];
+        let rank_and_fetch = |request: &SearchRequest| {
+            let result = search_shard_with_limit(
+                &snapshot,
+                0,
+                request,
+                &Budget::unlimited(),
+                PlanHint::Cheapest,
+                10,
+            );
+            let results = [result.unwrap()];
+            let row_ids: Vec<_> = merge_hits(request, &results)
+                .take(8)
+                .map(|hit| hit.row_id)
+                .collect();
+            fetch_documents(&snapshot, &row_ids, &source_filter)
+        };
+        let samples = measure_samples(
+            &arguments,
+            || create_request(&mut generator),
+            rank_and_fetch,
+        );
+        println!("{:<30} {}", "shard_filter", format_samples(&samples));
+    }
     for (name, create_request) in SHAPES.iter().filter(|(name, _)| is_selected(name)) {
         let mut measure_plan = |hint| {
             measure_samples(
-                duration,
+                &arguments,
                 || create_request(&mut generator),
                 |request| search_rows(&snapshot, request, hint),
             )

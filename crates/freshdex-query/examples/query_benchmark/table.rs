@@ -72,7 +72,7 @@ pub fn build_churned_table(catalog: &Catalog, arguments: &Arguments) -> (ShardWr
         builder.flush_and_merge(|now| MergeGoal::Base { through: now });
         builder.save_files(&directory).unwrap();
     }
-    let mut builder = TableBuilder::open_files(catalog, &directory).unwrap();
+    let mut builder = TableBuilder::open_files(catalog, &directory, arguments.copy_files).unwrap();
 
     let (mut rng, zipf) = (
         SmallRng::seed_from_u64(0),
@@ -154,17 +154,19 @@ impl<'a> TableBuilder<'a> {
         )
     }
 
-    fn open_files(catalog: &'a Catalog, directory: &Path) -> io::Result<Self> {
+    fn open_files(catalog: &'a Catalog, directory: &Path, copies_files: bool) -> io::Result<Self> {
         let manifest: TableManifest =
             serde_json::from_slice(&fs::read(directory.join(MANIFEST_NAME))?)?;
         let store = Arc::new(MemoryFileStore::default());
         for file in manifest.list_files() {
             let handle = fs::File::open(directory.join(&file.name))?;
             // SAFETY: nothing writes to a saved file.
-            store.insert_file(
-                &file.name,
-                Bytes::from_owner(unsafe { MmapOptions::new().populate().map(&handle)? }),
-            );
+            let mapping = unsafe { MmapOptions::new().populate().map(&handle)? };
+            let content = match copies_files {
+                true => Bytes::copy_from_slice(&mapping),
+                false => Bytes::from_owner(mapping),
+            };
+            store.insert_file(&file.name, content);
         }
         Ok(Self::new(catalog, store, manifest))
     }

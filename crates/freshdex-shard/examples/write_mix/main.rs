@@ -14,6 +14,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -60,6 +61,9 @@ struct Args {
     periods: u64,
     #[arg(long, default_value_t = 64)]
     memtable_mib: u64,
+    /// The space for the files, which limits their dead bytes.
+    #[arg(long, default_value_t = 1000)]
+    disk_gib: u64,
     #[command(flatten)]
     policy: PolicyArgs,
     /// The threads that open a second replica at the end. A node with 8 cores uses 4.
@@ -81,15 +85,24 @@ impl Args {
     }
 }
 
-struct MappedFileStore(tempfile::TempDir);
+struct MappedFileStore {
+    directory: tempfile::TempDir,
+    capacity_bytes: u64,
+    used_bytes: AtomicU64,
+}
 
 impl FileStore for MappedFileStore {
+    fn get_free_bytes(&self) -> u64 {
+        self.capacity_bytes
+            .saturating_sub(self.used_bytes.load(Ordering::Relaxed))
+    }
+
     fn create_file(&self, name: &str) -> io::Result<Box<dyn io::Write + Send>> {
-        Ok(Box::new(File::create(self.0.path().join(name))?))
+        Ok(Box::new(File::create(self.directory.path().join(name))?))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Bytes> {
-        let file = File::open(self.0.path().join(name))?;
+        let file = File::open(self.directory.path().join(name))?;
         // SAFETY: nothing modifies a complete file in this private directory.
         Ok(Bytes::from_owner(unsafe {
             memmap2::MmapOptions::new().populate().map(&file)?
@@ -389,8 +402,10 @@ impl Driver {
             .list_files()
             .filter(|file| !kept_names.contains(&&file.name))
         {
-            fs::remove_file(self.store.0.path().join(&file.name)).expect("the file exists");
+            fs::remove_file(self.store.directory.path().join(&file.name)).expect("the file exists");
         }
+        let used_bytes = manifest.list_files().map(|file| file.size_bytes).sum();
+        self.store.used_bytes.store(used_bytes, Ordering::Relaxed);
         self.manifest = manifest;
         self.totals.record_phase("install and map", start);
         Ok(())
@@ -406,9 +421,11 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     let definition = create_definition(&args.sort_fields);
     let mut workload = Workload::new(definition.clone(), row_count, args.scale_down, args.seed);
     let (definition, manifest) = (Arc::new(definition), TableManifest::default());
-    let store = Arc::new(MappedFileStore(tempfile::tempdir_in(
-        &args.parent_directory,
-    )?));
+    let store = Arc::new(MappedFileStore {
+        directory: tempfile::tempdir_in(&args.parent_directory)?,
+        capacity_bytes: (args.disk_gib << 30) / args.scale_down,
+        used_bytes: AtomicU64::new(0),
+    });
     let (shard, writer) = Shard::open(
         definition.clone(),
         args.create_options(),

@@ -41,6 +41,8 @@ impl PolicyArgs {
         override_limits(&mut options.vector_index_limits, &self.vector_index);
         let stored = &mut options.stored_limits;
         stored.max_file_bytes /= scale_down;
+        let free_bytes = &mut stored.free_disk_bytes;
+        *free_bytes = free_bytes.start() / scale_down..=free_bytes.end() / scale_down;
         stored.max_small_file_count = self
             .stored_small_files
             .unwrap_or(stored.max_small_file_count);

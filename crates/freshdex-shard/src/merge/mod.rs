@@ -168,7 +168,11 @@ impl JobPlanner {
             };
             Some((family_id, choice?))
         });
-        let choice = choices.min_by_key(|(_, choice)| choice.urgency);
+        let choice = choices
+            .filter(|(family_id, choice)| {
+                self.fits_on_disk(&summaries[*family_id][choice.inputs.clone()])
+            })
+            .min_by_key(|(_, choice)| choice.urgency);
         if choice.is_some() || !matches!(goal, MergeGoal::Background { .. }) {
             return choice;
         }
@@ -177,6 +181,14 @@ impl JobPlanner {
         choose_reclamation(stored_families, stored_limits, || {
             self.store.get_free_bytes()
         })
+    }
+
+    /// Returns false for a merge of base files that would leave flushes too little space. It waits until replaced
+    /// files are deleted, or until the stored families have given up dead bytes.
+    fn fits_on_disk(&self, inputs: &[FileSummary]) -> bool {
+        let output_bytes: u64 = inputs.iter().map(|file| file.live_bytes).sum();
+        inputs.iter().any(|file| file.oldest_write.is_some())
+            || output_bytes * 3 / 2 <= self.store.get_free_bytes()
     }
 
     /// An output coexists with its inputs on the disk and in memory, and delays other transfers. Merges of runs are
