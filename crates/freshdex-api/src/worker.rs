@@ -148,13 +148,15 @@ impl Worker {
             let has_unread_input = result.is_err() || !connection.is_body_finished();
             let is_last = has_unread_input || self.server.is_draining.load(Relaxed);
             let response = result.unwrap_or_else(|error| error.to_response());
-            match self
+            let outcome = self
                 .wait_for_client(
                     pin!(connection.send_response(response, is_last)),
                     &Cell::new(false),
                 )
-                .await
-            {
+                .await;
+            let traffic = connection.take_traffic();
+            self.server.api.metrics.record_traffic(traffic);
+            match outcome {
                 Some(Ok(true)) => {}
                 Some(Ok(false)) if has_unread_input => break,
                 _ => return,

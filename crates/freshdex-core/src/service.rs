@@ -184,6 +184,6 @@ pub struct TierStatistics {
 pub struct NodeStatistics {
     pub node_id: String,
     /// Monotonic since the process started.
-    pub counters: BTreeMap<&'static str, u64>,
+    pub counters: BTreeMap<String, u64>,
     pub gauges: BTreeMap<&'static str, f64>,
 }

@@ -10,6 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 
 use crate::priority::{IdleJobs, set_thread_niceness};
+use crate::usage::register_thread;
 use crate::{Environment, Executor, Pool, Runtime, Time};
 
 /// Of the threads that run short queries.
@@ -100,13 +101,16 @@ impl Drop for Threads {
 
 fn build_runtime(
     builder: &mut Builder,
-    name: &str,
+    name: &'static str,
     niceness: i32,
 ) -> io::Result<tokio::runtime::Runtime> {
     builder
         .thread_name(name)
         .thread_keep_alive(Duration::MAX / 4)
-        .on_thread_start(move || set_thread_niceness(niceness))
+        .on_thread_start(move || {
+            register_thread(name);
+            set_thread_niceness(niceness);
+        })
         .build()
 }
 
@@ -119,6 +123,7 @@ pub fn spawn_http_thread<F: Future<Output = ()>>(
         .thread_name("http-blocking")
         .build()?;
     let run_thread = move || {
+        register_thread("http");
         set_thread_niceness(REQUEST_NICENESS);
         runtime.block_on(create_future());
     };

@@ -76,7 +76,7 @@ pub struct Cluster {
     config: NodeConfig,
     machines: Mutex<BTreeMap<usize, Machine>>,
     /// The sums of the counters of all stopped nodes.
-    counters: Mutex<BTreeMap<&'static str, u64>>,
+    counters: Mutex<BTreeMap<String, u64>>,
 }
 
 impl Cluster {
@@ -273,7 +273,7 @@ impl Cluster {
     }
 
     /// Kills every node, and returns the sums of the counters of all nodes that have run.
-    pub fn kill_all_nodes(&self) -> BTreeMap<&'static str, u64> {
+    pub fn kill_all_nodes(&self) -> BTreeMap<String, u64> {
         self.list_machines()
             .into_iter()
             .for_each(|machine| self.kill_node(machine));

@@ -36,7 +36,7 @@ struct Arguments {
 struct Totals {
     seed_count: u64,
     failure_count: u64,
-    counters: BTreeMap<&'static str, u64>,
+    counters: BTreeMap<String, u64>,
     fault_counts: FaultCounts,
 }
 
@@ -55,10 +55,9 @@ fn main() -> ExitCode {
         match result {
             Ok(summary) => {
                 totals.fault_counts.add_counts(&summary.fault_counts);
-                summary
-                    .counters
-                    .iter()
-                    .for_each(|(name, count)| *totals.counters.entry(name).or_default() += count);
+                summary.counters.iter().for_each(|(name, count)| {
+                    *totals.counters.entry(name.clone()).or_default() += count
+                });
             }
             Err(error) => {
                 totals.failure_count += 1;

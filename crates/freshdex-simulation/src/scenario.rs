@@ -32,7 +32,7 @@ const BACKLOG_BYTES: u64 = 8 << 10;
 pub struct RunSummary {
     /// A checksum of all messages.
     pub digest: u32,
-    pub counters: BTreeMap<&'static str, u64>,
+    pub counters: BTreeMap<String, u64>,
     pub fault_counts: FaultCounts,
 }
 
@@ -101,7 +101,7 @@ async fn run_scenario(
         ("reads", history.summarize_reads()),
     ] {
         counters.insert(
-            name,
+            name.to_owned(),
             calls.iter().filter(|call| call.is_success).count() as u64,
         );
     }
@@ -115,9 +115,9 @@ async fn run_scenario(
             Some(ErrorKind::Unavailable) => "writes_unavailable",
             Some(_) => "writes_unknown",
         };
-        *counters.entry(name).or_default() += 1;
+        *counters.entry(name.to_owned()).or_default() += 1;
     }
-    counters.insert("virtual_seconds", start_time.elapsed().as_secs());
+    counters.insert("virtual_seconds".to_owned(), start_time.elapsed().as_secs());
     Ok(RunSummary {
         digest: cluster.network.get_digest(),
         counters,

@@ -12,6 +12,7 @@ use http::StatusCode;
 use self::histogram::Histogram;
 pub use self::prometheus::format_prometheus;
 pub use self::report::Report;
+use crate::protocol::Traffic;
 use crate::route::Endpoint;
 
 /// Upper bucket bounds in microseconds. They include the service levels of 20 ms and 100 ms.
@@ -79,6 +80,8 @@ pub struct Metrics {
     /// Operations per committed batch. Its sum is the number of operations.
     batch_sizes: Histogram,
     ingested_bytes: AtomicU64,
+    received_bytes: AtomicU64,
+    sent_bytes: AtomicU64,
 }
 
 impl Metrics {
@@ -91,6 +94,8 @@ impl Metrics {
             }),
             batch_sizes: Histogram::new(&BATCH_SIZE_BOUNDS),
             ingested_bytes: AtomicU64::new(0),
+            received_bytes: AtomicU64::new(0),
+            sent_bytes: AtomicU64::new(0),
         }
     }
 
@@ -116,6 +121,13 @@ impl Metrics {
             Some(_) => 0,
         };
         metrics.failure_counts[failure_index].fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn record_traffic(&self, traffic: Traffic) {
+        self.received_bytes
+            .fetch_add(traffic.received_bytes as u64, Ordering::Relaxed);
+        self.sent_bytes
+            .fetch_add(traffic.sent_bytes as u64, Ordering::Relaxed);
     }
 
     /// Records a committed batch, whose decompressed request body had `body_bytes`.

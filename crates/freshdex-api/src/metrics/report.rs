@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use freshdex_core::service::NodeStatistics;
+use freshdex_runtime::collect_thread_cpu_times;
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
 
@@ -24,12 +25,27 @@ impl<'a> Report<'a> {
     pub fn collect_from(api: &'a Api) -> Self {
         let metrics = &api.metrics;
         let mut node = api.service.get_node_statistics();
-        node.counters.insert(
-            "ingested_bytes",
-            metrics.ingested_bytes.load(Ordering::Relaxed),
-        );
+        let counters = [
+            (
+                "ingested_bytes",
+                metrics.ingested_bytes.load(Ordering::Relaxed),
+            ),
+            ("operations", metrics.batch_sizes.get_sum()),
+            (
+                "flow_bytes_http_in",
+                metrics.received_bytes.load(Ordering::Relaxed),
+            ),
+            (
+                "flow_bytes_http_out",
+                metrics.sent_bytes.load(Ordering::Relaxed),
+            ),
+        ];
         node.counters
-            .insert("operations", metrics.batch_sizes.get_sum());
+            .extend(counters.map(|(name, value)| (name.to_owned(), value)));
+        for (thread_name, cpu_time) in collect_thread_cpu_times() {
+            let name = format!("thread_cpu_nanoseconds_{}", thread_name.replace('-', "_"));
+            node.counters.insert(name, cpu_time.as_nanos() as u64);
+        }
         node.gauges.insert(
             "http_connections",
             metrics.connection_count.load(Ordering::Relaxed) as f64,

@@ -48,6 +48,13 @@ enum InputState {
     Invalid,
 }
 
+/// Bytes of HTTP, without those of TLS.
+#[derive(Default)]
+pub struct Traffic {
+    pub received_bytes: usize,
+    pub sent_bytes: usize,
+}
+
 pub struct Connection {
     stream: Stream,
     /// Received and not yet consumed.
@@ -58,6 +65,7 @@ pub struct Connection {
     is_keep_alive: bool,
     is_head_request: bool,
     step_count: u8,
+    traffic: Traffic,
 }
 
 impl Connection {
@@ -70,6 +78,7 @@ impl Connection {
             is_keep_alive: false,
             is_head_request: false,
             step_count: 0,
+            traffic: Traffic::default(),
         }
     }
 
@@ -127,6 +136,11 @@ impl Connection {
         Ok(head)
     }
 
+    /// Returns the traffic since the previous call.
+    pub fn take_traffic(&mut self) -> Traffic {
+        std::mem::take(&mut self.traffic)
+    }
+
     pub fn is_body_finished(&self) -> bool {
         self.state == InputState::Head
     }
@@ -156,7 +170,9 @@ impl Connection {
             // A read that does not fill the buffer tells Tokio that the socket is empty, which saves a system call.
             self.input.reserve(missing_bytes(self) + 1);
             self.count_step().await;
-            check_received_bytes(self.stream.read_buf(&mut self.input).await?)?;
+            let received_bytes = self.stream.read_buf(&mut self.input).await?;
+            self.traffic.received_bytes += received_bytes;
+            check_received_bytes(received_bytes)?;
         }
         self.read_available_part().await
     }
@@ -240,6 +256,7 @@ impl Connection {
             let mut buffer = ReadBuf::uninit(&mut storage);
             ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
             self.input.extend_from_slice(buffer.filled());
+            self.traffic.received_bytes += buffer.filled().len();
             Poll::Ready(check_received_bytes(buffer.filled().len()))
         })
         .await
@@ -271,6 +288,7 @@ impl Connection {
         let mut output = Vec::with_capacity(192 + copied_body.len());
         write_head(&mut output, &response, is_reusable);
         output.extend_from_slice(copied_body);
+        self.traffic.sent_bytes += output.len() + separate_body.len();
         match separate_body {
             [] => self.stream.write_all(&output).await?,
             _ => {

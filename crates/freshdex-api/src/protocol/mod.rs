@@ -10,5 +10,5 @@
 mod connection;
 mod head;
 
-pub use connection::{Connection, Stream};
+pub use connection::{Connection, Stream, Traffic};
 pub use head::RequestHead;

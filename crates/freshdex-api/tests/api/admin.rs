@@ -221,7 +221,7 @@ async fn statistics_and_metrics_count_requests_and_owned_shards() {
         r#"freshdex_request_duration_seconds_bucket{class="write",le="+Inf"} 1"#,
         r#"freshdex_batch_operations_bucket{le="5"} 0"#,
         r#"freshdex_batch_operations_bucket{le="20"} 1"#,
-        "freshdex_store_puts_total 7",
+        "freshdex_store_put_requests_total 7",
         "freshdex_queue 0.5",
         r#"freshdex_shard_tier_bytes{index="shop",shard="0",tier="base"} 768"#,
     ] {
@@ -247,10 +247,14 @@ async fn statistics_and_metrics_count_requests_and_owned_shards() {
         .send_request("GET /_freshdex/stats", "")
         .await
         .expect_json(200);
-    assert_eq!(
-        statistics["counters"],
-        json!({"ingested_bytes": BULK.len(), "operations": 6, "store_puts": 7})
-    );
+    let counters = &statistics["counters"];
+    assert_eq!(counters["ingested_bytes"], BULK.len());
+    assert_eq!(counters["operations"], 6);
+    assert_eq!(counters["store_put_requests"], 7);
+    let get_counter = |name: &str| counters[name].as_u64().unwrap() as usize;
+    assert!(get_counter("flow_bytes_http_in") > BULK.len() * 2);
+    assert!(get_counter("flow_bytes_http_out") > metrics.len());
+    assert!(get_counter("thread_cpu_nanoseconds_http") > 0);
     assert_eq!(statistics["gauges"]["http_in_flight_bytes"], 0.0);
     assert!(statistics["process_cpu_seconds"].as_f64().unwrap() > 0.0);
 }

@@ -297,7 +297,7 @@ impl Service for MockService {
     fn get_node_statistics(&self) -> NodeStatistics {
         NodeStatistics {
             node_id: "node-a".to_owned(),
-            counters: [("store_puts", 7)].into(),
+            counters: [("store_put_requests".to_owned(), 7)].into(),
             gauges: [("queue", 0.5)].into(),
         }
     }

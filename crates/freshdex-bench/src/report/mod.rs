@@ -1,5 +1,6 @@
 //! The result of a run: its raw record, the figures derived from it, and their text and JSON forms.
 
+mod breakdown;
 mod histogram;
 pub mod measurement;
 pub mod summary;

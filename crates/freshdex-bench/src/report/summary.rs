@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::Serialize;
 
+use super::breakdown::Breakdown;
 use super::histogram::Percentiles;
 use super::measurement::{
     ByName, CheckTotals, ClassTotals, ClientTotals, Measurement, Merge, ServerSecond, Settings,
@@ -76,6 +77,8 @@ pub struct ServerSummary {
     pub max_anonymous_bytes: u64,
     pub max_merge_lag_seconds: Option<f64>,
     pub mean_backlog_entries: Option<f64>,
+    #[serde(flatten)]
+    pub breakdown: Breakdown,
     /// Increase of every counter.
     pub counters: ByName<u64>,
 }
@@ -248,6 +251,7 @@ fn summarize_server(
             .filter_map(|sample| sample.merge_lag_seconds)
             .reduce(f64::max),
         mean_backlog_entries: compute_mean_backlog(samples),
+        breakdown: Breakdown::new(&counters, seconds, write_count),
         counters,
     }
 }
@@ -260,7 +264,8 @@ fn compute_mean_backlog(samples: &[ServerSecond]) -> Option<f64> {
     )
 }
 
-fn compute_ratio(numerator: f64, denominator: f64) -> Option<f64> {
+/// Returns `None` unless `denominator` is positive.
+pub fn compute_ratio(numerator: f64, denominator: f64) -> Option<f64> {
     (denominator > 0.0).then(|| numerator / denominator)
 }
 

@@ -2,6 +2,7 @@
 
 use comfy_table::{CellAlignment, Table, presets};
 
+use super::breakdown::Breakdown;
 use super::histogram::Percentiles;
 use super::measurement::ByName;
 use super::summary::{Period, ServerSummary, Summary, WRITE_CLASS, is_search_class};
@@ -37,6 +38,9 @@ pub fn format_summary(summary: &Summary) -> String {
             "p50 / p99 / max ms per window\n{}\n",
             format_windows(summary)
         ));
+    }
+    if let Some(server) = &total.server {
+        lines.extend(format_breakdown(&server.breakdown));
     }
 
     let mut fields = Vec::new();
@@ -160,6 +164,54 @@ fn format_windows(summary: &Summary) -> String {
     format_table([&["seconds", "writes/s"][..], &names].concat(), rows)
 }
 
+fn format_breakdown(breakdown: &Breakdown) -> impl Iterator<Item = String> {
+    let flows = format_rows(
+        &["flow", "MB/s", "bytes/write", "messages/s"],
+        &breakdown.flows,
+        |flow| {
+            vec![
+                (Some(flow.bytes_per_second / 1e6), 2),
+                (flow.bytes_per_write, 1),
+                (flow.messages_per_second, 0),
+            ]
+        },
+    );
+    let threads = format_rows(
+        &["threads", "cores", "µs/write"],
+        &breakdown.threads,
+        |threads| {
+            vec![
+                (Some(threads.busy_cores), 3),
+                (threads.cpu_micros_per_write, 2),
+            ]
+        },
+    );
+    let stages = format_rows(
+        &["stage", "requests/s", "mean ms"],
+        &breakdown.stages,
+        |stage| vec![(Some(stage.requests_per_second), 0), (stage.mean_ms, 3)],
+    );
+    [flows, threads, stages].into_iter().flatten()
+}
+
+/// Formats a table unless it is empty. `list_numbers` returns each number of a row with its precision.
+fn format_rows<T>(
+    header: &[&str],
+    rows: &ByName<T>,
+    list_numbers: impl Fn(&T) -> Vec<(Option<f64>, usize)>,
+) -> Option<String> {
+    let cells = rows.iter().map(|(name, row)| {
+        let numbers = list_numbers(row).into_iter();
+        let numbers = numbers.map(|(value, precision)| format_number(value, precision));
+        [name.to_string()].into_iter().chain(numbers).collect()
+    });
+    (!rows.is_empty()).then(|| format_table(header.to_vec(), cells) + "\n")
+}
+
+fn format_number(value: Option<f64>, precision: usize) -> String {
+    value.map_or("n/a".to_owned(), |value| format!("{value:.precision$}"))
+}
+
 fn format_server(server: &ServerSummary) -> [(&'static str, String); 6] {
     let get_counter = |name: &str| server.counters.get(name).copied().unwrap_or(0);
     let [flushes, merges, base_merges] = ["flushes", "merges", "base_merges"].map(get_counter);
@@ -169,9 +221,7 @@ fn format_server(server: &ServerSummary) -> [(&'static str, String); 6] {
         (server.write_amplification, 2),
         (server.max_merge_lag_seconds, 1),
     ]
-    .map(|(value, precision)| {
-        value.map_or("n/a".to_owned(), |value| format!("{value:.precision$}"))
-    });
+    .map(|(value, precision)| format_number(value, precision));
     let [resident, anonymous] =
         [server.max_resident_bytes, server.max_anonymous_bytes].map(|bytes| bytes as f64 / GIB);
     let ServerSummary {

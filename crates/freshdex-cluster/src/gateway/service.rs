@@ -330,9 +330,10 @@ impl Service for Gateway {
                 f64::from(u8::from(self.coordinator.leased_view.read().is_some())),
             ),
         ];
-        let counters = self
+        let mut counters = self
             .metrics
             .collect_counters(self.replicas.control_store.get_counters());
+        counters.extend(self.endpoint.network.collect_counters());
         NodeStatistics {
             node_id: self.endpoint.member.name.clone(),
             counters,

@@ -10,12 +10,16 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::Gateway;
 use crate::coordinator::view::{Routing, View, ViewReply, ViewRequest};
+use crate::metrics::Stage;
 use crate::rpc::Alternative;
 
 pub(crate) type ViewRequests = mpsc::UnboundedSender<oneshot::Sender<Result<View>>>;
 
 impl Gateway {
     pub(crate) async fn fetch_view(&self) -> Result<View> {
+        let _timer = self
+            .metrics
+            .start_timer(Stage::ReadTimestamp, &self.runtime);
         if let Some(view) = self.coordinator.load_leased_view() {
             return Ok(view);
         }

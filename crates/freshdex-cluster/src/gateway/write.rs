@@ -24,7 +24,7 @@ use crate::commit::votes::are_votes_shared;
 use crate::commit::{
     Batch, BatchId, BatchStatus, Outcome, Participant, ParticipantMessage, Payload,
 };
-use crate::metrics::Counter;
+use crate::metrics::{Counter, Stage};
 use crate::rpc::Context;
 
 /// Requests are added to a batch until it has this size.
@@ -102,6 +102,8 @@ struct BatchInFlight {
     tally: Tally,
     not_before: Timestamp,
     send_time: Time,
+    /// When the gateway learned `commit_timestamp`.
+    commit_time: Time,
     commit_timestamp: Option<Timestamp>,
     /// Per participant.
     results: Vec<Option<Arc<[OperationResult]>>>,
@@ -204,7 +206,10 @@ impl WriteDispatcher {
                 self.has_progress = true;
             }
             match outcome {
-                Some(Outcome::Committed(timestamp)) => batch.commit_timestamp = Some(timestamp),
+                Some(Outcome::Committed(timestamp)) => {
+                    batch.commit_timestamp = Some(timestamp);
+                    batch.commit_time = context.now;
+                }
                 Some(Outcome::Aborted) => {
                     context.metrics.add_count(Counter::BatchesAborted, 1);
                     index.requeue_batch(batch_id.sequence, self.pause_refusal_time);
@@ -347,6 +352,7 @@ impl IndexDispatcher {
             tally,
             not_before,
             send_time: context.now,
+            commit_time: context.now,
             commit_timestamp: None,
             results,
         };
@@ -387,6 +393,7 @@ impl IndexDispatcher {
         for (_, batch) in self.batches.extract_if(..end, is_visible) {
             context.metrics.add_count(Counter::BatchesCommitted, 1);
             self.bytes_in_flight -= batch.size_bytes;
+            batch.record_stages(context);
             batch.send_results();
         }
     }
@@ -506,6 +513,25 @@ fn concatenate_operations(requests: &[WriteRequest]) -> Vec<(ShardId, Payload)> 
 }
 
 impl BatchInFlight {
+    fn record_stages(&self, context: &Context) {
+        let request_count = self.requests.len() as u32;
+        let queue_durations = self
+            .requests
+            .iter()
+            .map(|request| self.send_time.saturating_sub(request.arrival_time));
+        let commit_duration = self.commit_time.saturating_sub(self.send_time);
+        let visibility_duration = context.get_elapsed(self.commit_time);
+        for (stage, total_duration) in [
+            (Stage::WriteQueue, queue_durations.sum()),
+            (Stage::WriteCommit, commit_duration * request_count),
+            (Stage::WriteVisibility, visibility_duration * request_count),
+        ] {
+            context
+                .metrics
+                .record_stage(stage, request_count, total_duration);
+        }
+    }
+
     fn fail_as_unknown(self, message: String) {
         let error = Error::new(ErrorKind::OutcomeUnknown, message);
         self.requests

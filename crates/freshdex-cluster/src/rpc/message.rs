@@ -19,6 +19,10 @@ pub trait Network: Send + Sync + 'static {
     fn send_message(&self, to: NodeId, message: Message);
     /// Replaces the set of nodes that stay addressable while they have no connection to this one.
     fn set_members(&self, members: &[&NodeDescriptor]);
+    /// Returns the transport's monotonic counters, by name.
+    fn collect_counters(&self) -> Vec<(String, u64)> {
+        Vec::new()
+    }
 }
 
 pub trait MessageReceiver: Send + Sync + 'static {
@@ -27,7 +31,8 @@ pub trait MessageReceiver: Send + Sync + 'static {
 }
 
 /// A class of messages with its own connections, so that a backlog or a lost packet in one does not delay the others.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, strum::Display)]
+#[strum(serialize_all = "snake_case")]
 pub(crate) enum Lane {
     /// Pings, and the small messages to and from the coordinator, which every acknowledgement and query waits for.
     Coordination,

@@ -5,6 +5,7 @@
 //! object is read back and compared. Callers therefore make the content of each conditional PUT unique.
 
 mod attempts;
+mod flows;
 mod hedge_budget;
 mod limits;
 
@@ -28,6 +29,7 @@ use object_store::{
 use parking_lot::Mutex;
 
 use self::attempts::{AttemptError, AttemptSchedule};
+pub use self::flows::FlowBytes;
 use self::hedge_budget::HedgeBudget;
 pub use self::limits::RequestClass;
 use self::limits::RequestLimits;
@@ -58,9 +60,9 @@ pub enum PutOutcome<T> {
 #[derive(Default)]
 pub struct StoreCounters {
     pub put_requests: AtomicU64,
-    pub put_bytes: AtomicU64,
+    pub put_bytes: FlowBytes,
     pub get_requests: AtomicU64,
-    pub get_bytes: AtomicU64,
+    pub get_bytes: FlowBytes,
     pub hedged_requests: AtomicU64,
     pub failed_requests: AtomicU64,
     last_answer_micros: AtomicU64,
@@ -152,9 +154,7 @@ impl Store {
             version: response.meta.version.clone(),
         };
         let value = response.bytes().await?;
-        self.counters
-            .get_bytes
-            .fetch_add(value.len() as u64, Relaxed);
+        self.counters.get_bytes.record_object(path, value.len());
         Ok(Some(Versioned { value, version }))
     }
 
@@ -205,9 +205,7 @@ impl Store {
         mode: PutMode,
     ) -> object_store::Result<Option<UpdateVersion>> {
         self.counters.put_requests.fetch_add(1, Relaxed);
-        self.counters
-            .put_bytes
-            .fetch_add(content.len() as u64, Relaxed);
+        self.counters.put_bytes.record_object(path, content.len());
         match self.endpoints[self.route_path(path)]
             .put_opts(&Path::from(path), content.clone().into(), mode.into())
             .await

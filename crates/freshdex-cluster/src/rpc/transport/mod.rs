@@ -8,6 +8,7 @@ mod link;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -40,6 +41,14 @@ pub struct TcpNetwork {
     peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     /// Receives the messages. It is created after the network, which it sends through.
     node: Arc<OnceLock<Weak<dyn MessageReceiver>>>,
+    received: [Arc<LaneCounters>; Lane::ALL.len()],
+}
+
+/// What a lane has received from all peers, without the bytes of TLS and TCP.
+#[derive(Default)]
+struct LaneCounters {
+    bytes: AtomicU64,
+    messages: AtomicU64,
 }
 
 /// Stays in the table while it is a member or has a connection, each of which holds a reference.
@@ -68,6 +77,7 @@ impl TcpNetwork {
             handles,
             peers: RwLock::default(),
             node: Arc::default(),
+            received: Default::default(),
         })
     }
 
@@ -114,7 +124,8 @@ impl TcpNetwork {
             let peer = Self::insert_peer(&mut self.peers.write(), &from);
             let (reader, writer) = tokio::io::split(stream);
             self.get_link(&peer, link_index.into()).offer_stream(writer);
-            read_frames(reader, peer, self.node.clone()).await
+            let counters = &self.received[usize::from(link_index)];
+            read_frames(reader, peer, self.node.clone(), counters).await
         };
         handle.spawn(serve_link).await?
     }
@@ -145,6 +156,7 @@ impl TcpNetwork {
         let peer = Arc::downgrade(peer);
         let authenticator = self.authenticator.clone();
         let node = self.node.clone();
+        let counters = self.received[link_index].clone();
         let writer = self.handles[link_index].spawn(async move {
             let connect = || async {
                 let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&address)).await??;
@@ -156,8 +168,9 @@ impl TcpNetwork {
                     .upgrade()
                     .ok_or_else(|| io::Error::other("the peer has left"))?;
                 let node = node.clone();
+                let counters = counters.clone();
                 tokio::spawn(async move {
-                    if let Err(error) = read_frames(reader, peer.clone(), node).await {
+                    if let Err(error) = read_frames(reader, peer.clone(), node, &counters).await {
                         log_connection_error(&peer.address, &error);
                     }
                 });
@@ -186,6 +199,21 @@ impl Network for TcpNetwork {
             .collect();
         peers.retain(|_, peer| Arc::strong_count(peer) > 1);
     }
+
+    fn collect_counters(&self) -> Vec<(String, u64)> {
+        let mut counters = Vec::new();
+        for (lane, received) in Lane::ALL.iter().zip(&self.received) {
+            counters.push((
+                format!("flow_bytes_peer_{lane}"),
+                received.bytes.load(Relaxed),
+            ));
+            counters.push((
+                format!("peer_messages_{lane}"),
+                received.messages.load(Relaxed),
+            ));
+        }
+        counters
+    }
 }
 
 fn log_connection_error(address: &str, error: &io::Error) {
@@ -208,6 +236,7 @@ async fn read_frames(
     mut stream: ReadHalf<PeerStream>,
     peer: Arc<Peer>,
     node: Arc<OnceLock<Weak<dyn MessageReceiver>>>,
+    counters: &LaneCounters,
 ) -> io::Result<()> {
     let mut buffer = BytesMut::new();
     loop {
@@ -215,6 +244,8 @@ async fn read_frames(
             .first_chunk()
             .map(|length| 4 + u32::from_le_bytes(*length) as usize);
         if let Some(frame_bytes) = frame_bytes.filter(|frame_bytes| *frame_bytes <= buffer.len()) {
+            counters.bytes.fetch_add(frame_bytes as u64, Relaxed);
+            counters.messages.fetch_add(1, Relaxed);
             buffer.advance(4);
             let encoded = buffer.split_to(frame_bytes - 4).freeze();
             let message = Message::decode_message(&encoded).map_err(io::Error::other)?;
