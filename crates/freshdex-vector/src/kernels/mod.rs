@@ -53,6 +53,8 @@ pub enum InstructionSet {
     Portable,
     Avx2,
     Avx512,
+    /// With byte permutes (VBMI) and byte dot products (VNNI).
+    Avx512Vbmi,
 }
 
 #[inline]
@@ -62,6 +64,13 @@ pub fn detect_instruction_set() -> InstructionSet {
         is_x86_feature_detected!("avx512f"),
         is_x86_feature_detected!("avx2"),
     ) {
+        (true, true)
+            if is_x86_feature_detected!("avx512bw")
+                && is_x86_feature_detected!("avx512vbmi")
+                && is_x86_feature_detected!("avx512vnni") =>
+        {
+            InstructionSet::Avx512Vbmi
+        }
         (true, true) => InstructionSet::Avx512,
         (false, true) => InstructionSet::Avx2,
         (_, false) => InstructionSet::Portable,
@@ -139,15 +148,16 @@ pub mod testing {
     use super::InstructionSet;
 
     thread_local! {
-        pub static INSTRUCTION_SET_LIMIT: Cell<InstructionSet> = const { Cell::new(InstructionSet::Avx512) };
+        pub static INSTRUCTION_SET_LIMIT: Cell<InstructionSet> = const { Cell::new(InstructionSet::Avx512Vbmi) };
     }
 
     /// Runs `compute` on each supported instruction set, asserts that the results are equal and returns one.
     pub fn run_on_all_instruction_sets<T: PartialEq + Debug>(compute: impl Fn() -> T) -> T {
-        let [portable, avx2, avx512] = [
+        let [portable, avx2, avx512, avx512_vbmi] = [
             InstructionSet::Portable,
             InstructionSet::Avx2,
             InstructionSet::Avx512,
+            InstructionSet::Avx512Vbmi,
         ]
         .map(|limit| {
             INSTRUCTION_SET_LIMIT.set(limit);
@@ -155,6 +165,7 @@ pub mod testing {
         });
         assert_eq!(portable, avx2);
         assert_eq!(portable, avx512);
+        assert_eq!(portable, avx512_vbmi);
         portable
     }
 

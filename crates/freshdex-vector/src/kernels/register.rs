@@ -7,6 +7,43 @@ use std::ops::{Add, Mul, Sub};
 
 use super::{LANE_COUNT, Lanes};
 
+/// One 32-bit word per lane, without alignment.
+pub type WordLanes = [u8; 4 * LANE_COUNT];
+
+pub const NIBBLES_PER_WORD: usize = 8;
+
+/// One table of 16 integers for each nibble of a word, in two layouts.
+#[repr(C, align(64))]
+pub struct NibbleTables {
+    /// The tables of the low nibbles, then those of the high nibbles.
+    bytes: [[[u8; LANE_COUNT]; 4]; 2],
+    floats: [Lanes; NIBBLES_PER_WORD],
+}
+
+impl NibbleTables {
+    #[inline(always)]
+    pub fn new(tables: [[u8; LANE_COUNT]; NIBBLES_PER_WORD]) -> Self {
+        Self {
+            bytes: [0, 1].map(|half| std::array::from_fn(|byte| tables[2 * byte + half])),
+            floats: tables.map(|table| Lanes(table.map(f32::from))),
+        }
+    }
+}
+
+/// The body of [`Register::sum_nibble_entries`] without byte permutes. The sums are exact in `f32`.
+#[inline(always)]
+fn sum_float_entries<R: Register>(tables: &[NibbleTables], words: &[WordLanes]) -> R {
+    let mut sums = [R::splat(0.0); 2];
+    for (tables, words) in tables.iter().zip(words) {
+        let words = bytemuck::cast(*words);
+        for index in 0..NIBBLES_PER_WORD {
+            sums[index % 2] =
+                sums[index % 2] + R::load(tables.floats[index]).look_up(words, 4 * index as u32);
+        }
+    }
+    sums[0] + sums[1]
+}
+
 /// Lane-wise operations with equal results in every implementation. A mask has one bit per lane.
 pub trait Register: Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> {
     fn load(lanes: Lanes) -> Self;
@@ -23,6 +60,12 @@ pub trait Register: Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output 
     fn select(self, mask: u16, other: Self) -> Self;
     /// Returns for each lane the lane of `self` that bits `shift..shift + 4` of `indexes` name.
     fn look_up(self, indexes: [u32; LANE_COUNT], shift: u32) -> Self;
+
+    /// Returns for each lane the sum of the entries of `tables` that the nibbles of `words` name.
+    #[inline(always)]
+    fn sum_nibble_entries(tables: &[NibbleTables], words: &[WordLanes]) -> Self {
+        sum_float_entries(tables, words)
+    }
 
     #[inline(always)]
     fn splat(value: f32) -> Self {
@@ -60,8 +103,8 @@ pub trait Register: Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output 
 
 /// Implements an operator for `$register` as `$body`, in which the operands are `$left` and `$right`.
 macro_rules! implement_operator {
-    ($register:ty, $operator:ident, $method:ident, |$left:ident, $right:ident| $body:expr) => {
-        impl $operator for $register {
+    ($register:ident $(<$flag:ident>)?, $operator:ident, $method:ident, |$left:ident, $right:ident| $body:expr) => {
+        impl$(<const $flag: bool>)? $operator for $register$(<$flag>)? {
             type Output = Self;
 
             #[inline(always)]
@@ -166,13 +209,15 @@ mod x86 {
 
     use bytemuck::cast;
 
-    use super::{LANE_COUNT, Lanes, Register};
+    use super::{LANE_COUNT, Lanes, NibbleTables, Register, WordLanes, sum_float_entries};
     use crate::kernels::{InstructionSet, Kernel, detect_instruction_set};
 
     /// Runs `K` with the widest register type that the processor supports.
     #[inline(always)]
     pub fn run_kernel<K: Kernel<A>, A>(arguments: A) -> K::Output {
         match detect_instruction_set() {
+            // SAFETY: the processor supports AVX-512F, BW, VBMI and VNNI, and with them POPCNT.
+            InstructionSet::Avx512Vbmi => unsafe { run_avx512_vbmi::<K, A>(arguments) },
             // SAFETY: the processor supports AVX-512F, and with it POPCNT.
             InstructionSet::Avx512 => unsafe { run_avx512::<K, A>(arguments) },
             // SAFETY: the processor supports AVX2, and with it POPCNT.
@@ -181,9 +226,14 @@ mod x86 {
         }
     }
 
+    #[target_feature(enable = "avx512f,avx512bw,avx512vbmi,avx512vnni,popcnt")]
+    fn run_avx512_vbmi<K: Kernel<A>, A>(arguments: A) -> K::Output {
+        K::run::<Avx512<true>>(arguments)
+    }
+
     #[target_feature(enable = "avx512f,popcnt")]
     fn run_avx512<K: Kernel<A>, A>(arguments: A) -> K::Output {
-        K::run::<Avx512>(arguments)
+        K::run::<Avx512<false>>(arguments)
     }
 
     #[target_feature(enable = "avx2,popcnt")]
@@ -204,19 +254,49 @@ mod x86 {
     }
 
     #[derive(Clone, Copy)]
-    pub struct Avx512(__m512);
+    pub struct Avx512<const HAS_VBMI: bool>(__m512);
 
-    implement_operator!(Avx512, Add, add, |left, right| Self(call_intrinsics!(
-        _mm512_add_ps(left.0, right.0)
-    )));
-    implement_operator!(Avx512, Sub, sub, |left, right| Self(call_intrinsics!(
-        _mm512_sub_ps(left.0, right.0)
-    )));
-    implement_operator!(Avx512, Mul, mul, |left, right| Self(call_intrinsics!(
-        _mm512_mul_ps(left.0, right.0)
-    )));
+    implement_operator!(Avx512<HAS_VBMI>, Add, add, |left, right| Self(
+        call_intrinsics!(_mm512_add_ps(left.0, right.0))
+    ));
+    implement_operator!(Avx512<HAS_VBMI>, Sub, sub, |left, right| Self(
+        call_intrinsics!(_mm512_sub_ps(left.0, right.0))
+    ));
+    implement_operator!(Avx512<HAS_VBMI>, Mul, mul, |left, right| Self(
+        call_intrinsics!(_mm512_mul_ps(left.0, right.0))
+    ));
 
-    impl Register for Avx512 {
+    impl<const HAS_VBMI: bool> Register for Avx512<HAS_VBMI> {
+        #[inline(always)]
+        fn sum_nibble_entries(tables: &[NibbleTables], words: &[WordLanes]) -> Self {
+            if !HAS_VBMI {
+                return sum_float_entries(tables, words);
+            }
+            let nibble_mask = cast([0x0f_u8; 64]);
+            let table_offsets = cast([[0_u8, 16, 32, 48]; LANE_COUNT]);
+            let ones = cast([1_u8; 64]);
+            let mut sums = [cast([0; LANE_COUNT]); 2];
+            for (tables, words) in tables.iter().zip(words) {
+                let halves = [
+                    cast(*words),
+                    call_intrinsics!(_mm512_srli_epi32::<4>(cast(*words))),
+                ];
+                for half in 0..2 {
+                    sums[half] = call_intrinsics!({
+                        let indexes = _mm512_or_si512(
+                            _mm512_and_si512(halves[half], nibble_mask),
+                            table_offsets,
+                        );
+                        let entries = _mm512_permutexvar_epi8(indexes, cast(tables.bytes[half]));
+                        _mm512_dpbusd_epi32(sums[half], entries, ones)
+                    });
+                }
+            }
+            Self(call_intrinsics!(_mm512_cvtepi32_ps(_mm512_add_epi32(
+                sums[0], sums[1]
+            ))))
+        }
+
         #[inline(always)]
         fn load(lanes: Lanes) -> Self {
             Self(cast(lanes))

@@ -2,19 +2,20 @@
 //!
 //! A record is the words of a code, then one with its scale and offset. A block stores word `w` of all 16 records
 //! contiguously, so one register holds the same 32 bits of each code. Every 4 bits index a table of 16 partial inner
-//! products with the query, which is one `vpermps`. The tables are `f32`, so the query is not quantized.
+//! products with the query. The entries are rounded to bytes, so that one `vpermb` looks up 64 of them.
+
+use freshdex_core::prefetch::prefetch_line;
 
 use super::factors::unpack_factors;
-use super::register::Register;
+use super::register::{NIBBLES_PER_WORD, NibbleTables, Register, WordLanes};
 use super::select::EXCLUDED;
-use super::{LANE_COUNT, Lanes, define_kernel, prefetch_slice};
+use super::{LANE_COUNT, Lanes, define_kernel};
 
-const TABLES_PER_WORD: usize = 8;
+/// The table entry of the product 0, and the largest difference of an entry from it.
+const ZERO_ENTRY: f32 = 127.0;
+/// Keys are lowered by this many steps times the root of the table count: two standard deviations of the rounding.
+const ROUNDING_MARGIN: f32 = 0.58;
 const PREFETCH_DISTANCE_BYTES: usize = 8192;
-
-/// One word of each of a block's records.
-type WordLanes = [u8; 4 * LANE_COUNT];
-type WordTables = [Lanes; TABLES_PER_WORD];
 
 /// Consecutive blocks to scan. The key of a record is `base + offset - scale * (2 <query, code> + margin)`.
 #[derive(Clone, Copy)]
@@ -28,32 +29,49 @@ pub struct RangeScan<'a> {
 }
 
 /// For each 4 components of a query, twice their inner product with each of the 16 sign patterns.
-pub struct LookupTables(Vec<Lanes>);
+pub struct LookupTables {
+    words: Vec<NibbleTables>,
+    /// A sum of entries stands for `step * sum + bias`.
+    step: f32,
+    bias: f32,
+}
 
 impl LookupTables {
     /// `query.len()` is a multiple of 32.
     pub fn new(query: &[f32]) -> Self {
-        let mut tables = vec![Lanes::ZERO; query.len() / 4];
-        fill_tables(query, &mut tables);
-        Self(tables)
+        create_tables(query.as_chunks().0)
     }
 
     /// Appends one element to `keys` per block.
     pub fn scan_ranges(&self, ranges: &[RangeScan], keys: &mut Vec<Lanes>) {
-        scan_ranges(self.0.as_chunks().0, ranges, keys);
+        scan_ranges(self, ranges, keys);
     }
 }
 
 define_kernel! {
-    fn fill_tables(query: &[f32], tables: &mut [Lanes]) {
-        let signs = [0, 1, 2, 3].map(|bit| Lanes::from_fn(|pattern| if pattern >> bit & 1 == 1 { 2.0 } else { -2.0 }));
-        for (components, table) in query.as_chunks::<4>().0.iter().zip(tables) {
-            let mut sum = R::splat(0.0);
-            for (signs, component) in signs.iter().zip(components) {
-                sum = sum + R::load(*signs) * R::splat(*component);
+    fn create_tables(nibbles: &[[f32; 4]]) -> LookupTables {
+        /// Adding this rounds to an integer, and leaves it in the low bits.
+        const ROUNDING_OFFSET: f32 = (1 << 23) as f32;
+        let compute_max_product = |components: &[f32; 4]| components.iter().map(|component| component.abs()).sum();
+        let max_product = nibbles.iter().map(compute_max_product).fold(1e-30, f32::max);
+        let signs = [0, 1, 2, 3].map(|bit| Lanes::from_fn(|pattern| if pattern >> bit & 1 == 1 { 1.0 } else { -1.0 }));
+        let mut words = Vec::with_capacity(nibbles.len() / NIBBLES_PER_WORD);
+        for word in nibbles.chunks_exact(NIBBLES_PER_WORD) {
+            let mut tables = [[0; LANE_COUNT]; NIBBLES_PER_WORD];
+            for (components, table) in word.iter().zip(&mut tables) {
+                let mut products = R::splat(0.0);
+                for (signs, component) in signs.iter().zip(components) {
+                    products = products + R::load(*signs) * R::splat(*component);
+                }
+                let entries = products * R::splat(ZERO_ENTRY / max_product) + R::splat(ZERO_ENTRY + ROUNDING_OFFSET);
+                *table = entries.store().0.map(|entry| entry.to_bits() as u8);
             }
-            *table = sum.store();
+            words.push(NibbleTables::new(tables));
         }
+        let step = 2.0 * max_product / ZERO_ENTRY;
+        let table_count = nibbles.len() as f32;
+        let bias = step * (ROUNDING_MARGIN * table_count.sqrt() - ZERO_ENTRY * table_count);
+        LookupTables { words, step, bias }
     }
 }
 
@@ -73,47 +91,61 @@ impl Prefetcher<'_> {
                 .next()
                 .map_or(&[], |range| range.blocks.as_chunks().0);
         }
-        self.lines
-            .split_off(..word_count)
-            .into_iter()
-            .for_each(prefetch_slice);
+        if let Some(block) = self.lines.split_off(..word_count) {
+            block.iter().for_each(|line| prefetch_line(line));
+        }
+    }
+}
+
+define_kernel! {
+    fn scan_ranges(tables: &LookupTables, ranges: &[RangeScan<'_>], keys: &mut Vec<Lanes>) {
+        // Codes of up to 128 dimensions have a copy of the loop in which the tables stay in registers.
+        match <&[NibbleTables; 4]>::try_from(&tables.words[..]) {
+            Ok(words) => scan_blocks::<R>(tables, words, ranges, keys),
+            Err(_) => scan_blocks::<R>(tables, &tables.words, ranges, keys),
+        }
     }
 }
 
 #[inline(always)]
-fn sum_word<R: Register>(tables: &WordTables, words: WordLanes) -> R {
-    let words = bytemuck::cast(words);
-    let mut entries = [R::splat(0.0); TABLES_PER_WORD];
-    for index in 0..TABLES_PER_WORD {
-        entries[index] = R::load(tables[index]).look_up(words, 4 * index as u32);
+fn scan_blocks<R: Register>(
+    tables: &LookupTables,
+    words: &[NibbleTables],
+    ranges: &[RangeScan],
+    keys: &mut Vec<Lanes>,
+) {
+    let word_count = words.len() + 1;
+    let block_bytes = word_count * size_of::<WordLanes>();
+    let mut prefetcher = Prefetcher {
+        lines: &[],
+        later_ranges: ranges.iter(),
+    };
+    for _ in 0..PREFETCH_DISTANCE_BYTES.div_ceil(block_bytes) {
+        prefetcher.prefetch_block(word_count);
     }
-    ((entries[0] + entries[1]) + (entries[2] + entries[3]))
-        + ((entries[4] + entries[5]) + (entries[6] + entries[7]))
-}
-
-define_kernel! {
-    fn scan_ranges(tables: &[WordTables], ranges: &[RangeScan<'_>], keys: &mut Vec<Lanes>) {
-        let word_count = tables.len() + 1;
-        let block_bytes = word_count * size_of::<WordLanes>();
-        let mut prefetcher = Prefetcher { lines: &[], later_ranges: ranges.iter() };
-        (0..PREFETCH_DISTANCE_BYTES.div_ceil(block_bytes)).for_each(|_| prefetcher.prefetch_block(word_count));
-        keys.reserve(ranges.iter().map(|range| range.blocks.len()).sum::<usize>() / block_bytes);
-        for range in ranges {
-            let mut lane_mask = u16::MAX << range.padding[0];
-            let mut lines: &[WordLanes] = range.blocks.as_chunks().0;
-            while let Some(block) = lines.split_off(..word_count) {
-                prefetcher.prefetch_block(word_count);
-                let (code_words, factors) = block.split_at(tables.len());
-                let mut sum = R::splat(range.margin);
-                for (tables, words) in tables.iter().zip(code_words) {
-                    sum = sum + sum_word(tables, *words);
-                }
-                let (scales, offsets) = unpack_factors::<R>(bytemuck::cast(factors[0]));
-                let estimates = R::splat(range.base) + offsets - scales * sum;
-                lane_mask &= if lines.is_empty() { u16::MAX >> range.padding[1] } else { u16::MAX };
-                keys.push(estimates.clamp_keys().select(lane_mask, R::splat(EXCLUDED)).store());
-                lane_mask = u16::MAX;
-            }
+    let step = R::splat(tables.step);
+    for range in ranges {
+        let margin = R::splat(range.margin + tables.bias);
+        let mut lane_mask = u16::MAX << range.padding[0];
+        let mut lines: &[WordLanes] = range.blocks.as_chunks().0;
+        while let Some(block) = lines.split_off(..word_count) {
+            prefetcher.prefetch_block(word_count);
+            let (code_words, factors) = block.split_at(words.len());
+            let products = R::sum_nibble_entries(words, code_words) * step + margin;
+            let (scales, offsets) = unpack_factors::<R>(bytemuck::cast(factors[0]));
+            let estimates = R::splat(range.base) + offsets - scales * products;
+            lane_mask &= if lines.is_empty() {
+                u16::MAX >> range.padding[1]
+            } else {
+                u16::MAX
+            };
+            keys.push(
+                estimates
+                    .clamp_keys()
+                    .select(lane_mask, R::splat(EXCLUDED))
+                    .store(),
+            );
+            lane_mask = u16::MAX;
         }
     }
 }
@@ -152,7 +184,8 @@ mod tests {
                 .sum();
             let scale = unpack_scale(get_word(word_count).to_bits());
             let expected = 3.0 + get_word(word_count) - scale * (2.0 * product + 0.5);
-            assert!((keys.0[lane] - expected).abs() < 1e-3);
+            let tolerance = scale * LookupTables::new(&query).step * ROUNDING_MARGIN * 40f32.sqrt();
+            assert!((keys.0[lane] + tolerance - expected).abs() <= 1.5 * tolerance);
         }
     }
 }

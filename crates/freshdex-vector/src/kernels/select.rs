@@ -9,6 +9,7 @@ use super::{LANE_COUNT, Lanes, define_kernel};
 pub const EXCLUDED: f32 = f32::INFINITY;
 
 const MAX_BISECTION_STEPS: usize = 24;
+const MINIMUMS_PER_KEY: usize = 8;
 /// The number of keys below the threshold in a sample.
 const SAMPLED_KEY_COUNT: usize = 64;
 
@@ -89,10 +90,35 @@ fn convert_order(key: f32) -> i64 {
     i64::from(bits ^ ((bits >> 31) as u32 >> 1) as i32)
 }
 
-/// Returns a key at or below `limit` that at least `count` keys do not exceed, and except for ties at most a quarter
-/// more. Returns `None` if `limit` already has no more keys than that.
+define_kernel! {
+    /// Returns the lane-wise minimums of the elements of `keys` whose indexes are equal modulo `stride`.
+    fn fold_minimums(keys: &[Lanes], stride: usize) -> Vec<Lanes> {
+        let mut minimums = keys[..stride].to_vec();
+        for chunk in keys[stride..].chunks(stride) {
+            for (minimums, lanes) in minimums.iter_mut().zip(chunk) {
+                *minimums = R::load(*minimums).min(R::load(*lanes)).store();
+            }
+        }
+        minimums
+    }
+}
+
+/// Returns a key at or below `limit` that at least `count` keys do not exceed, and usually at most a quarter more.
+/// Returns `None` if `limit` already has no more keys than that.
 fn find_threshold(keys: &[Lanes], count: usize, limit: f32) -> Option<f32> {
-    let max_count = count.saturating_add(count / 4);
+    // Few of the smallest keys share a minimum, so one pass replaces the keys by a much shorter array.
+    let stride = count
+        .saturating_mul(MINIMUMS_PER_KEY)
+        .div_ceil(LANE_COUNT)
+        .max(1);
+    if keys.len() / 2 > stride {
+        return bisect_threshold(&fold_minimums(keys, stride), count, limit);
+    }
+    bisect_threshold(keys, count, limit)
+}
+
+fn bisect_threshold(keys: &[Lanes], count: usize, limit: f32) -> Option<f32> {
+    let max_count = count.saturating_add(count / 6);
     if count_at_most(keys, limit) <= max_count {
         return None;
     }
@@ -113,7 +139,7 @@ fn find_threshold(keys: &[Lanes], count: usize, limit: f32) -> Option<f32> {
 }
 
 /// Replaces `taken` with the smallest keys that are at most `limit` and their indexes, in ascending order, and
-/// excludes them from `keys`. Takes at least `count` keys if they exist, and except for ties at most a quarter more.
+/// excludes them from `keys`. Takes at least `count` keys if they exist, and usually at most a quarter more.
 pub fn take_smallest(keys: &mut [Lanes], count: usize, limit: f32, taken: &mut Vec<(f32, u32)>) {
     let limit = clamp_key(limit);
     taken.clear();

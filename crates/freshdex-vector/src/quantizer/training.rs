@@ -36,7 +36,9 @@ const MAX_OUTSIDE_ENERGY_RATIO: f32 = 1.0;
 const MAX_GROWTH_FACTOR: u64 = 3;
 const MAX_SHRINK_FACTOR: u64 = 8;
 /// Drift is judged once this share of the rows was written after training, which bounds the re-encoding per write.
-const MIN_RECENT_SHARE: f64 = 0.2;
+const MIN_RECENT_SHARE: f64 = 0.05;
+/// From this share on, the two limits below apply. A smaller share needs proportionally longer residuals.
+const FULL_RECENT_SHARE: f64 = 0.2;
 const MAX_SCALE_DRIFT: f64 = 1.15;
 const MAX_COLLISION_DRIFT: f64 = 2.0;
 
@@ -300,11 +302,17 @@ impl Quantizer {
             .fold((0.0, 0.0), |sums, (count, scale_sum)| {
                 (sums.0 + f64::from(count), sums.1 + scale_sum)
             });
-        if recent_count < MIN_RECENT_SHARE * row_count as f64 * self.get_copy_count() as f64 {
+        let recent_share = recent_count / (row_count as f64 * self.get_copy_count() as f64);
+        if recent_share < MIN_RECENT_SHARE {
             return false;
         }
-        if recent_scale_sum / recent_count > MAX_SCALE_DRIFT * f64::from(baseline.mean_scale) {
+        let max_scale_drift =
+            1.0 + (MAX_SCALE_DRIFT - 1.0) * (FULL_RECENT_SHARE / recent_share).max(1.0);
+        if recent_scale_sum / recent_count > max_scale_drift * f64::from(baseline.mean_scale) {
             return true;
+        }
+        if recent_share < FULL_RECENT_SHARE {
+            return false;
         }
         let count_entries = |cell| {
             segments

@@ -29,6 +29,7 @@ use crate::{ExactScorer, Quantizer, VectorSource, VectorStore};
 const MAX_SCAN_ENTRY_COUNT: usize = 1 << 16;
 /// A shard rarely holds more of the result than its share plus this many standard deviations.
 const RESULT_SHARE_DEVIATIONS: f32 = 2.0;
+const MIN_SELECTIVITY: f32 = 1e-3;
 const MIN_CANDIDATE_COUNT: usize = 24;
 
 /// Decides which entries a search may return. Every `FnMut(EntryId) -> bool` is one.
@@ -64,6 +65,10 @@ pub struct VectorQuery<'a> {
 }
 
 impl VectorQuery<'_> {
+    fn get_selectivity(&self) -> f32 {
+        self.selectivity.clamp(MIN_SELECTIVITY, 1.0)
+    }
+
     /// Returns a probable bound on the shard's number of final neighbors, which is binomial.
     fn compute_leading_count(&self) -> usize {
         let mean = self.neighbor_count as f32 * self.row_share;
@@ -192,7 +197,8 @@ impl<F: EntryFilter> Search<'_, F> {
         let round_factor = self.reranker.get_rejection_factor().sqrt();
         let mut sequence = ProbeSequence::new(quantizer, query).with_round_factor(round_factor);
         let cell_size = count_entries(sources) as f32 / quantizer.get_cell_count() as f32;
-        let cell_size_per_neighbor = cell_size / self.reranker.get_leading_count() as f32;
+        let cell_size_per_neighbor =
+            cell_size * self.query.get_selectivity() / self.reranker.get_leading_count() as f32;
         let first_rank = self.probed_cell_count;
         let mut pending_probes: Vec<CellProbe> = Vec::with_capacity(64);
         let mut probed_cells = Vec::new();

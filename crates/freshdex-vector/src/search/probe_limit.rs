@@ -18,7 +18,7 @@ const ROW_SHARE_RANK_FACTOR: f32 = 1.5;
 /// lies between clusters.
 const DISTANT_NEIGHBOR_RANK_FACTOR: f32 = 7.5;
 const DISTANT_NEIGHBOR_RATIOS: Range<f32> = 0.68..0.88;
-/// Those ratios hold at this many entries per cell and neighbor, and grow with this power of that number.
+/// Those ratios hold at this many matching entries per cell and neighbor, and grow with this power of that number.
 const REFERENCE_CELL_SIZE_PER_NEIGHBOR: f32 = 5.0;
 const CELL_SIZE_EXPONENT: f32 = 0.125;
 

@@ -65,7 +65,6 @@ impl TopEntries {
 
 const MIN_BATCH_SIZE: usize = 8;
 pub const MAX_BATCH_SIZE: usize = 256;
-const MIN_SELECTIVITY: f32 = 1e-3;
 const MIN_SCREENED_REJECTION_FACTOR: f32 = 2.0;
 
 pub struct Reranker<'a, F> {
@@ -102,7 +101,7 @@ impl<'a, F: EntryFilter> Reranker<'a, F> {
             best_entries: TopEntries::new(query.neighbor_count.max(MIN_RANK_SAMPLE_SIZE)),
             leading_neighbors: TopEntries::new(query.compute_leading_count()),
             // One accepted entry at the estimated selectivity, until the filter shows its own.
-            tested_count: query.selectivity.clamp(MIN_SELECTIVITY, 1.0).recip() as usize,
+            tested_count: query.get_selectivity().recip() as usize,
             accepted_count: 1,
             screened_rows: Vec::new(),
             accepted_entries: Vec::with_capacity(32),

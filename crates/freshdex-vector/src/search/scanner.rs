@@ -72,6 +72,12 @@ impl<'a> Scanner<'a> {
     /// Replaces `keys` with those of the entries in the cells of `probes`.
     pub fn scan_cells(&mut self, probes: &[CellProbe]) {
         self.locate_records(probes);
+        // Growing the buffer would copy the keys of the last round.
+        let min_capacity =
+            (self.block_key_count as usize + 2 * self.record_origins.len()) / LANE_COUNT;
+        if self.keys.capacity() < min_capacity {
+            self.keys = Vec::with_capacity(2 * min_capacity);
+        }
         self.keys.clear();
         self.lookup_tables.scan_ranges(&self.ranges, &mut self.keys);
         let word_count = self.sources[0].get_quantizer().get_record_word_count();

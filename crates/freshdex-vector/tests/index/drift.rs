@@ -109,3 +109,22 @@ fn inner_product_finds_rows_whose_norm_grew_after_training() {
         });
     }
 }
+
+#[test]
+fn few_vectors_of_another_model_call_for_retraining_and_similar_ones_do_not() {
+    let old_row_count = ROW_COUNT * 93 / 100;
+    let mut dataset = generate_dataset(VectorSpace::L2, Distribution::REFERENCE, ROW_COUNT);
+    let quantizer = dataset.train_quantizer(0..old_row_count);
+    let needs_retraining = |dataset: &Dataset| {
+        quantizer.needs_retraining(
+            &[build_segment(dataset, &quantizer, 0..ROW_COUNT)],
+            ROW_COUNT as u64,
+        )
+    };
+    assert!(!needs_retraining(&dataset));
+    dataset.vectors.truncate(old_row_count * dataset.dimension);
+    dataset
+        .vectors
+        .extend(Distribution::REFERENCE.generate_vectors(ROW_COUNT - old_row_count, 2));
+    assert!(needs_retraining(&dataset));
+}
