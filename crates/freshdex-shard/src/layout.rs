@@ -226,6 +226,13 @@ impl Layout {
         (self.get_group(left), left).cmp(&(self.get_group(right), right))
     }
 
+    pub fn has_one_member(&self, group: FamilyId) -> bool {
+        matches!(
+            self.families[group].kind,
+            FamilyKind::Members { member_count: 1 }
+        )
+    }
+
     pub fn has_target(&self, field_id: FieldId) -> bool {
         self.get_field(field_id).target != FieldTarget::None
     }
@@ -431,11 +438,9 @@ impl Layout {
     fn find_direct_target(&self, schema: &Schema, member_index: usize) -> Option<DirectTarget> {
         let member = &self.members[member_index];
         if member.fields.is_empty() {
-            let is_alone = matches!(
-                self.families[member.group].kind,
-                FamilyKind::Members { member_count: 1 }
-            );
-            return is_alone.then_some(DirectTarget::Group);
+            return self
+                .has_one_member(member.group)
+                .then_some(DirectTarget::Group);
         }
         let field_id = member
             .mirror_field

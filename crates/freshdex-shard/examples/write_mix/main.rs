@@ -47,6 +47,12 @@ struct Args {
     seconds: u64,
     #[arg(long, value_enum, default_value_t = Mix::Reference)]
     mix: Mix,
+    /// Leaves `change_note` out of the mapping.
+    #[arg(long)]
+    unmapped_note: bool,
+    /// Adds an unmapped member of this length, up to 256 KiB, to each row.
+    #[arg(long, default_value_t = 0)]
+    padding_bytes: usize,
     /// `index.sort.field`; give the option no value for none.
     #[arg(long, num_args = 0.., value_delimiter = ',', default_value = "category,price")]
     sort_fields: Vec<String>,
@@ -418,8 +424,9 @@ fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
         args.rows / args.scale_down,
         args.write_rate / args.scale_down,
     );
-    let definition = create_definition(&args.sort_fields);
+    let definition = create_definition(&args.sort_fields, !args.unmapped_note);
     let mut workload = Workload::new(definition.clone(), row_count, args.scale_down, args.seed);
+    workload.padding_bytes = args.padding_bytes;
     let (definition, manifest) = (Arc::new(definition), TableManifest::default());
     let store = Arc::new(MappedFileStore {
         directory: tempfile::tempdir_in(&args.parent_directory)?,

@@ -26,8 +26,8 @@ pub enum Mix {
     Description,
 }
 
-pub fn create_definition(sort_fields: &[String]) -> IndexDefinition {
-    let body = json!({
+pub fn create_definition(sort_fields: &[String], is_note_mapped: bool) -> IndexDefinition {
+    let mut body = json!({
         "settings": {"index.sort.field": sort_fields},
         "mappings": {"properties": {
             "category": {"type": "keyword"}, "brand": {"type": "keyword"}, "seller_id": {"type": "keyword"},
@@ -35,10 +35,13 @@ pub fn create_definition(sort_fields: &[String]) -> IndexDefinition {
             "title": {"type": "text", "index": false, "copy_to": "content"},
             "description": {"type": "text", "index": false, "copy_to": "content"},
             "content": {"type": "text"},
-            "change_note": {"type": "keyword", "index": false, "doc_values": false},
             "embedding": {"type": "knn_vector", "dimension": DIMENSION},
         }},
     });
+    if is_note_mapped {
+        body["mappings"]["properties"]["change_note"] =
+            json!({"type": "keyword", "index": false, "doc_values": false});
+    }
     parse_index_definition("listings", body.to_string().as_bytes()).expect("the mapping is valid")
 }
 
@@ -66,6 +69,8 @@ pub struct Workload {
     component_pool: Vec<f32>,
     deleted_keys: Vec<u64>,
     clock_millis: i64,
+    /// The length of an unmapped member of each full row, if it is not 0.
+    pub padding_bytes: usize,
 }
 
 impl Workload {
@@ -91,6 +96,7 @@ impl Workload {
                 .map(|_| random.sample(StandardNormal))
                 .collect(),
             deleted_keys: Vec::new(),
+            padding_bytes: 0,
             clock_millis: 1_800_000_000_000,
             random,
         }
@@ -113,12 +119,9 @@ impl Workload {
     }
 
     fn push_member(&self, members: &mut MembersEncoder<'_>, name: &str, value: SourceValue<'_>) {
-        let member_id = self
-            .definition
-            .schema
-            .find_member(name)
-            .expect("the member is mapped");
-        members.push_member(MemberName::Mapped(member_id), value);
+        let member_id = self.definition.schema.find_member(name);
+        let name = member_id.map_or(MemberName::Unmapped(name), MemberName::Mapped);
+        members.push_member(name, value);
     }
 
     fn push_text(
@@ -176,6 +179,13 @@ impl Workload {
             "seller_id",
             SourceValue::String(&format!("seller-{}", key * 17 % 200_003)),
         );
+        if self.padding_bytes > 0 {
+            self.push_member(
+                members,
+                "padding",
+                SourceValue::String(&self.note_pool[..self.padding_bytes]),
+            );
+        }
         self.push_text(members, "title", key, 5..12);
         let noise = &self.component_pool[self.random.random_range(0..POOL_SIZE - DIMENSION)..];
         let vector: [f32; DIMENSION] = std::array::from_fn(|index| {

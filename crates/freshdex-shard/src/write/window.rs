@@ -9,16 +9,18 @@ use std::ops::Range;
 use freshdex_core::operation::{
     MemberDecoder, MemberName, Operation, OperationDecoder, OperationKind,
 };
-use freshdex_core::{EntryId, Error, Result, RowId};
+use freshdex_core::value::is_object;
+use freshdex_core::{Error, Result, RowId};
 use smallvec::SmallVec;
 
 use super::BatchContext;
-use crate::directory::{DirectoryWriter, hash_key};
+use crate::directory::{DirectoryView, DirectoryWriter, hash_key};
 use crate::layout::{
-    DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, Layout, MemberLayout, STATE_COLUMN,
+    DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, Layout, STATE_COLUMN, UNMAPPED_FAMILY,
 };
 use crate::memory::prefetch_bytes;
 use crate::read::SourceMember;
+use crate::stored::StoredSources;
 
 const WINDOW_OPERATION_COUNT: usize = 32;
 
@@ -108,65 +110,88 @@ impl<'a> Window<'a> {
         self.list_operations()
             .for_each(|item| view.prefetch_key_slot(item.key_hash));
 
-        let common_columns = [
-            KEY_COLUMN,
-            STATE_COLUMN,
-            DOCUMENT_VERSION_COLUMN,
-            context.layout.get_delta_column(),
-        ];
-        let mut row_ids: SmallVec<[RowId; WINDOW_OPERATION_COUNT]> = SmallVec::new();
-        let mut compared_groups: SmallVec<[(FamilyId, RowId); WINDOW_OPERATION_COUNT]> =
-            SmallVec::new();
-        for BatchItem {
-            operation,
-            key_hash,
-            members,
-            ..
-        } in self.list_operations()
-        {
-            let Some(row_id) = view.predict_row(key_hash) else {
+        let mut row_ids = SmallVec::<[RowId; WINDOW_OPERATION_COUNT]>::new();
+        let mut reads = PayloadReads::new();
+        let delta_family = context.layout.delta_family;
+        let has_deltas = context
+            .sources
+            .get_family(delta_family)
+            .stored
+            .has_entries();
+        for item in self.list_operations() {
+            let Some(row_id) = view.predict_row(item.key_hash) else {
                 continue;
             };
             row_ids.push(row_id);
             directory.prefetch_bookkeeping(row_id);
-            let members = list_member_layouts(context.layout, members);
-            if matches!(
-                operation.kind,
-                OperationKind::Update | OperationKind::Upsert
-            ) {
-                let columns = members.clone().flat_map(|member| &member.patch_columns);
-                let columns = common_columns.iter().chain(columns);
-                columns.for_each(|&column_id| view.prefetch_cell(column_id, row_id));
-            } else {
-                view.prefetch_row(row_id);
+            prefetch_cells(view, &item, row_id, &mut reads);
+            if has_deltas {
+                view.prefetch_cell(context.layout.get_delta_column(), row_id);
+                reads.push((delta_family, row_id));
             }
-            compared_groups
-                .extend(members.filter_map(|member| Some((member.compared_family?, row_id))));
         }
 
         row_ids.iter().for_each(|&row_id| view.prefetch_key(row_id));
-        compared_groups.sort_unstable();
-        compared_groups.dedup();
-        for groups in compared_groups.chunk_by(|left, right| left.0 == right.0) {
-            let liveness = view.get_liveness(groups[0].0);
-            let entries: SmallVec<[EntryId; WINDOW_OPERATION_COUNT]> = groups
-                .iter()
-                .filter_map(|&(_, row_id)| liveness.get_entry(row_id))
-                .collect();
-            let sources = &context.sources.get_family(groups[0].0).stored;
-            sources.locate_payloads(&entries, |payload| {
-                prefetch_bytes(payload.unwrap_or_default())
-            });
+        reads.dedup();
+        let mut lookups = SmallVec::<[_; 2 * WINDOW_OPERATION_COUNT]>::new();
+        for &(family_id, row_id) in &reads {
+            if let Some(entry) = view.get_liveness(family_id).get_entry(row_id) {
+                lookups.push((&context.sources.get_family(family_id).stored, entry.version));
+            }
         }
+        StoredSources::locate_in_families(
+            &lookups,
+            |lookup| *lookup,
+            |location| {
+                prefetch_bytes(location.map_or(&[], |(_, payload)| payload));
+            },
+        );
     }
 }
 
-fn list_member_layouts<'a>(
-    layout: &'a Layout,
-    members: &[SourceMember<'_>],
-) -> impl Iterator<Item = &'a MemberLayout> + Clone {
-    members.iter().filter_map(|(name, _)| match *name {
-        MemberName::Mapped(member_id) => Some(layout.get_member(member_id)),
-        MemberName::Unmapped(_) => None,
-    })
+/// The family and the row of each payload that the operations of a window will read.
+type PayloadReads = SmallVec<[(FamilyId, RowId); 2 * WINDOW_OPERATION_COUNT]>;
+
+/// Prefetches the cells that `item` reads or writes, and appends the payloads that it reads to `reads`.
+#[inline]
+fn prefetch_cells(
+    view: DirectoryView<'_>,
+    item: &BatchItem<'_, '_>,
+    row_id: RowId,
+    reads: &mut PayloadReads,
+) {
+    let layout = view.get_layout();
+    let is_patch = matches!(
+        item.operation.kind,
+        OperationKind::Update | OperationKind::Upsert
+    );
+    if is_patch {
+        for column_id in [KEY_COLUMN, STATE_COLUMN, DOCUMENT_VERSION_COLUMN] {
+            view.prefetch_cell(column_id, row_id);
+        }
+    } else {
+        view.prefetch_row(row_id);
+    }
+    for &(name, value) in item.members {
+        let family_id = match name {
+            MemberName::Mapped(member_id) if is_patch => {
+                let member = layout.get_member(member_id);
+                for &column_id in &member.patch_columns {
+                    view.prefetch_cell(column_id, row_id);
+                }
+                let keeps_payload = !layout.has_one_member(member.group) || is_object(value);
+                member
+                    .compared_family
+                    .or(keeps_payload.then_some(member.group))
+            }
+            MemberName::Mapped(member_id) => layout.get_member(member_id).compared_family,
+            MemberName::Unmapped(_) => {
+                view.get_liveness(UNMAPPED_FAMILY).prefetch_row(row_id);
+                is_patch.then_some(UNMAPPED_FAMILY)
+            }
+        };
+        if let Some(family_id) = family_id {
+            reads.push((family_id, row_id));
+        }
+    }
 }
