@@ -202,10 +202,20 @@ fn allocate_json(arena: &Bump, write_json: impl FnOnce(&mut Vec<u8>)) -> SourceV
     SourceValue::Json(arena.alloc_str(str::from_utf8(&json).expect("JSON text is UTF-8")))
 }
 
+/// What is known about the length of a row's source as JSON text.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum SourceSize {
+    #[default]
+    Unknown,
+    /// Every patch keeps it exact.
+    Exact(usize),
+    /// An upper bound for the members in large groups and the long keywords. Patches of other members leave it.
+    Bounded(usize),
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DeltaHeader {
-    /// The size of the row's source as JSON text, if it has been measured.
-    pub source_bytes: Option<usize>,
+    pub source_size: SourceSize,
     /// What not rewriting the groups has cost so far: the bytes of their replaced values and of copied deltas.
     pub wasted_bytes: usize,
 }

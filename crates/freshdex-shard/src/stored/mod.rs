@@ -15,7 +15,7 @@ use bumpalo::Bump;
 use freshdex_core::{EntryId, Version};
 
 pub use compression::{PayloadEncoder, SymbolTable};
-pub use delta::{Delta, DeltaHeader, Node, NodeMembers};
+pub use delta::{Delta, DeltaHeader, Node, NodeMembers, SourceSize};
 pub use memtable::{StoredMemtable, StoredMemtableWriter};
 pub use segment::{StoredSegment, StoredSegmentWriter};
 

@@ -12,7 +12,7 @@ use freshdex_core::{FieldId, Result};
 use itertools::{EitherOrBoth, Itertools};
 use smallvec::SmallVec;
 
-use super::source::measure_source;
+use super::source::{classify_size, measure_source};
 use super::stored_row::{Group, StoredRow};
 use crate::layout::{
     AttributeId, FamilyId, FamilyKind, FieldTarget, Layout, MAX_SMALL_GROUP_BYTES, TEXT_FAMILY,
@@ -92,7 +92,11 @@ impl<'a> RowChange<'a> {
 
         if self.is_large {
             let source_bytes = measure_source(&row.context.definition.schema, members);
-            self.add_empty_delta(layout, Some(source_bytes));
+            let header = DeltaHeader {
+                source_size: classify_size(layout, source_bytes),
+                wasted_bytes: 0,
+            };
+            self.add_entry(layout.delta_family, |output| header.write_header(output));
         } else if row.has_entry(layout.delta_family) {
             self.add_entry(layout.delta_family, |_| {});
         }
@@ -118,15 +122,6 @@ impl<'a> RowChange<'a> {
             }
         }
         self.finish_values(row)
-    }
-
-    /// Marks the row as large.
-    pub fn add_empty_delta(&mut self, layout: &Layout, source_bytes: Option<usize>) {
-        let header = DeltaHeader {
-            source_bytes,
-            wasted_bytes: 0,
-        };
-        self.add_entry(layout.delta_family, |output| header.write_header(output));
     }
 
     /// Gives a stored family the payload that `write_payload` appends.

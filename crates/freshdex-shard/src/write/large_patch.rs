@@ -17,12 +17,12 @@ use smallvec::SmallVec;
 
 use super::change::{Outcome, RowChange};
 use super::source::{
-    is_same_value, measure_key, measure_member_name, measure_source, measure_value,
+    classify_size, is_same_value, measure_key, measure_member_name, measure_source, measure_value,
 };
 use super::stored_row::StoredRow;
-use crate::layout::{FamilyId, MAX_SMALL_GROUP_BYTES};
+use crate::layout::{FamilyId, MAX_JSON_BYTES_PER_BYTE, MAX_SMALL_GROUP_BYTES};
 use crate::read::SourceMember;
-use crate::stored::{Delta, Node, NodeMembers};
+use crate::stored::{Delta, Node, NodeMembers, SourceSize};
 
 /// The current value at one path: a node and, if that is partial, the stored object below it.
 #[derive(Clone, Copy)]
@@ -62,6 +62,8 @@ impl<'n, 'a> Layers<'n, 'a> {
 struct Difference {
     added_bytes: usize,
     removed_bytes: usize,
+    /// See [`StoredMember::reformatted_bytes`].
+    reformatted_bytes: isize,
     /// False if the patch at most respells values.
     changes_value: bool,
 }
@@ -112,9 +114,8 @@ impl Difference {
 /// A member as its group or its mirror field holds it.
 struct StoredMember<'a> {
     node: Node<'a>,
-    /// The length of an object's text as it is stored, and after a merge has removed its white space. 0 for a leaf.
-    stored_bytes: usize,
-    merged_bytes: usize,
+    /// The change in length when a merge writes the stored text of an object compactly.
+    reformatted_bytes: isize,
 }
 
 /// A large row with the patches that have been evaluated so far.
@@ -123,7 +124,6 @@ pub struct LargeRow<'a, 'row, 'view> {
     change: &'row mut RowChange<'a>,
     old_payload: &'a [u8],
     delta: Delta<'a>,
-    source_bytes: usize,
     /// The bytes that the evaluated patches have added to the source.
     added_bytes: usize,
     stored_members: BTreeMap<MemberName<'a>, Option<StoredMember<'a>>>,
@@ -136,17 +136,11 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
     ) -> Result<Self> {
         let old_payload = row.read_payload(row.context.layout.delta_family)?;
         let delta = Delta::decode_payload(old_payload, row.arena)?;
-        let source_bytes = match delta.header.source_bytes {
-            Some(source_bytes) => source_bytes,
-            // Only a delta without members lacks the size.
-            None => measure_source(&row.context.definition.schema, &row.read_members()?),
-        };
         Ok(Self {
             row,
             change,
             old_payload,
             delta,
-            source_bytes,
             added_bytes: 0,
             stored_members: BTreeMap::new(),
         })
@@ -159,7 +153,6 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
         detects_noop: bool,
     ) -> Result<Outcome> {
         let mut difference = Difference::default();
-        let mut source_bytes = self.source_bytes;
         let mut changes = Vec::new();
         for &(name, value) in members {
             let patch = Node::parse_value(value, self.row.arena)?;
@@ -177,9 +170,7 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
             };
             match (delta_node, stored) {
                 (Some(_), _) => {}
-                (None, Some(stored)) => {
-                    source_bytes = source_bytes + stored.merged_bytes - stored.stored_bytes
-                }
+                (None, Some(stored)) => difference.reformatted_bytes += stored.reformatted_bytes,
                 (None, None) => {
                     difference.added_bytes +=
                         measure_member_name(&self.row.context.definition.schema, name)
@@ -190,14 +181,9 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
         if detects_noop && !difference.changes_value {
             return Ok(Outcome::Noop);
         }
-        let source_bytes = source_bytes + difference.added_bytes - difference.removed_bytes;
-        // A row that earlier semantics let grow past the limit accepts the patches that do not enlarge it.
-        if source_bytes > MAX_DOCUMENT_BYTES.max(self.source_bytes)
-            && self.change.semantics >= SemanticsVersion::V2
-        {
+        if !self.update_size(&difference)? {
             return Ok(Outcome::TooLarge);
         }
-        self.source_bytes = source_bytes;
         self.added_bytes += difference.added_bytes;
         self.delta.header.wasted_bytes += difference
             .removed_bytes
@@ -207,6 +193,49 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
             .for_each(|(name, change)| self.merge_change(name, change));
         self.change.sort_fields();
         Ok(Outcome::Changed)
+    }
+
+    /// Adds `difference` to the size of the source, or returns false if the result would exceed the limit.
+    fn update_size(&mut self, difference: &Difference) -> Result<bool> {
+        let layout = self.row.context.layout;
+        let add_difference = |size_bytes: usize| {
+            (size_bytes + difference.added_bytes)
+                .saturating_add_signed(difference.reformatted_bytes)
+        };
+        let old_bytes = match self.delta.header.source_size {
+            SourceSize::Exact(old_bytes) => old_bytes,
+            SourceSize::Bounded(bound)
+                if layout.max_small_source_bytes + add_difference(bound) <= MAX_DOCUMENT_BYTES =>
+            {
+                self.delta.header.source_size =
+                    SourceSize::Bounded(add_difference(bound).max(bound + difference.added_bytes));
+                return Ok(true);
+            }
+            _ => self.measure_row()?,
+        };
+        let new_bytes = add_difference(old_bytes) - difference.removed_bytes;
+        // A row that earlier semantics let grow past the limit accepts the patches that do not enlarge it.
+        let is_accepted = new_bytes <= MAX_DOCUMENT_BYTES.max(old_bytes)
+            || self.change.semantics < SemanticsVersion::V2;
+        self.delta.header.source_size =
+            classify_size(layout, if is_accepted { new_bytes } else { old_bytes });
+        Ok(is_accepted)
+    }
+
+    fn measure_row(&mut self) -> Result<usize> {
+        let mut members = self.row.read_members()?;
+        members.retain(|(name, _)| !self.delta.members.contains_key(name));
+        let arena = self.row.arena;
+        for (&name, node) in &self.delta.members {
+            members.push((
+                name,
+                node.resolve_value(|| self.row.read_member(name), arena)?,
+            ));
+        }
+        Ok(measure_source(
+            &self.row.context.definition.schema,
+            &members,
+        ))
     }
 
     fn merge_change(&mut self, name: MemberName<'a>, change: Node<'a>) {
@@ -257,11 +286,18 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
                 }
                 self.delta.header.wasted_bytes -= required_bytes;
             }
+            self.change.is_large = false;
             self.rewrite_group(group, names)?;
+            if let SourceSize::Bounded(bound) = &mut self.delta.header.source_size
+                && self.change.is_large
+                && group_bytes <= MAX_SMALL_GROUP_BYTES
+            {
+                // The bound has not followed the members of this group so far.
+                *bound += group_bytes * MAX_JSON_BYTES_PER_BYTE;
+            }
         }
 
         let header = &mut self.delta.header;
-        header.source_bytes = Some(self.source_bytes);
         header.wasted_bytes = match kept_bytes {
             0 => 0,
             _ => {
@@ -344,13 +380,12 @@ fn parse_stored_member<'a>(
         return Ok(None);
     };
     let node = Node::parse_value(value, row.arena)?;
-    let [stored_bytes, merged_bytes] = match node {
-        Node::Leaf(_) => [0; 2],
-        _ => [value, node.to_value(row.arena)].map(measure_value),
+    let reformatted_bytes = match node {
+        Node::Leaf(_) => 0,
+        _ => measure_value(node.to_value(row.arena)) as isize - measure_value(value) as isize,
     };
     Ok(Some(StoredMember {
         node,
-        stored_bytes,
-        merged_bytes,
+        reformatted_bytes,
     }))
 }

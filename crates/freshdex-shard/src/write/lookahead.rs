@@ -1,11 +1,11 @@
 //! Evaluates the consecutive patches of one large row in a batch together.
 //!
-//! The first of them writes their combined effect, and each later one only takes its versions. No reader can tell,
-//! because a batch becomes visible as a whole. A bulk therefore parses, tokenizes and indexes a large row once.
+//! The first of them that changes the row writes their combined effect, and each later one only takes its versions. No
+//! reader can tell, because a batch becomes visible as a whole. A bulk therefore tokenizes and indexes a large row
+//! once, and parses it at most twice.
 
 use freshdex_core::operation::{Condition, Operation, OperationDecoder, OperationKind};
 use freshdex_core::{Result, Version};
-use itertools::Itertools;
 
 use super::MAX_VERSIONS_PER_OPERATION;
 use super::change::{Outcome, RowChange};
@@ -13,14 +13,23 @@ use super::condition::{KeyState, decide_operation, detects_noop};
 use super::large_patch::LargeRow;
 use super::stored_row::StoredRow;
 use super::window::{BatchItem, decode_members};
-use crate::layout::Layout;
+use crate::directory::hash_key;
+
+/// What an earlier operation of the batch has found out about an operation.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Finding {
+    /// The earlier operation has written its effect, if it has one.
+    Evaluated(Outcome),
+    /// It is the first to change a large row, and evaluates the following patches even if it is small itself.
+    FirstChange,
+}
 
 pub struct Lookahead<'a> {
     encoded_operations: &'a [u8],
-    /// Each operation with its index in the batch, in the order of key and index. Empty until a large row is patched.
-    operations: Vec<(usize, Operation<'a>)>,
-    /// By index in the batch.
-    outcomes: Vec<Option<Outcome>>,
+    /// Empty until a large row is patched.
+    operations: Vec<(Operation<'a>, Option<Finding>)>,
+    /// The key hash and the index of each operation, in ascending order.
+    key_order: Vec<(u64, usize)>,
 }
 
 impl<'a> Lookahead<'a> {
@@ -28,104 +37,95 @@ impl<'a> Lookahead<'a> {
         Self {
             encoded_operations,
             operations: Vec::new(),
-            outcomes: Vec::new(),
+            key_order: Vec::new(),
         }
     }
 
-    /// Returns the outcome of the operation at `index` if an earlier one has evaluated it.
     #[inline]
-    pub fn get_outcome(&self, index: usize) -> Option<Outcome> {
-        self.outcomes.get(index).copied().flatten()
+    pub fn get_finding(&self, index: usize) -> Option<Finding> {
+        self.operations.get(index)?.1
     }
 
-    /// Evaluates the patch `first` of a large row. If that changes the row, to `document_version` and
-    /// `sequence_number`, then `change` includes the patches that follow it.
+    /// Evaluates the patch `first` of a large row that is in `old_state`, and the patches that follow it.
+    ///
+    /// If `first` changes the row, it takes `document_version` and `sequence_number`.
     #[inline(never)]
     pub fn evaluate_patches<'change>(
         &mut self,
         row: &mut StoredRow<'change, '_>,
         change: &mut RowChange<'change>,
         first: &BatchItem<'a, '_>,
-        document_version: u64,
+        old_state: KeyState,
+        mut document_version: u64,
         sequence_number: Version,
     ) -> Result<Outcome>
     where
         'a: 'change,
     {
+        self.decode_operations()?;
         let layout = row.context.layout;
         let mut row = LargeRow::open(row, change)?;
-        let outcome = row.evaluate_patch(first.members, detects_noop(first.operation))?;
-        if outcome == Outcome::Changed {
-            self.evaluate_later_patches(
-                &mut row,
-                layout,
-                first,
-                document_version,
-                sequence_number,
-            )?;
-            row.finish_change()?;
-        }
-        Ok(outcome)
-    }
-
-    fn evaluate_later_patches<'change>(
-        &mut self,
-        row: &mut LargeRow<'change, '_, '_>,
-        layout: &Layout,
-        &BatchItem {
-            index: first_index,
-            operation: first,
-            ..
-        }: &BatchItem<'_, '_>,
-        mut document_version: u64,
-        sequence_number: Version,
-    ) -> Result<()>
-    where
-        'a: 'change,
-    {
-        if self.operations.is_empty() {
-            let decoder = OperationDecoder::new(self.encoded_operations);
-            self.operations =
-                decoder.process_results(|operations| operations.enumerate().collect())?;
-            self.operations
-                .sort_unstable_by_key(|(index, operation)| (operation.key, *index));
-            self.outcomes.resize(self.operations.len(), None);
-        }
-        let possible_sequence_numbers = sequence_number
-            ..sequence_number + MAX_VERSIONS_PER_OPERATION * self.operations.len() as u64;
-        let start = self.operations.partition_point(|(index, operation)| {
-            (operation.key, *index) <= (first.key, first_index)
-        });
+        let first_outcome = row.evaluate_patch(first.members, detects_noop(first.operation))?;
+        let has_changed = first_outcome == Outcome::Changed;
+        let version_count = MAX_VERSIONS_PER_OPERATION * self.operations.len() as u64;
+        let unassigned_versions = sequence_number..sequence_number + version_count;
+        let start = self
+            .key_order
+            .partition_point(|&item| item <= (first.key_hash, first.index));
         let mut members = Vec::new();
-        for (index, operation) in &self.operations[start..] {
-            let is_patch = matches!(
-                operation.kind,
-                OperationKind::Update | OperationKind::Upsert
-            );
-            let is_decidable = !matches!(operation.condition,
-                Condition::IfSequenceNumber(expected) if possible_sequence_numbers.contains(&expected));
-            if operation.key != first.key || operation.semantics != first.semantics || !is_decidable
+        for &(_, index) in &self.key_order[start..] {
+            let (operation, finding) = &mut self.operations[index];
+            let is_undecidable = has_changed
+                && matches!(operation.condition, Condition::IfSequenceNumber(expected) if unassigned_versions.contains(&expected));
+            if operation.key != first.operation.key
+                || operation.semantics != first.operation.semantics
+                || is_undecidable
             {
                 break;
             }
-            let state = KeyState::Exists {
-                document_version,
-                sequence_number,
+            let state = match has_changed {
+                true => KeyState::Exists {
+                    document_version,
+                    sequence_number,
+                },
+                false => old_state,
             };
             let Ok((_, new_version)) = decide_operation(operation.kind, operation.condition, state)
             else {
                 continue;
             };
-            if !is_patch {
+            if !matches!(
+                operation.kind,
+                OperationKind::Update | OperationKind::Upsert
+            ) {
                 break;
             }
             members.clear();
             decode_members(operation.members.clone(), layout, &mut members)?;
             let outcome = row.evaluate_patch(&members, detects_noop(operation))?;
             if outcome == Outcome::Changed {
+                if !has_changed {
+                    *finding = Some(Finding::FirstChange);
+                    break;
+                }
                 document_version = new_version;
             }
-            self.outcomes[*index] = Some(outcome);
+            *finding = Some(Finding::Evaluated(outcome));
+        }
+        if has_changed {
+            row.finish_change()?;
+        }
+        Ok(first_outcome)
+    }
+
+    fn decode_operations(&mut self) -> Result<()> {
+        if self.operations.is_empty() {
+            for (index, operation) in OperationDecoder::new(self.encoded_operations).enumerate() {
+                let operation = operation?;
+                self.key_order.push((hash_key(operation.key), index));
+                self.operations.push((operation, None));
+            }
+            self.key_order.sort_unstable();
         }
         Ok(())
     }

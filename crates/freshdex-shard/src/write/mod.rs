@@ -19,7 +19,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bumpalo::Bump;
-use freshdex_core::document::MAX_DOCUMENT_BYTES;
 use freshdex_core::operation::{
     Operation, OperationDecoder, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
 };
@@ -30,14 +29,13 @@ pub(crate) use memtables::Memtables;
 
 use crate::Shard;
 use crate::directory::DirectoryWriter;
-use crate::layout::{
-    DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, MAX_JSON_BYTES_PER_BYTE, STATE_COLUMN,
-};
+use crate::layout::{DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, STATE_COLUMN};
 use crate::manifest::FlushPoint;
 use crate::sources::SourceLists;
 use change::{Outcome, RowChange};
 use condition::{KeyState, decide_operation, detects_noop, is_external};
-use lookahead::Lookahead;
+use lookahead::{Finding, Lookahead};
+use patch::is_small_patch;
 use row::RowWriter;
 use stored_row::StoredRow;
 use window::{BatchItem, Window, decode_members};
@@ -277,10 +275,10 @@ impl ShardWriter {
         let view = self.rows.directory.get_view();
         let row_id = view.find_hashed_key(operation.key, item.key_hash);
         let key_state = row_id.map_or(KeyState::Unknown, |row_id| self.read_key_state(row_id));
-        let earlier_outcome = batch.lookahead.get_outcome(item.index);
+        let finding = batch.lookahead.get_finding(item.index);
         if self.shard.amplification.exceeds_limit()
             && operation.semantics >= SemanticsVersion::V2
-            && earlier_outcome.is_none()
+            && !matches!(finding, Some(Finding::Evaluated(_)))
         {
             return Ok(key_state.create_result(OperationStatus::Overloaded));
         }
@@ -299,11 +297,12 @@ impl ShardWriter {
             operation.kind,
             OperationKind::Update | OperationKind::Upsert
         );
-        let outcome = match (earlier_outcome, existing_row_id) {
-            (Some(outcome), _) => outcome,
+        let is_measured = matches!(key_state, KeyState::Exists { sequence_number, .. } if sequence_number > self.unmeasured_version);
+        let outcome = match (finding, existing_row_id) {
+            (Some(Finding::Evaluated(outcome)), _) => outcome,
             _ if is_delete => change.evaluate_replacement(&mut row, &[])?,
             _ if !is_patch => change.evaluate_replacement(&mut row, item.members)?,
-            (None, None) => {
+            (_, None) => {
                 let mut document = Vec::new();
                 decode_members(
                     operation.members.get_upsert_document(),
@@ -312,13 +311,14 @@ impl ShardWriter {
                 )?;
                 change.evaluate_replacement(&mut row, &document)?
             }
-            (None, Some(row_id)) if self.is_small_patch(&row, row_id, operation)? => {
+            (None, Some(row_id)) if is_small_patch(&row, item, is_measured)? => {
                 change.evaluate_patch(&mut row, row_id, item.members, detects_noop(operation))?
             }
-            (None, Some(_)) => batch.lookahead.evaluate_patches(
+            (_, Some(_)) => batch.lookahead.evaluate_patches(
                 &mut row,
                 &mut change,
                 item,
+                key_state,
                 document_version,
                 self.version + 1,
             )?,
@@ -355,25 +355,6 @@ impl ShardWriter {
             document_version,
             sequence_number: entry.version,
         })
-    }
-
-    /// Returns whether the row is small and the patch cannot take its source past the limit.
-    #[inline]
-    fn is_small_patch(
-        &self,
-        row: &StoredRow<'_, '_>,
-        row_id: RowId,
-        patch: &Operation<'_>,
-    ) -> Result<bool> {
-        let layout = row.context.layout;
-        let max_source_bytes = layout.max_small_source_bytes
-            + patch.members.get_encoded_bytes() * MAX_JSON_BYTES_PER_BYTE;
-        if max_source_bytes > MAX_DOCUMENT_BYTES || row.has_entry(layout.delta_family) {
-            return Ok(false);
-        }
-        let is_measured =
-            row.view.read_stamp(STATE_COLUMN, row_id).get_version() > self.unmeasured_version;
-        Ok(is_measured || row.is_small()?)
     }
 
     /// Remembers a delete, or forgets the delete of a row that `operation` creates again.

@@ -1,30 +1,92 @@
-//! Evaluates a patch of a row without a delta, whose groups are small enough to be rewritten.
+//! Evaluates a patch whose groups are small enough to be rewritten.
 //!
 //! The commonest members take a short path: an integer attribute, and a stored member that is alone in its group.
 //! Their columns also show that most patches change something, so that no payload is read to detect a `noop`.
 
-use freshdex_core::operation::{MemberName, MembersEncoder, SourceValue};
-use freshdex_core::value::{is_object, merge_source_values};
+use freshdex_core::document::MAX_DOCUMENT_BYTES;
+use freshdex_core::operation::{MemberDecoder, MemberName, MembersEncoder, SourceValue};
+use freshdex_core::value::{FieldValue, is_object, merge_source_values};
 use freshdex_core::{Result, RowId};
 use smallvec::SmallVec;
 
 use super::change::{Outcome, RowChange};
-use super::source::is_same_value;
+use super::source::{is_same_value, measure_source};
 use super::stored_row::StoredRow;
-use crate::layout::{AttributeId, DirectTarget};
+use super::window::BatchItem;
+use crate::layout::{
+    AttributeId, DirectTarget, FieldTarget, MAX_JSON_BYTES_PER_BYTE, MAX_SMALL_GROUP_BYTES,
+};
 use crate::read::SourceMember;
-use crate::{MISSING_CELL, MULTIPLE_CELL};
+use crate::stored::{DeltaHeader, SourceSize};
+use crate::{MISSING_CELL, MULTIPLE_CELL, encode_float};
+
+/// Returns whether `patch` needs no large group and no member of a delta, and cannot take the source past the limit.
+///
+/// Unless `is_measured`, the row may be large although it has no delta.
+#[inline]
+pub fn is_small_patch(
+    row: &StoredRow<'_, '_>,
+    patch: &BatchItem<'_, '_>,
+    is_measured: bool,
+) -> Result<bool> {
+    let layout = row.context.layout;
+    let patch_bytes = patch.operation.members.get_encoded_bytes() * MAX_JSON_BYTES_PER_BYTE;
+    let Some(free_bytes) =
+        MAX_DOCUMENT_BYTES.checked_sub(layout.max_small_source_bytes + patch_bytes)
+    else {
+        return Ok(false);
+    };
+    match row.has_entry(layout.delta_family) {
+        true => avoids_large_members(row, patch.members, free_bytes),
+        false => Ok(is_measured || row.is_small()?),
+    }
+}
+
+fn avoids_large_members(
+    row: &StoredRow<'_, '_>,
+    members: &[SourceMember<'_>],
+    free_bytes: usize,
+) -> Result<bool> {
+    let layout = row.context.layout;
+    if row.measure_payload(layout.delta_family) > MAX_SMALL_GROUP_BYTES {
+        return Ok(false);
+    }
+    let (header, delta_members) =
+        DeltaHeader::split_payload(row.read_payload(layout.delta_family)?)?;
+    if !matches!(header.source_size, SourceSize::Bounded(bound) if bound <= free_bytes) {
+        return Ok(false);
+    }
+    let has_small_group =
+        |name| row.measure_payload(layout.get_group(name)) <= MAX_SMALL_GROUP_BYTES;
+    Ok(members.iter().all(|&(name, value)| {
+        let MemberName::Mapped(member_id) = name else {
+            return has_small_group(name);
+        };
+        let member = layout.get_member(member_id);
+        if member.direct_target == Some(DirectTarget::Group) && !is_object(value) {
+            // The group is overwritten, so its size does not matter.
+            return MemberDecoder::new(delta_members)
+                .all(|member| member.is_ok_and(|member| member.0 != name));
+        }
+        let mut input_ids = member
+            .fields
+            .iter()
+            .flat_map(|&id| &layout.get_field(id).members);
+        has_small_group(name)
+            && input_ids.all(|&id| id == member_id || has_small_group(MemberName::Mapped(id)))
+    }))
+}
 
 /// A member that is stored as the single integer of an attribute, before and after a patch.
-pub struct IntegerPatch {
-    pub attribute_id: AttributeId,
-    pub old_value: i64,
-    pub new_value: i64,
+struct IntegerPatch {
+    attribute_id: AttributeId,
+    old_value: i64,
+    new_value: i64,
 }
 
 impl IntegerPatch {
     #[inline]
-    pub fn find(row: &StoredRow<'_, '_>, row_id: RowId, member: SourceMember<'_>) -> Option<Self> {
+    fn find(row: &StoredRow<'_, '_>, row_id: RowId, member: SourceMember<'_>) -> Option<Self> {
         let (MemberName::Mapped(member_id), SourceValue::Integer(new_value)) = member else {
             return None;
         };
@@ -70,8 +132,12 @@ impl<'a> RowChange<'a> {
                 general_members.push((name, value));
             }
         }
+        if !general_members.is_empty() {
+            self.evaluate_members(row, &general_members)?;
+        }
         if detects_noop
             && self.integers.is_empty()
+            && !self.changes_number(row, row_id)
             && has_members(row, &general_members)?
             && has_members(row, &lone_members)?
         {
@@ -82,17 +148,51 @@ impl<'a> RowChange<'a> {
                 MembersEncoder::new(output).push_member(name, value)
             });
         }
-        if !general_members.is_empty() {
-            self.evaluate_members(row, &general_members)?;
-        }
         if self.is_large {
-            self.add_empty_delta(layout, None);
+            self.record_large_members(row, members)?;
         }
         Ok(Outcome::Changed)
     }
 
+    /// Gives the row a delta, or raises its bound, after `members` have made a group large or a keyword long.
+    fn record_large_members(
+        &mut self,
+        row: &StoredRow<'_, '_>,
+        members: &[SourceMember<'_>],
+    ) -> Result<()> {
+        let delta_family = row.context.layout.delta_family;
+        let (mut header, delta_members) =
+            DeltaHeader::split_payload(row.read_payload(delta_family)?)?;
+        if let SourceSize::Bounded(bound) = &mut header.source_size {
+            let kept_bytes = self.entries.len() * MAX_SMALL_GROUP_BYTES * MAX_JSON_BYTES_PER_BYTE;
+            *bound += kept_bytes
+                + measure_source(&row.context.definition.schema, members) * MAX_JSON_BYTES_PER_BYTE;
+        }
+        self.add_entry(delta_family, |output| {
+            header.write_header(output);
+            output.extend_from_slice(delta_members);
+        });
+        Ok(())
+    }
+
+    /// Returns whether the column of a numeric field shows that it lacks one of its new values.
+    fn changes_number(&self, row: &StoredRow<'_, '_>, row_id: RowId) -> bool {
+        self.values.iter().any(|(field_id, value)| {
+            let (attribute_id, new_cell) =
+                match (row.context.layout.get_field(*field_id).target, value) {
+                    (FieldTarget::Attribute(id), FieldValue::Integer(integer)) => (id, *integer),
+                    (FieldTarget::Attribute(id), FieldValue::Float(float)) => {
+                        (id, encode_float(*float))
+                    }
+                    _ => return false,
+                };
+            let old_cell = row.view.get_attribute(attribute_id).get_cell(row_id);
+            old_cell != new_cell && old_cell != MULTIPLE_CELL
+        })
+    }
+
     #[inline]
-    pub fn add_integer(&mut self, patch: &IntegerPatch) {
+    fn add_integer(&mut self, patch: &IntegerPatch) {
         if patch.new_value != patch.old_value {
             self.integers.push((patch.attribute_id, patch.new_value));
         }

@@ -277,6 +277,40 @@ fn merged_row_is_accepted_up_to_exactly_document_limit() {
 }
 
 #[test]
+fn row_that_grows_by_many_kinds_of_patches_stops_at_document_limit() {
+    let mut random = SmallRng::seed_from_u64(1);
+    let mut shard = create_shard();
+    shard.apply_writes(&[Write::new(Index, "key", json!({"page": {"first": 0}}))]);
+    let mut source_bytes = r#"{"page":{"first":0}}"#.len();
+    for index in 0..120 {
+        let name = if index < 9 {
+            format!("stored{index}")
+        } else {
+            format!("new{index}")
+        };
+        let length = [300, 30_000, 60_000][random.random_range(0..3)];
+        let member = json!({name: "\u{1}".repeat(length)});
+        let new_bytes = source_bytes + member.to_string().len() - 1;
+        let patch = if random.random() {
+            member
+        } else {
+            json!({"page": member})
+        };
+        if new_bytes <= MAX_DOCUMENT_BYTES {
+            assert_eq!(apply_patch(&mut shard, patch), Updated);
+            source_bytes = new_bytes;
+        } else {
+            assert_eq!(apply_patch(&mut shard, patch), RowTooLarge);
+        }
+    }
+    assert!(source_bytes > MAX_DOCUMENT_BYTES - 200_000);
+    assert_eq!(
+        shard.get_source("key").unwrap().to_string().len(),
+        source_bytes
+    );
+}
+
+#[test]
 fn row_that_first_release_grew_past_limit_accepts_patches_that_do_not_enlarge_it() {
     let mut shard = create_shard();
     for name in ["stored1", "stored2"] {
