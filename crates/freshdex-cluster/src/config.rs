@@ -23,6 +23,9 @@ pub struct NodeConfig {
     /// How long a gateway holds a write that no shard has accepted, before it refuses the write.
     pub write_timeout: Duration,
     pub query_timeout: Duration,
+    /// How long reads continue while the store does not answer. After a loss of the coordinator and its two voters
+    /// with their cache directories, the next coordinator waits this long.
+    pub store_grace: Duration,
     /// How long a lost node's standbys wait for it or a replacement, before other nodes take the extra load.
     pub standby_replacement_delay: Duration,
     pub shard_options: ShardOptions,
@@ -39,6 +42,7 @@ impl Default for NodeConfig {
             max_pending_write_bytes: 64 << 20,
             write_timeout: Duration::from_secs(10),
             query_timeout: Duration::from_secs(10),
+            store_grace: Duration::from_secs(15),
             standby_replacement_delay: Duration::from_secs(60),
             shard_options: ShardOptions::default(),
         }

@@ -7,9 +7,8 @@ use freshdex_core::{Error, Result, ShardId};
 use freshdex_shard::FileReference;
 use freshdex_wal::{LogContent, Store, read_log};
 
-use crate::catalog::{IndexState, ShardKey};
+use crate::catalog::{DurableState, IndexState, LEASE_PATH, ShardKey, load_state};
 use crate::commit::record::decode_log;
-use crate::coordinator::{LEASE_PATH, LeaseRecord};
 use crate::replica::log_check::{LogRequirements, ReplicaPosition};
 use crate::replica::storage::files::verify_stored_file;
 use crate::replica::storage::manifest::{Manifest, ManifestObject};
@@ -26,8 +25,7 @@ pub struct CatalogInspection {
 }
 
 pub async fn inspect_catalog(store: &Store) -> Result<CatalogInspection> {
-    let stored = store.get_record::<LeaseRecord>(LEASE_PATH).await?;
-    let Some(LeaseRecord { state, .. }) = stored.map(|stored| stored.value) else {
+    let Some(DurableState { state, .. }) = load_state(store, &Default::default()).await? else {
         return Err(Error::invalid_request(format!(
             "the store holds no cluster: object {LEASE_PATH} is missing"
         )));

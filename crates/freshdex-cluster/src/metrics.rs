@@ -26,6 +26,8 @@ pub(crate) enum Counter {
     Stragglers,
     CorruptObjects,
     QueryRetries,
+    /// Queries that had to wait for a publication of the coordinator.
+    QueriesWithoutView,
     /// Searches across nodes whose final hits were not all prefetched.
     SearchesWithSecondPhase,
     /// Restarts of a query at a lower priority, after it exceeded a time slice.

@@ -1,5 +1,6 @@
 //! Index definitions and their fields. A definition is immutable once its index exists.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -52,6 +53,17 @@ impl IndexDefinition {
     /// Returns the shard count of a created index.
     pub fn get_shard_count(&self) -> u32 {
         self.shard_count.unwrap_or(1)
+    }
+
+    /// Returns, for each shard, the upper 32 bits of the key hashes that [`Self::route_key`] assigns to it.
+    pub fn list_hash_ranges(&self) -> impl Iterator<Item = (ShardId, RangeInclusive<u32>)> + use<> {
+        let shard_count = self.get_shard_count();
+        let get_start =
+            move |shard_id: ShardId| (u64::from(shard_id) << 32).div_ceil(shard_count.into());
+        (0..shard_count).map(move |shard_id| {
+            let last_hash = get_start(shard_id + 1) - 1;
+            (shard_id, get_start(shard_id) as u32..=last_hash as u32)
+        })
     }
 
     /// Returns the shard whose hash range contains `key`. The hash function is part of the stored format.

@@ -126,6 +126,9 @@ pub enum Health {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
     pub health: Health,
+    /// Why this node has no coordinator.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
     pub coordinator: String,
     pub term: u64,
     /// The ids of the live nodes.
@@ -135,13 +138,14 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
-    /// Returns one line for each shard that has a [`ShardStatus::reason`].
+    /// Returns the cluster's reason, and one line for each shard that has a [`ShardStatus::reason`].
     pub fn list_reasons(&self) -> Vec<String> {
         let describe_shard = |status: &ShardStatus| {
             let ShardStatus { index, shard, .. } = status;
             Some(format!("[{index}][{shard}] {}", status.reason.as_ref()?))
         };
-        self.shards.iter().filter_map(describe_shard).collect()
+        let shard_reasons = self.shards.iter().filter_map(describe_shard);
+        self.reason.iter().cloned().chain(shard_reasons).collect()
     }
 }
 

@@ -59,6 +59,11 @@ pub enum Pool {
 pub trait Environment: Send + Sync + 'static {
     /// Never decreases, and keeps counting while the process or the machine is suspended.
     fn get_time(&self) -> Time;
+    /// The clock that the freshness of reads depends on: its rate must be within 5% of every other node's. Nothing
+    /// else needs a bounded rate, which the simulation shows by letting only [`Self::get_time`] jump.
+    fn get_lease_time(&self) -> Time {
+        self.get_time()
+    }
     /// Microseconds since the Unix epoch. May jump; no guarantee depends on it.
     fn get_wall_clock_micros(&self) -> u64;
     fn generate_random(&self) -> u64;

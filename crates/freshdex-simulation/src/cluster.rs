@@ -31,6 +31,7 @@ pub fn create_node_config() -> NodeConfig {
     NodeConfig {
         freeze_interval: Duration::from_secs(1),
         standby_replacement_delay: Duration::from_secs(2),
+        store_grace: Duration::from_secs(4),
         shard_options: ShardOptions::for_tests(),
         ..NodeConfig::default()
     }
@@ -65,6 +66,8 @@ impl NodeHandle {
 #[derive(Default)]
 struct Machine {
     cache: Arc<MemoryCache>,
+    /// The processes that have used the cache.
+    process_ids: Vec<NodeId>,
     running: Option<NodeHandle>,
     is_draining: bool,
 }
@@ -98,11 +101,24 @@ impl Cluster {
         Arc::new(cluster)
     }
 
+    /// Returns a cluster without nodes, on the same network and on `store`. Its machines need numbers of their own.
+    pub fn create_neighbor(&self, store: Arc<SimulatedStore>) -> Arc<Self> {
+        Arc::new(Self {
+            random: self.random.clone(),
+            network: self.network.clone(),
+            store,
+            config: self.config.clone(),
+            machines: Mutex::default(),
+            counters: Mutex::default(),
+        })
+    }
+
     /// Starts a new process on `machine`, unless one runs there.
     pub fn start_node(&self, machine: usize) {
         let mut machines = self.machines.lock();
         let Machine {
             cache,
+            process_ids,
             running: running @ None,
             ..
         } = machines.entry(machine).or_default()
@@ -136,7 +152,9 @@ impl Cluster {
             control_store: create_store(true),
             transfer_store: create_store(false),
             cache: cache.clone(),
+            predecessor_ids: process_ids.clone(),
         };
+        process_ids.push(id);
         let node = Node::start(self.config.clone(), resources);
         self.network.attach_node(id, process.clone(), &node);
         *running = Some(NodeHandle { process, node });
@@ -174,7 +192,10 @@ impl Cluster {
 
     /// Gives the next process on `machine` an empty cache.
     pub fn clear_cache(&self, machine: usize) {
-        self.machines.lock().entry(machine).or_default().cache = Arc::default();
+        let mut machines = self.machines.lock();
+        let machine = machines.entry(machine).or_default();
+        machine.cache = Arc::default();
+        machine.process_ids.clear();
     }
 
     /// Makes the cache of `machine` report no free space, or unlimited space again.

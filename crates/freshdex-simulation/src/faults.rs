@@ -11,7 +11,9 @@ use strum::VariantArray;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::catalog_changes::check_catalog_changes;
 use crate::cluster::Cluster;
+use crate::copied_store::check_copied_store;
 use crate::coverage::{FaultCounts, FaultEffect};
 use crate::model::{Batch, ReadKind, create_definition};
 use crate::network::{LinkFault, MESSAGE_TYPES};
@@ -49,6 +51,8 @@ pub(crate) enum FaultKind {
     PauseMerges,
     Maintenance,
     RecreateIndex,
+    ReplaceMapping,
+    CopiedStore,
 }
 
 /// Starts faults for `duration`, and returns when the last one has ended and every machine runs a node.
@@ -77,7 +81,7 @@ pub(crate) async fn inject_faults(workload: &Workload, duration: Duration) -> Re
         };
         let kind = random.choose_element(&kinds);
         effects.push((kind, injector.effect.clone()));
-        faults.spawn(injector.run_fault(kind, workload.index.clone()));
+        faults.spawn(injector.run_fault(kind, workload.clone()));
     }
     let results = faults.join_all().await;
     workload.cluster.store.clear_rules();
@@ -113,7 +117,8 @@ impl Injector {
         }
     }
 
-    async fn run_fault(self, kind: FaultKind, index: Index) -> Result<()> {
+    async fn run_fault(self, kind: FaultKind, workload: Workload) -> Result<()> {
+        let index = workload.index.clone();
         let Self {
             cluster,
             random,
@@ -240,6 +245,16 @@ impl Injector {
             (FaultKind::Maintenance, _) => {
                 self.call_gateway(|node| async move { node.force_merge(&index).await })
                     .await;
+            }
+            (FaultKind::ReplaceMapping, _) => {
+                let hide_changes = || self.hide_replacement(machine);
+                if check_catalog_changes(cluster, hide_changes).await? {
+                    self.effect.record_effect();
+                }
+            }
+            (FaultKind::CopiedStore, _) => {
+                check_copied_store(&workload, duration).await?;
+                self.effect.record_effect();
             }
             (FaultKind::RecreateIndex, _) => {
                 let definition =

@@ -5,8 +5,10 @@
 //! commands.
 
 mod answer;
+pub mod catalog_changes;
 mod checker;
 pub mod cluster;
+pub mod copied_store;
 pub mod coverage;
 mod faults;
 pub mod history;

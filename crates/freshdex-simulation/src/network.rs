@@ -30,9 +30,13 @@ pub enum LinkFault {
 }
 
 /// The names of the messages' variants.
-pub(crate) const MESSAGE_TYPES: [&str; 14] = [
+pub(crate) const MESSAGE_TYPES: [&str; 18] = [
     "Report",
     "Publication",
+    "Extension",
+    "LeaseHeartbeat",
+    "Grant",
+    "ElectionPong",
     "State",
     "Prepare",
     "Decision",

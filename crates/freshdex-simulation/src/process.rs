@@ -17,9 +17,6 @@ use crate::random::Random;
 /// Clock rates differ by less than the 5% that the lease allows.
 const CLOCK_RATES: [f64; 3] = [0.977, 1.0, 1.023];
 
-/// Exceeds the lease's duration on the slowest clock.
-const LEASE_LIMIT: Duration = Duration::from_millis(1500);
-
 const WALL_CLOCK_ORIGIN_MICROS: i64 = 1_800_000_000_000_000;
 
 pub struct Process {
@@ -32,8 +29,8 @@ pub struct Process {
     /// No job starts before this time.
     job_start_time: Mutex<Instant>,
     delayed_job_count: Mutex<u64>,
-    /// The sum of the monotonic clock's jumps, and the time of the last one.
-    clock_jumps: Mutex<(Duration, Option<Instant>)>,
+    /// The sum of the monotonic clock's jumps.
+    clock_jump: Mutex<Duration>,
 }
 
 impl Process {
@@ -51,7 +48,7 @@ impl Process {
             panics_in_next_query: false.into(),
             job_start_time: Instant::now().into(),
             delayed_job_count: Mutex::new(0),
-            clock_jumps: Mutex::default(),
+            clock_jump: Mutex::default(),
         };
         process.randomize_wall_clock(random);
         Arc::new(process)
@@ -66,18 +63,9 @@ impl Process {
     }
 
     /// Moves the monotonic clock forward, which puts this node's timestamps ahead of the other nodes'.
+    /// The lease clock, whose rate the protocol assumes to be bounded, does not jump.
     pub fn advance_clock(&self, amount: Duration) {
-        let mut clock_jumps = self.clock_jumps.lock();
-        *clock_jumps = (clock_jumps.0 + amount, Some(Instant::now()));
-    }
-
-    /// Returns whether a clock jump may have made a live lease look expired. That is outside the lease's assumption,
-    /// so the store fails this process's lease PUTs meanwhile. Everything else must tolerate any clock.
-    pub(crate) fn has_unreliable_lease_timer(&self) -> bool {
-        self.clock_jumps
-            .lock()
-            .1
-            .is_some_and(|jump_time| jump_time.elapsed() < LEASE_LIMIT)
+        *self.clock_jump.lock() += amount;
     }
 
     pub fn panic_in_next_query(&self) {
@@ -136,7 +124,11 @@ impl Environment for Process {
         {
             panic!("injected fault");
         }
-        self.environment.get_time() + self.clock_jumps.lock().0
+        self.environment.get_time() + *self.clock_jump.lock()
+    }
+
+    fn get_lease_time(&self) -> Time {
+        self.environment.get_time()
     }
 
     fn get_wall_clock_micros(&self) -> u64 {

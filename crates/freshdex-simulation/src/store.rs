@@ -178,9 +178,20 @@ impl SimulatedStore {
         true
     }
 
+    /// Returns the objects once [`Self::lose_object`] has put its object back.
+    pub(crate) async fn copy_objects(&self) -> BTreeMap<String, Bytes> {
+        let _guard = self.loss_lock.lock().await;
+        self.list_objects()
+    }
+
     /// Overwrites an object, as a defect of the store would.
     pub fn replace_object(&self, path: &str, content: Bytes) {
         self.bucket.lock().objects.insert(path.to_owned(), content);
+    }
+
+    /// Replaces the whole content, as an operator who copies, restores or empties the prefix does.
+    pub fn set_objects(&self, objects: BTreeMap<String, Bytes>) {
+        self.bucket.lock().objects = objects;
     }
 
     pub(crate) fn list_stored_segments(&self) -> Vec<(Instant, Bytes)> {
@@ -300,12 +311,8 @@ impl Client {
         });
         let mut reply_delay = store.random.draw_duration(0..latency.as_millis() as u64);
         let mut apply_time = Instant::now() + latency - reply_delay;
-        let (mut fault, rule_end_time) = store.select_fault(&request).unzip();
-        if (method, object_kind) == (Method::Put, ObjectKind::Lease)
-            && process.has_unreliable_lease_timer()
-        {
-            fault = Some(StoreFault::Fail);
-        }
+        let (fault, rule_end_time) = store.select_fault(&request).unzip();
+
         tracing::debug!(?method, path, size_bytes, ?fault);
         match fault {
             Some(StoreFault::Discard) => std::future::pending().await,

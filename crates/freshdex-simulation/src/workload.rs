@@ -73,7 +73,7 @@ impl Workload {
         let (history, name) = (self.history.clone(), definition.name.clone());
         let call = gateway.call_node(move |node| async move {
             let response = async {
-                node.write_batch(&node.find_index(&name).await?, operations)
+                node.write_batch(&node.find_cached_index(&name).await?, operations)
                     .await
             }
             .await;
@@ -148,6 +148,17 @@ impl Workload {
         clients
     }
 
+    /// Returns the keys of the rows that every acknowledged write has added.
+    pub(crate) fn list_acknowledged_receipts(&self) -> Vec<String> {
+        let history = self.history.lock();
+        let acknowledged = history
+            .writes
+            .iter()
+            .filter(|write| matches!(write.response, Some((_, Ok(_)))));
+        let parts = acknowledged.flat_map(|write| write.request.parts.values());
+        parts.map(|part| part.receipt_key.clone()).collect()
+    }
+
     /// Kills all nodes, restarts them with empty caches, and checks the history against what they recover.
     pub async fn restart_and_check(&self) -> Result<()> {
         let cluster = &self.cluster;
@@ -178,9 +189,10 @@ impl Workload {
                     .map(|part| part.receipt_key.clone())
             })
             .collect();
-        let index = self.index.clone();
-        let receipts =
-            gateway.call_node(|node| async move { read_keys(&node, &index, receipt_keys).await });
+        let name = self.index.definition.name.clone();
+        let receipts = gateway.call_node(|node| async move {
+            read_keys(&node, &node.find_index(&name).await?, receipt_keys).await
+        });
         let receipts = receipts.await.context("the gateway was killed")??;
         check_history(
             &self.index.definition,
@@ -210,7 +222,7 @@ async fn execute_read(
     index_name: &str,
     kind: ReadKind,
 ) -> Result<SearchResponse, Error> {
-    let index = node.find_index(index_name).await?;
+    let index = node.find_cached_index(index_name).await?;
     if let Some(request) = kind.create_search(&index.definition) {
         return node.search(&index, request).await;
     }

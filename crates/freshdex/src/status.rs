@@ -41,8 +41,12 @@ fn format_status(status: &ClusterStatus) -> String {
             "enabled"
         }
     );
+    let reasons = status.list_reasons().into_iter();
+    let reasons: String = reasons
+        .map(|reason| format!("reason: {reason}\n"))
+        .collect();
     if status.shards.is_empty() {
-        return summary;
+        return summary + &reasons;
     }
     let mut table = Table::new();
     table
@@ -55,10 +59,7 @@ fn format_status(status: &ClusterStatus) -> String {
             column.set_cell_alignment(CellAlignment::Right);
         }
     }
-    let reasons = status.list_reasons().into_iter();
-    let reasons: String = reasons
-        .map(|reason| format!("reason: {reason}\n"))
-        .collect();
+
     format!("{summary}{reasons}\n{}\n", table.trim_fmt())
 }
 
@@ -122,6 +123,7 @@ mod tests {
             },
         };
         let status = ClusterStatus {
+            reason: None,
             health: Health::Yellow,
             coordinator: "b".into(),
             term: 2,

@@ -286,6 +286,7 @@ impl Service for MockService {
         };
         Ok(ClusterStatus {
             health,
+            reason: None,
             coordinator,
             term: 1,
             nodes,

@@ -8,6 +8,8 @@ use freshdex_wal::envelope::{Format, Record};
 use freshdex_wal::store::PutOutcome;
 use serde::{Deserialize, Serialize};
 
+use super::persistence::{LEASE_PATH, create_missing_error, has_index_data};
+
 const IDENTITY_PATH: &str = "cluster/identity";
 const ENDPOINT_PATH: &str = "cluster/endpoint";
 const RACING_WRITER_COUNT: u8 = 4;
@@ -51,15 +53,20 @@ impl ClusterIdentity {
                 "the --store-endpoint list differs from the cluster's: {detail}"
             ))
         };
+        for endpoint in &endpoints {
+            verify_conditional_put(endpoint, runtime).await?;
+        }
+        // A cluster is founded only after its identity is complete.
+        let is_founded =
+            store.get_object(LEASE_PATH, 0).await.is_some() || has_index_data(store).await;
         let mut labels = Vec::new();
         for (position, endpoint) in endpoints.iter().enumerate() {
-            verify_conditional_put(endpoint, runtime).await?;
             let label = EndpointLabel {
                 token: runtime.generate_random(),
                 position,
                 endpoint_count: endpoints.len(),
             };
-            let label = get_or_create(endpoint, ENDPOINT_PATH, label).await?;
+            let label = get_or_create(endpoint, ENDPOINT_PATH, label, is_founded).await?;
             if (label.position, label.endpoint_count) != (position, endpoints.len()) {
                 return Err(create_mismatch_error(format!(
                     "endpoint {} of {} is the cluster's endpoint {} of {}",
@@ -80,7 +87,7 @@ impl ClusterIdentity {
         };
         // Every endpoint holds a copy, so that a list with an emptied first endpoint is refused too.
         for endpoint in endpoints.iter().rev() {
-            identity = get_or_create(endpoint, IDENTITY_PATH, identity).await?;
+            identity = get_or_create(endpoint, IDENTITY_PATH, identity, is_founded).await?;
             if let Some(label) = identity
                 .endpoints
                 .iter()
@@ -96,9 +103,17 @@ impl ClusterIdentity {
     }
 }
 
-async fn get_or_create<T: Record>(store: &Store, path: &str, initial_value: T) -> Result<T> {
+async fn get_or_create<T: Record>(
+    store: &Store,
+    path: &str,
+    initial_value: T,
+    must_exist: bool,
+) -> Result<T> {
     if let Some(existing) = store.get_record(path).await? {
         return Ok(existing.value);
+    }
+    if must_exist {
+        return Err(create_missing_error(path));
     }
     match store.put_record_if(path, &initial_value, None).await? {
         PutOutcome::Conflict(Some(existing)) => Ok(existing.value),

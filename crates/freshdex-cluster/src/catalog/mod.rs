@@ -1,10 +1,19 @@
 //! What every node knows about the cluster: its identity, indexes, placements and progress.
 
+mod format;
 mod identity;
+mod persistence;
 mod progress;
 mod state;
 
+pub(crate) use self::format::{LeaseRecord, StateReference, StoredNode};
 pub use self::identity::ClusterIdentity;
+pub(crate) use self::persistence::{
+    DurableState, LEASE_PATH, LoadError, NamedState, collect_state_objects, get_cluster_directory,
+    load_state, replace_record,
+};
 pub(crate) use self::progress::{IndexPublication, Watermark};
-pub(crate) use self::state::{ClusterState, INDEXES_DIRECTORY, IndexState, Placement, ShardKey};
+pub(crate) use self::state::{
+    ClusterState, INDEXES_DIRECTORY, IndexState, Placement, SUPPORTED_CLUSTER_VERSIONS, ShardKey,
+};
 pub use self::state::{NodeDescriptor, NodeId};

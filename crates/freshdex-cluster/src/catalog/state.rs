@@ -3,8 +3,9 @@
 //! Only the coordinator changes it, and no other node sees a revision before it is durable. A later coordinator
 //! therefore knows every epoch that any node can act on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
+use std::ops::{Range, RangeInclusive};
 
 use freshdex_core::ShardId;
 use freshdex_core::service::{Index, IndexId};
@@ -13,6 +14,12 @@ use serde::{Deserialize, Serialize};
 
 /// The directory that holds every index's objects.
 pub(crate) const INDEXES_DIRECTORY: &str = "indexes";
+
+/// The cluster versions at which this release can be a member.
+pub(crate) const SUPPORTED_CLUSTER_VERSIONS: RangeInclusive<u32> = 2..=2;
+
+/// The distance between the first index ids of two incarnations.
+pub(super) const INDEX_IDS_PER_INCARNATION: u64 = 1_000_000;
 
 /// Identifies one process. A restarted node has a new one, so it inherits no role and no message.
 #[derive(
@@ -62,6 +69,10 @@ impl fmt::Debug for ShardKey {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ClusterState {
+    /// Chosen at random when the cluster is founded, and 0 for one that was founded with format version 1.
+    pub incarnation: u32,
+    /// Nothing of a later version may be written or sent. It rises once every member supports a later one.
+    pub cluster_version: u32,
     /// Grows with every change, across terms. 0 before the first election.
     pub revision: u64,
     pub term: u64,
@@ -70,8 +81,12 @@ pub(crate) struct ClusterState {
     /// The members that are shutting down.
     pub draining: BTreeSet<NodeId>,
     pub indexes: BTreeMap<IndexId, IndexState>,
-    /// Every lower id that is not in `indexes` is deleted permanently.
-    pub next_index_id: IndexId,
+    /// Grows whenever the set of indexes or a definition changes.
+    pub catalog_version: u64,
+    /// Deleted ones included.
+    pub created_index_count: u64,
+    /// The creation tokens of the latest deleted indexes, so that a delayed copy of a request creates none again.
+    pub deleted_tokens: VecDeque<u64>,
     pub merges_paused: bool,
 }
 
@@ -117,6 +132,36 @@ impl Placement {
 }
 
 impl ClusterState {
+    /// Returns the ids of all indexes so far. Each one that is not in `indexes` is permanently deleted.
+    pub(crate) fn get_assigned_index_ids(&self) -> Range<IndexId> {
+        let first_id = u64::from(self.incarnation) * INDEX_IDS_PER_INCARNATION;
+        first_id..first_id + self.created_index_count
+    }
+
+    /// Adds a member. It replaces an earlier process of the same name, whose cache it probably has, as a standby.
+    pub(crate) fn add_member(&mut self, member: &NodeDescriptor) {
+        let is_predecessor =
+            |other: &&NodeDescriptor| other.name == member.name && other.id != member.id;
+        if let Some(predecessor) = self
+            .members
+            .values()
+            .find(is_predecessor)
+            .map(|other| other.id)
+        {
+            self.members.remove(&predecessor);
+            self.draining.remove(&predecessor);
+            let placements = self
+                .indexes
+                .values_mut()
+                .flat_map(|index| &mut index.shards);
+            for placement in placements.filter(|placement| placement.has_replica(predecessor)) {
+                placement.standbys.push(member.id);
+            }
+        }
+        self.members.insert(member.id, member.clone());
+        self.revision += 1;
+    }
+
     pub(crate) fn find_index(&self, name: &str) -> Option<&IndexState> {
         self.indexes
             .values()

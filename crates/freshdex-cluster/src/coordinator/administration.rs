@@ -5,24 +5,21 @@ use std::time::Duration;
 
 use freshdex_core::service::{ClusterStatus, Health, Index, IndexId, ShardStatus};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
-use freshdex_runtime::{Executor, TaskHandle, Time};
-use freshdex_wal::Store;
+use freshdex_runtime::Time;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use super::placement::get_desired_replica_count;
 use super::progress::IndexProgress;
 use super::{Coordinator, CoordinatorEvent, CoordinatorHost};
-use crate::catalog::{ClusterState, INDEXES_DIRECTORY, IndexState, NodeId, Placement, ShardKey};
+use crate::catalog::{IndexState, NodeId, Placement, ShardKey};
 use crate::rpc::{Context, Request, RequestKind};
 
-/// Bounds the size of the lease record and of every publication.
+/// Bounds the size of the catalog and of every publication.
 const MAX_INDEX_COUNT: usize = 1000;
 
 /// An index has one shard per node by default, but enough to apply writes on several cores.
 const MIN_DEFAULT_SHARD_COUNT: usize = 2;
-
-const COLLECTION_INTERVAL: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Administration {
@@ -30,7 +27,11 @@ pub(crate) enum Administration {
         definition: Arc<IndexDefinition>,
         token: u64,
     },
-    DeleteIndex(IndexId),
+    DeleteIndex {
+        index_id: IndexId,
+        /// An earlier attempt may have deleted the index.
+        is_repeated: bool,
+    },
     SetMergesPaused(bool),
     GetStatus,
 }
@@ -60,7 +61,8 @@ impl Request for Administration {
     }
 }
 
-/// A reply that is sent once every member has adopted `revision`, so that the client may use any node next.
+/// A reply that is sent once every member has adopted `revision` and its catalog is visible, so that the client may
+/// use any node next.
 pub(super) struct DeferredReply {
     revision: u64,
     reply: Result<AdministrationReply>,
@@ -75,6 +77,9 @@ impl Coordinator {
         sender: oneshot::Sender<Result<AdministrationReply>>,
     ) {
         let reply = match request {
+            Administration::GetStatus if !self.is_authoritative(context) => {
+                return drop(sender.send(Err(self.host.explain_outage())));
+            }
             Administration::GetStatus => {
                 let json = serde_json::to_string(&self.get_status())
                     .expect("a status has only string keys");
@@ -83,10 +88,19 @@ impl Coordinator {
             Administration::CreateIndex { definition, token } => self
                 .create_index(&definition, token)
                 .map(AdministrationReply::Index),
-            Administration::DeleteIndex(index_id) => {
-                self.state.indexes.remove(&index_id);
-                self.progress.remove(&index_id);
-                Ok(AdministrationReply::Done)
+            Administration::DeleteIndex {
+                index_id,
+                is_repeated,
+            } => {
+                let is_deleted = self.delete_index(index_id);
+                (is_deleted || is_repeated)
+                    .then_some(AdministrationReply::Done)
+                    .ok_or_else(|| {
+                        Error::new(
+                            ErrorKind::IndexNotFound,
+                            "another request has deleted the index",
+                        )
+                    })
             }
             Administration::SetMergesPaused(is_paused) => {
                 self.state.merges_paused = is_paused;
@@ -103,8 +117,11 @@ impl Coordinator {
         context.schedule_report(Duration::ZERO);
     }
 
-    pub(super) fn send_deferred_replies(&mut self) {
-        if self.deferred_replies.is_empty() {
+    pub(super) fn send_deferred_replies(&mut self, context: &Context) {
+        let catalog_version = self.renewal.get_durable().state.catalog_version;
+        if self.deferred_replies.is_empty()
+            || !self.publisher.is_catalog_visible(context, catalog_version)
+        {
             return;
         }
         let adopted_revision = self.membership.get_adopted_revision();
@@ -116,8 +133,24 @@ impl Coordinator {
         }
     }
 
+    /// Returns whether the index existed.
+    fn delete_index(&mut self, index_id: IndexId) -> bool {
+        let Some(index) = self.state.indexes.remove(&index_id) else {
+            return false;
+        };
+        self.progress.remove(&index_id);
+        self.state.catalog_version += 1;
+        self.state.deleted_tokens.push_front(index.creation_token);
+        self.state.deleted_tokens.truncate(MAX_INDEX_COUNT);
+        true
+    }
+
     fn create_index(&mut self, definition: &IndexDefinition, creation_token: u64) -> Result<Index> {
         let name = &definition.name;
+        if self.state.deleted_tokens.contains(&creation_token) {
+            let message = format!("index [{name}] was created, and another request has deleted it");
+            return Err(Error::new(ErrorKind::IndexNotFound, message));
+        }
         match self.state.find_index(name) {
             Some(existing) if existing.creation_token == creation_token => {
                 return Ok(existing.index.clone());
@@ -142,11 +175,12 @@ impl Coordinator {
             ..definition.clone()
         });
         let index = Index {
-            id: self.state.next_index_id,
+            id: self.state.get_assigned_index_ids().end,
             definition,
         };
         let shards = vec![Placement::default(); shard_count as usize];
-        self.state.next_index_id += 1;
+        self.state.created_index_count += 1;
+        self.state.catalog_version += 1;
         self.progress
             .insert(index.id, IndexProgress::new(shards.len()));
         self.state.indexes.insert(
@@ -170,7 +204,8 @@ impl Coordinator {
             );
         }
         let mut nodes: Vec<_> = self
-            .durable
+            .renewal
+            .get_durable()
             .state
             .members
             .values()
@@ -184,6 +219,7 @@ impl Coordinator {
                 .min()
                 .unwrap_or(Health::Green),
             coordinator: self.get_member_name(self.state.coordinator),
+            reason: None,
             term: self.state.term,
             nodes,
             merges_paused: self.state.merges_paused,
@@ -250,54 +286,5 @@ impl Coordinator {
                 .tiers
                 .unwrap_or_default(),
         }
-    }
-}
-
-/// Deletes the objects of deleted indexes: at once, and periodically for what a paused owner has written since.
-#[derive(Default)]
-pub(super) struct IndexCollector {
-    deleted_index_count: u64,
-    last_start_time: Time,
-    task: Option<TaskHandle>,
-}
-
-impl IndexCollector {
-    pub(super) fn poll_collector(
-        &mut self,
-        context: &Context,
-        store: &Store,
-        durable_state: &Arc<ClusterState>,
-    ) {
-        let deleted_index_count = durable_state.next_index_id - durable_state.indexes.len() as u64;
-        let is_due = deleted_index_count > 0
-            && context.get_elapsed(self.last_start_time) >= COLLECTION_INTERVAL;
-        if !is_due && deleted_index_count == self.deleted_index_count {
-            return;
-        }
-        (self.deleted_index_count, self.last_start_time) = (deleted_index_count, context.now);
-        let store = store.clone();
-        let state = durable_state.clone();
-        self.task = Some(context.runtime.spawn(Executor::Transfer, async move {
-            let is_deleted =
-                |id: &IndexId| *id < state.next_index_id && !state.indexes.contains_key(id);
-            let directories = store.list_directories(INDEXES_DIRECTORY).await;
-            for index_id in directories
-                .iter()
-                .filter_map(|name| name.parse().ok())
-                .filter(is_deleted)
-            {
-                let objects = store
-                    .list_objects(&format!("{INDEXES_DIRECTORY}/{index_id}"))
-                    .await;
-                store
-                    .delete_objects(
-                        &objects
-                            .into_iter()
-                            .map(|(path, _)| path)
-                            .collect::<Vec<_>>(),
-                    )
-                    .await;
-            }
-        }));
     }
 }

@@ -1,99 +1,101 @@
-//! The coordinator's lease, and the election that follows when it is not renewed.
+//! Every node's part in elections: it grants the holder's heartbeats, and claims the lease when they end.
 //!
-//! The lease record is replaced by conditional PUT. Its holder counts the lease from before it sent the PUT, and
-//! every other node counts from when it first learned of that record, so two leases never overlap as long as clock
-//! rates differ by less than [`CLOCK_RATE_MARGIN`]. Only the freshness of reads depends on this; writes never do.
+//! [`super::lease`] decides when a claim is safe. This module adds what keeps the cluster available: a node claims only
+//! if a quorum answers its pings, or once it has written to the store for so long that no quorum can exist elsewhere.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::Result;
-use freshdex_runtime::{Executor, TaskHandle, Time};
-use freshdex_wal::Versioned;
-use freshdex_wal::envelope::{Format, Record};
-use freshdex_wal::store::PutOutcome;
-use serde::{Deserialize, Serialize};
+use freshdex_runtime::{TaskHandle, Time};
 
+use super::lease::{LEASE_DURATION, LeaseObserver, LeaseParameters, is_quorum};
 use super::losses::Losses;
-use super::{Coordinator, CoordinatorEvent, CoordinatorHost};
-use crate::catalog::{ClusterState, NodeId};
+use super::message::{Grant, LeaseHeartbeat};
+use super::registry::Registry;
+use super::renewal::{MIN_CLOCK_LEAD, RenewalOutcome};
+use super::store_task::StoreTask;
+use super::{CoordinationMessage, Coordinator, CoordinatorHost};
+use crate::catalog::{
+    ClusterState, DurableState, LeaseRecord, LoadError, NamedState, NodeId, StateReference,
+    load_state, replace_record,
+};
 use crate::metrics::Counter;
 use crate::rpc::Context;
 
-pub(crate) const LEASE_PATH: &str = "cluster/state";
+/// A node polls the record and pings its peers once it has not had a heartbeat for this long.
+const SUSPICION_DELAY: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(1);
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
-pub(super) const LEASE_DURATION: Duration = Duration::from_millis(1400);
-pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_millis(300);
-const CLOCK_RATE_MARGIN: f64 = 1.05;
+/// After this many probes under one version of the record, a node claims without a quorum.
+const MINORITY_PROBE_COUNT: u32 = 15;
 
-/// A node reads the record once it has not heard of a renewal for this long.
-const SUSPICION_DELAY: Duration = Duration::from_millis(550);
-const READ_INTERVAL: Duration = Duration::from_millis(150);
+/// A node that has resigned, or that drains, leaves a vacant lease to the others for this long.
+const CANDIDACY_DELAY: Duration = Duration::from_millis(1400);
 
-/// A node that has released the lease leaves it to the others for this long. If it is cut off and they are slower to
-/// read and replace the record, it wins again and removes them all.
-const RESIGNATION_DELAY: Duration = LEASE_DURATION;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct LeaseRecord {
-    /// Grows with every write, across terms.
-    pub renewal: u64,
-    /// No read timestamp published under this record exceeds it, so a successor starts its clock here.
-    pub clock_limit_micros: u64,
-    /// The holder has stopped serving read timestamps, so a successor need not wait.
-    pub is_released: bool,
-    pub state: Arc<ClusterState>,
+/// A claim that has taken effect.
+pub(super) struct Election {
+    pub durable: DurableState,
+    pub previous: Option<DurableState>,
+    /// When the claim was first sent, on the lease clock.
+    pub send_time: Time,
+    /// The reading from which the cluster clock continues.
+    pub start_micros: u64,
+    /// The other nodes that answered the pings.
+    pub supporters: Vec<NodeId>,
 }
 
-impl Record for LeaseRecord {
-    const FORMAT: Format = Format {
-        magic: *b"FDXC",
-        version: 1,
-    };
-}
-
-pub(crate) enum LeaseEvent {
-    /// The record as a read or a failed conditional write found it.
-    Found(Result<Option<Versioned<LeaseRecord>>>),
-    Written {
-        send_time: Time,
-        record: Versioned<LeaseRecord>,
-    },
-}
-
-/// Every node's part in elections. It holds the [`Coordinator`] while this node is one.
+/// Holds the [`Coordinator`] while this node is one.
 pub(crate) struct Candidate {
     host: Arc<CoordinatorHost>,
     coordinator: Option<Coordinator>,
-    /// The one read or write of the record that is in flight.
-    request: Option<TaskHandle>,
-    /// The record as last read or written; the inner `None` means that the cluster is new.
-    stored: Option<Option<Versioned<LeaseRecord>>>,
-    newest_renewal: u64,
-    newest_renewal_time: Time,
-    last_publication_time: Time,
-    next_read_time: Time,
-    candidacy_time: Time,
-    /// When each member was last heard, as far as this node knows from before its election.
-    last_heard_times: BTreeMap<NodeId, Time>,
+    observer: LeaseObserver,
+    registry: Registry,
     losses: Losses,
+    /// What this node has read since the last heartbeat; the inner `None` means that the cluster is new.
+    stored: Option<Option<DurableState>>,
+    read: Option<StoreTask<Result<Option<DurableState>, LoadError>>>,
+    claim: Option<StoreTask<Option<Election>>>,
+    /// Returns the version of the record at its start.
+    probe: Option<StoreTask<u64>>,
+    release: Option<TaskHandle>,
+    is_voter: bool,
+    pong_times: BTreeMap<NodeId, Time>,
+    suspicion_time: Time,
+    candidacy_time: Time,
+    next_read_time: Time,
+    next_ping_time: Time,
+    next_probe_time: Time,
 }
 
 impl Candidate {
-    pub(crate) fn new(host: Arc<CoordinatorHost>) -> Self {
+    pub(crate) fn new(
+        host: Arc<CoordinatorHost>,
+        context: &Context,
+        predecessor_ids: Vec<NodeId>,
+    ) -> Self {
+        let process_ids = predecessor_ids.into_iter().chain([context.node_id]);
         Self {
-            host,
             coordinator: None,
-            request: None,
-            stored: None,
-            newest_renewal: 0,
-            newest_renewal_time: Time::ZERO,
-            last_publication_time: Time::ZERO,
-            next_read_time: Time::ZERO,
-            candidacy_time: Time::ZERO,
-            last_heard_times: BTreeMap::new(),
+            observer: LeaseObserver::new(context.lease_now, process_ids.collect()),
+            registry: Registry::new(host.clone()),
             losses: Losses::default(),
+            stored: None,
+            read: None,
+            claim: None,
+            probe: None,
+            release: None,
+            is_voter: false,
+            pong_times: BTreeMap::new(),
+            suspicion_time: Time::ZERO,
+            candidacy_time: Time::ZERO,
+            next_read_time: Time::ZERO,
+            next_ping_time: Time::ZERO,
+            next_probe_time: Time::ZERO,
+            host,
         }
     }
 
@@ -101,202 +103,299 @@ impl Candidate {
         self.coordinator.as_mut()
     }
 
-    pub(crate) fn observe_publication(&mut self, now: Time, lease_renewal: u64) {
-        self.last_publication_time = now;
-        self.last_heard_times.clear();
-        self.observe_renewal(now, lease_renewal);
+    pub(crate) fn verify_peer(&mut self, context: &Context, node_id: NodeId) {
+        self.registry.verify_peer(context, node_id);
     }
 
-    fn observe_renewal(&mut self, now: Time, renewal: u64) {
-        if renewal > self.newest_renewal {
-            (self.newest_renewal, self.newest_renewal_time) = (renewal, now);
-        }
-    }
-
-    pub(crate) fn observe_state(&mut self, context: &mut Context, previous: &ClusterState) {
+    pub(crate) fn observe_state(&mut self, context: &Context, previous: &ClusterState) {
         self.losses
             .observe_change(context.now, previous, &context.state);
+        self.registry.observe_state(context);
+        self.observe_term(context, context.state.term);
+    }
+
+    fn observe_term(&mut self, context: &Context, term: u64) {
         if self
             .coordinator
             .as_ref()
-            .is_some_and(|coordinator| coordinator.get_term() < context.state.term)
+            .is_some_and(|coordinator| coordinator.state.term < term)
         {
-            self.request = None;
-            self.step_down();
+            self.step_down(context, "another node was elected");
         }
+    }
+
+    pub(crate) fn receive_heartbeat(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        heartbeat: &LeaseHeartbeat,
+    ) {
+        if heartbeat.term < context.state.term {
+            return;
+        }
+        self.observe_term(context, heartbeat.term);
+        // A node that has missed the state of a new term reads it from the store.
+        if heartbeat.term == context.state.term {
+            self.suspicion_time = context.now + SUSPICION_DELAY;
+            self.stored = None;
+            self.read = None;
+            *self.host.state_error.write() = None;
+        }
+        self.is_voter = heartbeat.is_voter;
+        if self
+            .observer
+            .grant_heartbeat(context.lease_now, heartbeat.version)
+        {
+            let grant = Grant {
+                heartbeat_send_time: heartbeat.send_time,
+                probed_version: self.observer.get_version(),
+                probe_count: self.observer.get_probe_count(),
+            };
+            context.send_directly(from, CoordinationMessage::Grant(grant));
+        }
+    }
+
+    pub(crate) fn receive_grant(&mut self, context: &Context, from: NodeId, grant: &Grant) {
+        if let Some(coordinator) = &mut self.coordinator {
+            coordinator.renewal.receive_grant(context, from, grant);
+        }
+    }
+
+    pub(crate) fn receive_pong(&mut self, context: &Context, from: NodeId) {
+        self.pong_times.insert(from, context.now);
     }
 
     /// After a pause of this process, the silence of other nodes says nothing about them.
     pub(crate) fn restart_failure_detection(&mut self, now: Time) {
-        self.last_publication_time = now;
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.membership.restart_timers(now);
         }
     }
 
-    fn step_down(&mut self) {
-        if self.coordinator.take().is_some() {
-            *self.host.leased_view.write() = None;
-            tracing::info!("no longer the coordinator");
-        }
+    fn step_down(&mut self, context: &Context, reason: &str) -> Option<Coordinator> {
+        let coordinator = self.coordinator.take()?;
+        self.host.views.end_lease();
+        self.observer.record_activity(context.lease_now);
+        self.suspicion_time = context.now;
+        tracing::info!(reason, "no longer the coordinator");
+        Some(coordinator)
     }
 
-    /// Returns the state that the event has shown to be durable.
-    pub(crate) fn handle_event(
+    /// After an error the node must stop.
+    pub(crate) fn poll_candidate(
         &mut self,
         context: &mut Context,
-        event: LeaseEvent,
-    ) -> Option<Arc<ClusterState>> {
-        self.request = None;
-        let record = match event {
-            LeaseEvent::Found(found) => {
-                self.step_down();
-                self.next_read_time = context.now + READ_INTERVAL;
-                found
-                    .inspect_err(|error| {
-                        self.stored = None;
-                        self.next_read_time += LEASE_DURATION;
-                        context.metrics.add_count(Counter::CorruptObjects, 1);
-                        tracing::error!(%error, "cannot read the cluster state");
-                    })
-                    .ok()?
-            }
-            LeaseEvent::Written { send_time, record } => {
-                self.accept_written_record(context, send_time, &record.value);
-                Some(record)
-            }
-        };
-        let record = self.stored.insert(record).as_ref()?.value.clone();
-        self.observe_renewal(context.now, record.renewal);
-        Some(record.state)
+        is_draining: bool,
+    ) -> Result<()> {
+        self.registry.poll_registry(context);
+        if let Some(Some(election)) = StoreTask::take_result(&mut self.claim) {
+            self.start_term(context, election);
+        }
+        if self.coordinator.is_some() {
+            self.poll_term(context);
+            return Ok(());
+        }
+        if let Some(result) = StoreTask::take_result(&mut self.read) {
+            return self.finish_read(context, result);
+        }
+        let is_suspected = context.now >= self.suspicion_time;
+        if is_suspected {
+            self.ping_peers(context);
+            self.poll_claim(context, is_draining);
+            self.poll_read(context);
+        }
+        self.poll_probe(context, is_suspected);
+        Ok(())
     }
 
-    fn accept_written_record(
-        &mut self,
-        context: &mut Context,
-        send_time: Time,
-        record: &LeaseRecord,
-    ) {
-        if record.is_released {
-            self.candidacy_time = context.now + RESIGNATION_DELAY;
+    fn start_term(&mut self, context: &mut Context, election: Election) {
+        let term = election.durable.state.term;
+        if term < context.state.term {
             return;
         }
-        if self.coordinator.is_none() && record.state.term >= context.state.term {
-            let previous = self
-                .stored
-                .as_ref()
-                .and_then(Option::as_ref)
-                .map(|stored| &stored.value);
-            let mut last_heard_times = std::mem::take(&mut self.last_heard_times);
-            if let Some(previous) = previous.filter(|_| self.last_publication_time > Time::ZERO) {
-                last_heard_times
-                    .entry(previous.state.coordinator)
-                    .or_insert(self.last_publication_time);
-            }
-            tracing::info!(term = record.state.term, "elected coordinator");
-            context.metrics.add_count(Counter::Elections, 1);
-            self.coordinator = Some(Coordinator::new(
-                context,
-                self.host.clone(),
-                record,
-                previous,
-                &last_heard_times,
-                self.losses.clone(),
-            ));
-        }
-        if let Some(coordinator) = &mut self.coordinator {
-            coordinator.extend_lease(context, send_time, record);
-        }
+        tracing::info!(term, "elected coordinator");
+        context.metrics.add_count(Counter::Elections, 1);
+        context.observe_clock(election.start_micros);
+        let coordinator =
+            Coordinator::new(self.host.clone(), context, election, self.losses.clone());
+        self.coordinator
+            .insert(coordinator)
+            .announce_durable_state(context);
     }
 
-    pub(crate) fn poll_candidate(&mut self, context: &mut Context, is_draining: bool) {
-        if let Some(coordinator) = &mut self.coordinator {
-            coordinator.poll_coordinator(context);
-        }
-        if self.request.is_some() {
-            return;
-        }
+    fn poll_term(&mut self, context: &mut Context) {
         let Some(coordinator) = &mut self.coordinator else {
-            return self.poll_election(context, is_draining);
+            return;
         };
-        if coordinator.should_resign(context) {
-            let (state, last_heard_times) = (
-                coordinator.get_state(),
-                coordinator.membership.list_last_heard_times(),
-            );
-            self.step_down();
-            self.last_heard_times = last_heard_times;
-            self.write_record(context, state, true);
-        } else if coordinator.is_write_due(context) {
-            let state = coordinator.get_state();
-            self.write_record(context, state, false);
+        match coordinator.renewal.take_outcome(context) {
+            Some(RenewalOutcome::Confirmed) => coordinator.announce_durable_state(context),
+            Some(RenewalOutcome::Conflict) => {
+                self.step_down(context, "the lease record was replaced");
+                return;
+            }
+            None => {}
+        }
+        coordinator.poll_coordinator(context);
+        if let Some(reason) = coordinator.find_resignation_reason(context) {
+            self.candidacy_time = context.now + CANDIDACY_DELAY;
+            self.release = self
+                .step_down(context, reason)
+                .map(|coordinator| coordinator.release_lease(context));
         }
     }
 
-    fn poll_election(&mut self, context: &mut Context, is_draining: bool) {
-        let expiry_time = self.newest_renewal_time + LEASE_DURATION.mul_f64(CLOCK_RATE_MARGIN);
-        let vacant_state = match &self.stored {
-            Some(None) if context.state.revision == 0 => Some(ClusterState::default()),
-            Some(Some(Versioned { value, .. })) if value.renewal == self.newest_renewal => {
-                (value.is_released || context.poll_deadline(expiry_time))
-                    .then(|| ClusterState::clone(&value.state))
-            }
-            _ => None,
-        };
-        // A draining coordinator is about to release the lease, and every moment of vacancy delays searches.
-        let is_suspected = context.get_elapsed(self.newest_renewal_time) >= SUSPICION_DELAY
-            || context.state.draining.contains(&context.state.coordinator);
-        if let Some(mut state) =
-            vacant_state.filter(|_| !is_draining && context.now >= self.candidacy_time)
-        {
-            state.revision += 1;
-            state.term += 1;
-            state.coordinator = context.node_id;
-            super::membership::add_member(&mut state, &context.endpoint.member);
-            context.observe_clock(context.runtime.get_wall_clock_micros());
-            self.write_record(context, Arc::new(state), false);
-        } else if is_suspected && context.now >= self.next_read_time {
-            let host = self.host.clone();
-            self.request = Some(context.runtime.spawn(Executor::Control, async move {
-                host.send_event(CoordinatorEvent::Lease(LeaseEvent::Found(
-                    host.control_store.get_record(LEASE_PATH).await,
-                )));
+    fn poll_read(&mut self, context: &Context) {
+        if self.read.is_none() && self.claim.is_none() && context.now >= self.next_read_time {
+            self.next_read_time = context.now + POLL_INTERVAL;
+            let known = context.state.clone();
+            self.read = Some(StoreTask::spawn(&self.host, |host| async move {
+                load_state(&host.control_store, &known).await
             }));
         }
     }
 
-    fn write_record(&mut self, context: &mut Context, state: Arc<ClusterState>, is_released: bool) {
-        let previous = self.stored.clone().flatten();
-        let (renewal, previous_limit_micros) = previous.as_ref().map_or((0, 0), |stored| {
-            (stored.value.renewal, stored.value.clock_limit_micros)
-        });
-        if self.coordinator.is_none() && !is_released {
-            context.observe_clock(previous_limit_micros);
+    fn finish_read(
+        &mut self,
+        context: &mut Context,
+        result: Result<Option<DurableState>, LoadError>,
+    ) -> Result<()> {
+        match result {
+            Ok(stored) => {
+                *self.host.state_error.write() = None;
+                let Some(durable) = self.stored.insert(stored) else {
+                    return Ok(());
+                };
+                // The poll's own time may precede the reply.
+                let now = context.runtime.get_lease_time();
+                self.observer
+                    .observe_version(now, durable.record.value.version);
+                context.send_directly(
+                    context.node_id,
+                    CoordinationMessage::State(durable.state.clone()),
+                );
+                Ok(())
+            }
+            Err(LoadError::Damaged(error)) => {
+                tracing::error!(%error, "cannot read the cluster state");
+                context.metrics.add_count(Counter::CorruptObjects, 1);
+                *self.host.state_error.write() = Some(error);
+                self.stored = None;
+                self.next_read_time = context.now + FAILURE_RETRY_DELAY;
+                Ok(())
+            }
+            Err(LoadError::Incompatible(error)) => Err(error),
         }
-        let clock_limit_micros =
-            previous_limit_micros.max(context.read_clock() + LEASE_DURATION.as_micros() as u64);
-        let value = LeaseRecord {
-            renewal: renewal + 1,
-            clock_limit_micros,
-            is_released,
-            state,
+    }
+
+    fn ping_peers(&mut self, context: &mut Context) {
+        if context.now >= self.next_ping_time {
+            self.next_ping_time = context.now + POLL_INTERVAL;
+            for node_id in self.registry.list_peers(context) {
+                context.send_directly(node_id, CoordinationMessage::ElectionPing);
+            }
+        }
+    }
+
+    /// Shows that the store accepts this node's PUTs while the holder renews nothing.
+    fn poll_probe(&mut self, context: &Context, is_suspected: bool) {
+        if let Some(version) = StoreTask::take_result(&mut self.probe) {
+            self.observer.record_probe(version);
+        }
+        let is_prober = if is_suspected {
+            self.stored.is_some()
+        } else {
+            self.is_voter
         };
-        let (host, send_time) = (self.host.clone(), context.now);
-        self.request = Some(context.runtime.spawn(Executor::Control, async move {
-            let expected = previous.as_ref().map(|stored| &stored.version);
-            let event = match host
-                .control_store
-                .put_record_if(LEASE_PATH, &value, expected)
-                .await
+        if is_prober
+            && self.observer.is_renewal_overdue(context.lease_now)
+            && self.probe.is_none()
+            && context.now >= self.next_probe_time
+        {
+            self.next_probe_time = context.now + PROBE_INTERVAL;
+            self.probe = Some(
+                self.registry
+                    .write_registration(context, self.observer.get_version()),
+            );
+        }
+    }
+
+    fn poll_claim(&mut self, context: &mut Context, is_draining: bool) {
+        let Some(stored) = &self.stored else { return };
+        self.pong_times
+            .retain(|_, time| context.get_elapsed(*time) < LEASE_DURATION);
+        let reachable_count = self.pong_times.len() + 1;
+        let mut cluster_size = reachable_count;
+        if let Some(record) = stored.as_ref().map(|durable| &durable.record.value) {
+            if !record.is_released
+                && !context.poll_lease_deadline(self.observer.get_expiry_time(&record.into()))
             {
-                Ok(PutOutcome::Written(version)) => LeaseEvent::Written {
-                    send_time,
-                    record: Versioned { value, version },
-                },
-                Ok(PutOutcome::Conflict(current)) => LeaseEvent::Found(Ok(current)),
-                Err(error) => LeaseEvent::Found(Err(error)),
-            };
-            host.send_event(CoordinatorEvent::Lease(event));
+                return;
+            }
+            if is_quorum(reachable_count, record.cluster_size) {
+                cluster_size = record.cluster_size;
+            } else if self.observer.get_probe_count() < MINORITY_PROBE_COUNT {
+                return self.registry.discover_peers(context);
+            }
+        }
+        let is_yielding = is_draining && context.get_elapsed(self.suspicion_time) < CANDIDACY_DELAY;
+        if context.now >= self.candidacy_time && !is_yielding {
+            self.start_claim(context, cluster_size);
+        }
+    }
+
+    fn start_claim(&mut self, context: &mut Context, cluster_size: usize) {
+        self.read = None;
+        let previous = self.stored.take().flatten();
+        let previous_record = previous.as_ref().map(|durable| &durable.record.value);
+        let mut state = previous
+            .as_ref()
+            .map_or_else(ClusterState::default, |durable| {
+                ClusterState::clone(&durable.state)
+            });
+        state.coordinator = context.node_id;
+        let supporters: Vec<_> = self.pong_times.keys().copied().collect();
+        let parameters =
+            LeaseParameters::choose_voters(&state, supporters.clone(), context.config.store_grace);
+        let start_micros = previous_record
+            .map_or(0, |record| record.clock_limit_micros)
+            .max(context.read_clock())
+            .max(context.runtime.get_wall_clock_micros());
+        let mut record = LeaseRecord {
+            version: self.observer.start_claim(),
+            term: state.term + 1,
+            holder: (&*context.endpoint.member).into(),
+            voters: parameters.voters,
+            grace_ms: parameters.grace.as_millis() as u64,
+            clock_limit_micros: start_micros + MIN_CLOCK_LEAD.as_micros() as u64,
+            is_released: false,
+            cluster_size,
+            state: previous_record.map_or_else(
+                || StateReference::for_new_cluster(&context.runtime),
+                |record| record.state,
+            ),
+        };
+        record.state.revision += 1;
+        let state = Arc::new(record.apply_to_state(state));
+        let send_time = context.lease_now;
+        self.claim = Some(StoreTask::spawn(&self.host, |host| async move {
+            let store = &host.control_store;
+            if previous
+                .as_ref()
+                .is_some_and(|durable| durable.needs_migration)
+            {
+                let named = NamedState::new(&host.runtime, state.clone(), &record.state);
+                named.upload_objects(store).await;
+                record.state = named.reference;
+            }
+            let replaced = previous.as_ref().map(|durable| &durable.record);
+            let durable = replace_record(store, &host.runtime, replaced, record, state).await?;
+            Some(Election {
+                durable,
+                previous,
+                send_time,
+                start_micros,
+                supporters,
+            })
         }));
     }
 }

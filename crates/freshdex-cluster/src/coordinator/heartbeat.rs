@@ -5,8 +5,11 @@ use std::time::Duration;
 
 use freshdex_runtime::{Executor, TaskHandle, Time};
 
-use super::{CoordinationMessage, CoordinatorHost, LEASE_PATH, NodeCondition, Publication, Report};
-use crate::catalog::NodeId;
+use super::message::Timing;
+use super::subscriber::Subscriber;
+use super::view::Routing;
+use super::{CoordinationMessage, CoordinatorHost, NodeCondition, Publication, Report};
+use crate::catalog::{LEASE_PATH, NodeId, SUPPORTED_CLUSTER_VERSIONS};
 use crate::flow::HEARTBEAT_INTERVAL;
 use crate::flow::pacer::Pacer;
 use crate::replica::ReplicaSet;
@@ -19,6 +22,7 @@ const STORE_SILENCE_LIMIT: Duration = Duration::from_millis(500);
 
 pub(crate) struct Heartbeat {
     host: Arc<CoordinatorHost>,
+    pub(crate) subscriber: Subscriber,
     pub(crate) is_draining: bool,
     report_count: u64,
     report_pacer: Pacer,
@@ -34,6 +38,7 @@ pub(crate) struct Heartbeat {
 impl Heartbeat {
     pub(crate) fn new(host: Arc<CoordinatorHost>) -> Self {
         Self {
+            subscriber: Subscriber::new(host.clone()),
             host,
             is_draining: false,
             report_count: 0,
@@ -51,30 +56,22 @@ impl Heartbeat {
         &mut self,
         context: &mut Context,
         publication: Arc<Publication>,
+        routing: Option<Arc<Routing>>,
+        timing: Timing,
     ) {
         if context.get_elapsed(self.last_publication_time) > COORDINATOR_SILENCE_LIMIT {
             context.schedule_report(Duration::ZERO);
         }
         self.last_publication_time = context.now;
-        context.observe_clock(publication.clock_micros);
-        context
-            .publications
-            .retain(|index_id, _| publication.indexes.contains_key(index_id));
-        for (&index_id, &received) in &publication.indexes {
-            // A new coordinator starts from zero, but what its predecessor published stays true.
-            let known = context.publications.entry(index_id).or_default();
-            let (read_timestamp, settled_through) = (known.read_timestamp, known.settled_through);
-            *known = received;
-            known.read_timestamp = known.read_timestamp.max(read_timestamp);
-            known.settled_through = known.settled_through.max(settled_through);
-        }
-        *self.host.publication.write() = Some(publication);
+        self.subscriber
+            .receive_publication(context, publication, routing, timing);
     }
 
     pub(crate) fn poll_heartbeat(&mut self, context: &mut Context, replicas: &mut ReplicaSet) {
-        let report_time = context
+        let progress_time = context
             .report_time
             .max(self.report_pacer.get_earliest_time());
+        let report_time = progress_time.min(self.subscriber.poll_report_time(context));
         if context.state.revision == 0 || !context.poll_deadline(report_time) {
             return;
         }
@@ -92,6 +89,10 @@ impl Heartbeat {
         let report = Report {
             member: context.endpoint.member.clone(),
             sequence: self.report_count,
+            query_demand: self.subscriber.take_demand(context),
+            send_time: context.runtime.get_lease_time(),
+            supported_versions: SUPPORTED_CLUSTER_VERSIONS,
+            routing_revision: self.subscriber.get_routing_revision(),
             state_revision: context.state.revision,
             clock_micros: context.read_clock(),
             condition: NodeCondition {

@@ -1,8 +1,11 @@
 //! What a node's candidate and heartbeat share with their tasks and with request handlers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use freshdex_core::Result;
+use arc_swap::ArcSwap;
+use freshdex_core::{Error, Result};
 use freshdex_runtime::Runtime;
 use freshdex_wal::Store;
 use parking_lot::RwLock;
@@ -10,12 +13,13 @@ use tokio::sync::oneshot;
 
 use super::Publication;
 use super::administration::{Administration, AdministrationReply};
-use super::election::LeaseEvent;
-use super::view::{LeasedView, View};
+use super::view::Views;
+use crate::catalog::NodeId;
 use crate::rpc::EventSink;
 
 pub(crate) enum CoordinatorEvent {
-    Lease(LeaseEvent),
+    /// A store request has finished, or a query needs a view.
+    Wake,
     Administration {
         request: Administration,
         reply: oneshot::Sender<Result<AdministrationReply>>,
@@ -24,11 +28,14 @@ pub(crate) enum CoordinatorEvent {
 
 pub(crate) struct CoordinatorHost {
     pub publication: RwLock<Option<Arc<Publication>>>,
-    /// Set while this node is the coordinator.
-    pub leased_view: RwLock<Option<LeasedView>>,
+    pub views: Views,
+    /// The processes that are known to use this node's store. Messages of any other are ignored.
+    pub verified_peers: ArcSwap<BTreeSet<NodeId>>,
+    /// Why the stored cluster state cannot be used.
+    pub(super) state_error: RwLock<Option<Error>>,
     pub(super) control_store: Store,
     pub(super) transfer_store: Store,
-    runtime: Runtime,
+    pub(super) runtime: Runtime,
     event_sink: EventSink<CoordinatorEvent>,
 }
 
@@ -41,7 +48,9 @@ impl CoordinatorHost {
     ) -> Self {
         Self {
             publication: RwLock::default(),
-            leased_view: RwLock::default(),
+            views: Views::default(),
+            verified_peers: ArcSwap::default(),
+            state_error: RwLock::default(),
             control_store,
             transfer_store,
             runtime,
@@ -53,11 +62,18 @@ impl CoordinatorHost {
         (self.event_sink)(event);
     }
 
-    pub(crate) fn load_leased_view(&self) -> Option<View> {
-        let leased = self.leased_view.read();
-        leased
-            .as_ref()
-            .filter(|leased| self.runtime.get_time() < leased.expiry_time)
-            .map(|leased| leased.view.clone())
+    /// Makes the control loop ask the coordinator for a publication.
+    pub(crate) fn request_view(&self) {
+        if !self.views.is_requested.swap(true, Relaxed) {
+            self.send_event(CoordinatorEvent::Wake);
+        }
+    }
+
+    /// Returns the error for a request that needs a coordinator while this node has none.
+    pub(crate) fn explain_outage(&self) -> Error {
+        match &*self.state_error.read() {
+            Some(error) => Error::unavailable(format!("cannot read the cluster state: {error}")),
+            None => Error::unavailable("the node reaches no coordinator that holds the lease"),
+        }
     }
 }

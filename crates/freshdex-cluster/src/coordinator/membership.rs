@@ -7,7 +7,7 @@ use freshdex_runtime::Time;
 
 use super::losses::Losses;
 use super::{NodeCondition, Report};
-use crate::catalog::{ClusterState, NodeDescriptor, NodeId};
+use crate::catalog::{ClusterState, NodeId};
 
 /// A member that is silent for this long is removed.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -23,7 +23,13 @@ const RESTART_TIMEOUT: Duration = Duration::from_millis(300);
 /// Even a member that was silent before the election gets this long to report to the new coordinator.
 const ELECTION_GRACE_PERIOD: Duration = Duration::from_millis(80);
 
+/// Lost nodes count toward the cluster size for this long, so that successive losses do not make a minority a quorum.
+const CLUSTER_SIZE_RETENTION: Duration = Duration::from_secs(600);
+
 pub(super) struct Membership {
+    /// The node count that defines a quorum.
+    cluster_size: usize,
+    last_removal_time: Time,
     start_time: Time,
     nodes: BTreeMap<NodeId, NodeTracker>,
     losses: Losses,
@@ -36,18 +42,25 @@ struct NodeTracker {
     /// 0 until the node has reported in this term.
     report_sequence: u64,
     state_revision: u64,
+    max_supported_version: u32,
     condition: NodeCondition,
 }
 
 impl Membership {
+    /// `failed_node` is known to have been silent, and is removed unless it reports at once.
     pub(super) fn new(
         now: Time,
         state: &ClusterState,
-        last_heard_times: &BTreeMap<NodeId, Time>,
+        cluster_size: usize,
+        failed_node: Option<NodeId>,
         losses: Losses,
     ) -> Self {
-        let create_tracker = |node_id| NodeTracker {
-            last_heard_time: last_heard_times.get(node_id).copied().unwrap_or(now),
+        let create_tracker = |node_id: &NodeId| NodeTracker {
+            last_heard_time: if failed_node == Some(*node_id) {
+                Time::ZERO
+            } else {
+                now
+            },
             ..NodeTracker::default()
         };
         let nodes = state
@@ -56,6 +69,8 @@ impl Membership {
             .map(|node_id| (*node_id, create_tracker(node_id)))
             .collect();
         Self {
+            cluster_size,
+            last_removal_time: now,
             start_time: now,
             nodes,
             losses,
@@ -69,11 +84,37 @@ impl Membership {
             .for_each(|tracker| tracker.last_heard_time = now);
     }
 
-    pub(super) fn list_last_heard_times(&self) -> BTreeMap<NodeId, Time> {
-        self.nodes
-            .iter()
-            .map(|(node_id, tracker)| (*node_id, tracker.last_heard_time))
-            .collect()
+    pub(super) fn get_cluster_size(&self) -> usize {
+        self.cluster_size
+    }
+
+    pub(super) fn update_cluster_size(&mut self, now: Time, state: &ClusterState) {
+        if now >= self.last_removal_time + CLUSTER_SIZE_RETENTION {
+            self.cluster_size = self.cluster_size.min(state.members.len());
+        }
+        let is_counted = |node_id: &&NodeId| {
+            self.is_reporting(now, **node_id) && !state.draining.contains(node_id)
+        };
+        self.cluster_size = self
+            .cluster_size
+            .max(state.members.keys().filter(is_counted).count());
+    }
+
+    /// Raises the cluster version to the highest that all members support, unless a lost node may return.
+    pub(super) fn raise_cluster_version(&self, state: &mut ClusterState) {
+        let versions = self
+            .nodes
+            .values()
+            .map(|tracker| tracker.max_supported_version);
+        let cluster_version = versions.min().unwrap_or(0);
+        if cluster_version > state.cluster_version && state.members.len() >= self.cluster_size {
+            tracing::info!(
+                cluster_version,
+                "every node supports a later cluster version"
+            );
+            state.cluster_version = cluster_version;
+            state.revision += 1;
+        }
     }
 
     /// Returns whether the report is the newest of a member, which may have joined by it.
@@ -91,11 +132,16 @@ impl Membership {
                 other.name == member.name
                     && now < self.nodes[&other.id].last_heard_time + RESTART_TIMEOUT
             });
-            if is_name_in_use || condition.is_draining || !condition.hears_coordinator {
+            let is_supported = report.supported_versions.contains(&state.cluster_version);
+            if is_name_in_use
+                || !is_supported
+                || condition.is_draining
+                || !condition.hears_coordinator
+            {
                 return false;
             }
             tracing::info!(node = member.name, "node joined");
-            add_member(state, member);
+            state.add_member(member);
             self.nodes
                 .retain(|node_id, _| state.members.contains_key(node_id));
             let loss = self.losses.take_loss(&member.name);
@@ -124,8 +170,10 @@ impl Membership {
         (tracker.report_sequence, tracker.state_revision) =
             (report.sequence, report.state_revision);
         tracker.condition = *condition;
+        tracker.max_supported_version = *report.supported_versions.end();
         if condition.is_draining && state.draining.insert(member.id) {
             tracing::info!(node = member.name, "node is draining");
+            self.cluster_size = self.cluster_size.saturating_sub(1);
             self.losses.record_loss(now, state, member);
             state.revision += 1;
         }
@@ -141,23 +189,6 @@ impl Membership {
         self.nodes
             .get(&node_id)
             .is_none_or(|tracker| now >= tracker.last_heard_time + timeout)
-    }
-
-    /// Returns whether this coordinator has lost most of the members that had reported to it, so that it is more
-    /// likely cut off than they are dead.
-    pub(super) fn is_isolated(&self, now: Time) -> bool {
-        let reporters: Vec<_> = self
-            .nodes
-            .iter()
-            .filter(|(_, tracker)| tracker.report_sequence > 0)
-            .collect();
-        let is_lost = |node_id: NodeId| self.is_silent(now, node_id, MEMBER_TIMEOUT * 3 / 4);
-        reporters
-            .iter()
-            .filter(|(node_id, _)| is_lost(**node_id))
-            .count()
-            * 2
-            > reporters.len()
     }
 
     pub(super) fn remove_silent_members(&mut self, now: Time, state: &mut ClusterState) {
@@ -185,6 +216,7 @@ impl Membership {
                 "node removed: no report for {timeout:?}"
             );
             self.nodes.remove(&node_id);
+            self.last_removal_time = now;
             self.losses.record_loss(now, state, &member);
             state.draining.remove(&node_id);
             state.revision += 1;
@@ -243,26 +275,76 @@ impl Membership {
     }
 }
 
-/// Adds a member. It replaces an earlier process of the same name, whose cache it probably has, as a standby.
-pub(super) fn add_member(state: &mut ClusterState, member: &NodeDescriptor) {
-    let is_predecessor =
-        |other: &&NodeDescriptor| other.name == member.name && other.id != member.id;
-    if let Some(predecessor) = state
-        .members
-        .values()
-        .find(is_predecessor)
-        .map(|other| other.id)
-    {
-        state.members.remove(&predecessor);
-        state.draining.remove(&predecessor);
-        let placements = state
-            .indexes
-            .values_mut()
-            .flat_map(|index| &mut index.shards);
-        for placement in placements.filter(|placement| placement.has_replica(predecessor)) {
-            placement.standbys.push(member.id);
+#[cfg(test)]
+mod tests {
+    use std::ops::RangeInclusive;
+    use std::sync::Arc;
+
+    use super::super::message::QueryDemand;
+    use super::*;
+    use crate::catalog::NodeDescriptor;
+
+    const NOW: Time = Duration::from_secs(100);
+
+    fn create_report(
+        node_id: u64,
+        sequence: u64,
+        supported_versions: RangeInclusive<u32>,
+    ) -> Report {
+        Report {
+            member: Arc::new(NodeDescriptor {
+                id: NodeId(node_id),
+                name: node_id.to_string(),
+                address: String::new(),
+            }),
+            sequence,
+            send_time: NOW,
+            supported_versions,
+            routing_revision: (0, 0),
+            query_demand: QueryDemand::None,
+            state_revision: 0,
+            clock_micros: 0,
+            condition: NodeCondition {
+                hears_coordinator: true,
+                ..NodeCondition::default()
+            },
+            has_only_progress: false,
+            replicas: Vec::new(),
         }
     }
-    state.members.insert(member.id, member.clone());
-    state.revision += 1;
+
+    fn create_cluster(node_count: u64) -> (Membership, ClusterState) {
+        let mut state = ClusterState {
+            cluster_version: 2,
+            ..ClusterState::default()
+        };
+        let mut membership = Membership::new(NOW, &state, 1, None, Losses::default());
+        for node_id in 0..node_count {
+            assert!(membership.accept_report(NOW, &mut state, &create_report(node_id, 1, 2..=2)));
+        }
+        membership.update_cluster_size(NOW, &state);
+        (membership, state)
+    }
+
+    #[test]
+    fn cluster_version_rises_with_last_member_and_then_excludes_older_releases() {
+        let (mut membership, mut state) = create_cluster(2);
+        for (node_id, expected_version) in [(0, 2), (1, 3)] {
+            membership.accept_report(NOW, &mut state, &create_report(node_id, 2, 2..=3));
+            membership.raise_cluster_version(&mut state);
+            assert_eq!(state.cluster_version, expected_version);
+        }
+        assert!(!membership.accept_report(NOW, &mut state, &create_report(2, 1, 2..=2)));
+    }
+
+    #[test]
+    fn cluster_size_includes_lost_nodes_for_ten_minutes() {
+        let (mut membership, mut state) = create_cluster(3);
+        let removal_time = NOW + MEMBER_TIMEOUT;
+        membership.remove_silent_members(removal_time, &mut state);
+        membership.update_cluster_size(removal_time + CLUSTER_SIZE_RETENTION / 2, &state);
+        assert_eq!((state.members.len(), membership.get_cluster_size()), (1, 3));
+        membership.update_cluster_size(removal_time + CLUSTER_SIZE_RETENTION, &state);
+        assert_eq!(membership.get_cluster_size(), 1);
+    }
 }

@@ -1,12 +1,17 @@
 //! The messages between the coordinator and the other nodes.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use freshdex_core::Timestamp;
 use freshdex_core::service::IndexId;
+use freshdex_runtime::Time;
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
+use super::schedule::{ClockSample, Validity};
+use super::view::{Routing, RoutingRevision};
 use crate::catalog::{ClusterState, IndexPublication, NodeDescriptor, NodeId};
 use crate::replica::ReplicaReport;
 use crate::rpc::{Notification, NotificationKind};
@@ -15,9 +20,23 @@ use crate::rpc::{Notification, NotificationKind};
 pub(crate) enum CoordinationMessage {
     /// Node to coordinator: heartbeat and progress.
     Report(Report),
-    /// Coordinator to node: heartbeat and read timestamps.
-    Publication(Arc<Publication>),
+    /// Coordinator to node. `routing` is omitted if the node has reported that it has it.
+    Publication {
+        publication: Arc<Publication>,
+        routing: Option<Arc<Routing>>,
+        timing: Timing,
+    },
+    /// Coordinator to a gateway with queries: a publication is repeated with a later end.
+    Extension {
+        publication_id: PublicationId,
+        timing: Timing,
+    },
     State(Arc<ClusterState>),
+    LeaseHeartbeat(LeaseHeartbeat),
+    Grant(Grant),
+    /// From a node without a coordinator, which counts the answers.
+    ElectionPing,
+    ElectionPong,
 }
 
 impl Notification for CoordinationMessage {
@@ -28,6 +47,11 @@ impl Notification for CoordinationMessage {
 pub(crate) struct Report {
     pub member: Arc<NodeDescriptor>,
     pub sequence: u64,
+    /// On the sender's lease clock.
+    pub send_time: Time,
+    pub supported_versions: RangeInclusive<u32>,
+    pub routing_revision: RoutingRevision,
+    pub query_demand: QueryDemand,
     pub state_revision: u64,
     pub clock_micros: u64,
     pub condition: NodeCondition,
@@ -47,11 +71,62 @@ pub(crate) struct NodeCondition {
     pub slow_peer: Option<NodeId>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum QueryDemand {
+    None,
+    Recent,
+    /// A query waits for a publication.
+    Waiting,
+}
+
+/// The term, and a counter within it.
+pub(crate) type PublicationId = (u64, u64);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Publication {
-    pub term: u64,
-    /// The newest durable lease record.
-    pub lease_renewal: u64,
-    pub clock_micros: u64,
+    pub id: PublicationId,
+    /// No earlier coordinator has published a read timestamp above it.
+    pub term_start: Timestamp,
+    pub catalog_version: u64,
+    pub routing_revision: RoutingRevision,
     pub indexes: BTreeMap<IndexId, IndexPublication>,
+}
+
+impl Publication {
+    pub(crate) fn get_term(&self) -> u64 {
+        self.id.0
+    }
+
+    /// Returns `None` while an earlier coordinator may have published a higher one.
+    pub(crate) fn find_read_timestamp(&self, index_id: IndexId) -> Option<Timestamp> {
+        let timestamp = self.indexes.get(&index_id)?.read_timestamp;
+        (timestamp >= self.term_start).then_some(timestamp)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Timing {
+    pub clock_micros: u64,
+    /// `None` while the lease has lapsed. The publication then never becomes visible.
+    pub validity: Option<Validity>,
+    pub last_report: Option<ClockSample>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LeaseHeartbeat {
+    pub term: u64,
+    /// The version of the confirmed lease record.
+    pub version: u64,
+    pub send_time: Time,
+    /// The receiver probes the store while the record is not renewed.
+    pub is_voter: bool,
+}
+
+/// The promise not to claim the lease for one lease duration.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Grant {
+    pub heartbeat_send_time: Time,
+    /// The sender has written `probe_count` probes while the record had this version.
+    pub probed_version: u64,
+    pub probe_count: u32,
 }

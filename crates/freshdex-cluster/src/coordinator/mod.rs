@@ -1,15 +1,23 @@
 //! The coordinator: the leased role that detects failures, places shards and publishes read timestamps.
 
 pub(crate) mod administration;
+mod collector;
 mod election;
 pub(crate) mod heartbeat;
 mod host;
+mod lease;
 mod losses;
 mod membership;
 mod message;
 mod placement;
 mod progress;
+mod publisher;
+mod registry;
+mod renewal;
+mod schedule;
+mod store_task;
 mod straggler;
+mod subscriber;
 pub(crate) mod view;
 
 use std::collections::BTreeMap;
@@ -18,22 +26,23 @@ use std::time::Duration;
 
 use freshdex_core::Timestamp;
 use freshdex_core::service::IndexId;
-use freshdex_runtime::Time;
+use freshdex_runtime::{TaskHandle, Time};
 
-use self::administration::{DeferredReply, IndexCollector};
-pub(crate) use self::election::LeaseRecord;
-pub(crate) use self::election::{Candidate, LEASE_PATH};
-use self::election::{LEASE_DURATION, RENEWAL_INTERVAL};
+use self::administration::DeferredReply;
+use self::collector::Collector;
+pub(crate) use self::election::Candidate;
+use self::election::Election;
 pub(crate) use self::host::{CoordinatorEvent, CoordinatorHost};
 use self::losses::Losses;
 use self::membership::Membership;
 pub(crate) use self::message::{CoordinationMessage, NodeCondition, Publication, Report};
 use self::placement::{PlacementInput, ShardCondition};
 use self::progress::IndexProgress;
+use self::publisher::Publisher;
+use self::renewal::LeaseRenewal;
 use self::straggler::StragglerDetector;
-use self::view::{LeasedView, Routing, View, ViewTimestamps};
-use crate::catalog::{ClusterState, NodeId, Placement, ShardKey};
-use crate::flow::HEARTBEAT_INTERVAL;
+use self::view::Routing;
+use crate::catalog::{ClusterState, Placement, ShardKey};
 use crate::flow::pacer::Pacer;
 use crate::metrics::Counter;
 use crate::replica::{OwnerReport, ReplicaState};
@@ -44,8 +53,8 @@ const PLANNING_INTERVAL: Duration = Duration::from_millis(40);
 /// The time between updates that cannot advance a read timestamp, in clusters that pace their progress messages.
 const DEFERRED_UPDATE_INTERVAL: Duration = Duration::from_millis(8);
 
-/// A coordinator that took over a released lease does not release it this soon for being isolated or slow, so
-/// that nodes which are all cut off from each other do not pass it around forever.
+/// A coordinator that took over a released lease does not release it this soon for being slow, so that nodes which
+/// all find each other slow do not pass it around forever.
 const MIN_TERM_DURATION: Duration = Duration::from_secs(3);
 
 pub(crate) struct Coordinator {
@@ -53,8 +62,7 @@ pub(crate) struct Coordinator {
 
     /// The state as decided. Reports are judged by it at once; other nodes see it only when it is durable.
     state: ClusterState,
-    durable: LeaseRecord,
-    lease_start_time: Time,
+    renewal: LeaseRenewal,
     /// The predecessor served no read timestamp above it.
     term_start: Timestamp,
     resignation_allowed_time: Time,
@@ -67,39 +75,48 @@ pub(crate) struct Coordinator {
     update_pacer: Pacer,
     last_update_time: Time,
     last_planning_time: Time,
-    publication: Arc<Publication>,
-    last_publication_time: Time,
+    publisher: Publisher,
     deferred_replies: Vec<DeferredReply>,
-    index_collector: IndexCollector,
+    collector: Collector,
 }
 
 impl Coordinator {
     fn new(
-        context: &Context,
         host: Arc<CoordinatorHost>,
-        record: &LeaseRecord,
-        previous: Option<&LeaseRecord>,
-        last_heard_times: &BTreeMap<NodeId, Time>,
+        context: &Context,
+        election: Election,
         mut losses: Losses,
     ) -> Self {
-        let state = ClusterState::clone(&record.state);
+        let Election {
+            durable,
+            previous,
+            send_time,
+            supporters,
+            ..
+        } = election;
+        let state = ClusterState::clone(&durable.state);
         losses.observe_change(context.now, &context.state, &state);
-        let was_released = previous.is_some_and(|previous| previous.is_released);
+        let replaced = previous.as_ref().map(|previous| &previous.record.value);
+        let was_released = replaced.is_some_and(|record| record.is_released);
+        let term_start =
+            Timestamp::end_of_micros(replaced.map_or(0, |record| record.clock_limit_micros));
+        let failed_holder = replaced
+            .map(|record| record.holder.id)
+            .filter(|holder| !supporters.contains(holder));
+        let cluster_size = durable.record.value.cluster_size;
         Self {
+            collector: Collector::new(context.now, &durable),
+            renewal: LeaseRenewal::new(host.clone(), context, durable, send_time, supporters),
             host,
-            durable: record.clone(),
-            lease_start_time: Time::ZERO,
-            term_start: Timestamp::end_of_micros(
-                previous.map_or(0, |previous| previous.clock_limit_micros),
-            ),
+            term_start,
             resignation_allowed_time: context.now
                 + if was_released {
                     MIN_TERM_DURATION
                 } else {
                     Duration::ZERO
                 },
-            membership: Membership::new(context.now, &state, last_heard_times, losses),
-            straggler_detector: StragglerDetector::new(context, previous),
+            membership: Membership::new(context.now, &state, cluster_size, failed_holder, losses),
+            straggler_detector: StragglerDetector::new(context, previous.as_ref()),
             progress: state
                 .indexes
                 .iter()
@@ -114,66 +131,64 @@ impl Coordinator {
             update_pacer: Pacer::default(),
             last_update_time: Time::ZERO,
             last_planning_time: Time::ZERO,
-            publication: Arc::new(Publication {
-                term: 0,
-                lease_renewal: 0,
-                clock_micros: 0,
-                indexes: BTreeMap::new(),
-            }),
-            last_publication_time: Time::ZERO,
+            publisher: Publisher::new(&state, term_start),
             deferred_replies: Vec::new(),
-            index_collector: IndexCollector::default(),
             state,
         }
     }
 
-    fn get_term(&self) -> u64 {
-        self.state.term
+    fn has_quorum(&self, context: &Context) -> bool {
+        self.renewal
+            .has_quorum(context, self.membership.get_cluster_size())
     }
 
-    fn get_state(&self) -> Arc<ClusterState> {
-        if self.has_unwritten_state() {
-            Arc::new(self.state.clone())
-        } else {
-            self.durable.state.clone()
-        }
+    /// Returns whether this node may describe the cluster.
+    fn is_authoritative(&self, context: &Context) -> bool {
+        context.lease_now < self.renewal.get_lease_end(context) && self.has_quorum(context)
     }
 
-    fn has_unwritten_state(&self) -> bool {
-        self.state.revision > self.durable.state.revision
-    }
-
-    fn is_write_due(&self, context: &mut Context) -> bool {
-        self.has_unwritten_state()
-            || context.poll_deadline(self.lease_start_time + RENEWAL_INTERVAL)
-    }
-
-    fn should_resign(&self, context: &Context) -> bool {
+    fn find_resignation_reason(&self, context: &Context) -> Option<&'static str> {
         let state = &context.state;
         // Shards move first: a new coordinator serves no read timestamp while a shard is between owners.
-        let is_drained = state.draining.contains(&context.node_id)
+        if state.draining.contains(&context.node_id)
             && state.members.len() > state.draining.len()
             && !state
                 .list_placements()
-                .any(|(_, placement)| placement.has_replica(context.node_id));
+                .any(|(_, placement)| placement.has_replica(context.node_id))
+        {
+            return Some("the node has drained");
+        }
         // A straggler does not wait for that, because its takeovers and all searches are slow until it resigns.
-        let is_impaired = self.membership.is_isolated(context.now)
-            || self.straggler_detector.get_straggler() == Some(context.node_id);
-        is_drained || (context.now >= self.resignation_allowed_time && is_impaired)
+        if context.now >= self.resignation_allowed_time
+            && self.straggler_detector.get_straggler() == Some(context.node_id)
+        {
+            return Some("the node is far slower than the others");
+        }
+        self.renewal
+            .find_resignation_reason(context, self.membership.get_cluster_size())
     }
 
-    fn extend_lease(&mut self, context: &mut Context, send_time: Time, record: &LeaseRecord) {
-        if record.state.revision > context.state.revision {
+    fn release_lease(self, context: &Context) -> TaskHandle {
+        let delay = self
+            .publisher
+            .get_last_end()
+            .saturating_sub(context.lease_now);
+        self.renewal
+            .release_lease(self.state, self.membership.get_cluster_size(), delay)
+    }
+
+    fn announce_durable_state(&mut self, context: &mut Context) {
+        let state = &self.renewal.get_durable().state;
+        if state.revision > context.state.revision {
             context
                 .endpoint
                 .network
-                .set_members(&record.state.members.values().collect::<Vec<_>>());
-            for &node_id in record.state.members.keys() {
-                context.send_directly(node_id, CoordinationMessage::State(record.state.clone()));
+                .set_members(&state.members.values().collect::<Vec<_>>());
+            for &node_id in state.members.keys() {
+                context.send_directly(node_id, CoordinationMessage::State(state.clone()));
             }
         }
-        (self.durable, self.lease_start_time, self.has_new_reports) =
-            (record.clone(), send_time, true);
+        self.has_new_reports = true;
     }
 
     pub(crate) fn receive_report(&mut self, context: &mut Context, report: Report) {
@@ -182,17 +197,15 @@ impl Coordinator {
         let is_accepted = self
             .membership
             .accept_report(context.now, &mut self.state, &report);
-        if report.state_revision < self.durable.state.revision && !report.has_only_progress {
-            context.send_directly(from, CoordinationMessage::State(self.durable.state.clone()));
+        let durable_state = &self.renewal.get_durable().state;
+        if report.state_revision < durable_state.revision && !report.has_only_progress {
+            context.send_directly(from, CoordinationMessage::State(durable_state.clone()));
         }
+        // A node joins only after it has heard the coordinator, which proves that both directions work.
+        let needs_answer = !is_accepted && !report.has_only_progress;
+        self.publisher
+            .receive_report(context, &report, needs_answer);
         if !is_accepted {
-            // A node joins only after it has heard the coordinator, which proves that both directions work.
-            if !report.has_only_progress {
-                context.send_directly(
-                    from,
-                    CoordinationMessage::Publication(self.publication.clone()),
-                );
-            }
             return;
         }
         self.has_new_reports = true;
@@ -238,11 +251,14 @@ impl Coordinator {
             && self.membership.is_informed(context.now)
         {
             self.last_planning_time = context.now;
-            self.plan_placement(context);
-            self.index_collector.poll_collector(
+            // Without a quorum, this node is more likely isolated than the silent ones have failed.
+            if self.has_quorum(context) {
+                self.plan_placement(context);
+            }
+            self.collector.poll_collector(
                 context,
                 &self.host.transfer_store,
-                &self.durable.state,
+                self.renewal.get_durable(),
             );
             self.has_new_reports = true;
         }
@@ -263,10 +279,14 @@ impl Coordinator {
                 self.last_update_time,
             ) = (false, false, context.now);
             self.update_pacer.record_message(context.now, interval);
-            self.update_view(context);
-            self.send_publication(context);
-            self.send_deferred_replies();
+            self.update_publication(context);
+            self.send_deferred_replies(context);
         }
+        self.renewal
+            .poll_renewal(context, &self.state, self.membership.get_cluster_size());
+        let lease_end = self.renewal.get_lease_end(context);
+        self.publisher
+            .poll_publisher(context, &self.state, &self.host.views, lease_end);
     }
 
     fn get_shard_condition(
@@ -337,6 +357,8 @@ impl Coordinator {
         self.update_straggler(context);
         let (now, membership) = (context.now, &mut self.membership);
         membership.remove_silent_members(now, &mut self.state);
+        membership.update_cluster_size(now, &self.state);
+        membership.raise_cluster_version(&mut self.state);
         let members = || self.state.members.keys().copied();
         let input = PlacementInput {
             recent_loss_count: membership
@@ -360,9 +382,9 @@ impl Coordinator {
         placement::update_placement(&mut self.state, &input);
     }
 
-    /// Makes the new read timestamps available to queries. This precedes the publication that acknowledges writes.
-    fn update_view(&mut self, context: &Context) {
-        let limit = Timestamp::end_of_micros(self.durable.clock_limit_micros);
+    fn update_publication(&mut self, context: &Context) {
+        let durable = self.renewal.get_durable();
+        let limit = Timestamp::end_of_micros(durable.record.value.clock_limit_micros);
         let straggler = self.straggler_detector.get_current_straggler(context.now);
         let mut is_routing_current = self.routing.replicas.len() == self.progress.len();
         for (index_id, progress) in &mut self.progress {
@@ -400,58 +422,17 @@ impl Coordinator {
                     .collect(),
             });
         }
-        // An index whose deletion is not durable yet is unavailable, not missing.
-        let read_timestamps = self
-            .durable
-            .state
-            .indexes
-            .keys()
-            .map(|id| (*id, self.find_read_timestamp(*id)))
-            .collect();
-        let timestamps = Arc::new(ViewTimestamps {
-            state_revision: self.durable.state.revision,
-            read_timestamps,
-        });
-        let view = View {
-            timestamps,
-            routing: self.routing.clone(),
-        };
-        let expiry_time = self.lease_start_time + LEASE_DURATION;
-        *self.host.leased_view.write() = Some(LeasedView { expiry_time, view });
-    }
-
-    fn find_read_timestamp(&self, index_id: IndexId) -> Option<Timestamp> {
-        Some(self.progress.get(&index_id)?.publication.read_timestamp)
-            .filter(|timestamp| *timestamp >= self.term_start)
-    }
-
-    fn send_publication(&mut self, context: &mut Context) {
         let indexes = self
             .progress
             .iter()
             .map(|(index_id, progress)| (*index_id, progress.publication))
             .collect();
-        let is_unchanged = indexes == self.publication.indexes
-            && self.durable.renewal == self.publication.lease_renewal;
-        if is_unchanged
-            && context.get_elapsed(self.last_publication_time)
-                < HEARTBEAT_INTERVAL - PLANNING_INTERVAL
-        {
-            return;
-        }
-        let (term, lease_renewal) = (self.state.term, self.durable.renewal);
-        self.publication = Arc::new(Publication {
-            term,
-            lease_renewal,
-            clock_micros: context.read_clock(),
-            indexes,
-        });
-        self.last_publication_time = context.now;
-        for &node_id in self.state.members.keys() {
-            context.send_directly(
-                node_id,
-                CoordinationMessage::Publication(self.publication.clone()),
-            );
-        }
+        self.publisher
+            .set_content(durable.state.catalog_version, indexes, &self.routing);
+    }
+
+    fn find_read_timestamp(&self, index_id: IndexId) -> Option<Timestamp> {
+        Some(self.progress.get(&index_id)?.publication.read_timestamp)
+            .filter(|timestamp| *timestamp >= self.term_start)
     }
 }

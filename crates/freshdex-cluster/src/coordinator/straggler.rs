@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use freshdex_runtime::Time;
 
-use super::election::LeaseRecord;
-use crate::catalog::NodeId;
+use crate::catalog::{DurableState, NodeId};
 use crate::rpc::Context;
 
 /// Longer than a takeover, and than congestion control needs to relieve a link.
@@ -33,10 +32,10 @@ struct Suspect {
 impl StragglerDetector {
     /// A coordinator that finds itself to be the straggler gives its shards away and releases the lease. Its successor
     /// continues that ejection.
-    pub(super) fn new(context: &Context, previous: Option<&LeaseRecord>) -> Self {
+    pub(super) fn new(context: &Context, previous: Option<&DurableState>) -> Self {
         let state = previous
-            .filter(|record| record.is_released)
-            .map(|record| &record.state)
+            .filter(|durable| durable.record.value.is_released)
+            .map(|durable| &durable.state)
             .filter(|state| {
                 state.coordinator != context.node_id
                     && !state.draining.contains(&state.coordinator)

@@ -7,23 +7,24 @@ use futures::future::join_all;
 
 use super::Gateway;
 use crate::catalog::NodeId;
+use crate::coordinator::view::View;
 use crate::replica::export::{ExportReply, ExportRequest, create_lost_error};
 use crate::rpc::{Alternative, create_reply_error};
 
 impl Gateway {
     pub(crate) async fn pin_export(&self, index: &Index) -> Result<Export> {
-        self.retry_while_unavailable(|| self.attempt_export(index))
+        let attempt = |view| self.attempt_export(view, index);
+        self.retry_while_unavailable(|| self.read_with_view(index, attempt))
             .await
     }
 
-    async fn attempt_export(&self, index: &Index) -> Result<Export> {
-        let plan = self
-            .plan_read(
-                index,
-                0..index.definition.get_shard_count(),
-                self.runtime.get_time(),
-            )
-            .await?;
+    async fn attempt_export(&self, view: View, index: &Index) -> Result<Export> {
+        let plan = self.plan_read(
+            &view,
+            index,
+            0..index.definition.get_shard_count(),
+            self.runtime.get_time(),
+        )?;
         let export_id = self.runtime.generate_random();
         let calls = plan.assignments.iter().map(|assignment| {
             let shard_ids = assignment.shard_ids.clone();

@@ -1,6 +1,6 @@
 //! A client request's path to the shards: write batches, and reads across shards at one timestamp.
 //!
-//! A query fetches a view from the coordinator after it starts, and reads every shard at the view's timestamp on a
+//! A query chooses a view among the coordinator's publications, and reads every shard at the view's timestamp on a
 //! replica that has applied that far. It therefore never waits for a write, and sees each batch whole or not at all.
 
 mod export;
@@ -18,7 +18,6 @@ use std::sync::atomic::AtomicUsize;
 use freshdex_runtime::Runtime;
 
 use self::inbox::WriteInbox;
-use self::view::ViewRequests;
 use crate::config::NodeConfig;
 use crate::coordinator::CoordinatorHost;
 use crate::flow::read_window::ReadWindow;
@@ -34,7 +33,7 @@ pub(crate) struct Gateway {
     metrics: Arc<Metrics>,
     replicas: Arc<ReplicaHost>,
     coordinator: Arc<CoordinatorHost>,
-    view_requests: ViewRequests,
+
     write_inbox: Arc<WriteInbox>,
     pending_write_bytes: AtomicUsize,
     read_window: ReadWindow,
@@ -46,7 +45,7 @@ impl Gateway {
         context: &Context,
         replicas: Arc<ReplicaHost>,
         coordinator: Arc<CoordinatorHost>,
-        view_requests: ViewRequests,
+
         write_signal: EventSink<()>,
     ) -> Self {
         Self {
@@ -56,7 +55,7 @@ impl Gateway {
             metrics: context.metrics.clone(),
             replicas,
             coordinator,
-            view_requests,
+
             write_inbox: Arc::new(WriteInbox::new(write_signal)),
             pending_write_bytes: AtomicUsize::new(0),
             read_window: ReadWindow::new(),

@@ -14,6 +14,7 @@ use futures::future::try_join_all;
 
 use super::Gateway;
 use crate::catalog::NodeId;
+use crate::coordinator::view::View;
 use crate::metrics::Counter;
 use crate::replica::read::{group_by_shard, restore_order};
 use crate::replica::read_request::{ReadReply, ReadRequest, ShardRead};
@@ -72,30 +73,29 @@ impl Gateway {
 
     async fn retry_read<T, F: Future<Output = Result<T>>>(
         &self,
+        index: &Index,
         shard_count: u32,
-        attempt: impl Fn() -> F,
+        attempt: impl Fn(View) -> F,
     ) -> Result<T> {
         self.retry_while_unavailable(|| {
-            self.read_window
-                .run_read(&self.runtime, shard_count, attempt())
+            let read = self.read_with_view(index, &attempt);
+            self.read_window.run_read(&self.runtime, shard_count, read)
         })
         .await
     }
 
     /// Covers the shards with few nodes, this one first, so that a search needs few messages.
-    pub(super) async fn plan_read(
+    pub(super) fn plan_read(
         &self,
+        view: &View,
         index: &Index,
         shard_ids: impl Iterator<Item = ShardId>,
         start_time: Time,
     ) -> Result<ReadPlan> {
-        let (view, name) = (self.fetch_view().await?, &index.definition.name);
-        let timestamp = view
-            .timestamps
-            .read_timestamps
-            .get(&index.id)
-            .ok_or_else(|| Error::index_not_found(name))?;
-        let (timestamp, routes) = timestamp
+        let name = &index.definition.name;
+        let (timestamp, routes) = view
+            .publication
+            .find_read_timestamp(index.id)
             .zip(view.routing.replicas.get(&index.id))
             .ok_or_else(|| Error::unavailable(format!("index [{name}] is recovering")))?;
         let may_switch_replica = self.runtime.get_elapsed(start_time) < REPLICA_SWITCH_PERIOD;
@@ -235,25 +235,18 @@ impl Gateway {
             Arc::new(filter),
         );
         let start_time = self.runtime.get_time();
-        let attempt = || async {
-            let plan = self
-                .plan_read(
-                    index,
-                    groups
-                        .iter()
-                        .map(|(shard_id, _)| *shard_id)
-                        .collect::<Vec<_>>()
-                        .into_iter(),
-                    start_time,
-                )
-                .await?;
-            self.read_documents(&plan, &groups, |keys| ShardRead::Get {
+        let groups = &groups;
+        let filter = &filter;
+        let attempt = |view| async move {
+            let shard_ids = groups.iter().map(|(shard_id, _)| *shard_id);
+            let plan = self.plan_read(&view, index, shard_ids, start_time)?;
+            self.read_documents(&plan, groups, |keys| ShardRead::Get {
                 keys,
                 filter: filter.clone(),
             })
             .await
         };
-        let documents = self.retry_read(groups.len() as u32, attempt).await?;
+        let documents = self.retry_read(index, groups.len() as u32, attempt).await?;
         Ok(restore_order(shard_ids.into_iter(), documents).collect())
     }
 
@@ -263,20 +256,21 @@ impl Gateway {
         request: SearchRequest,
     ) -> Result<SearchResponse> {
         let (request, start_time) = (Arc::new(request), self.runtime.get_time());
-        self.retry_read(index.definition.get_shard_count(), || {
-            self.attempt_search(index, &request, start_time)
+        self.retry_read(index, index.definition.get_shard_count(), |view| {
+            self.attempt_search(view, index, &request, start_time)
         })
         .await
     }
 
     async fn attempt_search(
         &self,
+        view: View,
         index: &Index,
         request: &Arc<SearchRequest>,
         start_time: Time,
     ) -> Result<SearchResponse> {
         let shard_count = index.definition.get_shard_count();
-        let plan = &self.plan_read(index, 0..shard_count, start_time).await?;
+        let plan = &self.plan_read(&view, index, 0..shard_count, start_time)?;
         self.search_shards(plan, request, start_time).await
     }
 }

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 
 use super::Gateway;
 use super::write::{WriteReply, WriteRequest};
-use crate::catalog::{ClusterState, ShardKey};
+use crate::catalog::ShardKey;
 use crate::coordinator::administration::{Administration, AdministrationReply};
 use crate::replica::read::MAX_PENDING_QUERIES;
 use crate::replica::requests::{MaintenanceRequest, TiersRequest};
@@ -50,27 +50,20 @@ impl Gateway {
     }
 
     /// Each change can be repeated safely. One that was sent and not answered may have been made.
-    async fn change_cluster(&self, request: Administration) -> Result<AdministrationReply> {
+    async fn change_cluster(&self, mut request: Administration) -> Result<AdministrationReply> {
         self.load_current_state().await?;
-        let result = self
-            .retry_while_unavailable(|| self.call_coordinator(request.clone()))
-            .await;
+        let attempt = || {
+            let call = self.call_coordinator(request.clone());
+            if let Administration::DeleteIndex { is_repeated, .. } = &mut request {
+                *is_repeated = true;
+            }
+            call
+        };
+        let result = self.retry_while_unavailable(attempt).await;
         result.map_err(|error| match error.kind {
             ErrorKind::Unavailable => Error::new(ErrorKind::OutcomeUnknown, error.message),
             _ => error,
         })
-    }
-
-    /// Returns a state that has every change made before the call.
-    async fn load_current_state(&self) -> Result<Arc<ClusterState>> {
-        let attempt = || async {
-            let revision = self.fetch_view().await?.timestamps.state_revision;
-            let state = self.endpoint.state.load_full();
-            (state.revision >= revision)
-                .then_some(state)
-                .ok_or_else(|| Error::unavailable("the node has an old cluster state"))
-        };
-        self.retry_while_unavailable(attempt).await
     }
 
     async fn submit_write(
@@ -179,22 +172,27 @@ impl Service for Gateway {
 
     async fn delete_index(&self, index_name: &str) -> Result<()> {
         let index = self.find_index(index_name).await?;
-        self.change_cluster(Administration::DeleteIndex(index.id))
-            .await
-            .map(drop)
+        self.change_cluster(Administration::DeleteIndex {
+            index_id: index.id,
+            is_repeated: false,
+        })
+        .await
+        .map(drop)
     }
 
     async fn find_index(&self, index_name: &str) -> Result<Index> {
-        let find_in_state = |state: &ClusterState| {
-            state
-                .find_index(index_name)
-                .map(|state| state.index.clone())
-        };
-        if let Some(index) = find_in_state(&self.endpoint.state.load()) {
-            return Ok(index);
+        let state = self.load_current_state().await?;
+        let index = state
+            .find_index(index_name)
+            .map(|state| state.index.clone());
+        index.ok_or_else(|| Error::index_not_found(index_name))
+    }
+
+    async fn find_cached_index(&self, index_name: &str) -> Result<Index> {
+        if let Some(state) = self.endpoint.state.load().find_index(index_name) {
+            return Ok(state.index.clone());
         }
-        find_in_state(&*self.load_current_state().await?)
-            .ok_or_else(|| Error::index_not_found(index_name))
+        self.find_index(index_name).await
     }
 
     async fn list_indexes(&self) -> Result<Vec<Index>> {
@@ -284,6 +282,7 @@ impl Service for Gateway {
         let (coordinator, nodes, shards) = (String::new(), Vec::new(), Vec::new());
         Ok(ClusterStatus {
             health: Health::Red,
+            reason: Some(self.coordinator.explain_outage().to_string()),
             coordinator,
             term: state.term,
             nodes,
@@ -327,7 +326,7 @@ impl Service for Gateway {
             ),
             (
                 "is_coordinator",
-                f64::from(u8::from(self.coordinator.leased_view.read().is_some())),
+                f64::from(u8::from(self.coordinator.views.is_coordinator())),
             ),
         ];
         let mut counters = self

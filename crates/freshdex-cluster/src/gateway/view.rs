@@ -1,77 +1,120 @@
-//! Fetches read timestamps from the coordinator.
+//! Chooses a request's view among the coordinator's publications, normally without a message.
 //!
-//! Invariant: a query uses a view that was read, within the coordinator's lease, after the query started. It then
-//! covers every acknowledged write and everything that an earlier query has seen.
+//! Invariants:
+//! 1. The view has not expired when the request arrives, so it covers every acknowledged write and everything that an
+//!    earlier request has seen.
+//! 2. No answer, errors included, leaves before the view is visible, so every later request sees at least as much.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use freshdex_core::service::Index;
 use freshdex_core::{Error, Result};
-use tokio::sync::{mpsc, oneshot};
+use freshdex_runtime::Time;
 
 use super::Gateway;
-use crate::coordinator::view::{Routing, View, ViewReply, ViewRequest};
-use crate::metrics::Stage;
-use crate::rpc::Alternative;
+use crate::catalog::ClusterState;
+use crate::coordinator::Publication;
+use crate::coordinator::view::View;
+use crate::metrics::{Counter, Stage};
 
-pub(crate) type ViewRequests = mpsc::UnboundedSender<oneshot::Sender<Result<View>>>;
+/// A request for a view is repeated at this interval, in case a message was lost.
+const REQUEST_RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Gateway {
-    pub(crate) async fn fetch_view(&self) -> Result<View> {
+    /// Runs `read` on a view that has `index`.
+    pub(super) async fn read_with_view<T, F>(
+        &self,
+        index: &Index,
+        read: impl FnOnce(View) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let view = self
+            .choose_view(|publication| publication.find_read_timestamp(index.id))
+            .await?;
+        if !view.publication.indexes.contains_key(&index.id) {
+            return Err(Box::pin(self.explain_missing_index(index)).await?);
+        }
+        let visible_time = view.validity.visible_time;
+        let result = read(view).await;
+        self.wait_until_visible(visible_time).await;
+        result
+    }
+
+    /// A publication also lacks an index whose deletion is not durable, or whose creation it precedes.
+    async fn explain_missing_index(&self, index: &Index) -> Result<Error> {
+        let name = &index.definition.name;
+        if self
+            .attempt_current_state()
+            .await?
+            .indexes
+            .contains_key(&index.id)
+        {
+            return Ok(Error::unavailable(format!(
+                "index [{name}] is being created or deleted"
+            )));
+        }
+        Ok(Error::index_not_found(name))
+    }
+
+    /// Returns a state whose catalog is the current one at some moment during the call.
+    pub(super) async fn load_current_state(&self) -> Result<Arc<ClusterState>> {
+        self.retry_while_unavailable(|| self.attempt_current_state())
+            .await
+    }
+
+    async fn attempt_current_state(&self) -> Result<Arc<ClusterState>> {
+        let view = self
+            .choose_view(|publication| publication.catalog_version)
+            .await?;
+        self.wait_until_visible(view.validity.visible_time).await;
+        let state = self.endpoint.state.load_full();
+        if state.revision == 0 || state.catalog_version != view.publication.catalog_version {
+            return Err(Error::unavailable(
+                "the node does not have the current catalog",
+            ));
+        }
+        Ok(state)
+    }
+
+    async fn choose_view<T: PartialEq>(
+        &self,
+        get_part: impl Fn(&Publication) -> T,
+    ) -> Result<View> {
         let _timer = self
             .metrics
             .start_timer(Stage::ReadTimestamp, &self.runtime);
-        if let Some(view) = self.coordinator.load_leased_view() {
+        let views = &self.coordinator.views;
+        let arrival_time = self.runtime.get_lease_time();
+        if let Some(view) = views.select_view(arrival_time, &get_part) {
             return Ok(view);
         }
-        let (sender, receiver) = oneshot::channel();
-        drop(self.view_requests.send(sender));
-        receiver
-            .await
-            .unwrap_or_else(|_| Err(Error::unavailable("the node is stopping")))
+        self.metrics.add_count(Counter::QueriesWithoutView, 1);
+        while self.runtime.get_lease_time() < arrival_time + VIEW_TIMEOUT {
+            let installation = views.installed.notified();
+            if let Some(view) = views.select_view(arrival_time, &get_part) {
+                return Ok(view);
+            }
+            self.coordinator.request_view();
+            self.runtime
+                .run_with_timeout(REQUEST_RETRY_INTERVAL, installation)
+                .await;
+        }
+        Err(self.coordinator.explain_outage())
     }
 
-    /// Serves all waiting queries with one call. A query that arrives during a call waits for the next one.
-    pub(crate) async fn run_view_fetcher(
-        self: Arc<Self>,
-        mut requests: mpsc::UnboundedReceiver<oneshot::Sender<Result<View>>>,
-    ) {
-        let (mut waiters, mut known) = (Vec::new(), Arc::<Routing>::default());
-        while requests.recv_many(&mut waiters, usize::MAX).await > 0 {
-            let (coordinator, request) = (
-                self.endpoint.state.load().coordinator,
-                ViewRequest {
-                    known_routing: known.revision,
-                },
-            );
-            let view = match self
-                .endpoint
-                .call_node(
-                    &self.coordinator,
-                    coordinator,
-                    request,
-                    Alternative::Successor,
-                )
-                .await
-            {
-                Ok(ViewReply {
-                    timestamps,
-                    routing,
-                }) => {
-                    known = routing.unwrap_or(known);
-                    Ok(View {
-                        timestamps,
-                        routing: known.clone(),
-                    })
-                }
-
-                Err(error) => Err(Error::new(
-                    error.kind,
-                    format!("cannot reach a coordinator: {error}"),
-                )),
-            };
-            waiters
-                .drain(..)
-                .for_each(|waiter| drop(waiter.send(view.clone())));
+    async fn wait_until_visible(&self, visible_time: Time) {
+        loop {
+            let remaining = visible_time.saturating_sub(self.runtime.get_lease_time());
+            if remaining.is_zero() {
+                return;
+            }
+            // Timers have a resolution of 1 ms, so under load the next publication is the earlier wakeup.
+            let installation = self.coordinator.views.installed.notified();
+            self.runtime.run_with_timeout(remaining, installation).await;
         }
     }
 }

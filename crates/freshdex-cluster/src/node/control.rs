@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_core::Error;
+use freshdex_core::{Error, Result};
 use freshdex_runtime::Time;
 use tokio::sync::{mpsc, oneshot};
 
@@ -38,6 +38,8 @@ pub(super) enum Event {
         kind: NotificationKind,
         body: Body,
     },
+    /// A message of this process was ignored.
+    UnverifiedPeer(NodeId),
     Writes,
     Replica(AddressedEvent),
     Coordinator(CoordinatorEvent),
@@ -59,10 +61,11 @@ impl ControlLoop {
         replicas: Arc<ReplicaHost>,
         coordinator: &Arc<CoordinatorHost>,
         gateway: &Gateway,
+        predecessor_ids: Vec<NodeId>,
     ) -> Self {
         Self {
+            candidate: Candidate::new(coordinator.clone(), &context, predecessor_ids),
             context,
-            candidate: Candidate::new(coordinator.clone()),
             heartbeat: Heartbeat::new(coordinator.clone()),
             writes: WriteDispatcher::new(gateway),
             replicas: ReplicaSet::new(replicas),
@@ -70,7 +73,8 @@ impl ControlLoop {
         }
     }
 
-    pub(super) async fn run_loop(mut self, mut receiver: mpsc::UnboundedReceiver<Event>) {
+    /// Returns why the node cannot continue.
+    pub(super) async fn run_loop(mut self, mut receiver: mpsc::UnboundedReceiver<Event>) -> Error {
         let runtime = self.context.runtime.clone();
         let mut events = Vec::new();
         let (mut timer, mut timer_deadline) = (runtime.sleep(Duration::ZERO), Time::ZERO);
@@ -89,7 +93,9 @@ impl ControlLoop {
                         .expect("a notification has the type of its kind");
                     self.handle_message(self.context.node_id, message);
                 }
-                self.poll_components();
+                if let Err(error) = self.poll_components() {
+                    return error;
+                }
                 if self.context.local_messages.is_empty() {
                     break;
                 }
@@ -104,6 +110,7 @@ impl ControlLoop {
     fn advance_time(&mut self, now: Time) {
         let gap = now.saturating_sub(self.context.now);
         self.context.now = now;
+        self.context.lease_now = self.context.runtime.get_lease_time();
         if gap > PAUSE_THRESHOLD {
             tracing::warn!(
                 ?gap,
@@ -114,20 +121,24 @@ impl ControlLoop {
         }
     }
 
-    fn poll_components(&mut self) {
+    fn poll_components(&mut self) -> Result<()> {
         self.context
             .update_congestion(&self.replicas.host.transfer_throttle, || {
                 self.replicas.has_stream_backlog()
             });
+        if self.heartbeat.subscriber.poll_visibility(&mut self.context) {
+            self.writes.notify_progress();
+        }
         self.writes.poll_dispatcher(&mut self.context);
         self.replicas.poll_replicas(&mut self.context);
         self.heartbeat
             .poll_heartbeat(&mut self.context, &mut self.replicas);
         self.candidate
-            .poll_candidate(&mut self.context, self.heartbeat.is_draining);
+            .poll_candidate(&mut self.context, self.heartbeat.is_draining)?;
         if !self.drain_waiters.is_empty() && self.is_drained() {
             self.drain_waiters.clear();
         }
+        Ok(())
     }
 
     fn is_drained(&self) -> bool {
@@ -158,11 +169,8 @@ impl ControlLoop {
                 }
             }
             Event::Replica(event) => self.replicas.handle_event(context, event),
-            Event::Coordinator(CoordinatorEvent::Lease(event)) => {
-                if let Some(state) = self.candidate.handle_event(context, event) {
-                    self.adopt_state(state);
-                }
-            }
+            Event::Coordinator(CoordinatorEvent::Wake) => {}
+            Event::UnverifiedPeer(node_id) => self.candidate.verify_peer(context, node_id),
             Event::Drain(waiter) => {
                 self.heartbeat.is_draining = true;
                 self.drain_waiters.push(waiter);
@@ -188,11 +196,13 @@ impl ControlLoop {
             ControlMessage::Replication(replication) => {
                 self.replicas.receive_replication(context, replication)
             }
-            ControlMessage::Coordination(message) => self.handle_coordination_message(message),
+            ControlMessage::Coordination(message) => {
+                self.handle_coordination_message(from, message)
+            }
         }
     }
 
-    fn handle_coordination_message(&mut self, message: CoordinationMessage) {
+    fn handle_coordination_message(&mut self, from: NodeId, message: CoordinationMessage) {
         let context = &mut self.context;
         match message {
             CoordinationMessage::Report(report) => {
@@ -200,15 +210,33 @@ impl ControlLoop {
                     coordinator.receive_report(context, report);
                 }
             }
-            CoordinationMessage::Publication(publication)
-                if publication.term == context.state.term =>
-            {
-                self.candidate
-                    .observe_publication(context.now, publication.lease_renewal);
-                self.heartbeat.receive_publication(context, publication);
-                self.writes.notify_progress();
+            CoordinationMessage::Publication {
+                publication,
+                routing,
+                timing,
+            } => {
+                if publication.get_term() == context.state.term {
+                    self.heartbeat
+                        .receive_publication(context, publication, routing, timing);
+                }
             }
-            CoordinationMessage::Publication(_) => {}
+            CoordinationMessage::Extension {
+                publication_id,
+                timing,
+            } => self
+                .heartbeat
+                .subscriber
+                .receive_extension(context, publication_id, timing),
+            CoordinationMessage::LeaseHeartbeat(heartbeat) => {
+                self.candidate.receive_heartbeat(context, from, &heartbeat)
+            }
+            CoordinationMessage::Grant(grant) => {
+                self.candidate.receive_grant(context, from, &grant)
+            }
+            CoordinationMessage::ElectionPing => {
+                context.send_directly(from, CoordinationMessage::ElectionPong)
+            }
+            CoordinationMessage::ElectionPong => self.candidate.receive_pong(context, from),
             CoordinationMessage::State(state) => self.adopt_state(state),
         }
     }
@@ -220,7 +248,7 @@ impl ControlLoop {
         let previous = self.context.state.clone();
         self.context.set_state(state);
         self.context.schedule_report(Duration::ZERO);
-        self.candidate.observe_state(&mut self.context, &previous);
+        self.candidate.observe_state(&self.context, &previous);
         self.replicas.apply_placement(&mut self.context);
     }
 }

@@ -6,10 +6,12 @@ mod message;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use freshdex_core::Result;
 use freshdex_core::service::Service;
+use freshdex_core::{Error, Result};
 use freshdex_runtime::{Executor, Runtime, TaskHandle};
 use freshdex_wal::Store;
+use futures::FutureExt;
+use futures::future::Shared;
 use tokio::sync::{mpsc, oneshot};
 
 use self::control::{ControlLoop, Event};
@@ -19,7 +21,6 @@ use crate::catalog::{NodeDescriptor, NodeId};
 use crate::config::NodeConfig;
 use crate::coordinator::CoordinatorHost;
 use crate::coordinator::administration::Administration;
-use crate::coordinator::view::ViewRequest;
 use crate::gateway::Gateway;
 use crate::replica::ReplicaHost;
 use crate::replica::export::ExportRequest;
@@ -40,6 +41,9 @@ pub struct NodeResources {
     /// The same objects through separate connections, on [`Executor::Transfer`].
     pub transfer_store: Store,
     pub cache: Arc<dyn Cache>,
+    /// Earlier processes that have certainly ended, because they held the lock of this node's cache. This process may
+    /// claim the lease in their place.
+    pub predecessor_ids: Vec<NodeId>,
 }
 
 /// One node of a cluster. It dereferences to its [`Service`], and stops when it is dropped.
@@ -50,7 +54,8 @@ pub struct Node {
     gateway: Arc<Gateway>,
     /// Unbounded, because each source of events has its own bound: admitted writes, stream windows and heartbeats.
     event_sink: EventSink<Event>,
-    _tasks: [TaskHandle; 2],
+    failure: Shared<oneshot::Receiver<Error>>,
+    _task: TaskHandle,
 }
 
 fn create_event_sink<T: 'static>(
@@ -72,9 +77,9 @@ impl Node {
             control_store,
             transfer_store,
             cache,
+            predecessor_ids,
         } = resources;
         let (events, event_receiver) = mpsc::unbounded_channel();
-        let (view_requests, view_request_receiver) = mpsc::unbounded_channel();
         let endpoint = Arc::new(Endpoint::new(member, network, runtime.clone()));
         let context = Context::new(endpoint.clone(), Arc::new(config), Arc::default());
         let replicas = Arc::new(ReplicaHost::new(
@@ -94,24 +99,27 @@ impl Node {
             &context,
             replicas.clone(),
             coordinator.clone(),
-            view_requests,
             create_event_sink(&events, |()| Event::Writes),
         ));
-        let control_loop = ControlLoop::new(context, replicas.clone(), &coordinator, &gateway);
-        let tasks = [
-            runtime.spawn(Executor::Control, control_loop.run_loop(event_receiver)),
-            runtime.spawn(
-                Executor::Request,
-                gateway.clone().run_view_fetcher(view_request_receiver),
-            ),
-        ];
+        let control_loop = ControlLoop::new(
+            context,
+            replicas.clone(),
+            &coordinator,
+            &gateway,
+            predecessor_ids,
+        );
+        let (failure_sender, failure) = oneshot::channel();
+        let task = runtime.spawn(Executor::Control, async move {
+            drop(failure_sender.send(control_loop.run_loop(event_receiver).await));
+        });
         Arc::new(Self {
             endpoint,
             replicas,
             coordinator,
             gateway,
             event_sink: create_event_sink(&events, |event| event),
-            _tasks: tasks,
+            failure: failure.shared(),
+            _task: task,
         })
     }
 
@@ -141,13 +149,17 @@ impl Node {
             RequestKind::Export => {
                 endpoint.serve_call::<ExportRequest>(replicas, from, call_id, body)
             }
-            RequestKind::View => {
-                endpoint.serve_call::<ViewRequest>(coordinator, from, call_id, body)
-            }
+
             RequestKind::Administration => {
                 endpoint.serve_call::<Administration>(coordinator, from, call_id, body)
             }
         }
+    }
+
+    /// Returns once the node has stopped by itself, because it can never be a member of the store's cluster.
+    pub async fn wait_for_failure(&self) -> Error {
+        let failure = self.failure.clone().await;
+        failure.unwrap_or_else(|_| Error::internal("the control loop was cancelled"))
     }
 
     /// Hands this node's shards and the coordinator role to other nodes, and returns when it can stop without
@@ -169,6 +181,10 @@ impl Deref for Node {
 
 impl MessageReceiver for Node {
     fn receive_message(&self, from: NodeId, message: Message) -> Result<()> {
+        if !self.coordinator.verified_peers.load().contains(&from) {
+            (self.event_sink)(Event::UnverifiedPeer(from));
+            return Ok(());
+        }
         let Message { header, body } = message;
         match header {
             Header::Notification(kind) => {

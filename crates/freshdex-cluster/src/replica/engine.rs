@@ -8,6 +8,7 @@ use freshdex_core::{Result, Timestamp};
 use freshdex_runtime::{Pool, Time};
 use freshdex_shard::{ShardStatistics, ShardWriter};
 
+use super::retention::SnapshotRetention;
 use super::storage::ReplicaStorage;
 use super::{EventSender, ReplicaEvent};
 use crate::catalog::Watermark;
@@ -19,9 +20,6 @@ use crate::rpc::Context;
 /// that held back all of them, so they are acknowledged without waiting for the others.
 const OPERATIONS_BEFORE_FIRST_PROGRESS_EVENT: usize = 128;
 const OPERATIONS_PER_PROGRESS_EVENT: usize = 512;
-
-/// How far below the read timestamp a query may still start on a replica.
-const SNAPSHOT_RETENTION: Duration = Duration::from_secs(2);
 
 /// Writes slow down from two thirds of this many sources in a shard, and are refused at it.
 const MAX_SOURCE_COUNT: f32 = 1500.0;
@@ -49,6 +47,7 @@ pub(super) struct Engine {
     /// Holds once the queue is applied.
     queued_watermark: Option<Watermark>,
     next_warning_time: Time,
+    retention: SnapshotRetention,
 }
 
 pub(crate) struct ApplyProgress {
@@ -79,6 +78,7 @@ impl Engine {
             queue: Vec::new(),
             queued_watermark: None,
             next_warning_time: Time::ZERO,
+            retention: SnapshotRetention::default(),
         }
     }
 
@@ -134,9 +134,9 @@ impl Engine {
         stream_needed_after: Timestamp,
     ) {
         let publication = context.get_publication(self.events.key.index_id);
-        let oldest_snapshot = publication
-            .read_timestamp
-            .saturating_sub(SNAPSHOT_RETENTION);
+        let oldest_snapshot = self
+            .retention
+            .record_read_timestamp(context.now, publication.read_timestamp);
         let sources = self.storage.shard.release_snapshots_before(oldest_snapshot);
         self.storage.signals.lock().settled_through = publication.settled_through;
         self.history

@@ -13,6 +13,7 @@ pub(crate) mod read_request;
 mod recovery;
 pub(crate) mod requests;
 mod retained_snapshots;
+mod retention;
 pub(crate) mod storage;
 mod stream;
 

@@ -30,6 +30,8 @@ pub(crate) struct Context {
     pub metrics: Arc<Metrics>,
     pub node_id: NodeId,
     pub now: Time,
+    /// The same moment on the lease clock.
+    pub lease_now: Time,
     pub state: Arc<ClusterState>,
     pub publications: BTreeMap<IndexId, IndexPublication>,
     /// Messages from this node to itself.
@@ -53,6 +55,7 @@ impl Context {
         Self {
             node_id: endpoint.member.id,
             now: endpoint.runtime.get_time(),
+            lease_now: endpoint.runtime.get_lease_time(),
             runtime: endpoint.runtime.clone(),
             endpoint,
             config,
@@ -79,6 +82,11 @@ impl Context {
             self.wake_time = self.wake_time.min(deadline);
         }
         deadline <= self.now
+    }
+
+    /// Like [`Self::poll_deadline`], for a time of the lease clock.
+    pub(crate) fn poll_lease_deadline(&mut self, deadline: Time) -> bool {
+        self.poll_deadline(self.now + deadline.saturating_sub(self.lease_now))
     }
 
     pub(crate) fn schedule_report(&mut self, delay: Duration) {

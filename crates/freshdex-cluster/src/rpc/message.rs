@@ -89,7 +89,6 @@ impl NotificationKind {
 /// Identifies the type of a [`super::Request`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum RequestKind {
-    View,
     Read,
     Maintenance,
     Tiers,
@@ -100,11 +99,7 @@ pub(crate) enum RequestKind {
 
 impl RequestKind {
     pub(crate) fn get_lane(self) -> Lane {
-        if matches!(self, Self::View) {
-            Lane::Coordination
-        } else {
-            Lane::Read
-        }
+        Lane::Read
     }
 }
 

@@ -106,6 +106,17 @@ fn killed_node_delays_requests_within_limits() {
 }
 
 #[test]
+fn killed_coordinator_delays_searches_by_at_most_one_and_a_half_seconds() {
+    run_directed(4 * SEED_COUNT, TOPOLOGY, async |fixture| {
+        let machine = fixture.find_coordinator().process.machine;
+        let kill_coordinator = async { fixture.workload.cluster.kill_node(machine) };
+        fixture
+            .check_delays(machine, SECOND * 3 / 2, kill_coordinator)
+            .await
+    });
+}
+
+#[test]
 fn frozen_node_delays_requests_within_limits() {
     check_failover(|_, victim| victim.process.pause_process(FAULT_DURATION));
 }

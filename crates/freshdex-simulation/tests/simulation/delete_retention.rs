@@ -90,7 +90,8 @@ fn delete_outlives_elections_and_takeovers_with_wrong_wall_clocks_and_then_expir
             }
 
             cluster.wait_until_green().await?;
-            sleep(RETENTION).await;
+            // The owner's clock can be 2.3% slow.
+            sleep(RETENTION.div_f64(0.977)).await;
             let status = write_version(&cluster, OperationKind::Index, 5).await?;
             ensure!(
                 status == OperationStatus::Created,

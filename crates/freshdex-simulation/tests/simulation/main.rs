@@ -1,10 +1,12 @@
 //! Random and directed simulations. All times are virtual, so no test depends on the machine's speed.
 
 mod availability;
+mod cluster_state;
 mod containment;
 mod corruption;
 mod delete_retention;
 mod fencing;
+mod lease;
 mod missing_objects;
 mod protocol_rules;
 mod random_faults;

@@ -31,7 +31,7 @@ impl Fixture {
         );
     }
 
-    fn find_coordinator(&self) -> NodeHandle {
+    pub(crate) fn find_coordinator(&self) -> NodeHandle {
         let mut nodes = self.workload.cluster.list_gateways().into_iter();
         nodes
             .find(NodeHandle::is_coordinator)

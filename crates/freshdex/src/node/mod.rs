@@ -89,6 +89,12 @@ pub struct NodeArgs {
     #[arg(default_value = "10s")]
     query_timeout: Duration,
 
+    /// How long searches continue while the store does not answer. A cluster that has lost all its nodes and cache
+    /// directories waits this long before it serves again
+    #[arg(long, env = "FRESHDEX_STORE_GRACE", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(default_value = "15s")]
+    store_grace: Duration,
+
     /// After SIGTERM, stop even if the shards have not moved to other nodes within this time
     #[arg(long, env = "FRESHDEX_DRAIN_TIMEOUT", value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[arg(default_value = "5m")]
@@ -125,6 +131,7 @@ impl NodeArgs {
         for (option, duration) in [
             ("--flush-interval", self.flush_interval),
             ("--query-timeout", self.query_timeout),
+            ("--store-grace", self.store_grace),
         ] {
             ensure!(
                 !duration.is_zero() && duration <= Duration::from_hours(1),
@@ -142,6 +149,7 @@ impl NodeArgs {
             freeze_interval: self.flush_interval,
             max_merge_backlog_bytes: u64::from(self.max_merge_backlog_mib) << 20,
             query_timeout: self.query_timeout,
+            store_grace: self.store_grace,
             ..NodeConfig::default()
         }
     }
@@ -210,6 +218,7 @@ async fn run_node(
 
     let network = TcpNetwork::new(member.clone(), &identity, threads);
     let resources = NodeResources {
+        predecessor_ids: cache.register_process(member.id)?,
         member,
         runtime,
         network: network.clone(),
@@ -233,15 +242,18 @@ async fn run_node(
             Err(_) => tracing::warn!("stopping before the drain has finished"),
         }
     };
-    freshdex_api::serve(
+    let server = freshdex_api::serve(
         http_listener,
         node.get_service(),
         &args.api,
         core_count,
         stop_signal,
         handover,
-    )
-    .await
+    );
+    tokio::select! {
+        result = server => result,
+        error = node.wait_for_failure() => Err(error.into()),
+    }
 }
 
 fn bind_listener(option: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {

@@ -17,7 +17,7 @@ use tokio::process::Command;
 use crate::fixture::*;
 
 /// Runs a node that must exit with an error, and returns its output.
-async fn run_failing_node(cluster: &Cluster, command: Command) -> Result<String> {
+pub async fn run_failing_node(cluster: &Cluster, command: Command) -> Result<String> {
     let log_path = cluster.get_log_path(&format!("failing-node-{}", rand::random::<u32>()));
     let status = Process::spawn(command, &log_path)?
         .wait_for_exit(TIMEOUT)

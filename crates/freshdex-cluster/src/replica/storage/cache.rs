@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -12,8 +13,11 @@ use freshdex_shard::{FileStore, MemoryFileStore};
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
+use crate::catalog::NodeId;
+
 /// The size of a huge page. Linux caches an aligned write of this size in one folio, and maps that with one TLB entry.
 const WRITE_BUFFER_BYTES: usize = 2 << 20;
+const MAX_PREDECESSOR_COUNT: usize = 64;
 const TEMPORARY_PREFIX: &str = ".partial-";
 
 /// Per shard, a directory of table files and an entry of [`PersistentWords`].
@@ -77,6 +81,31 @@ impl DiskCache {
             }
         }
         Ok(Self { root, _lock: lock })
+    }
+
+    /// Records `node_id` as the holder of the lock, and returns the latest processes that held it before.
+    ///
+    /// Each line names the directory's inode, so that a copy of a running node's cache has no predecessors.
+    pub fn register_process(&self, node_id: NodeId) -> io::Result<Vec<NodeId>> {
+        let path = self.root.with_extension("processes");
+        let prefix = format!("{} ", self.root.metadata()?.ino());
+        let text = fs::read_to_string(&path).unwrap_or_default();
+        let parse_line = |line: &str| line.strip_prefix(&prefix)?.parse().ok().map(NodeId);
+        let predecessor_ids: Vec<_> = text
+            .lines()
+            .filter_map(parse_line)
+            .take(MAX_PREDECESSOR_COUNT)
+            .collect();
+        let lines: Vec<_> = [&node_id]
+            .into_iter()
+            .chain(&predecessor_ids)
+            .map(|id| format!("{prefix}{}\n", id.0))
+            .collect();
+        // A full disk must not keep the node from starting. The next process only waits longer for the lease.
+        if let Err(error) = fs::write(&path, lines.concat()) {
+            tracing::warn!(path = %path.display(), %error, "cannot record the process id");
+        }
+        Ok(predecessor_ids)
     }
 }
 

@@ -1,0 +1,384 @@
+//! Reads and writes the cluster state.
+//!
+//! Invariants:
+//! 1. A record is written only after the objects that it names, so one conditional PUT commits a change.
+//! 2. A state is used only if nothing in the store or on this node proves that a newer one existed.
+//! 3. Apart from the record, every path that a cluster writes or deletes contains its incarnation or an index id
+//!    derived from it. A node that outlives its cluster therefore cannot harm another one in the same prefix.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshdex_core::service::IndexId;
+use freshdex_core::{Error, Result};
+use freshdex_runtime::Runtime;
+use freshdex_wal::envelope::Record;
+use freshdex_wal::store::PutOutcome;
+use freshdex_wal::{Store, Versioned};
+
+use super::format::{
+    LeaseRecord, LeaseRecordV1, ObjectId, StateReference, StoredCatalog, StoredState,
+};
+use super::state::INDEX_IDS_PER_INCARNATION;
+use super::{ClusterState, INDEXES_DIRECTORY, SUPPORTED_CLUSTER_VERSIONS};
+
+pub(crate) const LEASE_PATH: &str = "cluster/state";
+const STATES_DIRECTORY: &str = "states";
+const CATALOGS_DIRECTORY: &str = "catalogs";
+
+/// A PUT of the record can take effect long before its reply arrives, so the record is read at this interval meanwhile.
+const OUTCOME_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A record that is or was in the store, with its state.
+#[derive(Clone)]
+pub(crate) struct DurableState {
+    pub record: Versioned<LeaseRecord>,
+    pub state: Arc<ClusterState>,
+    /// The record has format version 1, so its successor must write the state's objects.
+    pub needs_migration: bool,
+}
+
+#[derive(Debug)]
+pub(crate) enum LoadError {
+    /// An object is missing, outdated or corrupt. Putting it back repairs the cluster.
+    Damaged(Error),
+    /// This process can never be a member of the store's cluster.
+    Incompatible(Error),
+}
+
+impl From<Error> for LoadError {
+    fn from(error: Error) -> Self {
+        Self::Damaged(error)
+    }
+}
+
+impl From<LoadError> for Error {
+    fn from((LoadError::Damaged(error) | LoadError::Incompatible(error)): LoadError) -> Self {
+        error
+    }
+}
+
+/// Returns the directory `name` of one incarnation.
+pub(crate) fn get_cluster_directory(incarnation: u32, name: &str) -> String {
+    format!("cluster/{incarnation}/{name}")
+}
+
+impl StateReference {
+    pub(crate) fn for_new_cluster(runtime: &Runtime) -> Self {
+        Self {
+            incarnation: (runtime.generate_random() as u32).max(1),
+            cluster_version: *SUPPORTED_CLUSTER_VERSIONS.end(),
+            revision: 0,
+            state_id: None,
+            catalog_id: None,
+        }
+    }
+
+    fn get_path(&self, directory_name: &str, id: Option<ObjectId>) -> Option<String> {
+        let directory = get_cluster_directory(self.incarnation, directory_name);
+        id.map(|id| format!("{directory}/{}-{:016x}", id.sequence, id.token))
+    }
+
+    fn get_state_path(&self) -> Option<String> {
+        self.get_path(STATES_DIRECTORY, self.state_id)
+    }
+
+    fn get_catalog_path(&self) -> Option<String> {
+        self.get_path(CATALOGS_DIRECTORY, self.catalog_id)
+    }
+}
+
+pub(super) fn create_missing_error(path: &str) -> Error {
+    Error::internal(format!("object {path} of an existing cluster is missing"))
+}
+
+pub(super) async fn has_index_data(store: &Store) -> bool {
+    !store.list_directories(INDEXES_DIRECTORY).await.is_empty()
+}
+
+/// Reads the newest state. `known` is one that was durable before the call, or the default.
+/// Returns `None` only if a cluster may be founded.
+pub(crate) async fn load_state(
+    store: &Store,
+    known: &Arc<ClusterState>,
+) -> Result<Option<DurableState>, LoadError> {
+    let mut failed_reference = None;
+    loop {
+        let Some(Versioned { value, version }) = read_record_object(store, known).await? else {
+            return Ok(None);
+        };
+        let (record, inline_state) = decode_record(&value)?;
+        check_record(&record, known)?;
+        let needs_migration = inline_state.is_some();
+        match resolve_state(store, &record, inline_state, known).await {
+            Ok(state) => {
+                let record = Versioned {
+                    value: record,
+                    version,
+                };
+                return Ok(Some(DurableState {
+                    record,
+                    state,
+                    needs_migration,
+                }));
+            }
+            Err(error) if failed_reference == Some(record.state) => return Err(error.into()),
+            // The record may have been replaced since it was read.
+            Err(_) => failed_reference = Some(record.state),
+        }
+    }
+}
+
+async fn read_record_object(
+    store: &Store,
+    known: &ClusterState,
+) -> Result<Option<Versioned<Bytes>>> {
+    let object = store.get_object(LEASE_PATH, 0).await;
+    if object.is_some() || (known.revision == 0 && !has_index_data(store).await) {
+        return Ok(object);
+    }
+    // Another node may have founded the cluster since the first request.
+    let object = store.get_object(LEASE_PATH, 0).await;
+    object
+        .map(Some)
+        .ok_or_else(|| create_missing_error(LEASE_PATH))
+}
+
+fn decode_record(object: &Bytes) -> Result<(LeaseRecord, Option<ClusterState>)> {
+    if LeaseRecordV1::FORMAT
+        .open_object(LEASE_PATH, object)
+        .is_ok()
+    {
+        let (record, state) = LeaseRecordV1::decode_record(LEASE_PATH, object)?.convert_record()?;
+        return Ok((record, Some(state)));
+    }
+    Ok((LeaseRecord::decode_record(LEASE_PATH, object)?, None))
+}
+
+fn check_record(record: &LeaseRecord, known: &ClusterState) -> Result<(), LoadError> {
+    let StateReference {
+        incarnation,
+        cluster_version,
+        revision,
+        ..
+    } = record.state;
+    if known.revision > 0 && incarnation != known.incarnation {
+        return Err(LoadError::Incompatible(Error::internal(format!(
+            "the store now holds another cluster: {LEASE_PATH} has incarnation {incarnation}, \
+             and this node belongs to incarnation {}",
+            known.incarnation
+        ))));
+    }
+    if !SUPPORTED_CLUSTER_VERSIONS.contains(&cluster_version) {
+        return Err(LoadError::Incompatible(Error::internal(format!(
+            "{LEASE_PATH} has cluster version {cluster_version}, but this release supports \
+             {SUPPORTED_CLUSTER_VERSIONS:?}"
+        ))));
+    }
+    if revision < known.revision {
+        return Err(LoadError::Damaged(Error::internal(format!(
+            "object {LEASE_PATH} is outdated: it has revision {revision}, but this node has seen revision {}",
+            known.revision
+        ))));
+    }
+    Ok(())
+}
+
+async fn resolve_state(
+    store: &Store,
+    record: &LeaseRecord,
+    inline_state: Option<ClusterState>,
+    known: &Arc<ClusterState>,
+) -> Result<Arc<ClusterState>> {
+    if record.state.revision == known.revision {
+        return Ok(known.clone());
+    }
+    let state = match inline_state {
+        Some(state) => state,
+        None => {
+            let (stored, catalog) = futures::try_join!(
+                read_named_object(store, record.state.get_state_path()),
+                read_named_object(store, record.state.get_catalog_path())
+            )?;
+            record.assemble_state(stored, catalog)?
+        }
+    };
+    if known.revision == 0 {
+        check_index_directories(store, &state).await?;
+    }
+    Ok(Arc::new(state))
+}
+
+async fn read_named_object<T: Record + Default>(store: &Store, path: Option<String>) -> Result<T> {
+    let Some(path) = path else {
+        return Ok(T::default());
+    };
+    let object = store.get_record(&path).await?;
+    object
+        .map(|object| object.value)
+        .ok_or_else(|| create_missing_error(&path))
+}
+
+/// Fails if the store has data of an index that was created after `state`, whose id would be assigned again.
+async fn check_index_directories(store: &Store, state: &ClusterState) -> Result<()> {
+    let next_id = state.get_assigned_index_ids().end;
+    let unassigned_ids = next_id..next_id + INDEX_IDS_PER_INCARNATION;
+    let names = store.list_directories(INDEXES_DIRECTORY).await;
+    let mut index_ids = names.iter().filter_map(|name| name.parse::<IndexId>().ok());
+    match index_ids.find(|index_id| unassigned_ids.contains(index_id)) {
+        Some(index_id) => Err(Error::internal(format!(
+            "object {LEASE_PATH} is outdated: {INDEXES_DIRECTORY}/{index_id} was created after it"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Replaces `previous`, or creates the record. Returns `None` if the store holds another record, or none.
+pub(crate) async fn replace_record(
+    store: &Store,
+    runtime: &Runtime,
+    previous: Option<&Versioned<LeaseRecord>>,
+    record: LeaseRecord,
+    state: Arc<ClusterState>,
+) -> Option<DurableState> {
+    let content = record.encode_record();
+    let expected = previous.map(|previous| &previous.version);
+    let observe_outcome = async {
+        loop {
+            runtime.sleep(OUTCOME_POLL_INTERVAL).await;
+            match store.get_object(LEASE_PATH, 0).await {
+                Some(current) if current.value == content => {
+                    return PutOutcome::Written(current.version);
+                }
+                Some(current) if Some(&current.version) != expected => {
+                    return PutOutcome::Conflict(Some(current));
+                }
+                _ => {}
+            }
+        }
+    };
+    let outcome = tokio::select! {
+        biased;
+        outcome = store.put_object_if(LEASE_PATH, content.clone(), expected) => outcome,
+        outcome = observe_outcome => outcome,
+    };
+    let PutOutcome::Written(version) = outcome else {
+        return None;
+    };
+    let record = Versioned {
+        value: record,
+        version,
+    };
+    Some(DurableState {
+        record,
+        state,
+        needs_migration: false,
+    })
+}
+
+/// A state with the names of its objects.
+#[derive(Clone)]
+pub(crate) struct NamedState {
+    pub reference: StateReference,
+    pub state: Arc<ClusterState>,
+    has_new_catalog: bool,
+}
+
+impl NamedState {
+    /// Names the objects of `state`. An unchanged catalog keeps the object of `previous`.
+    pub(crate) fn new(
+        runtime: &Runtime,
+        state: Arc<ClusterState>,
+        previous: &StateReference,
+    ) -> Self {
+        let token = runtime.generate_random();
+        let create_id = |sequence| Some(ObjectId { sequence, token });
+        let has_new_catalog =
+            state.catalog_version != previous.catalog_id.map_or(0, |id| id.sequence);
+        let reference = StateReference {
+            incarnation: state.incarnation,
+            cluster_version: state.cluster_version,
+            revision: state.revision,
+            state_id: create_id(state.revision),
+            catalog_id: if has_new_catalog {
+                create_id(state.catalog_version)
+            } else {
+                previous.catalog_id
+            },
+        };
+        Self {
+            reference,
+            state,
+            has_new_catalog,
+        }
+    }
+
+    pub(crate) async fn upload_objects(&self, store: &Store) {
+        let catalog_path = self
+            .reference
+            .get_catalog_path()
+            .filter(|_| self.has_new_catalog);
+        write_objects(
+            store,
+            &self.state,
+            self.reference.get_state_path(),
+            catalog_path,
+        )
+        .await;
+    }
+}
+
+async fn write_objects(
+    store: &Store,
+    state: &ClusterState,
+    state_path: Option<String>,
+    catalog_path: Option<String>,
+) {
+    let objects = [
+        state_path.map(|path| (path, StoredState::from(state).encode_record())),
+        catalog_path.map(|path| (path, StoredCatalog::from(state).encode_record())),
+    ];
+    let puts = objects
+        .iter()
+        .flatten()
+        .map(|(path, content)| store.put_object(path, content.clone()));
+    futures::future::join_all(puts).await;
+}
+
+/// Deletes the objects that `oldest_kept` had replaced, and writes those of `current` again if they are missing: the
+/// running nodes do not read them, so a loss would otherwise show only at the next restart.
+pub(crate) async fn collect_state_objects(
+    store: &Store,
+    oldest_kept: &StateReference,
+    current: &DurableState,
+) {
+    let mut kept_paths = Vec::new();
+    let mut garbage_paths = Vec::new();
+    for (name, id) in [
+        (STATES_DIRECTORY, oldest_kept.state_id),
+        (CATALOGS_DIRECTORY, oldest_kept.catalog_id),
+    ] {
+        let directory = get_cluster_directory(oldest_kept.incarnation, name);
+        for (path, _) in store.list_objects(&directory).await {
+            match parse_sequence(&path).zip(id) {
+                Some((sequence, id)) if sequence < id.sequence => garbage_paths.push(path),
+                _ => kept_paths.push(path),
+            }
+        }
+    }
+    let reference = &current.record.value.state;
+    let [state_path, catalog_path] = [reference.get_state_path(), reference.get_catalog_path()]
+        .map(|path| {
+            path.filter(|path| !kept_paths.contains(path))
+                .inspect(|path| tracing::error!(path, "object is missing; writing it again"))
+        });
+    write_objects(store, &current.state, state_path, catalog_path).await;
+    store.delete_objects(&garbage_paths).await;
+}
+
+fn parse_sequence(path: &str) -> Option<u64> {
+    let (_, name) = path.rsplit_once('/')?;
+    let (sequence, _) = name.split_once('-')?;
+    sequence.parse().ok()
+}

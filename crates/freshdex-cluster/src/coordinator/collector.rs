@@ -1,0 +1,86 @@
+//! Deletes the objects of deleted indexes, replaced states and registrations.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_core::service::IndexId;
+use freshdex_runtime::{Executor, TaskHandle, Time};
+use freshdex_wal::Store;
+
+use super::registry::delete_registrations;
+use crate::catalog::{
+    ClusterState, DurableState, INDEXES_DIRECTORY, StateReference, collect_state_objects,
+};
+use crate::rpc::Context;
+
+/// A replaced state is kept at least this long, for a copy of the prefix that is in progress.
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(120);
+
+pub(super) struct Collector {
+    deleted_index_count: u64,
+    last_period_time: Time,
+    /// The state that was durable at `last_period_time`.
+    oldest_kept: StateReference,
+    index_task: Option<TaskHandle>,
+    state_task: Option<TaskHandle>,
+}
+
+impl Collector {
+    pub(super) fn new(now: Time, durable: &DurableState) -> Self {
+        Self {
+            deleted_index_count: 0,
+            last_period_time: now,
+            oldest_kept: durable.record.value.state,
+            index_task: None,
+            state_task: None,
+        }
+    }
+
+    /// A deleted index is collected at once, and periodically for what a paused owner has written since.
+    pub(super) fn poll_collector(
+        &mut self,
+        context: &Context,
+        store: &Store,
+        durable: &DurableState,
+    ) {
+        let is_period_over = context.get_elapsed(self.last_period_time) >= COLLECTION_INTERVAL;
+        let deleted_index_count =
+            durable.state.created_index_count - durable.state.indexes.len() as u64;
+        if deleted_index_count > self.deleted_index_count
+            || (is_period_over && deleted_index_count > 0)
+        {
+            self.deleted_index_count = deleted_index_count;
+            let task = delete_indexes(store.clone(), durable.state.clone());
+            self.index_task = Some(context.runtime.spawn(Executor::Transfer, task));
+        }
+        if is_period_over {
+            self.last_period_time = context.now;
+            let oldest_kept = std::mem::replace(&mut self.oldest_kept, durable.record.value.state);
+            let store = store.clone();
+            let durable = durable.clone();
+            self.state_task = Some(context.runtime.spawn(Executor::Transfer, async move {
+                collect_state_objects(&store, &oldest_kept, &durable).await;
+                delete_registrations(&store, oldest_kept.incarnation).await;
+            }));
+        }
+    }
+}
+
+async fn delete_indexes(store: Store, state: Arc<ClusterState>) {
+    let assigned_ids = state.get_assigned_index_ids();
+    let is_deleted = |id: &IndexId| assigned_ids.contains(id) && !state.indexes.contains_key(id);
+    let names = store.list_directories(INDEXES_DIRECTORY).await;
+    for index_id in names
+        .iter()
+        .filter_map(|name| name.parse().ok())
+        .filter(is_deleted)
+    {
+        delete_directory(&store, &format!("{INDEXES_DIRECTORY}/{index_id}")).await;
+    }
+}
+
+pub(super) async fn delete_directory(store: &Store, directory: &str) {
+    let objects = store.list_objects(directory).await;
+    let paths: Vec<_> = objects.into_iter().map(|(path, _)| path).collect();
+    store.delete_objects(&paths).await;
+}

@@ -1,0 +1,183 @@
+//! The holder's side of the lease: until when it may serve, and which nodes support it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshdex_runtime::Time;
+
+use super::{LEASE_DURATION, LeaseParameters, is_quorum};
+use crate::catalog::NodeId;
+
+/// A voter that has not granted for this long is replaced.
+const VOTER_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) struct LeaseHolder {
+    node_id: NodeId,
+    confirmed: SentRecord,
+    /// The record of the PUT in flight, which may be in effect already.
+    pending: Option<SentRecord>,
+    grants: BTreeMap<NodeId, Grant>,
+}
+
+struct SentRecord {
+    parameters: LeaseParameters,
+    send_time: Time,
+}
+
+#[derive(Default)]
+struct Grant {
+    heartbeat_send_time: Time,
+    receive_time: Time,
+}
+
+impl LeaseHolder {
+    /// Starts from a confirmed claim that was first sent at `send_time`.
+    pub(crate) fn new(node_id: NodeId, parameters: LeaseParameters, send_time: Time) -> Self {
+        Self {
+            node_id,
+            confirmed: SentRecord {
+                parameters,
+                send_time,
+            },
+            pending: None,
+            grants: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn start_renewal(&mut self, now: Time, parameters: LeaseParameters) {
+        assert!(
+            self.pending.is_none(),
+            "the outcome of the last PUT is unknown"
+        );
+        self.pending = Some(SentRecord {
+            parameters,
+            send_time: now,
+        });
+        self.grants
+            .retain(|_, grant| now < grant.receive_time + VOTER_TIMEOUT);
+    }
+
+    pub(crate) fn confirm_renewal(&mut self) {
+        self.confirmed = self.pending.take().expect("a renewal was started");
+    }
+
+    /// Returns when the confirmed record was first sent.
+    pub(crate) fn get_renewal_time(&self) -> Time {
+        self.confirmed.send_time
+    }
+
+    pub(crate) fn record_grant(&mut self, now: Time, from: NodeId, heartbeat_send_time: Time) {
+        let grant = self.grants.entry(from).or_default();
+        grant.heartbeat_send_time = grant.heartbeat_send_time.max(heartbeat_send_time);
+        grant.receive_time = now;
+    }
+
+    /// Returns the time before which no other node's claim can take effect.
+    pub(crate) fn get_lease_end(&self, now: Time) -> Time {
+        let send_time = self.confirmed.send_time;
+        let mut extension_end = now + LEASE_DURATION;
+        for record in [&self.confirmed].into_iter().chain(&self.pending) {
+            extension_end = extension_end.min(send_time + record.parameters.grace);
+            for voter in record
+                .parameters
+                .voters
+                .iter()
+                .filter(|voter| **voter != self.node_id)
+            {
+                let grant = self.grants.get(voter);
+                let grant_end = grant.map_or(Time::ZERO, |grant| {
+                    grant.heartbeat_send_time + LEASE_DURATION
+                });
+                extension_end = extension_end.min(grant_end);
+            }
+        }
+        extension_end.max(send_time + LEASE_DURATION)
+    }
+
+    /// Returns the other nodes that have granted within `period`.
+    fn list_granting_nodes(&self, now: Time, period: Duration) -> impl Iterator<Item = NodeId> {
+        let recent_grants = self
+            .grants
+            .iter()
+            .filter(move |(_, grant)| now < grant.receive_time + period);
+        recent_grants.map(|(node_id, _)| *node_id)
+    }
+
+    pub(crate) fn has_quorum(&self, now: Time, cluster_size: usize) -> bool {
+        let granting_count = self.list_granting_nodes(now, LEASE_DURATION).count();
+        is_quorum(granting_count + 1, cluster_size)
+    }
+
+    /// Returns the other nodes that may vote in the next record, the current voters first.
+    pub(crate) fn list_voter_candidates(&self, now: Time) -> Vec<NodeId> {
+        let is_voter = |node_id: &NodeId| self.confirmed.parameters.voters.contains(node_id);
+        let voters = self
+            .list_granting_nodes(now, VOTER_TIMEOUT)
+            .filter(is_voter);
+        let others = self
+            .list_granting_nodes(now, LEASE_DURATION)
+            .filter(|node_id| !is_voter(node_id));
+        voters.chain(others).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::create_parameters;
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Returns a holder whose record was sent at 0 ms, and whose `granting` nodes answered a heartbeat of 5000 ms.
+    fn create_holder(voters: &[u64], granting: &[u64]) -> LeaseHolder {
+        let mut holder = LeaseHolder::new(NodeId(1), create_parameters(voters, 15_000), Time::ZERO);
+        for &node_id in granting {
+            holder.record_grant(5200 * MS, NodeId(node_id), 5000 * MS);
+        }
+        holder
+    }
+
+    #[test]
+    fn lease_is_extended_from_send_time_of_heartbeat_that_all_voters_granted() {
+        let get_end = |granting| create_holder(&[1, 2, 3], granting).get_lease_end(5200 * MS);
+        assert_eq!(get_end(&[2, 3]), 5500 * MS);
+        assert_eq!(get_end(&[2, 4]), 500 * MS);
+    }
+
+    #[test]
+    fn unresolved_put_needs_voters_of_both_records_and_smaller_grace() {
+        let cases: [(&[u64], &[u64], u64, u32); 4] = [
+            (&[1, 2], &[1, 2, 3], 15_000, 500),
+            (&[1, 2, 3], &[1, 2], 15_000, 500),
+            (&[1, 2], &[1], 3500, 3500),
+            (&[1, 2], &[1, 2], 15_000, 5500),
+        ];
+        for (confirmed_voters, pending_voters, grace_ms, expected_ms) in cases {
+            let mut holder = create_holder(confirmed_voters, &[2]);
+            holder.start_renewal(5200 * MS, create_parameters(pending_voters, grace_ms));
+            assert_eq!(holder.get_lease_end(5200 * MS), expected_ms * MS);
+        }
+    }
+
+    #[test]
+    fn late_confirmation_counts_from_send_time() {
+        let mut holder = create_holder(&[1], &[]);
+        holder.start_renewal(150 * MS, create_parameters(&[1], 3500));
+        holder.confirm_renewal();
+        assert_eq!(holder.get_lease_end(1000 * MS), 1500 * MS);
+        assert_eq!(holder.get_lease_end(9000 * MS), 3650 * MS);
+    }
+
+    #[test]
+    fn silent_node_leaves_quorum_before_it_leaves_voters() {
+        let holder = create_holder(&[1, 3], &[2, 3]);
+        assert_eq!(
+            holder.list_voter_candidates(5600 * MS),
+            [NodeId(3), NodeId(2)]
+        );
+        assert!(holder.has_quorum(5600 * MS, 5) && !holder.has_quorum(5600 * MS, 6));
+        assert_eq!(holder.list_voter_candidates(5700 * MS), [NodeId(3)]);
+        assert!(holder.has_quorum(5700 * MS, 2) && !holder.has_quorum(5700 * MS, 3));
+        assert_eq!(holder.list_voter_candidates(6200 * MS), []);
+    }
+}

@@ -1,0 +1,88 @@
+//! The rules of the coordinator's lease, without I/O.
+//!
+//! A conditional PUT of the lease record renews the lease. While the store is slow, the record's voters together
+//! extend it, for up to the record's grace. Each voter can therefore claim an unrenewed lease after one
+//! [`LEASE_DURATION`], and any other node after the grace.
+//!
+//! Invariant: no two coordinators' leases overlap, as long as clock rates differ by less than [`CLOCK_RATE_MARGIN`].
+//! The holder counts each period from before it sent a request, and every other node from after it received one.
+//! All times here are readings of `Environment::get_lease_time`.
+
+mod holder;
+mod observer;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+pub(super) use self::holder::LeaseHolder;
+pub(super) use self::observer::LeaseObserver;
+use crate::catalog::{ClusterState, LeaseRecord, NodeId};
+
+/// Must be the same on all nodes, and exceed a renewal interval plus two PUTs.
+pub(super) const LEASE_DURATION: Duration = Duration::from_millis(500);
+pub(super) const CLOCK_RATE_MARGIN: f64 = 1.05;
+
+/// A node that replaces a sole voter, and lacks its cache directory, waits this long.
+const SINGLE_VOTER_GRACE: Duration = Duration::from_millis(3500);
+const MAX_VOTER_COUNT: usize = 3;
+
+/// The members of a lease record that determine who may serve or claim, and when.
+#[derive(Clone, Debug)]
+pub(crate) struct LeaseParameters {
+    pub voters: BTreeSet<NodeId>,
+    pub grace: Duration,
+}
+
+impl From<&LeaseRecord> for LeaseParameters {
+    fn from(record: &LeaseRecord) -> Self {
+        Self {
+            voters: record.voters.clone(),
+            grace: Duration::from_millis(record.grace_ms),
+        }
+    }
+}
+
+impl LeaseParameters {
+    /// Chooses the voters of `state`'s coordinator among `candidates`, earlier ones first.
+    ///
+    /// A voter becomes the next coordinator. One that owns no shard is preferred, because the failure of a coordinator
+    /// with a log stops all reads until that log has been taken over.
+    pub(super) fn choose_voters(
+        state: &ClusterState,
+        mut candidates: Vec<NodeId>,
+        store_grace: Duration,
+    ) -> Self {
+        let owners: BTreeSet<_> = state
+            .list_placements()
+            .filter_map(|(_, placement)| placement.owner)
+            .collect();
+        candidates.sort_by_key(|node_id| {
+            let is_staying =
+                state.members.contains_key(node_id) && !state.draining.contains(node_id);
+            (!is_staying, owners.contains(node_id))
+        });
+        candidates.truncate(MAX_VOTER_COUNT - 1);
+        let grace = if candidates.is_empty() {
+            store_grace.min(SINGLE_VOTER_GRACE)
+        } else {
+            store_grace
+        };
+        Self {
+            voters: candidates.into_iter().chain([state.coordinator]).collect(),
+            grace,
+        }
+    }
+}
+
+/// Two nodes have no majority that survives a failure, so there the store alone decides.
+pub(super) fn is_quorum(node_count: usize, cluster_size: usize) -> bool {
+    cluster_size <= 2 || node_count * 2 > cluster_size
+}
+
+#[cfg(test)]
+fn create_parameters(voters: &[u64], grace_ms: u64) -> LeaseParameters {
+    LeaseParameters {
+        voters: voters.iter().copied().map(NodeId).collect(),
+        grace: Duration::from_millis(grace_ms),
+    }
+}

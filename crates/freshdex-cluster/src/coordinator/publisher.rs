@@ -1,0 +1,232 @@
+//! Sends the coordinator's publications, and extends the newest one for the gateways that have queries.
+//!
+//! The coordinator waits for no gateway. While none has queries, a publication promises nothing about the future, so
+//! the next one is visible at once and delays no acknowledgement.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_core::Timestamp;
+use freshdex_core::service::IndexId;
+use freshdex_runtime::Time;
+
+use super::message::{QueryDemand, Timing};
+use super::schedule::{ClockSample, Schedule};
+use super::view::{Routing, RoutingRevision, View, Views};
+use super::{CoordinationMessage, Publication, Report};
+use crate::catalog::{ClusterState, IndexPublication, NodeId};
+use crate::flow::HEARTBEAT_INTERVAL;
+use crate::rpc::Context;
+
+/// The time between two messages to a gateway with queries. It grows with the cluster from 20 nodes on.
+const MIN_EXTENSION_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A publication stays valid this long after the next message is due, which covers that message's delay. An
+/// acknowledgement waits up to the interval plus this. See `journal/read-timestamps.md`.
+const VALIDITY_LEAD: Duration = Duration::from_millis(2);
+
+/// The longest time between two publications to every member.
+const BROADCAST_INTERVAL: Duration = Duration::from_millis(80);
+
+pub(super) struct Publisher {
+    schedule: Schedule,
+    publication: Arc<Publication>,
+    routing: Arc<Routing>,
+    /// `publication` has been sent within the lease.
+    is_scheduled: bool,
+    /// When the publication's catalog version becomes visible, on the lease clock.
+    catalog_visible_time: Option<Time>,
+    receivers: BTreeMap<NodeId, Receiver>,
+    has_waiting_receiver: bool,
+    has_queries: bool,
+    next_broadcast_time: Time,
+    next_extension_time: Time,
+}
+
+#[derive(Default)]
+struct Receiver {
+    last_report: Option<ClockSample>,
+    routing_revision: RoutingRevision,
+    /// It is sent extensions until then.
+    demand_end_time: Time,
+    is_waiting: bool,
+}
+
+impl Publisher {
+    pub(super) fn new(state: &ClusterState, term_start: Timestamp) -> Self {
+        Self {
+            schedule: Schedule::default(),
+            publication: Arc::new(Publication {
+                id: (state.term, 0),
+                catalog_version: state.catalog_version,
+                term_start,
+                ..Publication::default()
+            }),
+            routing: Arc::default(),
+            is_scheduled: false,
+            catalog_visible_time: None,
+            receivers: BTreeMap::new(),
+            has_waiting_receiver: false,
+            has_queries: false,
+            next_broadcast_time: Time::ZERO,
+            next_extension_time: Time::ZERO,
+        }
+    }
+
+    /// Returns when the last publication expires, on the lease clock.
+    pub(super) fn get_last_end(&self) -> Time {
+        self.schedule.get_last_end()
+    }
+
+    /// Returns whether every query from now on sees `catalog_version`.
+    pub(super) fn is_catalog_visible(&self, context: &Context, catalog_version: u64) -> bool {
+        self.publication.catalog_version >= catalog_version
+            && self
+                .catalog_visible_time
+                .is_some_and(|time| time <= context.lease_now)
+    }
+
+    /// With `needs_answer`, the node is sent a publication whether or not it has queries.
+    pub(super) fn receive_report(
+        &mut self,
+        context: &Context,
+        report: &Report,
+        needs_answer: bool,
+    ) {
+        let receiver = self.receivers.entry(report.member.id).or_default();
+        receiver.last_report = Some(ClockSample {
+            gateway_time: report.send_time,
+            coordinator_time: context.lease_now,
+        });
+        receiver.routing_revision = report.routing_revision;
+        let has_queries = report.query_demand != QueryDemand::None;
+        receiver.demand_end_time = if has_queries {
+            context.now + HEARTBEAT_INTERVAL
+        } else {
+            Time::ZERO
+        };
+        receiver.is_waiting |= needs_answer || report.query_demand == QueryDemand::Waiting;
+        self.has_waiting_receiver |= receiver.is_waiting;
+        self.has_queries |= has_queries;
+    }
+
+    /// `catalog_version` must be durable, and `routing` must hold for the read timestamps of `indexes`.
+    pub(super) fn set_content(
+        &mut self,
+        catalog_version: u64,
+        indexes: BTreeMap<IndexId, IndexPublication>,
+        routing: &Arc<Routing>,
+    ) {
+        let previous = &self.publication;
+        if catalog_version != previous.catalog_version {
+            self.catalog_visible_time = None;
+        } else if indexes == previous.indexes && routing.revision == previous.routing_revision {
+            return;
+        }
+        let (term, sequence) = previous.id;
+        self.publication = Arc::new(Publication {
+            id: (term, sequence + 1),
+            term_start: previous.term_start,
+            catalog_version,
+            routing_revision: routing.revision,
+            indexes,
+        });
+        self.routing = routing.clone();
+        self.is_scheduled = false;
+        self.next_broadcast_time = Time::ZERO;
+    }
+
+    pub(super) fn poll_publisher(
+        &mut self,
+        context: &mut Context,
+        state: &ClusterState,
+        views: &Views,
+        lease_end: Time,
+    ) {
+        let has_lease = context.lease_now < lease_end;
+        let is_broadcast =
+            context.now >= self.next_broadcast_time || (has_lease && !self.is_scheduled);
+        let is_extension =
+            has_lease && self.has_queries && context.poll_deadline(self.next_extension_time);
+        if !is_broadcast && !is_extension && !self.has_waiting_receiver {
+            return;
+        }
+        let interval = context.get_progress_interval().max(MIN_EXTENSION_INTERVAL);
+        self.has_queries = self
+            .receivers
+            .values()
+            .any(|receiver| context.now < receiver.demand_end_time);
+        let duration = if self.has_queries {
+            interval + VALIDITY_LEAD
+        } else {
+            Duration::ZERO
+        };
+        let validity = self
+            .schedule
+            .schedule_publication(context.lease_now, duration, lease_end);
+        if let Some(validity) = validity {
+            self.is_scheduled = true;
+            self.catalog_visible_time.get_or_insert(validity.start);
+            let view = View {
+                publication: self.publication.clone(),
+                routing: self.routing.clone(),
+                validity: validity.to_coordinator_validity(),
+            };
+            views.install_view(context.lease_now, view, lease_end);
+        }
+        if is_broadcast {
+            self.next_broadcast_time = context.now + BROADCAST_INTERVAL;
+            self.update_receivers(context, state);
+        }
+        if is_broadcast || is_extension {
+            self.next_extension_time = context.now + interval;
+        }
+        if self.has_queries {
+            context.poll_deadline(self.next_extension_time);
+        }
+        self.has_waiting_receiver = false;
+        let clock_micros = context.read_clock();
+        for (&node_id, receiver) in &mut self.receivers {
+            let timing = Timing {
+                clock_micros,
+                validity,
+                last_report: receiver.last_report,
+            };
+            if std::mem::take(&mut receiver.is_waiting) || is_broadcast {
+                let publication = self.publication.clone();
+                let routing = (receiver.routing_revision != self.routing.revision)
+                    .then(|| self.routing.clone());
+                context.send_directly(
+                    node_id,
+                    CoordinationMessage::Publication {
+                        publication,
+                        routing,
+                        timing,
+                    },
+                );
+            } else if is_extension && context.now < receiver.demand_end_time {
+                let publication_id = self.publication.id;
+                context.send_directly(
+                    node_id,
+                    CoordinationMessage::Extension {
+                        publication_id,
+                        timing,
+                    },
+                );
+            }
+        }
+    }
+
+    /// A node that is not a member can still be a gateway.
+    fn update_receivers(&mut self, context: &Context, state: &ClusterState) {
+        self.receivers.retain(|node_id, receiver| {
+            state.members.contains_key(node_id)
+                || receiver.is_waiting
+                || context.now < receiver.demand_end_time
+        });
+        for &node_id in state.members.keys() {
+            self.receivers.entry(node_id).or_default();
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Establishes which processes share this node's store.
+//!
+//! A copy of a prefix has the same secret and names the same members, so neither proves anything. Instead, a node that
+//! is not a member writes a registration object, and a node ignores every message of a process until it has found
+//! that process in its own store: as a registration, or as a member of a state. No process of the original cluster
+//! ever finds one that started on a copy, even if the copy is kept up to date.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_runtime::Time;
+use freshdex_wal::Store;
+use freshdex_wal::envelope::Record;
+use futures::future::join_all;
+
+use super::CoordinatorHost;
+use super::store_task::StoreTask;
+use crate::catalog::{NodeDescriptor, NodeId, StoredNode, get_cluster_directory};
+use crate::rpc::Context;
+
+/// The coordinator deletes registrations, so a node repeats its own until it is a member.
+const REGISTRATION_INTERVAL: Duration = Duration::from_secs(1);
+const DISCOVERY_INTERVAL: Duration = Duration::from_millis(400);
+
+/// The delay between two lookups of one process doubles within this range.
+const MIN_LOOKUP_DELAY: Duration = Duration::from_millis(25);
+const MAX_LOOKUP_DELAY: Duration = Duration::from_millis(1600);
+
+/// A former member's messages stay welcome for this long, so that it can rejoin without the store.
+const PEER_RETENTION: Duration = Duration::from_secs(600);
+
+pub(super) struct Registry {
+    host: Arc<CoordinatorHost>,
+    /// When each process was last found in the store.
+    verification_times: BTreeMap<NodeId, Time>,
+    lookups: BTreeMap<NodeId, Lookup>,
+    registration: Option<StoreTask<()>>,
+    next_registration_time: Time,
+    discovery: Option<StoreTask<Vec<NodeDescriptor>>>,
+    next_discovery_time: Time,
+    /// Registered processes that the state does not name.
+    discovered: Vec<NodeDescriptor>,
+}
+
+#[derive(Default)]
+struct Lookup {
+    task: Option<StoreTask<bool>>,
+    delay: Duration,
+    next_time: Time,
+}
+
+fn get_directory(incarnation: u32) -> String {
+    get_cluster_directory(incarnation, "nodes")
+}
+
+fn get_path(context: &Context, node_id: NodeId) -> String {
+    format!(
+        "{}/{:016x}",
+        get_directory(context.state.incarnation),
+        node_id.0
+    )
+}
+
+pub(super) async fn delete_registrations(store: &Store, incarnation: u32) {
+    super::collector::delete_directory(store, &get_directory(incarnation)).await;
+}
+
+impl Registry {
+    pub(super) fn new(host: Arc<CoordinatorHost>) -> Self {
+        Self {
+            host,
+            verification_times: BTreeMap::new(),
+            lookups: BTreeMap::new(),
+            registration: None,
+            next_registration_time: Time::ZERO,
+            discovery: None,
+            next_discovery_time: Time::ZERO,
+            discovered: Vec::new(),
+        }
+    }
+
+    /// Writes this node's registration, and then returns `result`.
+    pub(super) fn write_registration<T: Send + 'static>(
+        &self,
+        context: &Context,
+        result: T,
+    ) -> StoreTask<T> {
+        let path = get_path(context, context.node_id);
+        let content = StoredNode::from(&*context.endpoint.member).encode_record();
+        StoreTask::spawn(&self.host, |host| async move {
+            host.control_store.put_object(&path, content).await;
+            result
+        })
+    }
+
+    pub(super) fn observe_state(&mut self, context: &Context) {
+        self.discovered.clear();
+        self.accept_peers(context, None);
+    }
+
+    fn accept_peers(&mut self, context: &Context, registered: Option<NodeId>) {
+        let times = &mut self.verification_times;
+        times.retain(|_, time| context.get_elapsed(*time) < PEER_RETENTION);
+        let node_ids = context.state.members.keys().copied().chain(registered);
+        times.extend(node_ids.map(|node_id| (node_id, context.now)));
+        self.host
+            .verified_peers
+            .store(Arc::new(times.keys().copied().collect()));
+    }
+
+    /// Looks for the registration of a process whose message was ignored.
+    pub(super) fn verify_peer(&mut self, context: &Context, node_id: NodeId) {
+        let lookup = self.lookups.entry(node_id).or_default();
+        if context.state.revision > 0 && lookup.task.is_none() && context.now >= lookup.next_time {
+            let path = get_path(context, node_id);
+            lookup.task = Some(StoreTask::spawn(&self.host, |host| async move {
+                host.control_store.get_object(&path, 0).await.is_some()
+            }));
+        }
+    }
+
+    /// Returns the other processes that may be running.
+    pub(super) fn list_peers(&self, context: &Context) -> BTreeSet<NodeId> {
+        let discovered = self.discovered.iter().map(|node| node.id);
+        let node_ids = context.state.members.keys().copied().chain(discovered);
+        node_ids
+            .filter(|node_id| *node_id != context.node_id)
+            .collect()
+    }
+
+    /// Looks for registered processes. After a restart of most nodes, only they can form a quorum.
+    pub(super) fn discover_peers(&mut self, context: &Context) {
+        if self.discovery.is_some() || context.now < self.next_discovery_time {
+            return;
+        }
+        self.next_discovery_time = context.now + DISCOVERY_INTERVAL;
+        let directory = get_directory(context.state.incarnation);
+        let known_ids = self
+            .list_peers(context)
+            .into_iter()
+            .chain([context.node_id]);
+        let known_paths: BTreeSet<_> = known_ids
+            .map(|node_id| get_path(context, node_id))
+            .collect();
+        self.discovery = Some(StoreTask::spawn(&self.host, |host| async move {
+            let store = &host.control_store;
+            let mut objects = store.list_objects(&directory).await;
+            objects.retain(|(path, _)| !known_paths.contains(path));
+            let reads = objects
+                .iter()
+                .map(|(path, _)| store.get_record::<StoredNode>(path));
+            let records = join_all(reads).await.into_iter().flatten().flatten();
+            records.map(|record| record.value.into()).collect()
+        }));
+    }
+
+    pub(super) fn poll_registry(&mut self, context: &Context) {
+        StoreTask::take_result(&mut self.registration);
+        let is_outsider =
+            context.state.revision > 0 && !context.state.members.contains_key(&context.node_id);
+        if is_outsider && self.registration.is_none() && context.now >= self.next_registration_time
+        {
+            self.next_registration_time = context.now + REGISTRATION_INTERVAL;
+            self.registration = Some(self.write_registration(context, ()));
+        }
+        if let Some(nodes) = StoreTask::take_result(&mut self.discovery) {
+            self.discovered.extend(nodes);
+            let nodes: Vec<_> = context
+                .state
+                .members
+                .values()
+                .chain(&self.discovered)
+                .collect();
+            context.endpoint.network.set_members(&nodes);
+        }
+        self.poll_lookups(context);
+    }
+
+    fn poll_lookups(&mut self, context: &Context) {
+        let mut registered_ids = Vec::new();
+        self.lookups.retain(|&node_id, lookup| {
+            match StoreTask::take_result(&mut lookup.task) {
+                Some(true) => registered_ids.push(node_id),
+                Some(false) => {
+                    if lookup.delay * 2 == MAX_LOOKUP_DELAY {
+                        tracing::warn!(
+                            ?node_id,
+                            "ignoring a node that uses another store, such as a copy of this one"
+                        );
+                    }
+                    lookup.delay = (lookup.delay * 2).clamp(MIN_LOOKUP_DELAY, MAX_LOOKUP_DELAY);
+                    lookup.next_time = context.now + lookup.delay;
+                }
+                None => {}
+            }
+            lookup.task.is_some() || context.now < lookup.next_time + MAX_LOOKUP_DELAY
+        });
+        for node_id in registered_ids {
+            self.accept_peers(context, Some(node_id));
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! Keeps the coordinator's lease: renews the record, commits states with it, and exchanges heartbeats for grants.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_runtime::{Executor, TaskHandle, Time};
+
+use super::lease::{LEASE_DURATION, LeaseHolder, LeaseParameters};
+use super::message::{Grant, LeaseHeartbeat};
+use super::store_task::StoreTask;
+use super::{CoordinationMessage, CoordinatorHost};
+use crate::catalog::{
+    ClusterState, DurableState, LeaseRecord, NamedState, NodeId, StateReference, replace_record,
+};
+use crate::flow::HEARTBEAT_INTERVAL;
+use crate::rpc::Context;
+
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(150);
+
+/// How far a record's clock limit is ahead of the clock: acknowledgements continue this long without a renewal, and
+/// timestamps jump by up to this much at an election. A slow store raises it to [`CLOCK_LEAD_PUT_COUNT`] PUTs.
+pub(super) const MIN_CLOCK_LEAD: Duration = Duration::from_millis(1400);
+const MAX_CLOCK_LEAD: Duration = Duration::from_secs(8);
+const CLOCK_LEAD_PUT_COUNT: u32 = 3;
+
+/// The holder resigns when another node has written this many probes while the record was not renewed.
+const RESIGNATION_PROBE_COUNT: u32 = 5;
+
+pub(super) struct LeaseRenewal {
+    host: Arc<CoordinatorHost>,
+    holder: LeaseHolder,
+    durable: DurableState,
+    /// A state's objects are uploaded beside the renewals, so that they do not delay one.
+    upload: Option<StoreTask<NamedState>>,
+    uploaded: Option<NamedState>,
+    /// The newest state whose upload has started.
+    named_reference: StateReference,
+    write: Option<StoreTask<Option<DurableState>>>,
+    clock_lead: Duration,
+    next_heartbeat_time: Time,
+    /// Until then, missing grants prove nothing.
+    quorum_deadline: Time,
+    /// The nodes that answered this node's pings before its claim. They stand in for the first grants.
+    supporters: Vec<NodeId>,
+    is_outpaced: bool,
+}
+
+pub(super) enum RenewalOutcome {
+    Confirmed,
+    /// Another record has replaced this node's.
+    Conflict,
+}
+
+impl LeaseRenewal {
+    pub(super) fn new(
+        host: Arc<CoordinatorHost>,
+        context: &Context,
+        durable: DurableState,
+        claim_send_time: Time,
+        supporters: Vec<NodeId>,
+    ) -> Self {
+        let record = &durable.record.value;
+        Self {
+            host,
+            holder: LeaseHolder::new(context.node_id, record.into(), claim_send_time),
+            upload: None,
+            uploaded: None,
+            named_reference: record.state,
+            write: None,
+            clock_lead: MIN_CLOCK_LEAD,
+            next_heartbeat_time: context.now,
+            quorum_deadline: context.now + LEASE_DURATION,
+            supporters,
+            is_outpaced: false,
+            durable,
+        }
+    }
+
+    pub(super) fn get_durable(&self) -> &DurableState {
+        &self.durable
+    }
+
+    /// Returns a time of the lease clock.
+    pub(super) fn get_lease_end(&self, context: &Context) -> Time {
+        self.holder.get_lease_end(context.lease_now)
+    }
+
+    pub(super) fn has_quorum(&self, context: &Context, cluster_size: usize) -> bool {
+        self.holder.has_quorum(context.lease_now, cluster_size)
+    }
+
+    /// Returns why other nodes could use the lease better.
+    pub(super) fn find_resignation_reason(
+        &self,
+        context: &Context,
+        cluster_size: usize,
+    ) -> Option<&'static str> {
+        if self.is_outpaced {
+            return Some("other nodes can write to the store, and this one cannot");
+        }
+        let is_isolated =
+            context.now >= self.quorum_deadline && !self.has_quorum(context, cluster_size);
+        is_isolated.then_some("no quorum of nodes answers")
+    }
+
+    pub(super) fn receive_grant(&mut self, context: &Context, from: NodeId, grant: &Grant) {
+        self.holder
+            .record_grant(context.lease_now, from, grant.heartbeat_send_time);
+        self.is_outpaced |= grant.probed_version == self.durable.record.value.version
+            && grant.probe_count >= RESIGNATION_PROBE_COUNT;
+    }
+
+    /// Returns the outcome of the last PUT, once.
+    pub(super) fn take_outcome(&mut self, context: &Context) -> Option<RenewalOutcome> {
+        let Some(durable) = StoreTask::take_result(&mut self.write)? else {
+            return Some(RenewalOutcome::Conflict);
+        };
+        self.durable = durable;
+        self.holder.confirm_renewal();
+        let put_duration = context.lease_now - self.holder.get_renewal_time();
+        self.clock_lead =
+            (put_duration * CLOCK_LEAD_PUT_COUNT).clamp(MIN_CLOCK_LEAD, MAX_CLOCK_LEAD);
+        Some(RenewalOutcome::Confirmed)
+    }
+
+    /// `state` is the coordinator's, whether or not it is durable.
+    pub(super) fn poll_renewal(
+        &mut self,
+        context: &mut Context,
+        state: &ClusterState,
+        cluster_size: usize,
+    ) {
+        if context.poll_deadline(self.next_heartbeat_time) {
+            self.send_heartbeats(context, state);
+        }
+        if let Some(named) = StoreTask::take_result(&mut self.upload) {
+            self.uploaded = Some(named);
+        }
+        if self.upload.is_none() && state.revision > self.named_reference.revision {
+            let named = NamedState::new(
+                &context.runtime,
+                Arc::new(state.clone()),
+                &self.named_reference,
+            );
+            self.named_reference = named.reference;
+            self.upload = Some(StoreTask::spawn(&self.host, |host| async move {
+                named.upload_objects(&host.control_store).await;
+                named
+            }));
+        }
+        // A renewal that started during an upload would delay the commit of that state by another PUT.
+        let interval = RENEWAL_INTERVAL
+            + if self.upload.is_some() {
+                HEARTBEAT_INTERVAL
+            } else {
+                Duration::ZERO
+            };
+        let renewal_time = self.holder.get_renewal_time() + interval;
+        if self.write.is_none()
+            && (self.uploaded.is_some() || context.poll_lease_deadline(renewal_time))
+        {
+            self.start_renewal(context, cluster_size);
+        }
+    }
+
+    fn choose_parameters(&self, context: &Context) -> LeaseParameters {
+        let mut candidates = self.holder.list_voter_candidates(context.lease_now);
+        // A slow claim is renewed before the first grant can arrive.
+        if candidates.is_empty() {
+            candidates.clone_from(&self.supporters);
+        }
+        LeaseParameters::choose_voters(&self.durable.state, candidates, context.config.store_grace)
+    }
+
+    fn send_heartbeats(&mut self, context: &mut Context, state: &ClusterState) {
+        // If this process was paused, the other nodes have had nothing to answer.
+        if context.get_elapsed(self.next_heartbeat_time) > HEARTBEAT_INTERVAL {
+            self.quorum_deadline = context.now + LEASE_DURATION;
+        }
+        if context.now >= self.quorum_deadline {
+            self.supporters.clear();
+        }
+        self.next_heartbeat_time = context.now + HEARTBEAT_INTERVAL;
+        let record = &self.durable.record.value;
+        let next_voters = self.choose_parameters(context).voters;
+        let mut receivers: BTreeSet<_> = state
+            .members
+            .keys()
+            .chain(&record.voters)
+            .chain(&self.supporters)
+            .copied()
+            .collect();
+        receivers.extend(self.holder.list_voter_candidates(context.lease_now));
+        receivers.remove(&context.node_id);
+        for node_id in receivers {
+            let heartbeat = LeaseHeartbeat {
+                term: record.term,
+                version: record.version,
+                send_time: context.lease_now,
+                is_voter: next_voters.contains(&node_id),
+            };
+            context.send_directly(node_id, CoordinationMessage::LeaseHeartbeat(heartbeat));
+        }
+    }
+
+    fn start_renewal(&mut self, context: &mut Context, cluster_size: usize) {
+        let previous = self.durable.record.clone();
+        let (reference, state) = match self.uploaded.take() {
+            Some(named) => (named.reference, named.state),
+            None => (previous.value.state, self.durable.state.clone()),
+        };
+        let parameters = self.choose_parameters(context);
+        let clock_limit_micros = context.read_clock() + self.clock_lead.as_micros() as u64;
+        let record = LeaseRecord {
+            version: previous.value.version + 1,
+            voters: parameters.voters,
+            grace_ms: parameters.grace.as_millis() as u64,
+            clock_limit_micros: clock_limit_micros.max(previous.value.clock_limit_micros),
+            cluster_size,
+            state: reference,
+            ..previous.value.clone()
+        };
+        self.holder
+            .start_renewal(context.lease_now, (&record).into());
+        self.write = Some(StoreTask::spawn(&self.host, |host| async move {
+            replace_record(
+                &host.control_store,
+                &host.runtime,
+                Some(&previous),
+                record,
+                state,
+            )
+            .await
+        }));
+    }
+
+    /// Commits `state` with a released record, once the last publication has expired after `delay`.
+    pub(super) fn release_lease(
+        self,
+        state: ClusterState,
+        cluster_size: usize,
+        delay: Duration,
+    ) -> TaskHandle {
+        let Self {
+            host,
+            mut durable,
+            write,
+            ..
+        } = self;
+        let runtime = host.runtime.clone();
+        runtime.spawn(Executor::Control, async move {
+            host.runtime.sleep(delay).await;
+            if let Some(write) = write {
+                let Some(Some(confirmed)) = write.wait_for_result().await else {
+                    return;
+                };
+                durable = confirmed;
+            }
+            let previous = &durable.record;
+            let mut record = LeaseRecord {
+                version: previous.value.version + 1,
+                is_released: true,
+                cluster_size,
+                ..previous.value.clone()
+            };
+            let state = Arc::new(state);
+            if state.revision > record.state.revision {
+                let named = NamedState::new(&host.runtime, state.clone(), &record.state);
+                named.upload_objects(&host.control_store).await;
+                record.state = named.reference;
+            }
+            replace_record(
+                &host.control_store,
+                &host.runtime,
+                Some(previous),
+                record,
+                state,
+            )
+            .await;
+        })
+    }
+}

@@ -1,0 +1,178 @@
+//! A node's side of the publications: it turns them into views for queries, and into progress for acknowledgements.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use freshdex_runtime::Time;
+
+use super::message::{PublicationId, QueryDemand, Timing};
+use super::schedule::ClockBounds;
+use super::view::{Routing, RoutingRevision, View};
+use super::{CoordinatorHost, Publication};
+use crate::catalog::IndexPublication;
+use crate::rpc::Context;
+
+/// A gateway asks for extensions this long after its last query.
+const QUERY_DEMAND_PERIOD: Duration = Duration::from_millis(20);
+
+/// A report bounds the coordinator's clock less tightly as it ages: by 0.5 ms at this age.
+const QUERY_REPORT_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The least time between two reports that waiting queries prompt.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(2);
+
+pub(crate) struct Subscriber {
+    host: Arc<CoordinatorHost>,
+    publication: Arc<Publication>,
+    routing: Arc<Routing>,
+    bounds: ClockBounds,
+    /// The publications that are not visible yet, each with the time of the lease clock at which it is.
+    scheduled: VecDeque<(Time, Arc<Publication>)>,
+    last_query_time: Time,
+    last_report_time: Time,
+    next_request_time: Time,
+}
+
+impl Subscriber {
+    pub(super) fn new(host: Arc<CoordinatorHost>) -> Self {
+        Self {
+            host,
+            publication: Arc::default(),
+            routing: Arc::default(),
+            bounds: ClockBounds::default(),
+            scheduled: VecDeque::new(),
+            last_query_time: Time::ZERO,
+            last_report_time: Time::ZERO,
+            next_request_time: Time::ZERO,
+        }
+    }
+
+    pub(super) fn get_routing_revision(&self) -> RoutingRevision {
+        self.routing.revision
+    }
+
+    /// `publication` must be of the adopted state's term.
+    pub(super) fn receive_publication(
+        &mut self,
+        context: &mut Context,
+        publication: Arc<Publication>,
+        routing: Option<Arc<Routing>>,
+        timing: Timing,
+    ) {
+        if publication.id < self.publication.id {
+            return;
+        }
+        if publication.get_term() != self.publication.get_term() {
+            self.bounds = ClockBounds::default();
+        }
+        if let Some(routing) = routing {
+            self.routing = routing;
+        }
+        context
+            .publications
+            .retain(|index_id, _| publication.indexes.contains_key(index_id));
+        for (&index_id, received) in &publication.indexes {
+            let known = context.publications.entry(index_id).or_default();
+            *known = IndexPublication {
+                read_timestamp: known.read_timestamp,
+                // A new coordinator starts from zero, but what its predecessor published stays true.
+                settled_through: known.settled_through.max(received.settled_through),
+                ..*received
+            };
+        }
+        *self.host.publication.write() = Some(publication.clone());
+        self.publication = publication;
+        self.receive_extension(context, self.publication.id, timing);
+    }
+
+    pub(crate) fn receive_extension(
+        &mut self,
+        context: &mut Context,
+        publication_id: PublicationId,
+        timing: Timing,
+    ) {
+        if publication_id != self.publication.id
+            || self.publication.get_term() != context.state.term
+        {
+            return;
+        }
+        context.observe_clock(timing.clock_micros);
+        let Some(validity) = timing.validity else {
+            return;
+        };
+        let publication = self.publication.clone();
+        // The coordinator has installed its own view.
+        if context.state.coordinator == context.node_id {
+            return self.scheduled.push_back((validity.start, publication));
+        }
+        let validity =
+            self.bounds
+                .convert_validity(context.lease_now, validity, timing.last_report);
+        self.scheduled
+            .push_back((validity.visible_time, publication.clone()));
+        if self.routing.revision == publication.routing_revision {
+            let view = View {
+                publication,
+                routing: self.routing.clone(),
+                validity,
+            };
+            self.host
+                .views
+                .install_view(context.lease_now, view, Time::ZERO);
+        }
+    }
+
+    /// Raises the context's read timestamps to the visible ones, and returns whether any has advanced.
+    pub(crate) fn poll_visibility(&mut self, context: &mut Context) -> bool {
+        let mut has_advanced = false;
+        while let Some((_, publication)) = self
+            .scheduled
+            .pop_front_if(|(time, _)| context.poll_lease_deadline(*time))
+        {
+            for (index_id, visible) in &publication.indexes {
+                if let Some(known) = context.publications.get_mut(index_id)
+                    && visible.read_timestamp > known.read_timestamp
+                {
+                    known.read_timestamp = visible.read_timestamp;
+                    has_advanced = true;
+                }
+            }
+        }
+        has_advanced
+    }
+
+    /// Returns when this node's queries need its next report.
+    pub(super) fn poll_report_time(&mut self, context: &Context) -> Time {
+        if context.state.coordinator == context.node_id {
+            return Time::MAX;
+        }
+        if self.host.views.take_has_queries() {
+            self.last_query_time = context.now;
+        }
+        if self.host.views.is_requested.load(Relaxed) {
+            self.next_request_time
+        } else if context.get_elapsed(self.last_query_time)
+            < QUERY_DEMAND_PERIOD + QUERY_REPORT_INTERVAL * 2
+        {
+            self.last_report_time + QUERY_REPORT_INTERVAL
+        } else {
+            Time::MAX
+        }
+    }
+
+    /// Returns the demand for a report. Its send time must be read afterward, to follow the waiting queries' arrival.
+    pub(super) fn take_demand(&mut self, context: &Context) -> QueryDemand {
+        self.last_report_time = context.now;
+        let is_requested = self.host.views.is_requested.swap(false, Relaxed);
+        if is_requested && context.state.coordinator != context.node_id {
+            self.next_request_time = context.now + REQUEST_INTERVAL;
+            QueryDemand::Waiting
+        } else if context.get_elapsed(self.last_query_time) < QUERY_DEMAND_PERIOD {
+            QueryDemand::Recent
+        } else {
+            QueryDemand::None
+        }
+    }
+}

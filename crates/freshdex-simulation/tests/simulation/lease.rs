@@ -1,0 +1,387 @@
+//! What the coordinator's lease and its publications are for, and a schedule for each of their safety rules.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use freshdex_cluster::NodeConfig;
+use freshdex_core::service::Health;
+use freshdex_simulation::cluster::{NodeHandle, create_node_config};
+use freshdex_simulation::network::LinkFault;
+use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
+use tokio::time::{Instant, sleep};
+
+use crate::cluster_state::{LEASE_PATH, decode_object, find_named_path};
+use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
+
+const SEED_COUNT: u64 = 8;
+const MILLISECOND: Duration = Duration::from_millis(1);
+const LOSS: LinkFault = LinkFault::Lose(1.0);
+const THREE_NODES: Topology = Topology {
+    node_count: 3,
+    shard_count: 3,
+    standby_count: 1,
+};
+
+/// Every node can answer a read by itself.
+const fn create_replicated_topology(node_count: usize) -> Topology {
+    Topology {
+        node_count,
+        shard_count: 1,
+        standby_count: node_count as u32 - 1,
+    }
+}
+
+fn create_config(store_grace: Duration) -> NodeConfig {
+    NodeConfig {
+        store_grace,
+        ..create_node_config()
+    }
+}
+
+impl Fixture {
+    /// Reads through every node at `interval`, without waiting for replies.
+    async fn send_reads(&self, interval: Duration, duration: Duration) {
+        let end_time = Instant::now() + duration;
+        while Instant::now() < end_time {
+            for gateway in self.workload.cluster.list_gateways() {
+                drop(self.workload.send_read(&gateway));
+            }
+            sleep(interval).await;
+        }
+    }
+
+    /// Checks that no search through any node fails or is delayed during the next `duration`, under writes.
+    async fn check_searches_continue(&self, duration: Duration) -> Result<()> {
+        let start_time = Instant::now();
+        let clients = self.workload.start_clients(2, 100);
+        self.send_reads(50 * MILLISECOND, duration).await;
+        drop(clients);
+        sleep(SECOND).await;
+        let reads = self.workload.history.lock().summarize_reads();
+        let mut measured = reads.iter().filter(|call| call.start_time >= start_time);
+        let failure = measured.find(|call| !call.is_success || call.latency > 250 * MILLISECOND);
+        ensure!(
+            failure.is_none(),
+            "a search failed or was delayed: {failure:?}, in a fault from {start_time:?}"
+        );
+        Ok(())
+    }
+
+    /// Checks for `duration` that `isolated` neither reports green nor keeps the other nodes from serving.
+    async fn check_isolated_node(&self, isolated: &NodeHandle, duration: Duration) -> Result<()> {
+        let end_time = Instant::now() + duration;
+        while Instant::now() < end_time {
+            let status = isolated.call_node(|node| async move { node.get_cluster_status().await });
+            let status = status.await.context("the node is running")??;
+            ensure!(
+                status.health == Health::Red,
+                "the isolated node reports {status:?}"
+            );
+            for gateway in self.list_nodes_except(isolated) {
+                ensure!(
+                    self.workload.send_write(&gateway).await,
+                    "the majority cannot write"
+                );
+            }
+            ensure!(
+                !isolated.is_coordinator(),
+                "the isolated node is the coordinator"
+            );
+        }
+        Ok(())
+    }
+
+    fn list_nodes_except(&self, excluded: &NodeHandle) -> Vec<NodeHandle> {
+        let mut nodes = self.workload.cluster.list_gateways();
+        nodes.retain(|node| node.process.machine != excluded.process.machine);
+        nodes
+    }
+
+    fn block_store(&self, machines: Vec<usize>, duration: Duration) {
+        let store = &self.workload.cluster.store;
+        store.add_rule(duration, move |request| {
+            machines
+                .contains(&request.machine)
+                .then_some(StoreFault::Discard)
+        });
+    }
+
+    fn list_voters(&self) -> Result<Vec<usize>> {
+        let objects = self.workload.cluster.store.list_objects();
+        let record = decode_object(&objects[LEASE_PATH]);
+        let state = decode_object(&objects[&find_named_path(&objects, "state")]);
+        let voter_ids = record["voters"]
+            .as_array()
+            .context("the record has voters")?;
+        let members = state["members"]
+            .as_array()
+            .context("the state has members")?;
+        let voters = members
+            .iter()
+            .filter(|member| voter_ids.contains(&member["id"]));
+        Ok(voters
+            .filter_map(|member| member["name"].as_str()?.parse().ok())
+            .collect())
+    }
+}
+
+#[test]
+fn searches_continue_through_a_store_stall_of_ten_seconds() {
+    // The least grace that covers the stall, so that the final restart without caches takes no longer than it must.
+    run_directed_with_config(
+        3 * SEED_COUNT,
+        THREE_NODES,
+        &create_config(12 * SECOND),
+        async |fixture| {
+            let fault = [StoreFault::Hold, StoreFault::Fail, StoreFault::Discard]
+                [fixture.seed as usize % 3];
+            fixture
+                .workload
+                .cluster
+                .store
+                .add_rule(10 * SECOND, move |_| Some(fault));
+            fixture.check_searches_continue(14 * SECOND).await
+        },
+    );
+}
+
+#[test]
+fn searches_and_writes_continue_while_every_put_takes_one_and_a_half_seconds() {
+    for topology in [THREE_NODES, create_replicated_topology(1)] {
+        run_directed(SEED_COUNT, topology, async |fixture| {
+            let delay = SECOND * 3 / 2;
+            let fault = [
+                StoreFault::DelayRequest(delay),
+                StoreFault::DelayReply(delay),
+            ][fixture.seed as usize % 2];
+            let workload = &fixture.workload;
+            workload
+                .cluster
+                .store
+                .add_rule(16 * SECOND, move |request| {
+                    (request.method == Method::Put).then_some(fault)
+                });
+            fixture.check_searches_continue(8 * SECOND).await?;
+            let write = tokio::time::timeout(6 * SECOND, workload.send_write(&fixture.owner));
+            ensure!(write.await == Ok(true), "a write was not acknowledged");
+            sleep(6 * SECOND).await;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn coordinator_whose_links_fail_one_after_another_evicts_no_majority() {
+    run_directed(SEED_COUNT, THREE_NODES, async |fixture| {
+        let coordinator = fixture.find_coordinator();
+        for peer in fixture.list_nodes_except(&coordinator) {
+            let network = &fixture.workload.cluster.network;
+            network.add_partition(
+                &[coordinator.process.machine],
+                &[peer.process.machine],
+                LOSS,
+                20 * SECOND,
+            );
+            sleep(SECOND * 3 / 2).await;
+        }
+        fixture
+            .check_isolated_node(&coordinator, 6 * SECOND)
+            .await?;
+        sleep(12 * SECOND).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn isolated_node_does_not_succeed_a_coordinator_that_stops() {
+    run_directed(
+        2 * SEED_COUNT,
+        Topology {
+            node_count: 5,
+            ..THREE_NODES
+        },
+        async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let coordinator = fixture.find_coordinator();
+            let isolated = cluster
+                .random
+                .choose_element(&fixture.list_nodes_except(&coordinator));
+            cluster.network.add_partition(
+                &[isolated.process.machine],
+                &cluster.list_machines(),
+                LOSS,
+                20 * SECOND,
+            );
+            if fixture.seed.is_multiple_of(2) {
+                cluster.drain_node(coordinator.process.machine).await;
+            }
+            cluster.kill_node(coordinator.process.machine);
+            fixture.check_isolated_node(&isolated, 6 * SECOND).await?;
+            sleep(12 * SECOND).await;
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn coordinator_whose_puts_fail_is_replaced_before_the_grace_ends() {
+    run_directed(SEED_COUNT, THREE_NODES, async |fixture| {
+        let coordinator = fixture.find_coordinator();
+        let machine = coordinator.process.machine;
+        fixture
+            .workload
+            .cluster
+            .store
+            .add_rule(3 * SECOND, move |request| {
+                (request.machine == machine && request.method == Method::Put)
+                    .then_some(StoreFault::Fail)
+            });
+        sleep(SECOND * 5 / 2).await;
+        let others = fixture.list_nodes_except(&coordinator);
+        ensure!(
+            others.iter().any(NodeHandle::is_coordinator),
+            "no other node was elected"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn nodes_that_restart_with_their_caches_do_not_wait_for_the_grace() {
+    run_directed(SEED_COUNT, THREE_NODES, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        cluster.kill_all_nodes();
+        cluster
+            .list_machines()
+            .into_iter()
+            .for_each(|machine| cluster.start_node(machine));
+        sleep(SECOND).await;
+        ensure!(
+            cluster
+                .list_gateways()
+                .iter()
+                .any(NodeHandle::is_coordinator),
+            "no node was elected"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn disconnected_coordinator_answers_no_stale_read() {
+    run_directed(
+        2 * SEED_COUNT,
+        create_replicated_topology(2),
+        async |fixture| {
+            let coordinator = fixture.find_coordinator();
+            fixture
+                .workload
+                .cluster
+                .network
+                .add_partition(&[0], &[1], LOSS, 3 * SECOND);
+            fixture.block_store(vec![coordinator.process.machine], 3 * SECOND);
+            tokio::spawn(
+                fixture.send_writes(&fixture.list_nodes_except(&coordinator)[0], 2 * SECOND),
+            );
+            fixture.send_reads(10 * MILLISECOND, 3 * SECOND).await;
+            Ok(())
+        },
+    );
+}
+
+/// The voters keep extending the lease, while the only nodes that reach the store cannot tell that from their failure.
+#[test]
+fn voters_without_the_store_answer_no_stale_read_after_other_nodes_take_over() {
+    run_directed_with_config(
+        SEED_COUNT,
+        create_replicated_topology(5),
+        &create_config(8 * SECOND),
+        async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let voters = fixture.list_voters()?;
+            let others: Vec<_> = (0..5).filter(|machine| !voters.contains(machine)).collect();
+            ensure!(
+                others.len() == 2,
+                "incomplete schedule: the voters are {voters:?}"
+            );
+            cluster
+                .network
+                .add_partition(&voters, &others, LOSS, 13 * SECOND);
+            fixture.block_store(voters, 13 * SECOND);
+            let writer = cluster
+                .find_node(others[0])
+                .context("the node is running")?;
+            let write = async {
+                sleep(4 * SECOND).await;
+                tokio::time::timeout(8 * SECOND, fixture.workload.send_write(&writer)).await
+            };
+            let (result, ()) =
+                futures::join!(write, fixture.send_reads(100 * MILLISECOND, 13 * SECOND));
+            ensure!(
+                result == Ok(true),
+                "the nodes with the store did not take over"
+            );
+            Ok(())
+        },
+    );
+}
+
+/// A voter claims during a short partition, and its PUT takes effect during the next one.
+#[test]
+fn late_claim_overlaps_no_extended_lease() {
+    run_directed(
+        2 * SEED_COUNT,
+        create_replicated_topology(2),
+        async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let coordinator = fixture.find_coordinator();
+            fixture.block_store(vec![coordinator.process.machine], 4 * SECOND);
+            cluster.store.add_rule(2 * SECOND, |request| {
+                let is_election_object =
+                    matches!(request.object_kind, ObjectKind::Lease | ObjectKind::Other);
+                (is_election_object && request.method == Method::Put).then_some(StoreFault::Hold)
+            });
+            cluster
+                .network
+                .add_partition(&[0], &[1], LOSS, 600 * MILLISECOND);
+            sleep(2 * SECOND).await;
+            cluster.network.add_partition(&[0], &[1], LOSS, 2 * SECOND);
+            tokio::spawn(fixture.send_writes(&fixture.list_nodes_except(&coordinator)[0], SECOND));
+            fixture.send_reads(10 * MILLISECOND, 2 * SECOND).await;
+            Ok(())
+        },
+    );
+}
+
+/// Each publication reaches the gateways at different times, while all of them answer reads.
+#[test]
+fn gateways_with_delayed_publications_answer_no_stale_read() {
+    run_directed(SEED_COUNT, create_replicated_topology(3), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let machines = cluster.list_machines();
+        cluster
+            .network
+            .add_fault(&machines, &machines, LinkFault::Delay(0.3, 12), 2 * SECOND);
+        for gateway in cluster.list_gateways() {
+            tokio::spawn(fixture.send_writes(&gateway, SECOND));
+        }
+        fixture.send_reads(MILLISECOND, SECOND).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn busy_gateways_choose_read_timestamps_without_waiting() {
+    run_directed(SEED_COUNT, THREE_NODES, async |fixture| {
+        tokio::spawn(fixture.send_writes(&fixture.owner, SECOND));
+        let initial_count = fixture.sum_counters("queries_without_view").await;
+        fixture.send_reads(5 * MILLISECOND, SECOND).await;
+        let wait_count = fixture.sum_counters("queries_without_view").await - initial_count;
+        // Timers and links each add up to 1 ms here, which together can exceed the lead of a publication.
+        ensure!(
+            wait_count < 150,
+            "{wait_count} of 400 remote reads waited for a publication"
+        );
+        Ok(())
+    });
+}
