@@ -84,7 +84,7 @@ impl<'a> JsonEncoder<'a> {
             .is_some_and(|nulls| nulls.is_null(index))
     }
 
-    /// A float that is not finite is written as `null`.
+    /// NaN is written as `null`.
     #[inline]
     pub fn write_value(&self, output: &mut Vec<u8>, index: usize) {
         if self.is_null(index) {
@@ -111,31 +111,13 @@ pub fn write_member_name(output: &mut Vec<u8>, name: &str) {
     output.push(b':');
 }
 
-/// Returns whether `array` has a float that JSON cannot represent and that, unlike NaN, does not stand for null.
-pub fn contains_infinity(array: &dyn Array) -> bool {
-    // Without an early exit, the loops are vectorized.
-    fn has_match<T: ArrowPrimitiveType>(
-        array: &dyn Array,
-        is_match: impl Fn(T::Native) -> bool,
-    ) -> bool {
-        array
-            .as_primitive::<T>()
-            .values()
-            .iter()
-            .fold(false, |is_found, value| is_found | is_match(*value))
-    }
-    match array.data_type() {
-        DataType::Float16 => has_match::<Float16Type>(array, |value| value.is_infinite()),
-        DataType::Float32 => has_match::<Float32Type>(array, f32::is_infinite),
-        DataType::Float64 => has_match::<Float64Type>(array, f64::is_infinite),
-        DataType::List(_) => contains_infinity(array.as_list::<i32>().values()),
-        DataType::Map(..) => contains_infinity(array.as_map().entries()),
-        DataType::Struct(_) => array
-            .as_struct()
-            .columns()
-            .iter()
-            .any(|column| contains_infinity(column)),
-        _ => false,
+/// JSON has no infinite number. Like Spark, this writes a string, which a numeric field refuses and any other keeps.
+#[inline]
+fn write_any_float<F: ryu::Float + Into<f64>>(output: &mut Vec<u8>, value: F) {
+    match value.into() {
+        f64::INFINITY => write_string(output, "Infinity"),
+        f64::NEG_INFINITY => write_string(output, "-Infinity"),
+        _ => write_float(output, value),
     }
 }
 
@@ -262,11 +244,11 @@ fn create_plain_writer(array: &dyn Array) -> Result<WriteValue<'_>> {
         DataType::UInt16 => map_values::<UInt16Type>(array, write_integer),
         DataType::UInt32 => map_values::<UInt32Type>(array, write_integer),
         DataType::UInt64 => map_values::<UInt64Type>(array, write_integer),
-        DataType::Float16 => {
-            map_values::<Float16Type>(array, |output, value| write_float(output, value.to_f32()))
-        }
-        DataType::Float32 => map_values::<Float32Type>(array, write_float),
-        DataType::Float64 => map_values::<Float64Type>(array, write_float),
+        DataType::Float16 => map_values::<Float16Type>(array, |output, value| {
+            write_any_float(output, value.to_f32())
+        }),
+        DataType::Float32 => map_values::<Float32Type>(array, write_any_float),
+        DataType::Float64 => map_values::<Float64Type>(array, write_any_float),
         &DataType::Decimal128(_, scale) => map_decimals::<Decimal128Type>(array, scale),
         &DataType::Decimal256(_, scale) => map_decimals::<Decimal256Type>(array, scale),
         DataType::Date32 => map_values::<Date32Type>(array, write_date),

@@ -15,7 +15,6 @@ use flate2::read::MultiGzDecoder;
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
 
 use super::parquet_file::ParquetFile;
-use crate::arrow_json::contains_infinity;
 use crate::export_format::{DeleteSection, ExportMetadata};
 
 /// The approximate size of a chunk before it is converted.
@@ -148,7 +147,6 @@ impl InputFile {
         let mut batches = parquet.read_batches(&self.path)?;
         let input = self.clone();
         let mut next_row_number = 1;
-        let mut finite_columns: Vec<_> = parquet.get_fields().iter().cloned().enumerate().collect();
         let read_chunk = move || {
             let first_row_number = next_row_number;
             let describe_failure = || {
@@ -166,15 +164,6 @@ impl InputFile {
                 return Ok(None);
             };
             next_row_number += batch.num_rows() as u64;
-            for (_, field) in
-                finite_columns.extract_if(.., |(index, _)| contains_infinity(batch.column(*index)))
-            {
-                eprintln!(
-                    "warning: {}: column [{}] has infinite values, which are imported as null",
-                    input.path.display(),
-                    field.name()
-                );
-            }
             let input_bytes =
                 (input.size_bytes as f64 * batch.num_rows() as f64 / row_count as f64) as u64;
             Ok(Some(Chunk {

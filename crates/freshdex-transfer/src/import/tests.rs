@@ -235,6 +235,20 @@ fn parquet_gives_the_same_rows_with_every_compression() {
     }
 }
 
+#[test]
+fn infinity_keeps_its_value_and_nan_is_null() {
+    let prices = Float32Array::from(vec![f32::NAN, f32::INFINITY, f32::NEG_INFINITY]);
+    let batch = RecordBatch::try_from_iter([("price", Arc::new(prices) as ArrayRef)]).unwrap();
+    let rows = decode_content(&write_parquet(&batch, Compression::SNAPPY)).unwrap();
+    let documents: Vec<_> = rows.iter().map(|(_, document)| document).collect();
+    let expected = [
+        r#"{"price":null}"#,
+        r#"{"price":"Infinity"}"#,
+        r#"{"price":"-Infinity"}"#,
+    ];
+    assert_eq!(documents, expected);
+}
+
 #[tokio::test]
 async fn proposal_follows_parquet_types() {
     let text =
