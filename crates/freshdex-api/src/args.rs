@@ -102,6 +102,11 @@ pub struct ApiArgs {
     #[arg(default_value = "60s")]
     pub body_timeout: Duration,
 
+    /// Log each query that takes this long, with its body and its X-Opaque-Id header
+    #[arg(long, env = "FRESHDEX_SLOW_QUERY_THRESHOLD", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    #[arg(default_value = "500ms")]
+    pub slow_query_threshold: Duration,
+
     /// After SIGTERM, accept connections for at least this long while /_freshdex/ready answers 503. Set it to the time
     /// that a load balancer needs to remove the node
     #[arg(long, env = "FRESHDEX_SHUTDOWN_DELAY", value_name = "DURATION", value_parser = humantime::parse_duration)]

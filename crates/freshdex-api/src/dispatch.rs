@@ -20,7 +20,7 @@ use crate::error::ApiError;
 use crate::filter_path::FilterPath;
 use crate::handlers::{Request, run_handler};
 use crate::limits::MAX_SMALL_BODY_BYTES;
-use crate::metrics::{Metrics, RequestClass};
+use crate::metrics::{Metrics, RequestClass, RequestLog, RequestTrace};
 use crate::parameters::Parameters;
 use crate::protocol::{Connection, RequestHead};
 use crate::response::{JSON_CONTENT_TYPE, JsonBuffer, Response};
@@ -30,6 +30,7 @@ use crate::route::{Endpoint, resolve_route};
 pub struct Api {
     pub service: Arc<dyn Service>,
     pub metrics: Metrics,
+    request_log: RequestLog,
     pub body_reader: BodyReader,
     /// Separate from the budget of bodies, so that slow readers cannot block writes.
     pub response_budget: Arc<MemoryBudget>,
@@ -47,7 +48,8 @@ impl Api {
     ) -> anyhow::Result<Self> {
         Ok(Self {
             service,
-            metrics: Metrics::new(),
+            metrics: Metrics::new()?,
+            request_log: RequestLog::new(args.slow_query_threshold),
             body_reader: BodyReader::new(args),
             response_budget: MemoryBudget::new("responses", args.max_in_flight_mib),
             is_stopping: AtomicBool::new(false),
@@ -63,28 +65,29 @@ impl Api {
         admission: &RefCell<ReadAdmission>,
     ) -> Response {
         let start_time = Instant::now();
-        let mut class = RequestClass::Other;
-        let result = self
-            .run_request(head, connection, admission, start_time, &mut class)
-            .await;
-        self.metrics.record_request(
-            class,
-            start_time.elapsed(),
-            result.as_ref().err().map(|error| error.status),
-        );
-        let error = match result {
-            Ok(response) => return response,
-            Err(error) => error,
+        let mut trace = RequestTrace {
+            class: RequestClass::Other,
+            read_body: None,
         };
-        match error.status {
-            StatusCode::INTERNAL_SERVER_ERROR => {
-                tracing::error!(?class, reason = ?error.reason, "request failed")
-            }
-            StatusCode::REQUEST_TIMEOUT => return error.to_response(),
-            _ => {}
+        let result = self
+            .run_request(head, connection, admission, start_time, &mut trace)
+            .await;
+        let latency = start_time.elapsed();
+        let error = result.as_ref().err();
+        let error_status = error.map(|error| error.status);
+        self.metrics
+            .record_request(trace.class, latency, error_status);
+        self.request_log
+            .record_request(head, &trace, latency, error);
+        if error_status.is_some_and(|status| status != StatusCode::REQUEST_TIMEOUT) {
+            discard_body(connection).await;
         }
-        discard_body(connection).await;
-        error.to_response()
+        let mut response = result.unwrap_or_else(|error| error.to_response());
+        if let Some(opaque_id) = head.opaque_id {
+            let header = ("x-opaque-id", opaque_id.to_owned().into());
+            response.extra_headers.push(header);
+        }
+        response
     }
 
     async fn run_request(
@@ -93,7 +96,7 @@ impl Api {
         connection: &mut Connection,
         admission: &RefCell<ReadAdmission>,
         start_time: Instant,
-        class: &mut RequestClass,
+        trace: &mut RequestTrace,
     ) -> Result<Response, ApiError> {
         let route = resolve_route(head.method, head.path);
         let is_page = route
@@ -103,7 +106,7 @@ impl Api {
         let role = self.access_policy.authenticate_request(head)?;
         let route = route?;
         let endpoint = route.endpoint;
-        *class = RequestClass::from_endpoint(endpoint);
+        trace.class = RequestClass::from_endpoint(endpoint);
         check_role(role, endpoint.get_required_role())?;
 
         let parameters = Parameters::parse_query(head.query, endpoint, head.path)?;
@@ -128,6 +131,7 @@ impl Api {
             .body_reader
             .read_body(head, connection, size_limit_bytes)
             .await?;
+        trace.read_body = endpoint.is_read().then(|| body.clone());
 
         let mut request = Request {
             api: self,
@@ -136,7 +140,7 @@ impl Api {
             filter_path,
             body,
             start_time,
-            class,
+            class: &mut trace.class,
             unconfirmed_index: None,
         };
         let mut response = match (&read_permit, pin!(run_handler(&mut request))) {

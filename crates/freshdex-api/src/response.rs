@@ -14,7 +14,7 @@ const MAX_INDENTED_LEVELS: usize = 32;
 pub struct Response {
     pub status: StatusCode,
     pub content_type: &'static str,
-    /// Names and values, which are written verbatim and so never contain text of a request.
+    /// Names and values, which are written verbatim and so contain no text of a request but a parsed header value.
     pub extra_headers: Vec<(&'static str, Cow<'static, str>)>,
     pub body: Bytes,
 }

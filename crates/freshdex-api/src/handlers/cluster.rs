@@ -258,12 +258,10 @@ pub fn get_statistics(request: &Request<'_>) -> Response {
 }
 
 /// A node that cannot reach the cluster still reports its own metrics.
-pub async fn get_metrics(request: &Request<'_>) -> Response {
+pub async fn get_metrics(request: &Request<'_>) -> Result<Response, ApiError> {
     let status = fetch_status_as_member(request).await.ok();
-    let text = format_prometheus(&Report::collect_from(request.api), status.as_ref());
-    create_response(
-        StatusCode::OK,
-        "text/plain; version=0.0.4; charset=utf-8",
-        text,
-    )
+    let text = format_prometheus(&Report::collect_from(request.api), status.as_ref())
+        .map_err(|error| Error::internal(format!("cannot encode the metrics: {error}")))?;
+    let content_type = "text/plain; version=0.0.4; charset=utf-8";
+    Ok(create_response(StatusCode::OK, content_type, text))
 }

@@ -1,27 +1,29 @@
 //! The measurements of the REST layer, and the reports that combine them with the node's and the process's.
 
-mod histogram;
-mod prometheus;
+mod exposition;
+mod families;
 mod report;
+mod request_log;
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use http::StatusCode;
+use prometheus::{Histogram, HistogramVec, IntCounter, IntCounterVec, histogram_opts, opts};
 
-use self::histogram::Histogram;
-pub use self::prometheus::format_prometheus;
+pub use self::exposition::format_prometheus;
 pub use self::report::Report;
+pub use self::request_log::{RequestLog, RequestTrace};
 use crate::protocol::Traffic;
 use crate::route::Endpoint;
 
-/// Upper bucket bounds in microseconds. They include the service levels of 20 ms and 100 ms.
-const LATENCY_BOUNDS_MICROS: [u64; 24] = [
+/// Upper bucket bounds in microseconds. They include the service levels of 20 ms and 100 ms, and resolve failovers.
+const LATENCY_BOUNDS_MICROS: [u64; 31] = [
     100, 250, 500, 1_000, 2_000, 3_000, 5_000, 7_500, 10_000, 15_000, 20_000, 30_000, 50_000,
-    70_000, 80_000, 90_000, 100_000, 125_000, 175_000, 250_000, 500_000, 1_000_000, 3_000_000,
-    10_000_000,
+    70_000, 80_000, 90_000, 100_000, 125_000, 175_000, 250_000, 350_000, 500_000, 750_000,
+    1_000_000, 1_250_000, 1_500_000, 2_000_000, 2_500_000, 3_000_000, 5_000_000, 10_000_000,
 ];
-const BATCH_SIZE_BOUNDS: [u64; 10] = [1, 5, 20, 50, 100, 200, 500, 1_000, 5_000, 20_000];
+const BATCH_SIZE_BOUNDS: [u32; 10] = [1, 5, 20, 50, 100, 200, 500, 1_000, 5_000, 20_000];
 
 /// The class of a request. The search classes are in the order of their cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,36 +69,60 @@ impl RequestClass {
     }
 }
 
+/// One class's members of the families, so that a request needs no lookup by label.
 struct ClassMetrics {
-    /// Of the requests that did not fail, so that quick refusals do not improve it.
-    latency_micros: Histogram,
+    latency_seconds: Histogram,
     /// In the order of [`FAILURE_NAMES`].
-    failure_counts: [AtomicU64; FAILURE_NAMES.len()],
+    failure_counts: [IntCounter; FAILURE_NAMES.len()],
 }
 
 pub struct Metrics {
     pub connection_count: AtomicU64,
+    /// Of the requests that did not fail, so that quick refusals do not improve it.
+    latency_family: HistogramVec,
+    failure_family: IntCounterVec,
     classes: [ClassMetrics; CLASS_NAMES.len()],
-    /// Operations per committed batch. Its sum is the number of operations.
+    /// Its sum is the number of operations.
     batch_sizes: Histogram,
     ingested_bytes: AtomicU64,
     received_bytes: AtomicU64,
     sent_bytes: AtomicU64,
+    start_time: Instant,
 }
 
 impl Metrics {
-    pub fn new() -> Self {
-        Self {
+    pub fn new() -> prometheus::Result<Self> {
+        let latency_options = histogram_opts!(
+            "request_duration_seconds",
+            "Latency of the requests that did not fail.",
+            LATENCY_BOUNDS_MICROS
+                .map(|micros| micros as f64 / 1e6)
+                .into()
+        );
+        let failure_options = opts!("request_failures_total", "Refused and failed requests.");
+        let batch_options = histogram_opts!(
+            "batch_operations",
+            "Operations per committed batch.",
+            BATCH_SIZE_BOUNDS.map(f64::from).into()
+        );
+        let latency_family = HistogramVec::new(latency_options, &["class"])?;
+        let failure_family = IntCounterVec::new(failure_options, &["class", "reason"])?;
+        let classes = CLASS_NAMES.map(|class| ClassMetrics {
+            latency_seconds: latency_family.with_label_values(&[class]),
+            failure_counts: FAILURE_NAMES
+                .map(|reason| failure_family.with_label_values(&[class, reason])),
+        });
+        Ok(Self {
             connection_count: AtomicU64::new(0),
-            classes: std::array::from_fn(|_| ClassMetrics {
-                latency_micros: Histogram::new(&LATENCY_BOUNDS_MICROS),
-                failure_counts: Default::default(),
-            }),
-            batch_sizes: Histogram::new(&BATCH_SIZE_BOUNDS),
+            latency_family,
+            failure_family,
+            classes,
+            batch_sizes: Histogram::with_opts(batch_options)?,
             ingested_bytes: AtomicU64::new(0),
             received_bytes: AtomicU64::new(0),
             sent_bytes: AtomicU64::new(0),
-        }
+            start_time: Instant::now(),
+        })
     }
 
     pub fn record_request(
@@ -109,9 +135,7 @@ impl Metrics {
         let failure_index = match error_status.map(|status| status.as_u16()) {
             // A version conflict or a missing document is an answer.
             None | Some(404 | 409) => {
-                return metrics
-                    .latency_micros
-                    .record_value(latency.as_micros() as u64);
+                return metrics.latency_seconds.observe(latency.as_secs_f64());
             }
             Some(401 | 403) => 1,
             Some(429) => 2,
@@ -120,7 +144,7 @@ impl Metrics {
             Some(500..) => 5,
             Some(_) => 0,
         };
-        metrics.failure_counts[failure_index].fetch_add(1, Ordering::Relaxed);
+        metrics.failure_counts[failure_index].inc();
     }
 
     pub fn record_traffic(&self, traffic: Traffic) {
@@ -132,7 +156,7 @@ impl Metrics {
 
     /// Records a committed batch, whose decompressed request body had `body_bytes`.
     pub fn record_batch(&self, operation_count: u64, body_bytes: u64) {
-        self.batch_sizes.record_value(operation_count);
+        self.batch_sizes.observe(operation_count as f64);
         self.ingested_bytes.fetch_add(body_bytes, Ordering::Relaxed);
     }
 }

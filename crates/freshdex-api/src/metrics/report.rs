@@ -4,6 +4,8 @@ use std::sync::atomic::Ordering;
 
 use freshdex_core::service::NodeStatistics;
 use freshdex_runtime::collect_thread_cpu_times;
+use prometheus::core::Metric;
+use prometheus::{Histogram, IntCounter};
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::{Value, json};
 
@@ -30,7 +32,7 @@ impl<'a> Report<'a> {
                 "ingested_bytes",
                 metrics.ingested_bytes.load(Ordering::Relaxed),
             ),
-            ("operations", metrics.batch_sizes.get_sum()),
+            ("operations", metrics.batch_sizes.get_sample_sum() as u64),
             (
                 "flow_bytes_http_in",
                 metrics.received_bytes.load(Ordering::Relaxed),
@@ -80,23 +82,38 @@ impl<'a> Report<'a> {
 
     /// Returns the body of `GET /_freshdex/stats`.
     pub fn to_json(&self) -> Value {
-        let requests = CLASS_NAMES.into_iter().zip(&self.metrics.classes).map(|(name, class)| {
-            let failure_counts = class.failure_counts.iter().map(|count| count.load(Ordering::Relaxed));
-            let failures: Value = FAILURE_NAMES.into_iter().zip(failure_counts).collect();
-            (
-                name,
-                json!({"latency_counts": class.latency_micros.list_counts().collect::<Value>(), "failures": failures}),
-            )
+        let requests = self.metrics.classes.iter().map(|class| {
+            let failure_counts = class.failure_counts.iter().map(IntCounter::get);
+            json!({
+                "latency_counts": list_bucket_counts(&class.latency_seconds),
+                "failures": FAILURE_NAMES.into_iter().zip(failure_counts).collect::<Value>(),
+            })
         });
         json!({
             "node_id": self.node.node_id,
+            "uptime_seconds": self.metrics.start_time.elapsed().as_secs_f64(),
             "process_cpu_seconds": self.process_cpu_seconds,
             "resident_bytes": self.resident_bytes,
             "anonymous_bytes": self.anonymous_bytes,
             "counters": self.node.counters,
             "gauges": self.node.gauges,
             "latency_bounds_micros": LATENCY_BOUNDS_MICROS,
-            "requests": requests.collect::<Value>(),
+            "requests": CLASS_NAMES.into_iter().zip(requests).collect::<Value>(),
         })
     }
+}
+
+/// Returns the count of each bucket, not cumulative, and then that of the values above all bounds.
+fn list_bucket_counts(histogram: &Histogram) -> Vec<u64> {
+    let metric = histogram.metric();
+    let snapshot = metric.get_histogram();
+    let mut totals = vec![0];
+    totals.extend(
+        snapshot
+            .get_bucket()
+            .iter()
+            .map(|bucket| bucket.cumulative_count()),
+    );
+    totals.push(snapshot.get_sample_count());
+    totals.windows(2).map(|pair| pair[1] - pair[0]).collect()
 }

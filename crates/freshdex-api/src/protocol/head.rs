@@ -20,6 +20,7 @@ pub struct RequestHead<'a> {
     pub authorization: Option<&'a str>,
     pub content_type: Option<&'a str>,
     pub content_encoding: Option<&'a str>,
+    pub opaque_id: Option<&'a str>,
     pub(super) content_length: Option<u64>,
     pub(super) is_chunked: bool,
     pub(super) expects_continue: bool,
@@ -58,6 +59,7 @@ impl<'a> RequestHead<'a> {
                 () if has_name("authorization") => &mut head.authorization,
                 () if has_name("content-type") => &mut head.content_type,
                 () if has_name("content-encoding") => &mut head.content_encoding,
+                () if has_name("x-opaque-id") => &mut head.opaque_id,
                 () => {
                     if has_name("content-length") {
                         head.set_content_length(get_value())?;
