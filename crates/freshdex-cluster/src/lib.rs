@@ -6,6 +6,8 @@
 //!
 //! Each module uses only those that are declared above it, which `tests/layers.rs` checks.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod config;
 
 mod metrics;

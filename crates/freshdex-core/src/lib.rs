@@ -1,5 +1,7 @@
 //! Schema, document, operation, query and error types of Freshdex. This crate performs no I/O.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 pub mod bitmap;
 pub mod date;
 pub mod document;

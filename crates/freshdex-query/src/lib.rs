@@ -8,6 +8,8 @@
 //! cut, so no plan knows about tiers. `rank` holds the general plan and the fast plans that find the hits. Apart
 //! from approximate `knn`, the choice of plan changes the cost and never the result.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod aggregation;
 mod budget;
 mod compile;

@@ -8,6 +8,8 @@
 //! memtables, runs and base files with its own merges. An entry of any family is live exactly when the row directory
 //! holds the entry's version, so replacing sources by merged ones cannot change an answer.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod directory;
 mod file_store;
 mod layout;

@@ -4,6 +4,8 @@
 //! the newest one, [`write_segment`] flushes and merges adjacent ones, and [`TextSearcher`] queries them as one index.
 //! The caller decides which entries are dead. It marks them ([`mark_removed_entries`]) so that scores leave them out.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod analysis;
 mod bm25;
 mod budget;

@@ -6,6 +6,8 @@
 //!
 //! Everything is synchronous and deterministic, and performs no I/O of its own.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 mod exact;
 mod kernels;
 mod memtable;

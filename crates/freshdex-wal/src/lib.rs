@@ -4,6 +4,8 @@
 //! is created with put-if-absent, and only a contiguous prefix of an epoch counts as durable. A later owner ends the
 //! epoch by creating a *seal* at the first missing sequence, so the store itself refuses the former owner's appends.
 
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
 pub mod envelope;
 mod fencing;
 mod reader;

@@ -3,6 +3,11 @@
 //! Each pair of nodes has one connection per lane, which carries frames of `length:u32 postcard`.
 //! A frame is written to one connection at most once, so a failure loses messages and never repeats one.
 
+#![allow(
+    clippy::disallowed_methods,
+    reason = "the simulation replaces this transport"
+)]
+
 mod handshake;
 mod link;
 
