@@ -24,6 +24,7 @@ mod scheduler;
 mod search;
 mod server;
 mod status_page;
+mod thread_count;
 mod worker;
 mod write;
 

@@ -19,6 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::ApiArgs;
 use crate::dispatch::Api;
+use crate::thread_count::{SAMPLE_INTERVAL, ThreadCountController};
 use crate::worker::{Command, Server, run_worker};
 
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -30,13 +31,6 @@ const QUIET_PERIOD: Duration = Duration::from_secs(1);
 const QUIET_TIMEOUT: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 const ABSENT_INTERFACE_INDEX: NonZeroU32 = NonZeroU32::new(i32::MAX as u32).unwrap();
-
-/// Dropping it ends the thread.
-struct WorkerHandle {
-    commands: mpsc::UnboundedSender<Command>,
-    /// Each connection of the thread holds a reference.
-    connection_counter: Arc<()>,
-}
 
 /// Serves the REST API on `thread_count` new threads.
 ///
@@ -52,16 +46,25 @@ pub async fn serve(
 ) -> anyhow::Result<()> {
     let listen_address = listener.local_addr()?;
     args.validate(listen_address)?;
+    // Dropping the senders ends the threads.
+    let (workers, receivers): (Vec<_>, Vec<_>) = (0..thread_count.get())
+        .map(|_| mpsc::unbounded_channel())
+        .unzip();
     let server = Arc::new(Server {
         api: Api::new(service, args, listen_address)?,
         tls_acceptor: args.load_tls_acceptor()?,
         idle_timeout: args.idle_timeout,
         is_draining: AtomicBool::new(false),
         has_recent_request: AtomicBool::new(false),
+        workers: workers.iter().map(|sender| sender.downgrade()).collect(),
+        active_thread_count: thread_count.get().into(),
+        busy_nanos: 0.into(),
+        connection_indexes: Default::default(),
     });
-    let workers = (0..thread_count.get())
-        .map(|_| start_worker(server.clone()))
-        .collect::<io::Result<Vec<_>>>()?;
+    for (thread_index, receiver) in receivers.into_iter().enumerate() {
+        let server = server.clone();
+        spawn_http_thread(move || run_worker(server, thread_index, receiver))?;
+    }
     let connection_permits = Arc::new(Semaphore::new(args.max_connections as usize));
     let start_shutdown = async {
         stop_signal.await;
@@ -75,17 +78,16 @@ pub async fn serve(
     };
     let accept_connections = async {
         loop {
-            assign_connection(
-                &workers,
-                accept_connection(&listener, &connection_permits).await,
-            );
+            let (socket, permit) = accept_connection(&listener, &connection_permits).await;
+            server.assign_socket(socket, permit);
         }
     };
     tokio::select! {
-        biased;
-        () = accept_connections => {}
-        () = start_shutdown => {}
-    }
+            biased;
+            () = accept_connections => {}
+            () = start_shutdown => {}
+    () = adjust_thread_count(&server) => {}
+        }
     drop(listener);
 
     // Each response ends one connection, so a client uses up its pool before it finds that the node has stopped.
@@ -97,7 +99,7 @@ pub async fn serve(
     {}
     workers
         .iter()
-        .for_each(|worker| drop(worker.commands.send(Command::CloseIdleConnections)));
+        .for_each(|worker| drop(worker.send(Command::CloseIdleConnections)));
     if timeout(DRAIN_TIMEOUT, wait_until_closed()).await.is_err() {
         tracing::warn!(timeout = ?DRAIN_TIMEOUT, "HTTP connections are still open after the drain timeout");
     }
@@ -111,15 +113,6 @@ pub async fn serve(
 fn refuse_new_connections(listener: &TcpListener) -> io::Result<()> {
     // On Linux this sets `SO_BINDTOIFINDEX`, which applies to IPv6 too.
     SockRef::from(listener).bind_device_by_index_v4(Some(ABSENT_INTERFACE_INDEX))
-}
-
-fn start_worker(server: Arc<Server>) -> io::Result<WorkerHandle> {
-    let (commands, receiver) = mpsc::unbounded_channel();
-    spawn_http_thread(|| run_worker(server, receiver))?;
-    Ok(WorkerHandle {
-        commands,
-        connection_counter: Arc::default(),
-    })
 }
 
 async fn accept_connection(
@@ -142,21 +135,14 @@ async fn accept_connection(
     }
 }
 
-/// Passes the socket to the thread with the fewest connections.
-fn assign_connection(
-    workers: &[WorkerHandle],
-    (socket, permit): (TcpStream, OwnedSemaphorePermit),
-) {
-    let worker = workers
-        .iter()
-        .min_by_key(|worker| Arc::strong_count(&worker.connection_counter));
-    if let (Some(worker), Ok(socket)) = (worker, socket.into_std()) {
-        let connection_counter = worker.connection_counter.clone();
-        drop(worker.commands.send(Command::ServeSocket {
-            socket,
-            permit,
-            connection_counter,
-        }));
+async fn adjust_thread_count(server: &Server) {
+    let mut controller = ThreadCountController::new(server.workers.len());
+    loop {
+        let start_time = Instant::now();
+        sleep(SAMPLE_INTERVAL).await;
+        let busy_time = Duration::from_nanos(server.busy_nanos.swap(0, Relaxed));
+        let thread_count = controller.record_load(busy_time.div_duration_f64(start_time.elapsed()));
+        server.active_thread_count.store(thread_count, Relaxed);
     }
 }
 

@@ -1,4 +1,4 @@
-//! One HTTP thread, which owns its connections from their first request to their end.
+//! One HTTP thread, which serves its connections. Between two requests a connection can move to another thread.
 //!
 //! A running request is never cancelled, not even when its client disconnects: a commit that is abandoned halfway
 //! would delay every later write of its shards until it is resolved.
@@ -8,10 +8,12 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+use slab::Slab;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{MissedTickBehavior, timeout};
@@ -40,34 +42,88 @@ pub struct Server {
     pub is_draining: AtomicBool,
     /// Set by each request that arrives while `is_draining` is set.
     pub has_recent_request: AtomicBool,
+    pub workers: Vec<mpsc::WeakUnboundedSender<Command>>,
+    /// Connections belong on this many of the first threads.
+    pub active_thread_count: AtomicUsize,
+    /// The duration of all threads' passes since it was last sampled.
+    pub busy_nanos: AtomicU64,
+    /// Dense indexes spread even a few connections evenly.
+    pub connection_indexes: Mutex<Slab<()>>,
+}
+
+impl Server {
+    pub fn assign_socket(self: &Arc<Self>, socket: TcpStream, permit: OwnedSemaphorePermit) {
+        let slot = ConnectionSlot {
+            server: self.clone(),
+            index: self.connection_indexes.lock().insert(()),
+            _permit: permit,
+        };
+        self.api.metrics.connection_count.fetch_add(1, Relaxed);
+        if let Ok(socket) = socket.into_std() {
+            self.send_command(slot.get_thread_index(), Command::ServeSocket(socket, slot));
+        }
+    }
+
+    fn send_command(&self, thread_index: usize, command: Command) {
+        if let Some(worker) = self.workers[thread_index].upgrade() {
+            drop(worker.send(command));
+        }
+    }
+}
+
+/// Counts a connection as open until it is dropped.
+pub struct ConnectionSlot {
+    server: Arc<Server>,
+    index: usize,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl ConnectionSlot {
+    fn get_thread_index(&self) -> usize {
+        self.index % self.server.active_thread_count.load(Relaxed)
+    }
+}
+
+impl Drop for ConnectionSlot {
+    fn drop(&mut self) {
+        self.server.connection_indexes.lock().remove(self.index);
+        self.server
+            .api
+            .metrics
+            .connection_count
+            .fetch_sub(1, Relaxed);
+    }
 }
 
 pub enum Command {
-    /// The thread drops the permit and the counter's reference when the connection ends.
-    ServeSocket {
-        socket: std::net::TcpStream,
-        permit: OwnedSemaphorePermit,
-        connection_counter: Arc<()>,
-    },
+    ServeSocket(std::net::TcpStream, ConnectionSlot),
+    /// From another thread, which has answered its last request.
+    ResumeConnection(Connection, ConnectionSlot),
     /// Each connection that waits for a request gets a 503 and is closed.
     CloseIdleConnections,
 }
 
 struct Worker {
     server: Arc<Server>,
+    thread_index: usize,
     admission: RefCell<ReadAdmission>,
     pass_start_time: Cell<Instant>,
     is_closing: Cell<bool>,
 }
 
 /// Serves connections until `commands` closes.
-pub async fn run_worker(server: Arc<Server>, mut commands: mpsc::UnboundedReceiver<Command>) {
+pub async fn run_worker(
+    server: Arc<Server>,
+    thread_index: usize,
+    mut commands: mpsc::UnboundedReceiver<Command>,
+) {
     let mut idle_checks = tokio::time::interval(
         (server.idle_timeout / IDLE_CHECKS_PER_TIMEOUT).max(Duration::from_millis(1)),
     );
     idle_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let worker = &Worker {
         server,
+        thread_index,
         admission: RefCell::new(ReadAdmission::new(Instant::now())),
         pass_start_time: Cell::new(Instant::now()),
         is_closing: Cell::new(false),
@@ -76,15 +132,12 @@ pub async fn run_worker(server: Arc<Server>, mut commands: mpsc::UnboundedReceiv
     let run_passes = poll_fn(|context| {
         while let Poll::Ready(command) = commands.poll_recv(context) {
             match command {
-                Some(Command::ServeSocket {
-                    socket,
-                    permit,
-                    connection_counter,
-                }) => {
-                    scheduler.spawn_task(Box::pin(async move {
-                        worker.serve_socket(socket).await;
-                        drop((connection_counter, permit));
-                    }));
+                Some(Command::ServeSocket(socket, slot)) => {
+                    scheduler.spawn_task(Box::pin(worker.serve_socket(socket, slot)))
+                }
+                Some(Command::ResumeConnection(mut connection, slot)) => {
+                    connection.register_socket();
+                    scheduler.spawn_task(Box::pin(worker.serve_requests(connection, slot)));
                 }
                 Some(Command::CloseIdleConnections) => {
                     worker.is_closing.set(true);
@@ -101,6 +154,10 @@ pub async fn run_worker(server: Arc<Server>, mut commands: mpsc::UnboundedReceiv
         scheduler.run_pass(start_time);
         let duration = start_time.elapsed();
         worker
+            .server
+            .busy_nanos
+            .fetch_add(duration.as_nanos() as u64, Relaxed);
+        worker
             .admission
             .borrow_mut()
             .finish_pass(start_time + duration, duration);
@@ -112,14 +169,11 @@ pub async fn run_worker(server: Arc<Server>, mut commands: mpsc::UnboundedReceiv
 }
 
 impl Worker {
-    async fn serve_socket(&self, socket: std::net::TcpStream) {
-        let connection_count = &self.server.api.metrics.connection_count;
-        connection_count.fetch_add(1, Relaxed);
+    async fn serve_socket(&self, socket: std::net::TcpStream, slot: ConnectionSlot) {
         match Box::pin(self.open_stream(socket)).await {
-            Ok(stream) => self.serve_requests(&mut Connection::new(stream)).await,
+            Ok(stream) => self.serve_requests(Connection::new(stream), slot).await,
             Err(error) => tracing::debug!(%error, "cannot start an HTTP connection"),
         }
-        connection_count.fetch_sub(1, Relaxed);
     }
 
     async fn open_stream(&self, socket: std::net::TcpStream) -> io::Result<Stream> {
@@ -133,13 +187,21 @@ impl Worker {
         })
     }
 
-    async fn serve_requests(&self, connection: &mut Connection) {
+    async fn serve_requests(&self, mut connection: Connection, slot: ConnectionSlot) {
         loop {
+            let thread_index = slot.get_thread_index();
+            if thread_index != self.thread_index {
+                return self
+                    .server
+                    .send_command(thread_index, Command::ResumeConnection(connection, slot));
+            }
             let head = self
                 .wait_for_client(pin!(connection.read_head()), &self.is_closing)
                 .await;
             let result = match head {
-                Some(Ok(Some(head_bytes))) => self.serve_request(connection, &head_bytes).await,
+                Some(Ok(Some(head_bytes))) => {
+                    self.serve_request(&mut connection, &head_bytes).await
+                }
                 Some(Err(error)) => Err(error),
                 // A request may be in transit. Its client takes this for the response, and can send it elsewhere.
                 None if self.is_closing.get() => Err(ApiError::node_stopping()),

@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 
+use crate::overflow::OverflowExecutor;
 use crate::priority::{IdleJobs, set_thread_niceness};
 use crate::usage::register_thread;
 use crate::{Environment, Executor, Pool, Runtime, Time};
@@ -26,6 +27,7 @@ pub struct Threads {
 pub struct ThreadEnvironment {
     /// Indexed by [`Executor`].
     executors: Vec<Handle>,
+    request_executor: OverflowExecutor,
     /// Indexed by [`Pool`].
     pools: Vec<Handle>,
     idle_jobs: Option<Arc<IdleJobs>>,
@@ -37,8 +39,10 @@ impl Threads {
         let half_count = core_count.div_ceil(2);
         let executors = [
             ("control", 1, 0),
-            ("request", core_count, REQUEST_NICENESS),
+            ("request", 1, REQUEST_NICENESS),
             ("transfer", core_count.div_ceil(8), 4),
+            // The overflow threads of `Executor::Request`.
+            ("request", core_count, REQUEST_NICENESS),
         ];
         let pools = [
             ("apply", core_count, 0),
@@ -71,10 +75,14 @@ impl Threads {
             .map(|runtime| runtime.handle().clone())
             .collect();
         let pools = handles.split_off(executors.len());
+        let overflow = handles.pop().expect("the last executor is the overflow");
+        let request_executor =
+            OverflowExecutor::new(handles[Executor::Request as usize].clone(), overflow);
         Ok(Self {
             runtimes,
             environment: Arc::new(ThreadEnvironment {
                 executors: handles,
+                request_executor,
                 pools,
                 idle_jobs: IdleJobs::start_monitor(),
             }),
@@ -165,7 +173,10 @@ impl Environment for ThreadEnvironment {
     }
 
     fn spawn_task(&self, executor: Executor, task: BoxFuture<'static, ()>) {
-        self.executors[executor as usize].spawn(task);
+        match executor {
+            Executor::Request => self.request_executor.spawn_task(task),
+            _ => drop(self.executors[executor as usize].spawn(task)),
+        }
     }
 
     fn spawn_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
+use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::task::{Poll, ready};
 
@@ -79,6 +80,21 @@ impl Connection {
             is_head_request: false,
             step_count: 0,
             traffic: Traffic::default(),
+        }
+    }
+
+    /// Makes the current thread's runtime watch the socket. If that fails, the previous thread keeps doing so.
+    pub fn register_socket(&mut self) {
+        let socket = match &mut self.stream {
+            Stream::Left(socket) => socket,
+            Stream::Right(stream) => stream.get_mut().0,
+        };
+        // A TLS stream cannot give its socket up, but it accepts a duplicate.
+        let descriptor = socket.as_fd().try_clone_to_owned();
+        if let Ok(duplicate) =
+            descriptor.and_then(|descriptor| TcpStream::from_std(descriptor.into()))
+        {
+            *socket = duplicate;
         }
     }
 

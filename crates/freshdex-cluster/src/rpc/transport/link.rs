@@ -36,35 +36,47 @@ struct LinkState {
     offered_stream: Option<WriteHalf<PeerStream>>,
 }
 
-impl Link {
-    pub(super) fn send_message(&self, message: &Message) {
-        let mut state = self.state.lock();
-        let LinkState {
-            frames,
-            idle_stream,
-            ..
-        } = &mut *state;
+impl LinkState {
+    fn append_frame(&mut self, message: &Message) {
+        let frames = &mut self.frames;
         let start = frames.len();
-        if start >= MAX_QUEUED_BYTES {
-            return;
-        }
         frames.extend_from_slice(&[0; 4]);
         message.encode_message(frames);
         match u32::try_from(frames.len() - start - 4) {
             Ok(length) => frames[start..start + 4].copy_from_slice(&length.to_le_bytes()),
             Err(_) => frames.truncate(start),
         }
+    }
+
+    /// Returns whether the socket took all frames without waiting.
+    fn try_write_frames(&mut self) -> bool {
+        let Some(stream) = &mut self.idle_stream else {
+            return false;
+        };
+        let Some(Ok(written_bytes)) = stream.write(&self.frames).now_or_never() else {
+            return false;
+        };
+        self.frames.drain(..written_bytes);
+        matches!(stream.flush().now_or_never(), Some(Ok(()))) && self.frames.is_empty()
+    }
+}
+
+impl Link {
+    pub(super) fn send_message(&self, message: &Message) {
+        let mut state = self.state.lock();
+        let start = state.frames.len();
+        if start >= MAX_QUEUED_BYTES {
+            return;
+        }
+        state.append_frame(message);
+        // Whoever queued the first frame sees to the later ones too.
+        if start > 0 {
+            return;
+        }
         // The control loop sends many messages per poll, which the writer task combines. A query sends one and then
         // computes, so it writes by itself.
-        let mut is_flushed = true;
-        if let (false, 0, Some(stream)) = (message.is_notification(), start, idle_stream) {
-            let written_bytes = stream.write(frames).now_or_never().and_then(Result::ok);
-            frames.drain(..written_bytes.unwrap_or(0));
-            is_flushed = matches!(stream.flush().now_or_never(), Some(Ok(())));
-        }
-        let needs_writer = start == 0 && !(frames.is_empty() && is_flushed);
-        drop(state);
-        if needs_writer {
+        if message.is_notification() || !state.try_write_frames() {
+            drop(state);
             self.has_work.notify_one();
         }
     }
