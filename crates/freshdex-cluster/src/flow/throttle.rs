@@ -1,12 +1,16 @@
-//! Limits the file chunks in flight, per series of transfers and per node.
+//! Limits the file chunks in flight, per series of transfers and per node, and the rate of each.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
+use freshdex_wal::store::PacingRate;
 use tokio::sync::Semaphore;
 
 /// At this value, the node has no limit.
 pub(crate) const MAX_CHUNK_LIMIT: u32 = 12;
+
+/// The rate of a background chunk while flushes and merges keep up (`journal/pacing.md`).
+const BASE_CHUNK_BYTES_PER_SECOND: f64 = 12e6;
 
 /// Divisible by every limit.
 const PERMIT_COUNT: u32 = 27_720;
@@ -23,6 +27,7 @@ pub(crate) struct TransferThrottle {
     /// Indexed by [`Direction`].
     permits: [Semaphore; 2],
     permits_per_chunk: AtomicU32,
+    chunk_bytes_per_second: AtomicU64,
 }
 
 impl TransferThrottle {
@@ -30,6 +35,7 @@ impl TransferThrottle {
         Self {
             permits: std::array::from_fn(|_| Semaphore::new(PERMIT_COUNT as usize)),
             permits_per_chunk: AtomicU32::new(0),
+            chunk_bytes_per_second: AtomicU64::new(BASE_CHUNK_BYTES_PER_SECOND as u64),
         }
     }
 
@@ -44,6 +50,12 @@ impl TransferThrottle {
         );
     }
 
+    /// Each level of backlog doubles the rate of background chunks.
+    pub(crate) fn set_backlog_level(&self, level: f64) {
+        let rate = BASE_CHUNK_BYTES_PER_SECOND * level.exp2();
+        self.chunk_bytes_per_second.store(rate as u64, Relaxed);
+    }
+
     pub(crate) fn get_chunk_limit(&self) -> u32 {
         PERMIT_COUNT
             .checked_div(self.permits_per_chunk.load(Relaxed))
@@ -54,6 +66,7 @@ impl TransferThrottle {
 /// The limit of the transfers that share it. A merge's whole output at once would fill the network's queues.
 pub(crate) struct TransferLimit {
     permits: Semaphore,
+    is_paced: bool,
     throttle: Arc<TransferThrottle>,
 }
 
@@ -62,6 +75,7 @@ impl TransferLimit {
     pub(crate) fn for_background(throttle: &Arc<TransferThrottle>) -> Self {
         Self {
             permits: Semaphore::new(3),
+            is_paced: true,
             throttle: throttle.clone(),
         }
     }
@@ -70,8 +84,14 @@ impl TransferLimit {
     pub(crate) fn for_recovery(throttle: &Arc<TransferThrottle>) -> Self {
         Self {
             permits: Semaphore::new(8),
+            is_paced: false,
             throttle: throttle.clone(),
         }
+    }
+
+    pub(crate) fn get_pacing_rate(&self) -> Option<PacingRate> {
+        let bytes_per_second = self.throttle.chunk_bytes_per_second.load(Relaxed) as f64;
+        self.is_paced.then_some(PacingRate { bytes_per_second })
     }
 
     pub(crate) async fn run_transfer<T>(
@@ -83,6 +103,7 @@ impl TransferLimit {
         let TransferThrottle {
             permits,
             permits_per_chunk,
+            ..
         } = &*self.throttle;
         let _node_permits = permits[direction as usize]
             .acquire_many(permits_per_chunk.load(Relaxed))

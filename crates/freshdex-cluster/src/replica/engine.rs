@@ -182,6 +182,23 @@ impl Engine {
             && self.storage.has_pending_manifest()
     }
 
+    /// Returns how far flushes and merges are behind: 0 while they keep up, and 4 where admission pressure begins.
+    pub(super) fn get_backlog_level(&self) -> f64 {
+        let config = &self.events.host.config;
+        let tiers = &self.statistics.tiers;
+        let memtable_count = tiers.memtable_bytes as f64 / config.freeze_bytes as f64;
+        let run_fraction = tiers.run_bytes as f64 / config.max_merge_backlog_bytes as f64;
+        let source_fraction = self.statistics.source_count as f64 / f64::from(MAX_SOURCE_COUNT);
+        let memtable_level = memtable_count + 4.0 - MEMTABLES_WITHOUT_PRESSURE as f64;
+        let merge_level = run_fraction.max(source_fraction) * 12.0 - 4.0;
+        let min_level = if self.storage.is_merge_forced() {
+            4.0
+        } else {
+            0.0
+        };
+        memtable_level.max(merge_level).clamp(min_level, 8.0)
+    }
+
     /// Returns the admission pressure: 0 while flushes and merges keep up, rising to 1 at the limits.
     pub(super) fn get_pressure(&self) -> f32 {
         let (config, tiers) = (&self.events.host.config, &self.statistics.tiers);

@@ -268,6 +268,10 @@ impl Replica {
         Some((owner, self.engine.as_ref()?))
     }
 
+    pub(super) fn get_backlog_level(&self) -> f64 {
+        self.engine.as_ref().map_or(0.0, Engine::get_backlog_level)
+    }
+
     pub(super) fn has_stream_backlog(&self) -> bool {
         matches!((&self.role, &self.engine), (Role::Owner(owner), Some(engine)) if owner.stream.has_backlog(&engine.history))
     }

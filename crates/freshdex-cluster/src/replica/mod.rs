@@ -167,6 +167,10 @@ impl ReplicaSet {
         let is_housekeeping_due = context.now >= self.next_housekeeping_time;
         if is_housekeeping_due {
             self.next_housekeeping_time = context.now + HOUSEKEEPING_INTERVAL;
+            let backlog_levels = self.replicas.values().map(Replica::get_backlog_level);
+            self.host
+                .transfer_throttle
+                .set_backlog_level(backlog_levels.fold(0.0, f64::max));
         }
         self.replicas
             .values_mut()

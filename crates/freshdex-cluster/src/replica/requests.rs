@@ -61,6 +61,8 @@ impl Request for TiersRequest {
 pub(crate) struct PrefetchRequest {
     pub key: ShardKey,
     pub files: Vec<FileReference>,
+    /// The goal of a forced merge, whose transfers are not slowed down.
+    pub merge_through: Timestamp,
 }
 
 impl Request for PrefetchRequest {
@@ -70,6 +72,7 @@ impl Request for PrefetchRequest {
 
     async fn handle_request(self, host: &Arc<ReplicaHost>) -> Result<()> {
         let storage = host.find_storage(self.key)?;
+        storage.signals.lock().merge_through = self.merge_through;
         storage.prefetch_files(host, self.files).await
     }
 }

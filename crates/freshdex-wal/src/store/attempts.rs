@@ -64,7 +64,11 @@ impl Store {
     pub(super) fn get_schedule(&self, size_bytes: usize) -> AttemptSchedule {
         let median = Duration::from_micros(self.median_put_micros.load(Relaxed));
         let latency = median.mul_f64(1.8).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY);
-        let transfer_time = Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND);
+        let paced_seconds = self
+            .pacing_rate
+            .map_or(0.0, |rate| size_bytes as f64 / rate.bytes_per_second);
+        let transfer_time =
+            Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND + paced_seconds);
         AttemptSchedule {
             size_bytes,
             hedge_delay: latency + transfer_time,

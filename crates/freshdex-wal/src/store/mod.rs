@@ -24,7 +24,8 @@ use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{
-    Error as StoreError, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion,
+    Error as StoreError, Extensions, GetOptions, ObjectMeta, ObjectStore, PutMode, PutOptions,
+    UpdateVersion,
 };
 use parking_lot::Mutex;
 
@@ -69,6 +70,12 @@ pub struct StoreCounters {
     last_warning_micros: AtomicU64,
 }
 
+/// A request extension that asks the HTTP client to spread a body evenly over time.
+#[derive(Clone, Copy, Debug)]
+pub struct PacingRate {
+    pub bytes_per_second: f64,
+}
+
 /// A set of object stores that share one key space, partitioned by the hash of the key.
 #[derive(Clone)]
 pub struct Store {
@@ -79,6 +86,7 @@ pub struct Store {
     hedge_budget: Arc<HedgeBudget>,
     limits: Arc<RequestLimits>,
     class: RequestClass,
+    pacing_rate: Option<PacingRate>,
 }
 
 impl Store {
@@ -96,6 +104,7 @@ impl Store {
             hedge_budget: Arc::new(HedgeBudget::new()),
             limits: Arc::new(RequestLimits::new()),
             class: RequestClass::General,
+            pacing_rate: None,
         }
     }
 
@@ -105,6 +114,22 @@ impl Store {
             class,
             ..self.clone()
         }
+    }
+
+    /// Returns the same store, with each upload and download limited to `pacing_rate`.
+    pub fn with_pacing_rate(&self, pacing_rate: Option<PacingRate>) -> Self {
+        Self {
+            pacing_rate,
+            ..self.clone()
+        }
+    }
+
+    fn create_extensions(&self) -> Extensions {
+        let mut extensions = Extensions::new();
+        if let Some(rate) = self.pacing_rate {
+            extensions.insert(rate);
+        }
+        extensions
     }
 
     /// Returns one store per endpoint, for objects that every endpoint holds.
@@ -145,7 +170,11 @@ impl Store {
     async fn send_get(&self, path: &str) -> object_store::Result<Option<Versioned<Bytes>>> {
         self.counters.get_requests.fetch_add(1, Relaxed);
         let endpoint = &self.endpoints[self.route_path(path)];
-        let response = match endpoint.get(&Path::from(path)).await {
+        let options = GetOptions {
+            extensions: self.create_extensions(),
+            ..GetOptions::default()
+        };
+        let response = match endpoint.get_opts(&Path::from(path), options).await {
             Err(StoreError::NotFound { .. }) => return Ok(None),
             response => response?,
         };
@@ -206,8 +235,13 @@ impl Store {
     ) -> object_store::Result<Option<UpdateVersion>> {
         self.counters.put_requests.fetch_add(1, Relaxed);
         self.counters.put_bytes.record_object(path, content.len());
+        let options = PutOptions {
+            mode,
+            extensions: self.create_extensions(),
+            ..PutOptions::default()
+        };
         match self.endpoints[self.route_path(path)]
-            .put_opts(&Path::from(path), content.clone().into(), mode.into())
+            .put_opts(&Path::from(path), content.clone().into(), options)
             .await
         {
             Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(None),

@@ -1,6 +1,7 @@
 //! Builds S3 clients from the store options and the `AWS_*` environment variables.
 
 mod credentials;
+mod pacing;
 mod probe;
 #[cfg(test)]
 mod tests;

@@ -4,6 +4,7 @@
 //! `NoSuchKey` through, and turns the others into failures, which are retried.
 
 use async_trait::async_trait;
+use freshdex_wal::store::PacingRate;
 use http::StatusCode;
 use object_store::ClientOptions;
 use object_store::client::{
@@ -11,6 +12,8 @@ use object_store::client::{
     ReqwestConnector,
 };
 use serde::Deserialize;
+
+use super::pacing::{PacedUploader, pace_download};
 
 const REFUSAL_STATUSES: [StatusCode; 4] = [
     StatusCode::BAD_REQUEST,
@@ -51,12 +54,20 @@ pub(super) struct StoreConnector;
 impl HttpConnector for StoreConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(StoreService(client)))
+        let uploader =
+            PacedUploader::new(options).map_err(|error| object_store::Error::Generic {
+                store: "S3",
+                source: error.into(),
+            })?;
+        Ok(HttpClient::new(StoreService { client, uploader }))
     }
 }
 
 #[derive(Debug)]
-struct StoreService(HttpClient);
+struct StoreService {
+    client: HttpClient,
+    uploader: PacedUploader,
+}
 
 #[async_trait]
 impl HttpService for StoreService {
@@ -64,7 +75,13 @@ impl HttpService for StoreService {
         if let Some(AlteredBody(body)) = request.extensions_mut().remove() {
             *request.body_mut() = body.to_owned().into();
         }
-        let response = self.0.execute(request).await?;
+        let response = match request.extensions_mut().remove::<PacingRate>() {
+            None => self.client.execute(request).await?,
+            Some(rate) if request.body().is_empty() => {
+                pace_download(self.client.execute(request).await?, rate)
+            }
+            Some(rate) => self.uploader.send_request(request, rate).await?,
+        };
         let status = response.status();
         if !REFUSAL_STATUSES.contains(&status) {
             return Ok(response);

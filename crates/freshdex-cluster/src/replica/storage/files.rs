@@ -130,8 +130,9 @@ impl ShardFiles {
             }
         }
         let upload_chunk = |(path, content): (String, _)| async move {
+            let store = self.store.with_pacing_rate(limit.get_pacing_rate());
             limit
-                .run_transfer(Direction::Upload, self.store.put_object(&path, content))
+                .run_transfer(Direction::Upload, store.put_object(&path, content))
                 .await
         };
         stream::iter(chunks)
@@ -249,9 +250,8 @@ impl ShardFiles {
             let path = get_chunk_path(self.key, file, chunk_index);
             let deadline = self.runtime.get_time() + upload_timeout;
             loop {
-                let download = self
-                    .store
-                    .get_object(&path, CHUNK_BYTES.min(file.size_bytes as usize));
+                let store = self.store.with_pacing_rate(limit.get_pacing_rate());
+                let download = store.get_object(&path, CHUNK_BYTES.min(file.size_bytes as usize));
                 match limit.run_transfer(Direction::Download, download).await {
                     Some(chunk) => return Ok(chunk),
                     None if self.runtime.get_time() < deadline => {

@@ -187,6 +187,10 @@ impl ReplicaStorage {
         self.signals.lock().frozen_through = freeze.timestamp;
     }
 
+    pub(crate) fn is_merge_forced(&self) -> bool {
+        self.signals.lock().merge_through > self.get_manifest().table.get_merged_timestamp()
+    }
+
     pub(crate) fn is_freeze_requested(&self) -> bool {
         let signals = self.signals.lock();
         signals.requested_freeze > signals.frozen_through

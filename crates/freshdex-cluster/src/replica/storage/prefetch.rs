@@ -39,12 +39,14 @@ impl ReplicaStorage {
             .filter(|_| size_bytes > host.config.freeze_bytes)
             .into_iter()
             .flat_map(|placement| placement.standbys);
+        let merge_through = self.signals.lock().merge_through;
         let request_prefetch = |standby| {
             host.call_node(
                 standby,
                 PrefetchRequest {
                     key: self.key,
                     files: files.to_vec(),
+                    merge_through,
                 },
                 Alternative::None,
             )
