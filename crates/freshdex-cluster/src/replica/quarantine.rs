@@ -48,8 +48,11 @@ impl ApplyMarker {
         }
     }
 
+    /// Two words must agree, so that a damaged cache file quarantines nothing.
     fn get_quarantined_batch(&self) -> Option<u64> {
-        Some(self.0.get_words()[QUARANTINED_BATCH].load(SeqCst)).filter(|batch| *batch != 0)
+        let words = self.0.get_words();
+        let batch = words[QUARANTINED_BATCH].load(SeqCst);
+        (batch != 0 && batch == words[FAILED_BATCH].load(SeqCst)).then_some(batch)
     }
 
     /// A crash interrupts the batches of other shards too. Second attempts hold `retry_lock`, so that only the batch
@@ -166,6 +169,17 @@ mod tests {
                 restart_process(directory.path(), "2").get_quarantined_batch(),
                 None
             );
+        }
+    }
+
+    #[test]
+    fn no_flipped_bit_quarantines() {
+        let directory = tempfile::tempdir().unwrap();
+        for bit_index in 0..256 {
+            let marker = restart_process(directory.path(), &bit_index.to_string());
+            marker.0.get_words()[bit_index / 64].fetch_xor(1 << (bit_index % 64), SeqCst);
+            let marker = restart_process(directory.path(), &bit_index.to_string());
+            assert_eq!(marker.get_quarantined_batch(), None);
         }
     }
 
