@@ -133,6 +133,8 @@ impl Gateway {
                         self.endpoint.is_suspected(**node_id),
                         is_sole_replica(**node_id),
                         Reverse(count_shards(node_id)),
+                        // This leaves a stalled or busy node within a few queries.
+                        self.endpoint.count_pending_calls(**node_id),
                         (node_id.0 ^ salt).wrapping_mul(salt | 1),
                     )
                 };

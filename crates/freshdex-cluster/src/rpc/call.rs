@@ -6,6 +6,7 @@
 //! A large reply is encoded and decoded on a pool, and sent in parts, so that the lane's other calls and probes pass it.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -56,6 +57,7 @@ pub(crate) trait Request: Serialize + DeserializeOwned + Send + 'static {
 pub(super) struct Calls {
     call_count: AtomicU64,
     outgoing: Mutex<BTreeMap<u64, OutgoingCall>>,
+    pending_counts: Mutex<BTreeMap<NodeId, usize>>,
     incoming: Mutex<BTreeMap<(NodeId, u64), IncomingCall>>,
     suspects: Mutex<BTreeMap<NodeId, Suspicion>>,
 }
@@ -92,11 +94,21 @@ pub(crate) enum Alternative {
 }
 
 /// Removes an outgoing call when its caller finishes or is cancelled.
-struct CallGuard<'a>(&'a Calls, u64);
+struct CallGuard<'a> {
+    calls: &'a Calls,
+    call_id: u64,
+    to: NodeId,
+}
 
 impl Drop for CallGuard<'_> {
     fn drop(&mut self) {
-        self.0.outgoing.lock().remove(&self.1);
+        self.calls.outgoing.lock().remove(&self.call_id);
+        if let Entry::Occupied(mut count) = self.calls.pending_counts.lock().entry(self.to) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
     }
 }
 
@@ -104,6 +116,16 @@ impl Endpoint {
     fn send_call_message(&self, to: NodeId, header: Header, value: impl BodyValue) {
         let body = Body::new(value);
         self.network.send_message(to, Message { header, body });
+    }
+
+    /// Returns how many of this node's calls `node_id` has not answered yet.
+    pub(crate) fn count_pending_calls(&self, node_id: NodeId) -> usize {
+        self.calls
+            .pending_counts
+            .lock()
+            .get(&node_id)
+            .copied()
+            .unwrap_or(0)
     }
 
     /// Returns whether queries should avoid `node_id`, which lasts until it answers one of the probes sent from here.
@@ -149,7 +171,13 @@ impl Endpoint {
                 unanswered_probe_count: 0,
             },
         );
-        let (_guard, mut receiver) = (CallGuard(&self.calls, call_id), pin!(receiver));
+        *self.calls.pending_counts.lock().entry(to).or_default() += 1;
+        let _guard = CallGuard {
+            calls: &self.calls,
+            call_id,
+            to,
+        };
+        let mut receiver = pin!(receiver);
         self.send_call_message(
             to,
             Header::Request {

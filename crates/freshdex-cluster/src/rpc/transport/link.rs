@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -62,7 +63,7 @@ impl LinkState {
 }
 
 impl Link {
-    pub(super) fn send_message(&self, message: &Message) {
+    pub(super) fn send_message(self: &Arc<Self>, message: &Message) {
         let mut state = self.state.lock();
         let start = state.frames.len();
         if start >= MAX_QUEUED_BYTES {
@@ -73,10 +74,19 @@ impl Link {
         if start > 0 {
             return;
         }
-        // The control loop sends many messages per poll, which the writer task combines. A query sends one and then
-        // computes, so it writes by itself.
-        if message.is_notification() || !state.try_write_frames() {
-            drop(state);
+        drop(state);
+        if message.is_notification() {
+            // The writer task shares the control loop's thread, so it combines the messages of a whole poll.
+            self.has_work.notify_one();
+        } else {
+            tokio::spawn(self.clone().write_after_ready_tasks());
+        }
+    }
+
+    /// Writes from the sender's thread, which saves a wake-up, once that thread's other queries have added their frames.
+    async fn write_after_ready_tasks(self: Arc<Self>) {
+        tokio::task::yield_now().await;
+        if !self.state.lock().try_write_frames() {
             self.has_work.notify_one();
         }
     }

@@ -148,7 +148,7 @@ impl TcpNetwork {
         peers.entry(member.id).or_insert_with(create_peer).clone()
     }
 
-    fn get_link<'a>(&self, peer: &'a Arc<Peer>, lane: usize) -> &'a Link {
+    fn get_link<'a>(&self, peer: &'a Arc<Peer>, lane: usize) -> &'a Arc<Link> {
         peer.writers[lane].get_or_init(|| self.start_writer(peer, lane));
         &peer.links[lane]
     }
