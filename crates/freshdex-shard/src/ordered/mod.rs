@@ -3,6 +3,7 @@
 //! Files and memtables both consist of sorted arrays, so one cursor serves every tier.
 
 mod dead_blocks;
+mod fences;
 mod memtable;
 mod segment;
 

@@ -10,6 +10,7 @@ use freshdex_core::{EntryId, Error, Result, RowId, Version};
 use itertools::Itertools;
 
 use super::dead_blocks::DeadBlocks;
+use super::fences::{Fences, NODE_KEY_COUNT, Node};
 use crate::file_store::FileTrailer;
 use crate::memory::prefetch_line;
 use crate::packed_table::{PackedTable, write_packed_table};
@@ -18,6 +19,9 @@ const TRAILER: FileTrailer = FileTrailer {
     format_version: 1,
     magic: *b"FDXO",
 };
+
+/// Most ranges have fewer entries, so their end is near the cache lines of their start.
+const SHORT_RANGE_ENTRY_COUNT: usize = 32;
 
 /// A value of the index's first field, and the cell of its second field or 0. A keyword is its
 /// [`crate::hash_keyword`], so it supports equality only, and after a hash collision a match must be confirmed on the column.
@@ -77,6 +81,7 @@ impl PartialOrd for PackedEntry {
 
 pub struct OrderedSegment {
     entries: Entries,
+    fences: Fences,
     pub(super) dead_blocks: DeadBlocks,
 }
 
@@ -88,10 +93,15 @@ enum Entries {
 
 impl OrderedSegment {
     fn new(entries: Entries) -> Self {
-        Self {
+        let mut segment = Self {
             entries,
+            fences: Fences::default(),
             dead_blocks: DeadBlocks::default(),
-        }
+        };
+        segment.fences = Fences::new(segment.get_entry_count(), |ordinal| {
+            widen_key(segment.get_key(ordinal))
+        });
+        segment
     }
 
     pub(super) fn from_sorted_entries(entries: Vec<PackedEntry>) -> Self {
@@ -187,6 +197,7 @@ pub struct RangeSearch<'a> {
     ordinals: [usize; 2],
     /// The number of values that the ordinal that is being searched can still have.
     choice_count: usize,
+    node: Node,
 }
 
 impl<'a> RangeSearch<'a> {
@@ -196,6 +207,16 @@ impl<'a> RangeSearch<'a> {
             bounds: [lower, upper].map(widen_key),
             ordinals: [0; 2],
             choice_count: 0,
+            node: Node::default(),
+        }
+    }
+
+    #[inline(always)]
+    fn is_before<const SIDE: usize>(&self, key: i128) -> bool {
+        if SIDE == 0 {
+            key < self.bounds[0]
+        } else {
+            key <= self.bounds[1]
         }
     }
 
@@ -207,8 +228,6 @@ impl<'a> RangeSearch<'a> {
 
 /// Finds both ends of each range.
 pub fn find_ranges(searches: &mut [RangeSearch<'_>]) {
-    /// Most ranges have fewer entries, so their end is near the cache lines of their start.
-    const SHORT_RANGE_ENTRY_COUNT: usize = 32;
     find_range_side(searches, false);
     for search in &mut *searches {
         let Range { start, end } = search.get_ordinals();
@@ -218,6 +237,10 @@ pub fn find_ranges(searches: &mut [RangeSearch<'_>]) {
             (start, if is_short { probe } else { end } - start + 1);
     }
     advance_searches::<1>(searches);
+    // The bounds may be in reverse order.
+    for search in searches {
+        search.ordinals[1] = search.ordinals[1].max(search.ordinals[0]);
+    }
 }
 
 /// Finds the start or the end of each range, and leaves its other side at that of the segment.
@@ -234,27 +257,37 @@ pub fn find_range_side(searches: &mut [RangeSearch<'_>], is_end: bool) {
     }
 }
 
-/// Runs the binary searches for `ordinals[SIDE]` in lockstep, so that their cache misses overlap.
+/// Runs the searches for `ordinals[SIDE]` in lockstep, so that their cache misses overlap.
 fn advance_searches<const SIDE: usize>(searches: &mut [RangeSearch<'_>]) {
-    let mut is_searching = true;
-    while std::mem::take(&mut is_searching) {
-        for search in searches.iter_mut().filter(|search| search.choice_count > 1) {
+    let mut level_count = 0;
+    for search in searches
+        .iter_mut()
+        .filter(|search| search.choice_count > SHORT_RANGE_ENTRY_COUNT)
+    {
+        search.node = search.segment.fences.prefetch_root();
+        level_count = level_count.max(search.node.level);
+    }
+    for _ in 0..level_count {
+        for search in searches.iter_mut().filter(|search| search.node.level > 0) {
+            let segment = search.segment;
+            search.node = segment
+                .fences
+                .prefetch_child(search.node, |key| search.is_before::<SIDE>(key));
+            if search.node.level == 0 {
+                let start = search.node.first_index;
+                let end = segment.get_entry_count().min(start + NODE_KEY_COUNT - 1);
+                segment.prefetch_entries(start..end);
+                search.ordinals[SIDE] = start;
+                search.choice_count = end - start + 1;
+            }
+        }
+    }
+    for search in searches {
+        while search.choice_count > 1 {
             let half = search.choice_count / 2;
             let key = widen_key(search.segment.get_key(search.ordinals[SIDE] + half - 1));
-            let is_before = if SIDE == 0 {
-                key < search.bounds[0]
-            } else {
-                key <= search.bounds[1]
-            };
-            search.ordinals[SIDE] += select_unpredictable(is_before, half, 0);
+            search.ordinals[SIDE] += select_unpredictable(search.is_before::<SIDE>(key), half, 0);
             search.choice_count -= half;
-            is_searching = true;
-            // Unlike the next round's load, a prefetch does not hold up the other searches.
-            if let Entries::File(table) = &search.segment.entries {
-                table.prefetch_row(
-                    (search.ordinals[SIDE] + search.choice_count / 2).saturating_sub(1),
-                );
-            }
         }
     }
 }
@@ -285,7 +318,9 @@ mod tests {
 
     #[test]
     fn searches_equal_partition_points_in_files_and_in_memory() {
-        for (entry_count, repeat_count) in iproduct!([0, 1, 31, 32, 33, 1000], [1, 31, 32, 200]) {
+        for (entry_count, repeat_count) in
+            iproduct!([0, 1, 31, 32, 33, 256, 1000, 4111], [1, 31, 32, 200])
+        {
             let create_entry = |row_id: RowId| PackedEntry {
                 key: [2 * i64::from(row_id / repeat_count), 0],
                 row_id,
