@@ -239,7 +239,9 @@ impl OrderedScan<'_> {
         let [lower, upper] =
             [cells.0, cells.1].map(|cell| first_value.map_or([cell, 0], |value| [value, cell]));
         let sort_component = usize::from(first_value.is_some());
-        let mut entries = self.index.scan_range(lower, upper, is_descending);
+        let mut entries = self
+            .index
+            .scan_range(lower, upper, is_descending, ranker.hit_limit);
         let mut accepted_count = 0;
         loop {
             for _ in 0..CHARGED_ENTRY_COUNT {

@@ -135,7 +135,7 @@ fn check_documents(ShardView { snapshot, table }: &ShardView, key_count: u32) {
 /// Checks that each attribute index has one live entry per row and distinct value. Row sets would hide a duplicate.
 fn check_attribute_indexes(ShardView { snapshot, table }: &ShardView) {
     for index in snapshot.list_attribute_indexes() {
-        let entries = index.scan_range([i64::MIN; 2], [i64::MAX; 2], false);
+        let entries = index.scan_range([i64::MIN; 2], [i64::MAX; 2], false, usize::MAX);
         let mut actual_keys: Vec<_> = entries
             .map(|entry| snapshot.get_key(entry.entry.row_id).unwrap())
             .collect();

@@ -65,14 +65,14 @@ pub fn measure_reads(snapshot: &Snapshot, workload: &mut Workload) {
                 let category = hash_keyword(&format!("category-{}", workload.get_category(key)));
                 let price = (key % 50_000) as i64;
                 index
-                    .scan_range([category, price], [category, price + 50_000], false)
+                    .scan_range([category, price], [category, price + 50_000], false, 20)
                     .take(20)
                     .count()
             });
         } else if index.get_fields() == [find_field("price")] {
             measure_read("cheapest 20 of a price range", &keys, |&key| {
                 index
-                    .scan_range([(key % 50_000) as i64, 0], [i64::MAX, 0], false)
+                    .scan_range([(key % 50_000) as i64, 0], [i64::MAX, 0], false, 20)
                     .take(20)
                     .count()
             });

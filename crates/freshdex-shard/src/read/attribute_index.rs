@@ -16,7 +16,7 @@ use crate::{IndexEntry, IndexKey, Liveness};
 /// The liveness checks of a scan whose cache misses overlap: at first enough for a page of hits, then few, because the
 /// scan is probably about to end, and more as it goes on.
 const MAX_WINDOW_ENTRY_COUNT: usize = 24;
-const MIN_WINDOW_ENTRY_COUNT: usize = 6;
+const MIN_WINDOW_ENTRY_COUNT: usize = 5;
 
 /// A scan tries to skip dead entries once it has passed this many more of them than of live ones.
 const SKIP_DEAD_ENTRY_COUNT: usize = 12;
@@ -85,12 +85,14 @@ impl<'a> AttributeIndex<'a> {
         }
     }
 
-    /// Iterates over the live entries in the range, by key and row id or in the exact reverse order.
+    /// Iterates over the live entries in the range, by key and row id or in the exact reverse order. The first
+    /// `expected_count` entries are prefetched together.
     pub fn scan_range(
         &self,
         lower: IndexKey,
         upper: IndexKey,
         is_descending: bool,
+        expected_count: usize,
     ) -> IndexScan<'a> {
         let segments = self.list_segments(lower, upper);
         let mut searches: SmallVec<[_; 16]> = segments
@@ -102,13 +104,16 @@ impl<'a> AttributeIndex<'a> {
             .into_iter()
             .map(|search| search.get_ordinals())
             .collect();
+        // Some entries are dead or fail the caller's filter.
+        let window_entry_count =
+            (expected_count.min(MAX_WINDOW_ENTRY_COUNT) * 5 / 4 + 1).min(MAX_WINDOW_ENTRY_COUNT);
         // Each segment is expected to supply its share of the first entries.
         let total_entry_count: usize = segments
             .iter()
             .map(|segment| segment.get_entry_count())
             .sum();
         for (segment, Range { start, end }) in segments.iter().zip(ranges.iter().cloned()) {
-            let count = (2 + MAX_WINDOW_ENTRY_COUNT * segment.get_entry_count()
+            let count = (2 + window_entry_count * segment.get_entry_count()
                 / total_entry_count.max(1))
             .min(end - start);
             segment.prefetch_entries(if is_descending {
@@ -143,6 +148,7 @@ impl<'a> AttributeIndex<'a> {
             is_descending,
             cursors,
             candidates,
+            window_entry_count,
             window_count: 0,
             dead_surplus: 0,
         }
@@ -216,6 +222,8 @@ pub struct IndexScan<'a> {
     cursors: Vec<Cursor>,
     /// The next entries, last first, whose liveness is being prefetched.
     candidates: Vec<PackedEntry>,
+    /// The size of the next window.
+    window_entry_count: usize,
     /// How often `candidates` was filled.
     window_count: usize,
     /// The dead entries since the last skip, less the live ones that followed them.
@@ -292,10 +300,9 @@ impl IndexScan<'_> {
     ) -> Result<Option<IndexEntry>, E> {
         loop {
             if self.candidates.is_empty() {
-                let entry_count = match self.window_count {
-                    0 => MAX_WINDOW_ENTRY_COUNT,
-                    count => (MIN_WINDOW_ENTRY_COUNT + count - 1).min(MAX_WINDOW_ENTRY_COUNT),
-                };
+                let entry_count = self.window_entry_count;
+                self.window_entry_count =
+                    (MIN_WINDOW_ENTRY_COUNT + self.window_count).min(MAX_WINDOW_ENTRY_COUNT);
                 self.window_count += 1;
                 while self.candidates.len() < entry_count
                     && let Some(entry) = self.pop_entry()

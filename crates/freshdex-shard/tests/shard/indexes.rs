@@ -157,7 +157,7 @@ fn verify_attribute_index(index: AttributeIndex<'_>, expected: &BTreeMap<RowId, 
             .collect_vec();
         let scan = |is_descending| {
             index
-                .scan_range(lower, upper, is_descending)
+                .scan_range(lower, upper, is_descending, 1)
                 .map(|item| (item.key, item.entry.row_id))
         };
         assert_eq!(scan(false).collect_vec(), entries);
