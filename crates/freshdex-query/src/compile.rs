@@ -12,6 +12,7 @@ use freshdex_core::{Error, FieldId, Result, ShardId};
 use freshdex_shard::VectorIndex;
 use freshdex_text::{TextQuery, TextSearcher};
 use freshdex_vector::ExactScorer;
+use smallvec::{SmallVec, smallvec};
 
 use crate::context::SearchContext;
 use crate::filter::attribute::{Attribute, AttributeFilter};
@@ -212,7 +213,7 @@ impl<'a> Compiler<'a> {
         let (optional_filters, mut scorers) = self.compile_optional_clauses(&query.should)?;
         // As in Lucene, optional clauses without a required one need one match.
         let implied_match_count = u32::from(!has_required_clause && !query.should.is_empty());
-        let mut conjuncts = vec![Filter::from_minimum_matches(
+        let mut conjuncts: SmallVec<[_; 6]> = smallvec![Filter::from_minimum_matches(
             query.minimum_should_match.max(implied_match_count),
             optional_filters,
         )];

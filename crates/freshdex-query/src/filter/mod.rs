@@ -60,7 +60,7 @@ impl<'a> Filter<'a> {
 
     /// Returns the conjunction of `filters`, flattened, with the cheapest ones first.
     pub fn from_conjuncts(filters: impl IntoIterator<Item = Self>) -> Self {
-        let mut conjuncts = Vec::new();
+        let mut conjuncts = SmallVec::<[Self; 4]>::new();
         for filter in filters {
             match filter {
                 Self::And(nested) => conjuncts.extend(nested),
@@ -72,7 +72,7 @@ impl<'a> Filter<'a> {
         if conjuncts.len() == 1 {
             conjuncts.remove(0)
         } else {
-            Self::And(conjuncts)
+            Self::And(conjuncts.into_vec())
         }
     }
 

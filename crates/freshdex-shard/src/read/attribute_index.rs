@@ -122,7 +122,7 @@ impl<'a> AttributeIndex<'a> {
                 start..start + count
             });
         }
-        let mut cursors = Vec::with_capacity(segments.len());
+        let mut cursors = SmallVec::new();
         for (segment, ordinals) in segments
             .into_iter()
             .zip(ranges)
@@ -141,13 +141,13 @@ impl<'a> AttributeIndex<'a> {
                 });
             }
         }
-        let (keys, candidates) = (lower..=upper, Vec::with_capacity(MAX_WINDOW_ENTRY_COUNT));
+
         IndexScan {
             liveness: self.liveness,
-            keys,
+            keys: lower..=upper,
             is_descending,
             cursors,
-            candidates,
+            candidates: SmallVec::new(),
             window_entry_count,
             window_count: 0,
             dead_surplus: 0,
@@ -219,9 +219,9 @@ pub struct IndexScan<'a> {
     liveness: Liveness<'a>,
     keys: RangeInclusive<IndexKey>,
     is_descending: bool,
-    cursors: Vec<Cursor>,
+    cursors: SmallVec<[Cursor; 12]>,
     /// The next entries, last first, whose liveness is being prefetched.
-    candidates: Vec<PackedEntry>,
+    candidates: SmallVec<[PackedEntry; MAX_WINDOW_ENTRY_COUNT]>,
     /// The size of the next window.
     window_entry_count: usize,
     /// How often `candidates` was filled.

@@ -23,6 +23,13 @@ const BATCH_ROW_COUNT: usize = 20;
 /// Payloads are prefetched this many ahead, so that they arrive while earlier rows are assembled.
 const PREFETCH_PAYLOAD_COUNT: usize = 6;
 
+const MAX_KEPT_ARENA_BYTES: usize = 64 << 10;
+
+thread_local! {
+    /// Holds the decoded payloads of one row. Unlike a new allocation, it is usually in the CPU's cache.
+    static ARENA: std::cell::Cell<Bump> = std::cell::Cell::default();
+}
+
 /// One existing row of a snapshot.
 pub struct Row<'a> {
     pub key: &'a str,
@@ -37,7 +44,7 @@ pub struct Row<'a> {
 /// Reads a selection of the members of rows. A group is read only if one of its members is selected.
 pub struct RowReader<'a> {
     snapshot: &'a Snapshot,
-    members: Vec<(MemberId, Option<Mirror<'a>>)>,
+    members: SmallVec<[(MemberId, Option<Mirror<'a>>); 12]>,
     groups: SmallVec<[FamilyId; 12]>,
 }
 
@@ -56,7 +63,10 @@ impl<'a> RowReader<'a> {
         includes_unmapped: bool,
     ) -> Self {
         let layout = snapshot.get_layout();
-        let (mut members, mut groups) = (Vec::with_capacity(layout.members.len()), SmallVec::new());
+        let (mut members, mut groups) = (
+            SmallVec::with_capacity(layout.members.len()),
+            SmallVec::new(),
+        );
         for member_id in
             (0..layout.members.len() as MemberId).filter(|&member_id| is_selected(member_id))
         {
@@ -83,14 +93,20 @@ impl<'a> RowReader<'a> {
         row_ids: &[RowId],
         mut visit: impl FnMut(Row<'_>) -> Result<()>,
     ) -> Result<()> {
-        row_ids
+        let mut arena = ARENA.take();
+        let result = row_ids
             .chunks(BATCH_ROW_COUNT)
-            .try_for_each(|row_ids| self.visit_batch(row_ids, &mut visit))
+            .try_for_each(|row_ids| self.visit_batch(row_ids, &mut arena, &mut visit));
+        if arena.allocated_bytes() <= MAX_KEPT_ARENA_BYTES {
+            ARENA.set(arena);
+        }
+        result
     }
 
     fn visit_batch(
         &self,
         row_ids: &[RowId],
+        arena: &mut Bump,
         visit: &mut dyn FnMut(Row<'_>) -> Result<()>,
     ) -> Result<()> {
         let (view, sources) = (self.snapshot.get_view(), &*self.snapshot.sources);
@@ -124,7 +140,7 @@ impl<'a> RowReader<'a> {
         let delta_family = view.get_layout().delta_family;
         let has_deltas =
             sources.get_family(delta_family).stored.has_entries() && !self.groups.is_empty();
-        let mut arena = Bump::new();
+
         let mut payload_index = 0;
         for (row_index, &row_id) in row_ids.iter().enumerate() {
             let state = view.read_stamp(STATE_COLUMN, row_id);
@@ -150,7 +166,7 @@ impl<'a> RowReader<'a> {
                 let (source, bytes) = payload
                     .location
                     .ok_or_else(|| report_missing_entry(view, payload.group, payload.entry))?;
-                for member in MemberDecoder::new(source.decode_payload(bytes, &arena)) {
+                for member in MemberDecoder::new(source.decode_payload(bytes, arena)) {
                     stored_members.push(member?);
                 }
                 payload_index += 1;
@@ -177,7 +193,7 @@ impl<'a> RowReader<'a> {
                         ((stored_id == member_id).then_some(*stored_value), remainder);
                 }
                 if let (None, Some(mirror)) = (value, mirror) {
-                    value = mirror.read_value((view, sources), row_id, cells[row_index], &arena)?;
+                    value = mirror.read_value((view, sources), row_id, cells[row_index], arena)?;
                 }
                 if let Some(value) = value {
                     members.push((name, value));
@@ -190,12 +206,8 @@ impl<'a> RowReader<'a> {
                 members.push(member);
             }
             if has_deltas {
-                let payload = read_group(view, sources, delta_family, row_id, &arena)?;
-                self.apply_delta(
-                    Delta::decode_payload(payload, &arena)?,
-                    &mut members,
-                    &arena,
-                )?;
+                let payload = read_group(view, sources, delta_family, row_id, arena)?;
+                self.apply_delta(Delta::decode_payload(payload, arena)?, &mut members, arena)?;
             }
             let document_version = view.read_bits(DOCUMENT_VERSION_COLUMN, row_id);
             visit(Row {
@@ -266,14 +278,14 @@ impl<'a> RowReader<'a> {
     }
 
     /// Returns the payloads in the order of their rows, and prefetches the first step of locating them.
-    fn list_payloads(&self, row_ids: &[RowId]) -> SmallVec<[Payload<'a>; 8]> {
+    fn list_payloads(&self, row_ids: &[RowId]) -> SmallVec<[Payload<'a>; 24]> {
         let view = self.snapshot.get_view();
         let livenesses: SmallVec<[_; 12]> = self
             .groups
             .iter()
             .map(|&group| (group, view.get_liveness(group)))
             .collect();
-        let mut payloads = SmallVec::with_capacity(3 * row_ids.len());
+        let mut payloads = SmallVec::with_capacity(2 * row_ids.len());
         for (row_index, &row_id) in row_ids.iter().enumerate() {
             for &(group, ref liveness) in &livenesses {
                 if let Some(entry) = liveness.get_entry(row_id) {
@@ -295,8 +307,8 @@ impl<'a> RowReader<'a> {
     }
 
     /// Returns the cell of each member in each row, member by member, and prefetches the addresses of keywords.
-    fn read_cells(&self, row_ids: &[RowId]) -> SmallVec<[Cell; 16]> {
-        let mut cells: SmallVec<[Cell; 16]> =
+    fn read_cells(&self, row_ids: &[RowId]) -> SmallVec<[Cell; 128]> {
+        let mut cells: SmallVec<[Cell; 128]> =
             smallvec![MISSING_CELL; self.members.len() * row_ids.len()];
         for ((_, mirror), cells) in self
             .members
