@@ -124,7 +124,7 @@ impl TableFamily {
                         read_file(store, &description.file, residency, |content| {
                             Ok((
                                 content.clone(),
-                                opened.open_source(family, description, content)?,
+                                opened.open_source(family, description, content, previous)?,
                             ))
                         })?;
                     TableFile {
@@ -167,11 +167,16 @@ impl TableFamily {
         family: &Family,
         description: &SourceFile,
         content: Bytes,
+        previous: &Self,
     ) -> Result<Source> {
         Ok(match family.kind {
-            FamilyKind::Rows | FamilyKind::Members { .. } | FamilyKind::Vectors => Source::Stored(
-                StoredSource::Segment(Arc::new(StoredSegment::open(content)?)),
-            ),
+            FamilyKind::Rows | FamilyKind::Members { .. } | FamilyKind::Vectors => {
+                let tables = self
+                    .list_symbol_tables()
+                    .chain(previous.list_symbol_tables());
+                let segment = StoredSegment::open(content)?.share_symbol_table(tables);
+                Source::Stored(StoredSource::Segment(Arc::new(segment)))
+            }
             FamilyKind::AttributeIndex { .. } => Source::Ordered(OrderedSource::Segment(Arc::new(
                 OrderedSegment::open(content)?,
             ))),

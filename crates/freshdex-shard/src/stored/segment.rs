@@ -86,6 +86,17 @@ impl StoredSegment {
         self.symbol_table.as_ref()
     }
 
+    /// Replaces the symbol table by an equal one of `tables`, so that reads of different files share its cache lines.
+    pub fn share_symbol_table<'a>(
+        mut self,
+        mut tables: impl Iterator<Item = &'a Arc<SymbolTable>>,
+    ) -> Self {
+        if let Some(table) = tables.find(|&table| self.symbol_table.as_ref() == Some(table)) {
+            self.symbol_table = Some(table.clone());
+        }
+        self
+    }
+
     pub fn get_first_version(&self) -> Version {
         self.first_version
     }
