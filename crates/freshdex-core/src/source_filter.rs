@@ -19,6 +19,22 @@ pub enum MemberSelection {
 impl SourceFilter {
     /// Classifies the top-level member `name`.
     pub fn select_member(&self, name: &str) -> MemberSelection {
+        // A read calls this for every member of the schema, and most patterns differ from a name at their first byte.
+        let may_match = |pattern: &String| {
+            pattern.starts_with('*')
+                || pattern
+                    .bytes()
+                    .zip(name.bytes())
+                    .next()
+                    .is_none_or(|(left, right)| left == right)
+        };
+        if !self.is_disabled && !self.includes.iter().chain(&self.excludes).any(may_match) {
+            return if self.includes.is_empty() {
+                MemberSelection::Whole
+            } else {
+                MemberSelection::Excluded
+            };
+        }
         let can_match_below = |patterns: &[String]| {
             patterns
                 .iter()

@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use freshdex_core::operation::MemberName;
+use freshdex_core::prefetch::{CACHE_LINE_BYTES, prefetch_line};
 use freshdex_core::search::{Document, SourceFilter};
 use freshdex_core::source_filter::MemberSelection;
 use freshdex_core::{Result, RowId};
-use freshdex_shard::{RowReader, Snapshot};
+use freshdex_shard::{Row, RowReader, Snapshot};
 use smallvec::SmallVec;
 
 /// The initial capacity of the source buffer per row, which holds a typical listing.
@@ -13,6 +14,9 @@ const SOURCE_CAPACITY_BYTES: usize = 1024;
 
 /// Beyond this many rows, the source buffer grows as needed.
 const MAX_RESERVED_ROW_COUNT: usize = 32;
+
+/// The name of each member of the schema, and how much of it a source filter keeps.
+type MemberSelections<'a> = SmallVec<[(&'a str, MemberSelection); 16]>;
 
 /// Returns the documents of `row_ids`, which a search at the snapshot's timestamp has returned.
 pub fn fetch_documents(
@@ -23,57 +27,7 @@ pub fn fetch_documents(
     if row_ids.is_empty() {
         return Ok(Vec::new());
     }
-    let names = snapshot
-        .get_schema()
-        .members
-        .iter()
-        .map(|member| member.name.as_str());
-    let members: SmallVec<[_; 16]> = names
-        .map(|name| (name, source_filter.select_member(name)))
-        .collect();
-    let is_selected = |member_id| members[usize::from(member_id)].1 != MemberSelection::Excluded;
-    let reserved_row_count = if source_filter.is_disabled {
-        0
-    } else {
-        row_ids.len().min(MAX_RESERVED_ROW_COUNT)
-    };
-    // All sources share one allocation.
-    let mut json = Vec::with_capacity(reserved_row_count * SOURCE_CAPACITY_BYTES);
-    let (mut documents, mut end_offsets) = (
-        Vec::with_capacity(row_ids.len()),
-        SmallVec::<[usize; 32]>::new(),
-    );
-    RowReader::new(snapshot, is_selected, !source_filter.is_disabled).visit_rows(
-        row_ids,
-        |row| {
-            if !source_filter.is_disabled {
-                json.push(b'{');
-                for &(member_name, value) in row.members {
-                    let (name, selection) = match member_name {
-                        MemberName::Mapped(member_id) => members[usize::from(member_id)],
-                        MemberName::Unmapped(name) => (name, source_filter.select_member(name)),
-                    };
-                    source_filter.write_member(&mut json, name, selection, value)?;
-                }
-                json.push(b'}');
-            }
-            end_offsets.push(json.len());
-            let (document_version, sequence_number) = (row.document_version, row.sequence_number);
-            documents.push(Document {
-                key: row.key.to_owned(),
-                document_version,
-                sequence_number,
-                source_json: Bytes::new(),
-            });
-            source_filter.check_size(json.len())
-        },
-    )?;
-    let (json, mut start_offset) = (Bytes::from(json), 0);
-    for (document, end_offset) in documents.iter_mut().zip(end_offsets) {
-        document.source_json =
-            json.slice(std::mem::replace(&mut start_offset, end_offset)..end_offset);
-    }
-    Ok(documents)
+    DocumentReader::new(snapshot, source_filter).read_documents(row_ids)
 }
 
 /// Returns the document of each key, or `None` for a key that does not exist.
@@ -82,11 +36,90 @@ pub fn get_documents(
     keys: &[String],
     source_filter: &SourceFilter,
 ) -> Result<Vec<Option<Document>>> {
-    let row_ids: SmallVec<[_; 8]> = keys.iter().map(|key| snapshot.find_row(key)).collect();
+    keys.iter().for_each(|key| snapshot.prefetch_key(key));
+    let reader = DocumentReader::new(snapshot, source_filter);
+    let row_ids: SmallVec<[_; 8]> = keys.iter().map(|key| reader.rows.find_row(key)).collect();
     let existing_row_ids: SmallVec<[_; 8]> = row_ids.iter().flatten().copied().collect();
-    let mut documents = fetch_documents(snapshot, &existing_row_ids, source_filter)?.into_iter();
+    let mut documents = reader.read_documents(&existing_row_ids)?.into_iter();
     Ok(row_ids
         .iter()
         .map(|row_id| row_id.and_then(|_| documents.next()))
         .collect())
+}
+
+struct DocumentReader<'a> {
+    source_filter: &'a SourceFilter,
+    members: MemberSelections<'a>,
+    rows: RowReader<'a>,
+}
+
+impl<'a> DocumentReader<'a> {
+    #[inline]
+    fn new(snapshot: &'a Snapshot, source_filter: &'a SourceFilter) -> Self {
+        let names = snapshot
+            .get_schema()
+            .members
+            .iter()
+            .map(|member| member.name.as_str());
+        let members: MemberSelections = names
+            .map(|name| (name, source_filter.select_member(name)))
+            .collect();
+        let is_selected =
+            |member_id| members[usize::from(member_id)].1 != MemberSelection::Excluded;
+        Self {
+            rows: RowReader::new(snapshot, is_selected, !source_filter.is_disabled),
+            source_filter,
+            members,
+        }
+    }
+
+    fn write_source(&self, row: &Row<'_>, json: &mut Vec<u8>) -> Result<()> {
+        json.push(b'{');
+        for &(member_name, value) in row.members {
+            let (name, selection) = match member_name {
+                MemberName::Mapped(member_id) => self.members[usize::from(member_id)],
+                MemberName::Unmapped(name) => (name, self.source_filter.select_member(name)),
+            };
+            self.source_filter
+                .write_member(json, name, selection, value)?;
+        }
+        json.push(b'}');
+        Ok(())
+    }
+
+    fn read_documents(&self, row_ids: &[RowId]) -> Result<Vec<Document>> {
+        let has_source = !self.source_filter.is_disabled;
+        let reserved_row_count = if has_source {
+            row_ids.len().min(MAX_RESERVED_ROW_COUNT)
+        } else {
+            0
+        };
+        // All sources share one allocation. Its cache misses overlap with those of the rows.
+        let mut json = Vec::<u8>::with_capacity(reserved_row_count * SOURCE_CAPACITY_BYTES);
+        for offset in (0..json.capacity() / 2).step_by(CACHE_LINE_BYTES) {
+            prefetch_line(json.as_ptr().wrapping_add(offset));
+        }
+        let mut documents = Vec::with_capacity(row_ids.len());
+        let mut end_offsets = SmallVec::<[usize; 32]>::new();
+        self.rows.visit_rows(row_ids, |row| {
+            if has_source {
+                self.write_source(&row, &mut json)?;
+            }
+            end_offsets.push(json.len());
+            documents.push(Document {
+                key: row.key.to_owned(),
+                document_version: row.document_version,
+                sequence_number: row.sequence_number,
+                source_json: Bytes::new(),
+            });
+            self.source_filter.check_size(json.len())
+        })?;
+        let json = Bytes::from(json);
+        let mut start_offset = 0;
+        for (document, end_offset) in documents.iter_mut().zip(end_offsets) {
+            document.source_json = json.slice(start_offset..end_offset);
+            start_offset = end_offset;
+        }
+        Ok(documents)
+    }
 }

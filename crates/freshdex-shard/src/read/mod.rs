@@ -16,7 +16,7 @@ pub use attribute_index::{AttributeIndex, IndexRanges, IndexScan};
 pub(crate) use row::{SourceMember, is_mirrored, read_group, read_mirror};
 pub use row_reader::{Row, RowReader};
 
-use crate::directory::{CommitPoint, DirectoryView};
+use crate::directory::{CommitPoint, DirectoryView, hash_key};
 use crate::layout::{FamilyId, FamilyKind, FieldTarget, Layout};
 use crate::memory::prefetch_bytes;
 use crate::shard::ShardContext;
@@ -87,6 +87,11 @@ impl Snapshot {
     /// Returns the number of blocks that hold all existing rows.
     pub fn get_block_count(&self) -> u32 {
         self.point.row_id_bound.div_ceil(BLOCK_ROW_COUNT as u32)
+    }
+
+    /// Starts loading what [`Self::find_row`] reads first.
+    pub fn prefetch_key(&self, key: &str) {
+        self.get_view().prefetch_key_slot(hash_key(key));
     }
 
     pub fn find_row(&self, key: &str) -> Option<RowId> {

@@ -12,6 +12,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::Snapshot;
 use super::row::{Mirror, SourceMember, read_group, report_missing_entry};
+use crate::directory::hash_key;
 use crate::layout::{DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, STATE_COLUMN, UNMAPPED_FAMILY};
 use crate::memory::prefetch_bytes;
 use crate::stored::{Delta, StoredSource, StoredSources};
@@ -85,6 +86,13 @@ impl<'a> RowReader<'a> {
             members,
             groups,
         }
+    }
+
+    /// Like [`Snapshot::find_row`], but loads the selected cells while it compares the key.
+    pub fn find_row(&self, key: &str) -> Option<RowId> {
+        let row_id = self.snapshot.get_view().predict_row(hash_key(key))?;
+        self.prefetch_cells(&[row_id]);
+        self.snapshot.find_row(key)
     }
 
     /// Visits the rows in the given order. Fails if one does not exist.
