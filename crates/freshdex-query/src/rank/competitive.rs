@@ -14,10 +14,21 @@ use crate::filter::attribute::Attribute;
 use crate::order::compare_by_key;
 use crate::span::{SpanMasks, combine_masks};
 
-/// The values of the first sort key that a further hit can have. An inner `None` is the missing value.
+/// Fewer rows of a batch, or of a span, are offered without a test of their second sort key.
+const MIN_TIED_ROW_COUNT: usize = 16;
+const MIN_TIED_SPAN_ROW_COUNT: u32 = 128;
+
+fn count_rows(masks: &[u64]) -> u32 {
+    masks.iter().map(|mask| mask.count_ones()).sum()
+}
+
+/// The values of one sort key that a further hit can have. An inner `None` is the missing value.
 #[derive(Clone, Copy)]
 pub(super) struct CompetitiveRange<'a> {
     pub sort_key: SortKey,
+    pub source: SortSource<'a>,
+    /// The element of `Ranker::rejected_keywords` for this range, or `None` if the range can widen later.
+    pub cache_index: Option<usize>,
     pub first: Option<Option<SortCell<'a>>>,
     pub last: Option<Option<SortCell<'a>>>,
     pub excludes_last: bool,
@@ -81,27 +92,30 @@ impl CompetitiveRange<'_> {
         }
     }
 
-    /// Returns a test of keyword cells that remembers the ids outside the range, which only narrows.
+    /// Returns a test of keyword cells that remembers the ids outside the range.
     fn create_keyword_test(
         &self,
         attribute: Attribute<'_>,
-        rejected_ids: &mut Vec<bool>,
+        caches: &mut [Vec<bool>],
     ) -> impl FnMut(Cell) -> bool {
-        rejected_ids.resize(
-            attribute
-                .dictionary
-                .map_or(0, |dictionary| dictionary.get_id_bound()) as usize,
-            false,
-        );
+        let id_bound = attribute
+            .dictionary
+            .map_or(0, |dictionary| dictionary.get_id_bound());
+        let rejected_ids = self.cache_index.map_or(&mut [][..], |index| {
+            caches[index].resize(id_bound as usize, false);
+            &mut caches[index]
+        });
+        let contains_keyword =
+            move |cell| self.contains_value(attribute.get_keyword(cell).map(SortCell::String));
         let contains_missing = self.contains_value(None);
         move |cell| match rejected_ids.get_mut(cell as usize) {
             Some(true) => false,
             Some(is_rejected) => {
-                *is_rejected =
-                    !self.contains_value(attribute.get_keyword(cell).map(SortCell::String));
+                *is_rejected = !contains_keyword(cell);
                 !*is_rejected
             }
-            None => cell != MISSING_CELL || contains_missing,
+            None if cell == MISSING_CELL => contains_missing,
+            None => cell == MULTIPLE_CELL || contains_keyword(cell),
         }
     }
 }
@@ -109,13 +123,40 @@ impl CompetitiveRange<'_> {
 impl Ranker<'_> {
     /// Removes rows that are not competitive, at the cost of one cell or key each. The rows must exist.
     pub(super) fn retain_competitive_rows(&mut self, row_ids: &mut Vec<RowId>) {
-        let range = self.get_competitive_range(false);
-        let SortSource::Attribute(attribute) = self.sources[0] else {
-            return self.retain_competitive_keys(row_ids);
-        };
-        if range.is_unbounded() {
+        self.retain_rows_in_range(self.get_competitive_range(false), row_ids);
+        self.retain_competitive_ties(row_ids);
+    }
+
+    /// Removes the rows that tie with the threshold in the first sort key and follow it in the second.
+    pub(super) fn retain_competitive_ties(&mut self, row_ids: &mut Vec<RowId>) {
+        let Some(tie_range) = self
+            .get_tie_range()
+            .filter(|_| row_ids.len() >= MIN_TIED_ROW_COUNT)
+        else {
             return;
-        }
+        };
+        let mut subsequences = [self.get_competitive_range(true), tie_range].map(|range| {
+            let mut retained_rows = row_ids.clone();
+            self.retain_rows_in_range(range, &mut retained_rows);
+            retained_rows.into_iter().peekable()
+        });
+        let [better_rows, better_ties] = &mut subsequences;
+        row_ids.retain(|row_id| {
+            better_rows.next_if_eq(row_id).is_some() | better_ties.next_if_eq(row_id).is_some()
+        });
+    }
+
+    fn retain_rows_in_range(&mut self, range: CompetitiveRange<'_>, row_ids: &mut Vec<RowId>) {
+        let attribute = match range.source {
+            _ if range.is_unbounded() => return,
+            SortSource::Score => return,
+            SortSource::Key => {
+                return self
+                    .snapshot
+                    .retain_in_key_range(row_ids, &range.get_keys());
+            }
+            SortSource::Attribute(attribute) => attribute,
+        };
         if attribute.dictionary.is_some() {
             let mut is_competitive =
                 range.create_keyword_test(attribute, &mut self.rejected_keywords);
@@ -142,7 +183,31 @@ impl Ranker<'_> {
     /// the order of ties, so that under a single sort key a row has to beat the threshold.
     pub(super) fn retain_competitive_span(&mut self, first_block: u32, masks: &mut [u64]) {
         let range = self.get_competitive_range(self.sort_keys.len() == 1);
-        let attribute = match self.sources[0] {
+        self.retain_span_in_range(range, first_block, masks);
+        let Some(tie_range) = self.get_tie_range() else {
+            return;
+        };
+        if count_rows(masks) < MIN_TIED_SPAN_ROW_COUNT {
+            return;
+        }
+        let mut better_ties = SpanMasks::from_slice(masks);
+        self.retain_span_in_range(self.get_competitive_range(true), first_block, masks);
+        combine_masks(&mut better_ties, masks, |candidates, better_rows| {
+            candidates & !better_rows
+        });
+        if count_rows(&better_ties) >= MIN_TIED_SPAN_ROW_COUNT {
+            self.retain_span_in_range(tie_range, first_block, &mut better_ties);
+        }
+        combine_masks(masks, &better_ties, |better_rows, ties| better_rows | ties);
+    }
+
+    fn retain_span_in_range(
+        &mut self,
+        range: CompetitiveRange<'_>,
+        first_block: u32,
+        masks: &mut [u64],
+    ) {
+        let attribute = match range.source {
             _ if range.is_unbounded() => return,
             SortSource::Score => return,
             SortSource::Key => {

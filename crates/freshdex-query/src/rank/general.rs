@@ -175,6 +175,7 @@ fn scan_blocks(
             if batch.len() >= BATCH_ROW_COUNT || blocks.peek().is_none() {
                 budget.charge_work(batch.len() as u64 * row_nanos)?;
                 ranker.retain_competitive_keys(&mut batch);
+                ranker.retain_competitive_ties(&mut batch);
                 ranker.offer_rows(&batch);
                 batch.clear();
             }

@@ -18,8 +18,8 @@ const MAX_CURSOR_COUNT: usize = 64;
 /// Estimated cost of reading one entry in order and checking its row.
 const ORDERED_ENTRY_NANOS: u64 = 60;
 
-/// Reading the list of values of a row costs about as much as this many entries.
-const LIST_ENTRY_COUNT: u64 = 3;
+/// Reading a row's list of values, or its later sort keys, costs about as much as this many entries.
+const OFFER_ENTRY_COUNT: u64 = 3;
 
 /// Entries that are read, beyond four per hit, before other access paths are estimated.
 const UNPLANNED_ENTRY_COUNT: u64 = 256;
@@ -195,7 +195,7 @@ impl OrderedScan<'_> {
             {
                 ranker.offer_row(row_id, 0.0, None);
             }
-            if !self.charge_entries(LIST_ENTRY_COUNT, 1)? {
+            if !self.charge_entries(OFFER_ENTRY_COUNT, 1)? {
                 return Ok(false);
             }
         }
@@ -244,6 +244,7 @@ impl OrderedScan<'_> {
             .scan_range(lower, upper, is_descending, ranker.hit_limit);
         let mut accepted_count = 0;
         loop {
+            let earlier_count = accepted_count.max(ranker.hit_limit);
             for _ in 0..CHARGED_ENTRY_COUNT {
                 let prefetch_row = |row_id| {
                     self.residual.prefetch_row(row_id);
@@ -291,7 +292,9 @@ impl OrderedScan<'_> {
             } else {
                 1
             };
-            if !self.charge_entries(CHARGED_ENTRY_COUNT, length_factor.max(1) as u64)? {
+            let tied_count = accepted_count.saturating_sub(earlier_count) as u64;
+            let entry_count = CHARGED_ENTRY_COUNT + tied_count * OFFER_ENTRY_COUNT;
+            if !self.charge_entries(entry_count, length_factor.max(1) as u64)? {
                 return Ok(false);
             }
         }

@@ -60,8 +60,9 @@ pub(crate) struct Ranker<'a> {
     best: TopBuffer<Candidate<'a>>,
     max_score: Option<f32>,
     scores: Vec<f32>,
-    /// By id, the keywords of the first sort key that are known to lie outside the competitive range.
-    pub(super) rejected_keywords: Vec<bool>,
+    /// By id, the keywords of the first sort key that are known to lie outside the competitive range, with and
+    /// without its last value.
+    pub(super) rejected_keywords: [Vec<bool>; 2],
 }
 
 impl<'a> Ranker<'a> {
@@ -101,14 +102,14 @@ impl<'a> Ranker<'a> {
             best: TopBuffer::new(hit_limit),
             max_score: None,
             scores: Vec::new(),
-            rejected_keywords: Vec::new(),
+            rejected_keywords: Default::default(),
         })
     }
 
     /// Forgets all offered rows, for a plan that gives up.
     pub(super) fn clear_rows(&mut self) {
         self.best = TopBuffer::new(self.hit_limit);
-        self.rejected_keywords.clear();
+        self.rejected_keywords = Default::default();
     }
 
     /// Returns whether `hit_limit` rows were accepted.
@@ -164,6 +165,8 @@ impl<'a> Ranker<'a> {
     pub(super) fn get_competitive_range(&self, excludes_ties: bool) -> CompetitiveRange<'a> {
         CompetitiveRange {
             sort_key: self.sort_keys[0],
+            source: self.sources[0],
+            cache_index: Some(excludes_ties.into()),
             first: self.search_after.as_ref().map(|cells| cells[0]),
             last: self
                 .best
@@ -171,6 +174,27 @@ impl<'a> Ranker<'a> {
                 .map(|candidate| candidate.cells[0]),
             excludes_last: excludes_ties,
         }
+    }
+
+    /// Returns the values of the second sort key that a hit can have if it ties with the threshold in the first.
+    pub(super) fn get_tie_range(&self) -> Option<CompetitiveRange<'a>> {
+        let sort_key = *self.sort_keys.get(1)?;
+        let last = &self.best.get_threshold()?.cells;
+        let first = self
+            .search_after
+            .as_ref()
+            .filter(|first| first[0] == last[0]);
+        let has_score = self.sources[..2]
+            .iter()
+            .any(|source| matches!(source, SortSource::Score));
+        (!has_score).then(|| CompetitiveRange {
+            sort_key,
+            source: self.sources[1],
+            cache_index: None,
+            first: first.map(|cells| cells[1]),
+            last: Some(last[1]),
+            excludes_last: false,
+        })
     }
 
     /// Returns the first value of `search_after`, if that is a number.

@@ -99,6 +99,41 @@ fn sorted_pages_equal_model_for_every_kind_of_sort_key() {
 }
 
 #[test]
+fn pages_equal_model_when_second_sort_key_decides_many_ties() {
+    let (_harness, view) = create_view();
+    let views = [view];
+    let [price, stock, category] =
+        ["price", "stock", "category"].map(|name| SortTarget::Field(get_field_id(name)));
+    for targets in [
+        [stock, SortTarget::Key],
+        [stock, price],
+        [stock, category],
+        [category, price],
+    ] {
+        for variant in 0..8 {
+            let create_key = |(index, target): (usize, SortTarget)| SortKey {
+                target,
+                is_descending: variant >> index & 1 == 1,
+                is_missing_first: variant >= 4,
+            };
+            let query = if variant % 3 == 0 {
+                build_range("price", 500, 660)
+            } else {
+                Query::MatchAll
+            };
+            let mut request = SearchRequest {
+                sort: targets.into_iter().enumerate().map(create_key).collect(),
+                count_limit: 0,
+                ..build_request(query, 20)
+            };
+            let hits = check_search(&views, &request).hits;
+            request.search_after = hits.last().map(|hit| hit.sort_values.to_vec());
+            check_search(&views, &request);
+        }
+    }
+}
+
+#[test]
 fn exact_vector_search_equals_model_and_fails_at_once_if_time_slice_is_far_too_short() {
     let (mut harness, view) = create_view();
     let requests = [build_range("price", 7, 9), build_range("stock", 1, 3)].map(|filter| {
