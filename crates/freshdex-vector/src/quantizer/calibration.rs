@@ -25,9 +25,9 @@ const MAX_POINT_COMPONENT_COUNT: usize = 1 << 25;
 const NEIGHBOR_COUNTS: [usize; 2] = [8, 64];
 /// Applies if the first round found nearly all neighbors, which says nothing about selective filters.
 const MIN_THRESHOLD: f32 = 0.75;
-/// Bounds the fitted exponent from above for smaller shares and from below for larger ones, so that extrapolation errs
-/// toward more probes.
-const TYPICAL_EXPONENT: f32 = 0.17;
+/// Bounds on the fitted exponent for smaller and for larger shares, so that a poor fit errs toward more probes.
+const MAX_SMALL_SHARE_EXPONENT: f32 = 0.2;
+const MIN_LARGE_SHARE_EXPONENT: f32 = 0.17;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Calibration {
@@ -47,9 +47,9 @@ impl Calibration {
     pub fn compute_threshold(&self, neighbor_share: f32) -> f32 {
         let ratio = neighbor_share / self.neighbor_share;
         let exponent = if ratio < 1.0 {
-            self.exponent.clamp(0.0, TYPICAL_EXPONENT)
+            self.exponent.clamp(0.0, MAX_SMALL_SHARE_EXPONENT)
         } else {
-            self.exponent.max(TYPICAL_EXPONENT)
+            self.exponent.max(MIN_LARGE_SHARE_EXPONENT)
         };
         self.threshold * ratio.powf(exponent)
     }

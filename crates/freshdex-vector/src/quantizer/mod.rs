@@ -278,10 +278,19 @@ impl Quantizer {
             self.parameters.cell_squared_norms.get(cell)? / self.mean_squared_norm;
         let typical_scale =
             self.parameters.baseline.mean_scale * relative_squared_norm.max(1.0).sqrt();
-        let length_per_scale =
-            ((1.0 - SIGN_ERROR_VARIANCE) * self.get_code_dimension() as f32).sqrt();
         let excess_scale = scale - MIN_OUTLIER_LENGTH_FACTOR * typical_scale;
-        (excess_scale > 0.0).then_some(excess_scale * length_per_scale)
+        (excess_scale > 0.0).then(|| self.convert_scale_to_length(excess_scale))
+    }
+
+    /// Returns the approximate length of a residual whose record has `scale`. A scaled code is the sum of the residual
+    /// and of an error that is orthogonal to it.
+    fn convert_scale_to_length(&self, scale: f32) -> f32 {
+        let [inside_variance, outside_variance] = self.parameters.error_variances;
+        let inside_dimension = self.centroids.get_dimension();
+        let outside_dimension = self.get_code_dimension() - inside_dimension;
+        let squared_length = (1.0 - inside_variance) * inside_dimension as f32
+            + (1.0 - outside_variance) * outside_dimension as f32;
+        scale * squared_length.max(1.0).sqrt()
     }
 
     /// Returns the highest version that training saw.

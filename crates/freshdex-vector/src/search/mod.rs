@@ -15,7 +15,7 @@ mod scanner;
 use freshdex_core::{EntryId, Error, Result, RowId, Version};
 
 pub use self::cost::{estimate_exact_cost_ns, estimate_search_cost_ns};
-use self::probe_limit::compute_rank_factor;
+use self::probe_limit::QueryGeometry;
 use self::reranker::{MAX_BATCH_SIZE, Reranker};
 use self::scanner::Scanner;
 use crate::kernels::flatten_lanes;
@@ -208,12 +208,14 @@ impl<F: EntryFilter> Search<'_, F> {
             }
             let neighbor_key = self.get_key_limit(distance_factor);
             let gap_limit = self.compute_gap_limit(quantizer);
-            let rank_factor = compute_rank_factor(
-                sequence.compute_centroid_ratio(neighbor_key),
+            let geometry = QueryGeometry {
+                centroid_ratio: sequence.compute_centroid_ratio(neighbor_key),
+                residual_z_score: sequence.compute_residual_z_score(),
                 cell_size_per_neighbor,
-                self.query.row_share,
-            );
-            let min_probe_count = rank_factor * self.reranker.compute_mean_probe_count(first_rank);
+                row_share: self.query.row_share,
+            };
+            let min_probe_count =
+                geometry.compute_rank_factor() * self.reranker.compute_mean_probe_count(first_rank);
             let is_needed = |probe: &&CellProbe| {
                 (probe.rank as f32) < min_probe_count
                     || sequence.is_worth_probing(probe, neighbor_key, gap_limit)

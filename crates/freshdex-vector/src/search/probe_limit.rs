@@ -22,26 +22,39 @@ const DISTANT_NEIGHBOR_RATIOS: Range<f32> = 0.68..0.88;
 const REFERENCE_CELL_SIZE_PER_NEIGHBOR: f32 = 5.0;
 const CELL_SIZE_EXPONENT: f32 = 0.125;
 
-/// Added if the neighbors are much nearer than any centroid. They form a cluster that training did not see, whose rows
-/// are spread over many cells at about the same distance.
+/// Added if the nearest centroid is much farther than the neighbors, or than it is from a typical row. The query is then
+/// in a cluster that training did not see, whose rows are spread over many cells at about the same distance.
 const DISTANT_CENTROID_RANK_FACTOR: f32 = 15.0;
-const DISTANT_CENTROID_RATIOS: Range<f32> = 1.5..2.5;
+const DISTANT_CENTROID_RATIOS: Range<f32> = 1.1..2.0;
+const DISTANT_CENTROID_Z_SCORES: Range<f32> = 1.3..3.0;
 
-/// Returns how many times the mean probe rank of its best entries a query probes.
-///
-/// `centroid_ratio` is the squared distance of the nearest centroid divided by that of the last neighbor.
-pub fn compute_rank_factor(
-    centroid_ratio: f32,
-    cell_size_per_neighbor: f32,
-    row_share: f32,
-) -> f32 {
-    let relative_cell_size = cell_size_per_neighbor / REFERENCE_CELL_SIZE_PER_NEIGHBOR;
-    let ratio = centroid_ratio / relative_cell_size.powf(CELL_SIZE_EXPONENT);
-    let interpolate =
-        |range: Range<f32>| ((ratio - range.start) / (range.end - range.start)).clamp(0.0, 1.0);
-    let base_factor = BASE_RANK_FACTOR + ROW_SHARE_RANK_FACTOR * row_share;
-    base_factor
-        + (DISTANT_NEIGHBOR_RANK_FACTOR - base_factor)
-            * (1.0 - interpolate(DISTANT_NEIGHBOR_RATIOS))
-        + DISTANT_CENTROID_RANK_FACTOR * interpolate(DISTANT_CENTROID_RATIOS)
+/// Where a query lies relative to the centroids and to its current neighbors.
+pub struct QueryGeometry {
+    /// The squared distance of the nearest centroid divided by that of the last neighbor.
+    pub centroid_ratio: f32,
+    /// That distance compared with the residuals at training time.
+    pub residual_z_score: f32,
+    pub cell_size_per_neighbor: f32,
+    pub row_share: f32,
+}
+
+impl QueryGeometry {
+    /// Returns how many times the mean probe rank of its best entries the query probes.
+    pub fn compute_rank_factor(&self) -> f32 {
+        let relative_cell_size = self.cell_size_per_neighbor / REFERENCE_CELL_SIZE_PER_NEIGHBOR;
+        let ratio = self.centroid_ratio / relative_cell_size.powf(CELL_SIZE_EXPONENT);
+        let distant_neighbor_weight = 1.0 - compute_weight(ratio, DISTANT_NEIGHBOR_RATIOS);
+        let distant_centroid_weight = compute_weight(ratio, DISTANT_CENTROID_RATIOS).max(
+            compute_weight(self.residual_z_score, DISTANT_CENTROID_Z_SCORES),
+        );
+        let base_factor = BASE_RANK_FACTOR + ROW_SHARE_RANK_FACTOR * self.row_share;
+        base_factor
+            + (DISTANT_NEIGHBOR_RANK_FACTOR - base_factor) * distant_neighbor_weight
+            + DISTANT_CENTROID_RANK_FACTOR * distant_centroid_weight
+    }
+}
+
+/// Maps `range` linearly to 0..=1, and clamps the result.
+fn compute_weight(value: f32, range: Range<f32>) -> f32 {
+    ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
 }

@@ -71,13 +71,18 @@ fn recall_holds_after_the_nearest_rows_are_deleted_and_after_their_merge() {
 #[test]
 fn recall_holds_in_clusters_that_appear_after_training() {
     let old_row_count = ROW_COUNT * 97 / 100;
-    let new_clusters = Distribution {
-        cluster_count: 20,
-        cluster_deviation: 0.5,
-        ..SEPARATED_CLUSTERS
-    };
-    for space in ALL_SPACES {
-        let mut dataset = generate_dataset(space, SEPARATED_CLUSTERS, old_row_count);
+    // Dense clusters far from the old ones, and sparse clusters that overlap them.
+    let cases = ALL_SPACES.map(|space| [(space, 20, 0.4), (space, 60, 0.8)]);
+    for (space, cluster_count, cluster_deviation) in cases.concat() {
+        let old_clusters = Distribution {
+            cluster_deviation,
+            ..SEPARATED_CLUSTERS
+        };
+        let new_clusters = Distribution {
+            cluster_count,
+            ..old_clusters
+        };
+        let mut dataset = generate_dataset(space, old_clusters, old_row_count);
         let quantizer = dataset.train_quantizer(0..old_row_count);
         let new_vectors = new_clusters.generate_vectors(ROW_COUNT - old_row_count + QUERY_COUNT, 2);
         dataset.vectors.extend(new_vectors);
