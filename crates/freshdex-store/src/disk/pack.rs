@@ -32,6 +32,8 @@ const BLOCK_SIZE_BYTES: u64 = 4096;
 const STEP_SIZE_BYTES: usize = 1 << 20;
 /// Bounds the concurrent single-step writes, and the idle packs. It covers 1,500 PUT/s at an fsync latency of 80 ms.
 const POOL_SIZE: usize = 128;
+/// Each read occupies a thread, and nearly all only copy from the page cache.
+const MAX_CONCURRENT_READS: usize = 16;
 
 /// The position of a body in a pack.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -100,6 +102,7 @@ pub(crate) struct Packs {
     directory: PathBuf,
     idle_packs: Mutex<Vec<OpenPack>>,
     small_write_permits: Semaphore,
+    read_permits: Arc<Semaphore>,
     reclaim_queue: ReclaimQueue,
 }
 
@@ -155,6 +158,7 @@ impl Packs {
                 directory,
                 idle_packs: Mutex::default(),
                 small_write_permits,
+                read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
                 reclaim_queue,
             }),
             reclaimer,
@@ -268,14 +272,21 @@ impl Packs {
         let packs = self.clone();
         futures::stream::iter(steps).then(move |(extent, offset, size)| {
             let path = get_pack_path(&packs.directory, extent.location.pack_id);
-            let read_step = spawn_blocking(move || {
-                let mut buffer = vec![0; size];
-                File::open(path)?.read_exact_at(&mut buffer, extent.location.offset + offset)?;
-                // Moves the whole extent into the closure, which keeps its space allocated during the read.
-                drop(extent);
-                Ok(buffer.into())
-            });
-            async { read_step.await? }
+            let permit = packs.read_permits.clone().acquire_owned();
+            async move {
+                let _permit = permit.await;
+                // The allocator keeps freed memory per thread, and there are far more blocking threads than workers.
+                let mut buffer = Vec::with_capacity(size);
+                let read_step = spawn_blocking(move || {
+                    buffer.resize(size, 0);
+                    File::open(path)?
+                        .read_exact_at(&mut buffer, extent.location.offset + offset)?;
+                    // Moves the whole extent into the closure, which keeps its space allocated during the read.
+                    drop(extent);
+                    Ok(buffer.into())
+                });
+                read_step.await?
+            }
         })
     }
 }
