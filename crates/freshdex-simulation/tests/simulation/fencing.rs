@@ -124,58 +124,76 @@ fn claimant_paused_at_any_store_request_loses_no_write() {
         15,
         u32::MAX,
     ];
-    // The other seeds pause at the claim's PUT, where only about 10% of the schedules depend on the recheck.
+    // The other seeds pause at the claim's PUT.
     run_directed(80, ONE_SHARD, async |fixture| {
         let skipped_count = SKIPPED_COUNTS
             .get(fixture.seed as usize)
             .copied()
             .unwrap_or(1);
-        let (mut remaining_count, workload) = (Some(skipped_count), &fixture.workload);
-        let (network, machines) = (
-            workload.cluster.network.clone(),
-            workload.cluster.list_machines(),
-        );
-        let mut has_sealed = false;
-        workload.cluster.store.add_rule(3 * SECOND, move |request| {
-            if !request.is_takeover_step() {
-                return None;
-            }
-            // The number of requests depends on the log's length, so a count beyond the last one pauses there.
-            has_sealed |= request.object_kind == ObjectKind::Seal;
-            let is_recheck = has_sealed && request.object_kind == ObjectKind::Manifest;
-            remaining_count = remaining_count?.checked_sub(1).filter(|_| !is_recheck);
-            remaining_count.is_none().then(|| {
-                network.add_fault(
-                    &machines,
-                    &[request.machine],
-                    LinkFault::Lose(1.0),
-                    8 * SECOND,
-                );
-                StoreFault::PauseSender(7 * SECOND)
-            })
-        });
-        // The incumbent logs these writes and cannot answer, so the claimant later asks itself about them.
-        let owner = [fixture.owner.process.machine];
-        workload.cluster.network.add_fault(
-            &owner,
-            &fixture.other_machines,
-            LinkFault::Lose(1.0),
-            3 * SECOND,
-        );
-        for gateway in workload.cluster.list_gateways() {
-            tokio::spawn(fixture.send_writes(&gateway, SECOND / 10));
-        }
-        let _clients = workload.start_clients(2, 100);
-        sleep(6 * SECOND).await;
-        let is_paused = workload
-            .cluster
-            .list_gateways()
-            .iter()
-            .any(|node| node.process.is_paused());
-        ensure!(is_paused, "incomplete schedule: no claimant was paused");
-        sleep(6 * SECOND).await;
-        fixture.write_through_other_node().await
+        pause_claimant(fixture, skipped_count).await
     });
+}
+
+#[test]
+fn claimant_paused_between_reading_and_sealing_loses_no_write() {
+    run_directed(40, ONE_SHARD, async |fixture| {
+        // These segments arrive after the claimant's listing, and its successor deletes them again.
+        let delay = StoreFault::DelayRequest(Duration::from_millis(1700));
+        let store = &fixture.workload.cluster.store;
+        store.add_rule(SECOND, move |request| {
+            is_segment_put(request).then_some(delay)
+        });
+        pause_claimant(fixture, 3).await
+    });
+}
+
+/// Replaces the owner, and pauses the claimant after `skipped_count` requests until it has been replaced too.
+async fn pause_claimant(fixture: &Fixture, skipped_count: u32) -> Result<()> {
+    let (mut remaining_count, workload) = (Some(skipped_count), &fixture.workload);
+    let (network, machines) = (
+        workload.cluster.network.clone(),
+        workload.cluster.list_machines(),
+    );
+    let mut has_sealed = false;
+    workload.cluster.store.add_rule(3 * SECOND, move |request| {
+        if !request.is_takeover_step() {
+            return None;
+        }
+        // The number of requests depends on the log's length, so a count beyond the last one pauses there.
+        has_sealed |= request.object_kind == ObjectKind::Seal;
+        let is_recheck = has_sealed && request.object_kind == ObjectKind::Manifest;
+        remaining_count = remaining_count?.checked_sub(1).filter(|_| !is_recheck);
+        remaining_count.is_none().then(|| {
+            network.add_fault(
+                &machines,
+                &[request.machine],
+                LinkFault::Lose(1.0),
+                8 * SECOND,
+            );
+            StoreFault::PauseSender(7 * SECOND)
+        })
+    });
+    // The incumbent logs these writes and cannot answer, so the claimant later asks itself about them.
+    let owner = [fixture.owner.process.machine];
+    workload.cluster.network.add_fault(
+        &owner,
+        &fixture.other_machines,
+        LinkFault::Lose(1.0),
+        3 * SECOND,
+    );
+    for gateway in workload.cluster.list_gateways() {
+        tokio::spawn(fixture.send_writes(&gateway, SECOND / 10));
+    }
+    let _clients = workload.start_clients(2, 100);
+    sleep(6 * SECOND).await;
+    let is_paused = workload
+        .cluster
+        .list_gateways()
+        .iter()
+        .any(|node| node.process.is_paused());
+    ensure!(is_paused, "incomplete schedule: no claimant was paused");
+    sleep(6 * SECOND).await;
+    fixture.write_through_other_node().await
 }
 
 #[test]
