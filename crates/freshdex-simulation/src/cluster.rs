@@ -198,6 +198,10 @@ impl Cluster {
         machine.process_ids.clear();
     }
 
+    pub fn list_cache_directories(&self, machine: usize) -> Vec<String> {
+        self.machines.lock()[&machine].cache.list_directories()
+    }
+
     /// Makes the cache of `machine` report no free space, or unlimited space again.
     pub fn set_cache_full(&self, machine: usize, is_full: bool) {
         self.machines

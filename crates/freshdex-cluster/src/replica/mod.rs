@@ -1,5 +1,6 @@
 //! The replicas that this node holds, and the routing of events and messages to them.
 
+mod cache_cleanup;
 mod engine;
 pub(crate) mod export;
 mod host;
@@ -22,9 +23,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::{Error, Result};
-use freshdex_runtime::{Pool, Time};
+use freshdex_runtime::Time;
 use freshdex_wal::LogPosition;
 
+use self::cache_cleanup::CacheCleaner;
 use self::engine::ApplyProgress;
 pub(crate) use self::host::ReplicaHost;
 use self::lifecycle::Replica;
@@ -39,9 +41,6 @@ use crate::rpc::Context;
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
 
 const OPERATION_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// A shard's cached files outlive its replica by this long, in case the shard returns.
-const CACHE_RETENTION: Duration = Duration::from_secs(30);
 
 pub(crate) enum ReplicaEvent {
     Opened(OpenStorage),
@@ -122,7 +121,7 @@ pub(crate) struct ReplicaSet {
     pub host: Arc<ReplicaHost>,
     replicas: BTreeMap<ShardKey, Replica>,
     next_housekeeping_time: Time,
-    cache_cleanup_time: Option<Time>,
+    cache_cleaner: CacheCleaner,
 }
 
 impl ReplicaSet {
@@ -131,7 +130,7 @@ impl ReplicaSet {
             host,
             replicas: BTreeMap::new(),
             next_housekeeping_time: Time::ZERO,
-            cache_cleanup_time: None,
+            cache_cleaner: CacheCleaner::default(),
         }
     }
 
@@ -148,6 +147,7 @@ impl ReplicaSet {
         for (key, mut replica) in self.replicas.extract_if(.., is_removed) {
             tracing::info!(shard = ?key, "closing replica");
             replica.close_engine(context);
+            self.cache_cleaner.record_closed_replica(context.now, key);
         }
         for (key, placement) in state.list_placements() {
             if placement.has_replica(node_id) {
@@ -160,7 +160,7 @@ impl ReplicaSet {
                 replica.apply_placement(context, placement);
             }
         }
-        self.cache_cleanup_time = is_member.then_some(context.now + CACHE_RETENTION);
+        self.cache_cleaner.record_membership(context.now, is_member);
     }
 
     pub(crate) fn poll_replicas(&mut self, context: &mut Context) {
@@ -175,33 +175,7 @@ impl ReplicaSet {
         self.replicas
             .values_mut()
             .for_each(|replica| replica.poll_replica(context, is_housekeeping_due));
-        if self
-            .cache_cleanup_time
-            .take_if(|cleanup_time| context.now >= *cleanup_time)
-            .is_some()
-        {
-            let host = self.host.clone();
-            let remove_unused_directories = move || {
-                host.apply_markers
-                    .lock()
-                    .retain(|key, _| host.endpoint.state.load().find_placement(*key).is_some());
-                for name in host.cache.list_directories() {
-                    let state = host.endpoint.state.load();
-                    let mut placements = state.list_placements();
-                    if !placements.any(|(key, placement)| {
-                        // A quarantine lasts as long as its index, wherever the shard is placed.
-                        quarantine::get_marker_name(key) == name
-                            || (key.to_cache_name() == name
-                                && placement.has_replica(host.endpoint.member.id))
-                    }) {
-                        host.cache.remove_directory(&name);
-                    }
-                }
-            };
-            context
-                .runtime
-                .spawn_job(Pool::Merge, Box::new(remove_unused_directories));
-        }
+        self.cache_cleaner.poll_cleaner(context, &self.host);
     }
 
     pub(crate) fn collect_reports(

@@ -1,6 +1,7 @@
 //! Random and directed simulations. All times are virtual, so no test depends on the machine's speed.
 
 mod availability;
+mod cache_cleanup;
 mod cluster_state;
 mod containment;
 mod corruption;
