@@ -11,6 +11,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [prior-art](prior-art.md) | What the design takes from other systems |
 | [cluster-layout](cluster-layout.md) | The cluster crate's modules, typed messages and TLS between peers |
 | [quarantine](quarantine.md) | A panic in a query, and a batch that cannot be applied |
+| [lost-objects](lost-objects.md) | Telling a lost object from a crash, checksums of uploads, and limits on store requests |
 | [commit-protocol](commit-protocol.md) | Atomic batches across shards in one store round trip, and the read timestamp |
 | [congestion](congestion.md) | Saturated links, hedge budgets, stream restarts and slow nodes |
 | [commit-latency](commit-latency.md) | Where an acknowledgement on 8 nodes spends its time above the PUT |

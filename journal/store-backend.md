@@ -76,6 +76,20 @@ Local alternating runs of `store_load`, 800 PUT/s for 12 s, with an injected 20-
 Polling `ss` found 10,305 sockets that had waited for 10 ms or more in 30 s before, and none in 10 s after. A node that uses
 BBR could meet the same with another store; its S3 client has no option for the congestion control.
 
+## Memory that grew with time
+The store grew from 0.3 to 5.1 GiB in an hour. Read buffers were allocated on blocking threads and freed on workers, and the allocator
+keeps memory per thread. The long purge delay was the other suspect, and was not the cause. Four stores served one cluster at once, with
+equal shares of 40,000 writes/s. Resident MiB:
+
+| | After 40 s | After 280 s | At the end of a 7-minute run |
+|---|---|---|---|
+| Before | 181 | 561 | 749 |
+| Before, with a purge delay of 1 s | 173 | 612 | 803 |
+| Buffers allocated on the workers, 16 reads at a time (**chosen**) | 122 | 152 | 142 |
+| The same, with a purge delay of 1 s | 82 | 106 | 119 |
+
+CPU time was within 2% for all four.
+
 ## What remains
 At the target load the store uses 1.8-2.1 cores, 85% of it in the kernel. A profile of the first version showed page cache
 writes (23%), futex wake-ups (15%), `fdatasync` (15%) and sockets (16%), and no hashing. `O_DIRECT` would remove the first,
