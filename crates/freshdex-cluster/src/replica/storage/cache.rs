@@ -13,6 +13,8 @@ use freshdex_shard::{FileStore, MemoryFileStore};
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
+use super::deletion::{ContentGuard, DeletionQueue};
+
 use crate::catalog::NodeId;
 
 /// The size of a huge page. Linux caches an aligned write of this size in one folio, and maps that with one TLB entry.
@@ -61,6 +63,7 @@ pub trait CacheDirectory: FileStore {
 pub struct DiskCache {
     root: PathBuf,
     _lock: File,
+    deletions: Arc<DeletionQueue>,
 }
 
 impl DiskCache {
@@ -80,7 +83,11 @@ impl DiskCache {
                 fs::remove_file(shard_directory.join(name))?;
             }
         }
-        Ok(Self { root, _lock: lock })
+        Ok(Self {
+            root,
+            _lock: lock,
+            deletions: DeletionQueue::start()?,
+        })
     }
 
     /// Records `node_id` as the holder of the lock, and returns the latest processes that held it before.
@@ -142,7 +149,10 @@ impl Cache for DiskCache {
     }
 
     fn open_directory(&self, name: &str) -> io::Result<Arc<dyn CacheDirectory>> {
-        Ok(Arc::new(DiskDirectory(self.root.join(name))))
+        Ok(Arc::new(DiskDirectory {
+            path: self.root.join(name),
+            deletions: self.deletions.clone(),
+        }))
     }
 
     fn list_directories(&self) -> Vec<String> {
@@ -160,7 +170,7 @@ impl Cache for DiskCache {
     }
 
     fn get_free_bytes(&self) -> u64 {
-        read_free_bytes(&self.root)
+        read_free_bytes(&self.root) + self.deletions.count_releasable_bytes()
     }
 }
 
@@ -168,18 +178,27 @@ fn read_free_bytes(path: &Path) -> u64 {
     rustix::fs::statvfs(path).map_or(0, |file_system| file_system.f_bavail * file_system.f_frsize)
 }
 
-struct DiskDirectory(PathBuf);
+struct DiskDirectory {
+    path: PathBuf,
+    deletions: Arc<DeletionQueue>,
+}
 
 impl FileStore for DiskDirectory {
     fn create_file(&self, name: &str) -> io::Result<Box<dyn Write + Send>> {
-        fs::create_dir_all(&self.0)?;
+        fs::create_dir_all(&self.path)?;
         let file = tempfile::Builder::new()
             .prefix(TEMPORARY_PREFIX)
-            .tempfile_in(&self.0)?;
-        let file = Some(BufWriter::with_capacity(WRITE_BUFFER_BYTES, file));
+            .tempfile_in(&self.path)?;
+        let file = Some(BufWriter::with_capacity(
+            WRITE_BUFFER_BYTES,
+            ReplacingFile {
+                file,
+                deletions: self.deletions.clone(),
+            },
+        ));
         Ok(Box::new(DiskFileWriter {
             file,
-            path: self.0.join(name),
+            path: self.path.join(name),
             is_flushed: false,
         }))
     }
@@ -193,27 +212,27 @@ impl FileStore for DiskDirectory {
     }
 
     fn get_free_bytes(&self) -> u64 {
-        read_free_bytes(&self.0)
+        read_free_bytes(&self.path) + self.deletions.count_releasable_bytes()
     }
 }
 
 impl DiskDirectory {
     fn map_file(&self, name: &str, options: &memmap2::MmapOptions) -> io::Result<Bytes> {
-        let file = File::open(self.0.join(name))?;
-        // SAFETY: a file gets its name only when it is complete, and is never written or truncated afterward. The
-        // cache's lock keeps other nodes out, and a mapping stays valid when its file is removed or replaced.
+        let (file, guard) = self.deletions.open_file(&self.path.join(name))?;
+        // SAFETY: a file gets its name only when it is complete, and is never written afterward. `guard` prevents its
+        // truncation, the cache's lock keeps other nodes out, and a mapping outlives the file's name.
         let mapping = unsafe { options.map(&file)? };
-        Ok(Bytes::from_owner(FileMapping(Some(mapping))))
+        Ok(Bytes::from_owner(FileMapping(Some((mapping, guard)))))
     }
 }
 
 /// Unmaps on a thread of its own. Unmapping a large deleted file frees its pages, which takes up to hundreds of
 /// milliseconds, and the last reference is dropped by the apply loop or by a query.
-struct FileMapping(Option<memmap2::Mmap>);
+struct FileMapping(Option<(memmap2::Mmap, ContentGuard)>);
 
 impl AsRef<[u8]> for FileMapping {
     fn as_ref(&self) -> &[u8] {
-        self.0.as_deref().unwrap_or_default()
+        self.0.as_ref().map_or(&[], |(mapping, _)| mapping)
     }
 }
 
@@ -223,7 +242,7 @@ impl Drop for FileMapping {
         if let Some(mapping) = self
             .0
             .take()
-            .filter(|mapping| mapping.len() > MAX_INLINE_UNMAP_BYTES)
+            .filter(|(mapping, _)| mapping.len() > MAX_INLINE_UNMAP_BYTES)
         {
             // If no thread can start, the closure is dropped, which unmaps here.
             _ = std::thread::Builder::new()
@@ -235,27 +254,44 @@ impl Drop for FileMapping {
 
 impl CacheDirectory for DiskDirectory {
     fn list_cached_files(&self) -> Vec<String> {
-        list_names(&self.0)
+        list_names(&self.path)
             .into_iter()
             .filter(|name| !name.starts_with(TEMPORARY_PREFIX))
             .collect()
     }
 
     fn remove_cached_file(&self, name: &str) {
-        let path = self.0.join(name);
-        warn_if_not_removed(&path, fs::remove_file(&path));
+        let path = self.path.join(name);
+        warn_if_not_removed(&path, self.deletions.remove_file(&path));
+    }
+}
+
+/// A new file that takes the space of deleted ones.
+struct ReplacingFile {
+    file: NamedTempFile,
+    deletions: Arc<DeletionQueue>,
+}
+
+impl Write for ReplacingFile {
+    fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
+        self.deletions.release_bytes(buffer.len() as u64);
+        self.file.write(buffer)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
     }
 }
 
 /// Writes a temporary file, which takes its name if the writer is dropped directly after a flush.
 struct DiskFileWriter {
-    file: Option<BufWriter<NamedTempFile>>,
+    file: Option<BufWriter<ReplacingFile>>,
     path: PathBuf,
     is_flushed: bool,
 }
 
 impl DiskFileWriter {
-    fn get_file(&mut self) -> &mut BufWriter<NamedTempFile> {
+    fn get_file(&mut self) -> &mut BufWriter<ReplacingFile> {
         self.is_flushed = false;
         self.file.as_mut().expect("only drop takes the file")
     }
@@ -279,7 +315,7 @@ impl Write for DiskFileWriter {
 impl Drop for DiskFileWriter {
     fn drop(&mut self) {
         if let Some(file) = self.file.take().filter(|_| self.is_flushed)
-            && let Err(error) = file.into_parts().0.persist(&self.path)
+            && let Err(error) = file.into_parts().0.file.persist(&self.path)
         {
             tracing::warn!(path = %self.path.display(), %error, "cannot name a cached file");
         }

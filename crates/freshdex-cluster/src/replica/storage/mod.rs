@@ -2,6 +2,7 @@
 
 pub(crate) mod cache;
 mod collection;
+mod deletion;
 pub(crate) mod files;
 pub(crate) mod maintenance;
 pub(crate) mod manifest;
