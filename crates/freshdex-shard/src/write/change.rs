@@ -14,9 +14,10 @@ use smallvec::SmallVec;
 
 use super::source::{classify_size, measure_source};
 use super::stored_row::{Group, StoredRow};
+use super::unmapped_names::MAX_OVERWRITTEN_BYTES;
 use crate::layout::{
     AttributeId, FamilyId, FamilyKind, FieldTarget, Layout, MAX_SMALL_GROUP_BYTES, TEXT_FAMILY,
-    is_small_mirror,
+    UNMAPPED_FAMILY, is_small_mirror,
 };
 use crate::read::{SourceMember, is_mirrored};
 use crate::stored::DeltaHeader;
@@ -45,6 +46,8 @@ pub struct RowChange<'a> {
     pub values: SmallVec<[(FieldId, FieldValue<'a>); 12]>,
     /// Whether a new group or mirrored member exceeds the limits of a row without a delta.
     pub is_large: bool,
+    /// Whether the patch is known to name exactly the row's unmapped members, whose payload is short.
+    pub has_all_unmapped: bool,
 }
 
 impl<'a> RowChange<'a> {
@@ -59,6 +62,7 @@ impl<'a> RowChange<'a> {
             fields: SmallVec::new(),
             values: SmallVec::new(),
             is_large: false,
+            has_all_unmapped: false,
         }
     }
 
@@ -219,7 +223,11 @@ impl<'a> RowChange<'a> {
         is_replacement: bool,
     ) -> Result<()> {
         let layout = row.context.layout;
-        let names_all_members = matches!(layout.families[group].kind, FamilyKind::Members { member_count } if member_count == updates.len());
+        let names_all_members = match layout.families[group].kind {
+            _ if group == UNMAPPED_FAMILY => self.has_all_unmapped,
+            FamilyKind::Members { member_count } => member_count == updates.len(),
+            _ => false,
+        };
         let old_group = match (is_replacement || names_all_members) && group != TEXT_FAMILY {
             true => Group::default(),
             false => row.read_group(group)?,
@@ -253,7 +261,11 @@ impl<'a> RowChange<'a> {
             }
         });
         text_fields.into_iter().for_each(|id| self.fields.push(id));
-        if !old_group.payload.is_empty() || !row.has_entry(group) {
+        // Another replica may not have read this payload, and all must write the same entries.
+        let is_overwritten = group == UNMAPPED_FAMILY
+            && old_group.members.len() == updates.len()
+            && old_group.payload.len() <= MAX_OVERWRITTEN_BYTES;
+        if !is_overwritten && (!old_group.payload.is_empty() || !row.has_entry(group)) {
             self.remove_unchanged_entry(old_group.payload);
         }
         Ok(())

@@ -13,6 +13,7 @@ mod patch;
 mod row;
 mod source;
 mod stored_row;
+mod unmapped_names;
 mod window;
 
 use std::collections::BTreeMap;
@@ -175,7 +176,7 @@ impl ShardWriter {
         let mut window = Window::new();
         let mut results = Vec::new();
         while window.decode_operations(&mut decoder, context.layout)? {
-            window.prefetch_rows(&self.rows.directory, context);
+            window.prefetch_rows(&self.rows, context);
             results.reserve(window.list_operations().len());
             for item in window.list_operations() {
                 self.expire_deletes(context.layout);
@@ -312,6 +313,10 @@ impl ShardWriter {
                 change.evaluate_replacement(&mut row, &document)?
             }
             (None, Some(row_id)) if is_small_patch(&row, item, is_measured)? => {
+                change.has_all_unmapped = self
+                    .rows
+                    .unmapped_names
+                    .has_same_names(row_id, item.members);
                 change.evaluate_patch(&mut row, row_id, item.members, detects_noop(operation))?
             }
             (_, Some(_)) => batch.lookahead.evaluate_patches(

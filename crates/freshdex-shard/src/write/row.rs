@@ -7,8 +7,11 @@ use smallvec::SmallVec;
 
 use super::Memtables;
 use super::change::RowChange;
+use super::unmapped_names::{MAX_OVERWRITTEN_BYTES, UnmappedNames};
 use crate::directory::{AttributeColumn, DirectoryWriter, Stamp};
-use crate::layout::{AttributeId, FamilyId, FamilyKind, FieldTarget, Layout, ROWS_FAMILY};
+use crate::layout::{
+    AttributeId, FamilyId, FamilyKind, FieldTarget, Layout, ROWS_FAMILY, UNMAPPED_FAMILY,
+};
 use crate::{Cell, KeywordId, MISSING_CELL, MULTIPLE_CELL, encode_float};
 
 /// What an entry of an attribute index counts as in [`RowWriter::commit_row`], whatever its size in memory.
@@ -17,6 +20,7 @@ const INDEX_ENTRY_BYTES: usize = 32;
 pub struct RowWriter {
     pub directory: DirectoryWriter,
     pub memtables: Memtables,
+    pub unmapped_names: UnmappedNames,
     /// The attribute indexes whose key the staged change modifies.
     changed_indexes: Vec<FamilyId>,
     staged_bytes: usize,
@@ -28,6 +32,7 @@ impl RowWriter {
         Self {
             directory,
             memtables,
+            unmapped_names: UnmappedNames::default(),
             changed_indexes: Vec::new(),
             staged_bytes: 0,
             cell_buffer: Vec::new(),
@@ -51,7 +56,13 @@ impl RowWriter {
             }
         }
         for (family_id, range) in &change.entries {
-            match &change.payloads[range.clone()] {
+            let payload = &change.payloads[range.clone()];
+            if *family_id == UNMAPPED_FAMILY
+                && !(change.has_all_unmapped && payload.len() <= MAX_OVERWRITTEN_BYTES)
+            {
+                self.unmapped_names.record_payload(entry.row_id, payload);
+            }
+            match payload {
                 [] => self.stage_removal(layout, *family_id, entry),
                 payload => {
                     self.staged_bytes += payload.len();

@@ -14,7 +14,8 @@ use freshdex_core::{Error, Result, RowId};
 use smallvec::SmallVec;
 
 use super::BatchContext;
-use crate::directory::{DirectoryView, DirectoryWriter, hash_key};
+use super::row::RowWriter;
+use crate::directory::{DirectoryView, hash_key};
 use crate::layout::{
     DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, Layout, STATE_COLUMN, UNMAPPED_FAMILY,
 };
@@ -105,12 +106,13 @@ impl<'a> Window<'a> {
             })
     }
 
-    pub fn prefetch_rows(&self, directory: &DirectoryWriter, context: BatchContext<'_>) {
+    pub fn prefetch_rows(&self, rows: &RowWriter, context: BatchContext<'_>) {
+        let directory = &rows.directory;
         let view = directory.get_view();
         self.list_operations()
             .for_each(|item| view.prefetch_key_slot(item.key_hash));
 
-        let mut row_ids = SmallVec::<[RowId; WINDOW_OPERATION_COUNT]>::new();
+        let mut found_items = SmallVec::<[_; WINDOW_OPERATION_COUNT]>::new();
         let mut reads = PayloadReads::new();
         let delta_family = context.layout.delta_family;
         let has_deltas = context
@@ -122,16 +124,24 @@ impl<'a> Window<'a> {
             let Some(row_id) = view.predict_row(item.key_hash) else {
                 continue;
             };
-            row_ids.push(row_id);
             directory.prefetch_bookkeeping(row_id);
-            prefetch_cells(view, &item, row_id, &mut reads);
+            let patches_unmapped = prefetch_cells(view, &item, row_id, &mut reads);
+            if patches_unmapped {
+                rows.unmapped_names.prefetch_row(row_id);
+            }
+            found_items.push((row_id, item.members, patches_unmapped));
             if has_deltas {
                 view.prefetch_cell(context.layout.get_delta_column(), row_id);
                 reads.push((delta_family, row_id));
             }
         }
 
-        row_ids.iter().for_each(|&row_id| view.prefetch_key(row_id));
+        for &(row_id, members, patches_unmapped) in &found_items {
+            view.prefetch_key(row_id);
+            if patches_unmapped && !rows.unmapped_names.has_same_names(row_id, members) {
+                reads.push((UNMAPPED_FAMILY, row_id));
+            }
+        }
         reads.dedup();
         let mut lookups = SmallVec::<[_; 2 * WINDOW_OPERATION_COUNT]>::new();
         for &(family_id, row_id) in &reads {
@@ -152,14 +162,15 @@ impl<'a> Window<'a> {
 /// The family and the row of each payload that the operations of a window will read.
 type PayloadReads = SmallVec<[(FamilyId, RowId); 2 * WINDOW_OPERATION_COUNT]>;
 
-/// Prefetches the cells that `item` reads or writes, and appends the payloads that it reads to `reads`.
+/// Prefetches the cells that `item` reads or writes, and appends the payloads that its mapped members read to `reads`.
+/// Returns whether it patches an unmapped member.
 #[inline]
 fn prefetch_cells(
     view: DirectoryView<'_>,
     item: &BatchItem<'_, '_>,
     row_id: RowId,
     reads: &mut PayloadReads,
-) {
+) -> bool {
     let layout = view.get_layout();
     let is_patch = matches!(
         item.operation.kind,
@@ -172,6 +183,7 @@ fn prefetch_cells(
     } else {
         view.prefetch_row(row_id);
     }
+    let mut has_unmapped = false;
     for &(name, value) in item.members {
         let family_id = match name {
             MemberName::Mapped(member_id) if is_patch => {
@@ -187,11 +199,13 @@ fn prefetch_cells(
             MemberName::Mapped(member_id) => layout.get_member(member_id).compared_family,
             MemberName::Unmapped(_) => {
                 view.get_liveness(UNMAPPED_FAMILY).prefetch_row(row_id);
-                is_patch.then_some(UNMAPPED_FAMILY)
+                has_unmapped = true;
+                None
             }
         };
         if let Some(family_id) = family_id {
             reads.push((family_id, row_id));
         }
     }
+    is_patch && has_unmapped
 }

@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{
     DELETE_RETENTION_MILLIS, TestShard, Write, convert_millis, create_definition, encode_writes,
+    read_rows,
 };
 
 fn apply_write(shard: &mut TestShard, write: Write) -> (OperationStatus, u64) {
@@ -390,6 +391,42 @@ fn write_adds_entries_only_to_families_that_it_changes() {
         3,
         "row record, text source and text index"
     );
+}
+
+#[test]
+fn replica_that_does_not_know_unmapped_names_reads_files_of_one_that_does() {
+    let write = |kind, price, note: &str| {
+        Write::new(kind, "key", json!({"price": price, "unmapped": note}))
+    };
+    let long_note = "n".repeat(600);
+    for (old_note, new_note) in [("n", "n"), (&long_note, &long_note), ("n", &long_note)] {
+        let mut owner = TestShard::new();
+        owner.apply_writes(&[write(Index, 1, old_note), write(Update, 2, new_note)]);
+        owner.flush_memtables();
+        let (standby, mut standby_writer) = owner.open_replica();
+        let patches = [write(Update, 3, new_note)];
+        owner.apply_writes(&patches);
+        standby_writer
+            .apply_batch(
+                owner.get_timestamp(),
+                &encode_writes(&owner.definition, &patches),
+            )
+            .unwrap();
+        owner.flush_memtables();
+        standby_writer.freeze_memtables(owner.get_timestamp());
+        owner.finish_merges(MergeGoal::Base {
+            through: Timestamp::MAX,
+        });
+        let count_entries = |shard: &freshdex_shard::Shard| {
+            shard.get_statistics(Timestamp::MAX).tiers.memtable_entries
+        };
+        assert_eq!(count_entries(&standby), if new_note == "n" { 2 } else { 1 });
+        standby.install_manifest(&owner.manifest).unwrap();
+        assert_eq!(
+            read_rows(&standby.get_snapshot(Timestamp::MAX).unwrap()),
+            read_rows(&owner.get_snapshot())
+        );
+    }
 }
 
 #[test]
