@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use freshdex_core::Schema;
 use freshdex_core::date::DateFormat;
-use freshdex_core::json::JsonValue;
+use freshdex_core::json::{JsonMembers, JsonValue};
 use freshdex_core::mapping::parse_index_definition;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -32,8 +32,29 @@ impl IndexBody {
 
     /// Returns a body whose date fields also accept the forms of a field without a `format`.
     pub fn extend_date_formats(&self) -> Result<Self> {
+        self.rewrite_fields(|parameters| {
+            for (key, value) in parameters {
+                if let ("format", JsonValue::String(text)) = (key.as_ref(), value)
+                    && text != DateFormat::get_default().get_text()
+                {
+                    *text = format!("{text}||{}", DateFormat::DEFAULT_FORMS_NAME).into();
+                }
+            }
+        })
+    }
+
+    /// Returns a body without `index_phrases: true`, which an older index can have without effect and a new one refuses.
+    pub fn remove_index_phrases(&self) -> Result<Self> {
+        self.rewrite_fields(|parameters| {
+            parameters.retain(|(key, value)| {
+                key != "index_phrases" || value.expect_boolean(key) != Ok(true)
+            });
+        })
+    }
+
+    fn rewrite_fields(&self, rewrite: fn(&mut JsonMembers<'_>)) -> Result<Self> {
         let mut mappings = JsonValue::parse_text(self.mappings.get())?;
-        extend_formats(&mut mappings);
+        rewrite_parameters(&mut mappings, rewrite);
         Ok(Self {
             settings: self.settings.clone(),
             mappings: RawValue::from_string(mappings.to_string())?,
@@ -41,19 +62,17 @@ impl IndexBody {
     }
 }
 
-fn extend_formats(mapping: &mut JsonValue<'_>) {
-    let JsonValue::Object(members) = mapping else {
+/// Applies `rewrite` to the parameters of `mapping`, and of each field below it.
+fn rewrite_parameters(mapping: &mut JsonValue<'_>, rewrite: fn(&mut JsonMembers<'_>)) {
+    let JsonValue::Object(parameters) = mapping else {
         return;
     };
-    for (key, value) in members {
-        match (key.as_ref(), value) {
-            ("format", JsonValue::String(text)) if text != DateFormat::get_default().get_text() => {
-                *text = format!("{text}||{}", DateFormat::DEFAULT_FORMS_NAME).into();
+    rewrite(parameters);
+    for (key, value) in parameters {
+        if let ("properties" | "fields", JsonValue::Object(children)) = (key.as_ref(), value) {
+            for (_, child) in children {
+                rewrite_parameters(child, rewrite);
             }
-            ("properties" | "fields", JsonValue::Object(children)) => children
-                .iter_mut()
-                .for_each(|(_, child)| extend_formats(child)),
-            _ => {}
         }
     }
 }
@@ -87,13 +106,23 @@ impl ExportMetadata {
             (1..=FORMAT_VERSION).contains(&format_version),
             "the export has format version {format_version}, and this release reads versions 1 to {FORMAT_VERSION}"
         );
-        serde_json::from_str(text).with_context(describe_error)
+        let mut metadata: Self = serde_json::from_str(text).with_context(describe_error)?;
+        metadata.index = metadata.index.remove_index_phrases()?;
+        Ok(metadata)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn older_mapping_with_index_phrases_can_be_restored() {
+        let text = r#"{"format_version":1,"index":{"settings":{},
+            "mappings":{"properties":{"title":{"type":"text","index_phrases":true}}}}}"#;
+        let index = ExportMetadata::decode_metadata(text).unwrap().index;
+        assert_eq!(index.parse_schema().unwrap().fields[0].name, "title");
+    }
 
     #[test]
     fn decode_metadata_refuses_unknown_format_version() {

@@ -126,7 +126,8 @@ async fn write_export(
     let index = IndexBody {
         settings: to_raw_value(&settings)?,
         mappings,
-    };
+    }
+    .remove_index_phrases()?;
     let schema = if has_lenient_dates {
         index.extend_date_formats()?.parse_schema()?
     } else {
