@@ -50,6 +50,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 |---|---|
 | [request-parsing](request-parsing.md) | JSON parsing and the HTTP layer |
 | [values](values.md) | One conversion per type, missing sort values, date formats, and what fails a bulk |
+| [large-aggregations](large-aggregations.md) | Exact `terms` over millions of values, without delaying other reads |
 | [shutdown](shutdown.md) | Stopping a node without a failed request, and reusing pooled connections |
 | [compatibility](compatibility.md) | Differential tests against OpenSearch, and the response budget |
 | [export-snapshot](export-snapshot.md) | Long-lived snapshots, and the import and export pipelines |
