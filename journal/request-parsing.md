@@ -89,6 +89,20 @@ The reference workload did not gain, and a get went only from 45 to 42 µs (one 
 So bulk parsing is at its roofline, and the largest item is the wake-up of an idle virtual CPU for nearly every request. Fewer
 threads would save wake-ups at the cost of the tail. io_uring was not tried: it removes neither TCP's work nor the wake-ups.
 
+## A second look, without a gain
+
+Samples of the HTTP threads of three nodes on three cores, at 25,000 reference writes/s over 200,000 rows:
+
+| Shards | Kernel | Generic code of any caller | Allocator | API | Core: JSON and sources | libc | tokio | Gateway and TLS |
+|---|---|---|---|---|---|---|---|---|
+| 29% | 21% | 14% | 10% | 9% | 6% | 4% | 3% | 4% |
+
+No function of the API or of parsing has more than 1.4%. The largest in user space was mimalloc's `_mi_page_malloc_zero` with 5%, and
+the allocator had 8% of all threads' samples. I guessed that it hands out cold blocks, and put a stack of freed blocks per thread and
+size (up to 1 KiB) in front of it. Switching it on and off every second within three runs of 110 s changed the median CPU time of
+`http` by -3.2%, +2.1% and +1.5%, of `request` by -4.4%, +0.7% and +3.8%, and of `control` by -6.1%, -2.1% and +0.8%. That is no gain
+for an allocator's worth of `unsafe`, so it was discarded.
+
 ## Isolation and bounds
 
 These follow from reasoning and have functional tests; their effect on tail latency was not measured.
