@@ -31,9 +31,18 @@ Its accounting decides results, so it is part of the semantics version.
 | Measuring on each patch | Rejected: it reads every group |
 | **The size is in the delta's header** | Chosen. A row without a delta has a size bound that follows from the schema, and is measured only if that bound plus the patch could reach the limit |
 
+The first version kept that size exact. Every patch of a large row then needed the old values, and a price patch of a 4 KB row took 5.0-5.9 µs
+to apply. Now a row below half the limit stores an upper bound for its large members only, and patches of its other members take the
+short path: 1.1-1.5 µs (`write_mix --mix price --padding-bytes 4000`, three concurrent pairs of runs).
+
 Rows of the first release can be large without a delta. The manifest records the last version of that format, and such a row is checked at its first patch.
 
-**`noop`** needs the old values. Integer columns are compared first, and the reference patches always change one, so they read no more than before.
+**`noop`** needs the old values. Numeric columns are compared first, and the reference patches always change one, so they read no more than before.
+At first only a patch that changed a large row looked ahead, so 10,000 `noop`s would each have parsed it.
+
+**Result** on three local nodes: 10,000 patches of 20 rows of about 1 MB are acknowledged in 0.21-0.34 s in each of the six shapes (the
+reported one, its four relatives, and a title copied to the large text's field). 100 clients that sent such titles in small bulks for 20 s got
+4,151 updates and 18,069 item refusals, and no node exceeded 2.9 GB, mapped files included.
 
 A mistake that a model test caught: after the rewrite a delete that carried members stored them, and the next creation of the row, which now
 stages only the fields that it names, kept them.

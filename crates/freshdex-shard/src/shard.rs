@@ -25,8 +25,9 @@ use crate::{FileStore, Job, MergeGoal, ShardOptions, ShardWriter, Snapshot, Tabl
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ShardStatistics {
     pub tiers: TierStatistics,
-    /// At least the excess of amplifying patches, which only a freeze resets.
     pub active_memtable_bytes: u64,
+    /// Patches have written so much beyond their own size that the shard will refuse operations until its next freeze.
+    pub needs_freeze: bool,
     /// The timestamp of the first batch since the last freeze.
     pub active_memtable_since: Option<Timestamp>,
     /// The highest number of sources that a query of one index reads.
@@ -304,10 +305,10 @@ impl Shard {
             .or(generations().find_map(|item| item.oldest_write));
         tiers.merge_lag_seconds =
             oldest_write.map_or(0.0, |timestamp| now.duration_since(timestamp).as_secs_f64());
-        let active_bytes: u64 = active.memtables.iter().map(get_memtable_bytes).sum();
         ShardStatistics {
             tiers,
-            active_memtable_bytes: active_bytes.max(self.amplification.get_excess_bytes()),
+            active_memtable_bytes: active.memtables.iter().map(get_memtable_bytes).sum(),
+            needs_freeze: self.amplification.needs_freeze(),
             active_memtable_since: active.oldest_write,
             source_count,
         }

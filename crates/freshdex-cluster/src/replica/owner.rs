@@ -108,6 +108,7 @@ impl Owner {
             self.schedule_freeze(context);
         }
         let is_due = engine.statistics.active_memtable_bytes >= context.config.freeze_bytes
+            || engine.statistics.needs_freeze
             || self
                 .freeze_deadline
                 .is_some_and(|deadline| context.now >= deadline)

@@ -6,7 +6,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
-/// A shard refuses operations from this excess until its next freeze, which is due at half of it by default.
+/// A shard refuses operations from this excess until its next freeze, which is due at half of it.
 const MAX_EXCESS_BYTES: u64 = 128 << 20;
 /// A patch may write this multiple of its encoded members, plus [`FREE_BYTES_PER_PATCH`], without any excess.
 const FREE_FACTOR: u64 = 4;
@@ -20,7 +20,7 @@ pub struct Amplification {
 
 impl Amplification {
     #[inline]
-    pub fn get_excess_bytes(&self) -> u64 {
+    fn get_excess_bytes(&self) -> u64 {
         self.excess_bytes.load(Ordering::Relaxed)
     }
 
@@ -38,6 +38,10 @@ impl Amplification {
         if new_bytes != old_bytes && !self.exceeds_limit() {
             self.excess_bytes.store(new_bytes, Ordering::Relaxed);
         }
+    }
+
+    pub fn needs_freeze(&self) -> bool {
+        self.get_excess_bytes() >= MAX_EXCESS_BYTES / 2
     }
 
     pub fn reset_excess(&self) {

@@ -46,6 +46,8 @@ pub struct RowChange<'a> {
     pub values: SmallVec<[(FieldId, FieldValue<'a>); 12]>,
     /// Whether a new group or mirrored member exceeds the limits of a row without a delta.
     pub is_large: bool,
+    /// The stored bytes that a later operation of the batch will decode again. They count like written ones.
+    pub reread_bytes: usize,
     /// Whether the patch is known to name exactly the row's unmapped members, whose payload is short.
     pub has_all_unmapped: bool,
 }
@@ -62,6 +64,7 @@ impl<'a> RowChange<'a> {
             fields: SmallVec::new(),
             values: SmallVec::new(),
             is_large: false,
+            reread_bytes: 0,
             has_all_unmapped: false,
         }
     }

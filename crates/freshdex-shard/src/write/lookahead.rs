@@ -2,7 +2,7 @@
 //!
 //! The first of them that changes the row writes their combined effect, and each later one only takes its versions. No
 //! reader can tell, because a batch becomes visible as a whole. A bulk therefore tokenizes and indexes a large row
-//! once, and parses it at most twice.
+//! once, and parses it at most twice. Only an `if_seq_no` that the batch itself may assign starts a new evaluation.
 
 use freshdex_core::operation::{Condition, Operation, OperationDecoder, OperationKind};
 use freshdex_core::{Result, Version};
@@ -52,7 +52,7 @@ impl<'a> Lookahead<'a> {
     #[inline(never)]
     pub fn evaluate_patches<'change>(
         &mut self,
-        row: &mut StoredRow<'change, '_>,
+        stored_row: &mut StoredRow<'change, '_>,
         change: &mut RowChange<'change>,
         first: &BatchItem<'a, '_>,
         old_state: KeyState,
@@ -63,8 +63,8 @@ impl<'a> Lookahead<'a> {
         'a: 'change,
     {
         self.decode_operations()?;
-        let layout = row.context.layout;
-        let mut row = LargeRow::open(row, change)?;
+        let layout = stored_row.context.layout;
+        let mut row = LargeRow::open(stored_row, change)?;
         let first_outcome = row.evaluate_patch(first.members, detects_noop(first.operation))?;
         let has_changed = first_outcome == Outcome::Changed;
         let version_count = MAX_VERSIONS_PER_OPERATION * self.operations.len() as u64;
@@ -73,14 +73,15 @@ impl<'a> Lookahead<'a> {
             .key_order
             .partition_point(|&item| item <= (first.key_hash, first.index));
         let mut members = Vec::new();
+        let mut is_undecidable = false;
         for &(_, index) in &self.key_order[start..] {
             let (operation, finding) = &mut self.operations[index];
-            let is_undecidable = has_changed
+            if operation.key != first.operation.key {
+                break;
+            }
+            is_undecidable = has_changed
                 && matches!(operation.condition, Condition::IfSequenceNumber(expected) if unassigned_versions.contains(&expected));
-            if operation.key != first.operation.key
-                || operation.semantics != first.operation.semantics
-                || is_undecidable
-            {
+            if operation.semantics != first.operation.semantics || is_undecidable {
                 break;
             }
             let state = match has_changed {
@@ -114,6 +115,9 @@ impl<'a> Lookahead<'a> {
         }
         if has_changed {
             row.finish_change()?;
+        }
+        if is_undecidable {
+            change.reread_bytes = stored_row.count_decoded_bytes();
         }
         Ok(first_outcome)
     }

@@ -351,9 +351,10 @@ impl ShardWriter {
         self.rows.stage_change(context.layout, entry, &change);
         let written_bytes = self.rows.commit_row(context.layout, entry, !is_delete);
         if is_patch && existing_row_id.is_some() {
-            self.shard
-                .amplification
-                .record_patch(operation.members.get_encoded_bytes(), written_bytes);
+            self.shard.amplification.record_patch(
+                operation.members.get_encoded_bytes(),
+                written_bytes + change.reread_bytes,
+            );
         }
         Ok(OperationResult {
             status,

@@ -100,6 +100,13 @@ impl<'a, 'view> StoredRow<'a, 'view> {
         Ok(group)
     }
 
+    pub fn count_decoded_bytes(&self) -> usize {
+        self.decoded_groups
+            .iter()
+            .map(|(_, group)| group.payload.len())
+            .sum()
+    }
+
     /// Returns the value of a member, from its group or from its mirror field.
     pub fn read_member(&mut self, name: MemberName<'_>) -> Result<Option<SourceValue<'a>>> {
         let members = self

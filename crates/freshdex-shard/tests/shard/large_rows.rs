@@ -158,10 +158,7 @@ fn inherent_amplification_is_refused_until_next_freeze() {
         [(18, &Updated), (2, &Overloaded)]
     );
     assert_eq!(shard.get_source("key").unwrap()["label"], 17);
-    assert!(
-        get_memtable_bytes(&shard) >= 128 << 20,
-        "the owner must log a freeze"
-    );
+    assert!(shard.shard.get_statistics(Timestamp::MAX).needs_freeze);
     let logged_patch =
         Write::new(Update, "key", json!({"label": 20})).with_semantics(SemanticsVersion::V1);
     assert_eq!(shard.apply_writes(&[logged_patch])[0].status, Updated);

@@ -1,0 +1,25 @@
+# Patching a short unmapped member
+
+**Problem.** A price patch took 17 µs with a standby, flush and merge if its 210-byte note was unmapped, and 8 µs if it was mapped.
+All unmapped members share one group, so the patch must read the old payload to keep the others. In a profile of `write_mix`, that
+read was 25% of all samples: four dependent cache misses (stamp, bucket, entry, payload) that nothing prefetched.
+
+**Roofline.** A mapped price patch touches about 12 cache lines at random and writes 8 in sequence. With ten misses in flight at 130 ns
+that is about 0.3 µs; it takes 0.7-0.9. The read adds 8 lines, mostly on 4 KiB pages.
+
+Apply time per write of `write_mix --rows 300000 --mix price --unmapped-note --skip-training`. The two builds of a row ran at the same
+time, three times with exchanged cores, on a machine with a load average of 50-150. Compare only within a row.
+
+| Change | Before, µs | After, µs |
+|---|---|---|
+| Prefetch every payload that the window's patches read, in one pass over all families | 3.62, 3.29, 2.92 | 2.25, 1.95, 1.78 |
+| Remember each row's list of unmapped names in one byte, and overwrite without a read if the patch names them all | 1.90, 1.73, 1.92 | 1.37, 0.96, 1.21 |
+| Not kept: prefetch the memtable's free bytes (mapped note) | 0.81, 0.91, 0.68 | 1.12, 0.90, 0.69 |
+| Not kept: prefetch the payloads that a flush copies (flush time, same runs) | 0.69, 0.64, 0.55 | 0.80, 0.66, 0.58 |
+
+The names are a cache of each replica, which costs no format change but is empty after a restart. A replica that does read the old payload
+must therefore write the same entry as one that does not, even if it finds the payload unchanged. That rule is limited to 512 bytes, so a
+longer unchanged group is still not rewritten.
+
+A patch that names only some unmapped members still reads the group. In the reference mix, the time to apply is now mostly the
+tokenizer, the postings and the vector's cell, which owner and standby each compute.
