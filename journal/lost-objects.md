@@ -49,6 +49,8 @@ The store's checksum is computed from the cache, so the owner also compares an u
 A merge verifies its inputs before it decodes them and after it has copied them. A patch can still copy an altered group from an open file:
 preventing that needs checksums per block, on the write path, and was not built.
 
+All CRC functions together took 0.5% of the CPU samples of two nodes at 40,000 writes/s over 300,000 rows, in one run.
+
 ## Store requests
 A hedge's 409 counted as the request's answer and cancelled the first attempt, which had caused it. The read-back is now part of each attempt,
 and a conflict without a change is no answer. **The first version of this** repeated the PUT when its read-back failed. MinIO closes the
