@@ -14,6 +14,9 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [lost-objects](lost-objects.md) | Telling a lost object from a crash, checksums of uploads, and limits on store requests |
 | [commit-protocol](commit-protocol.md) | Atomic batches across shards in one store round trip, and the read timestamp |
 | [congestion](congestion.md) | Saturated links, hedge budgets, stream restarts and slow nodes |
+| [busy-threads](busy-threads.md) | Fewer threads and packets per search, and the choice of a replica |
+| [pacing](pacing.md) | Spreading file transfers over time |
+| [file-deletion](file-deletion.md) | Why deleting files stalled the network |
 | [commit-latency](commit-latency.md) | Where an acknowledgement on 8 nodes spends its time above the PUT |
 | [file-transfer](file-transfer.md) | Table files as chunks instead of multipart uploads |
 | [failover-and-overload](failover-and-overload.md) | Failure detection, takeover and admission |

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Starts a store and a pinned node, loads a table, runs `freshdex bench` once per phase, and prints one line per phase.
+# Starts a store and pinned nodes, loads a table, runs `freshdex bench` once per phase, and prints one line per phase.
 # docs/performance.md has the results.
 set -euo pipefail
 # shellcheck source=common.sh
@@ -17,20 +17,20 @@ The phases run in order on the same table.
   --node-flags FLAGS    further flags of `freshdex node`
   --store-flags FLAGS   further flags of `freshdex store`
   --load-flags FLAGS    further flags of the load, such as "--shards 4"
-  --node-cpus LIST      CPUs of the node, as for taskset                   [0-7]
-  --standby-cpus LIST   CPUs of a second node; each shard then has a standby
+  --node-cpus LISTS     CPUs of each node for taskset, such as "0-3 4-7"   [0-7]
+  --standby-cpus LIST   CPUs of a further node. With two or more nodes, each shard has a standby
   --client-cpus LIST    CPUs of the load generator                         [16-27]
   --store-cpus LIST     CPUs of the store                                  [28-31]
   --rows N              rows in the table                                  [2000000]
   --details LIST        further lines per phase: threads, windows
   --output-dir DIR      reports, logs and, during the run, the data        [a new temporary directory]
   --seed N              seed of the rows and the requests                  [random]
-  --port N              first of five loopback ports                       [19000]
+  --port N              first loopback port; two per node                  [19000]
 
 Columns: writes/s; write p50/p99 and get/filter/keyword/knn p99 in ms; the highest write/search p99 of a 30 s window;
 busy cores; CPU µs per write and per get/filter/keyword/knn; PUT/s; write amplification; anonymous GiB; merge lag in s;
 recall; refused/failed/wrong; p99 of the generator's scheduling error in ms; whether the service levels hold.
-Requires jq, taskset and 15 GB of disk. Exits non-zero if a phase had a wrong answer or did not finish.
+Requires curl, jq, taskset and 15 GB of disk. Exits non-zero if a phase had a wrong answer or did not finish.
 USAGE
 }
 
@@ -49,7 +49,7 @@ parse_options() {
     read_options "$@"
     ((${#operands[@]})) || exit_with_error "no PHASE is given; see --help"
     phases=("${operands[@]}")
-    hash jq taskset
+    hash curl jq taskset
 }
 
 stop_servers() {
@@ -80,6 +80,14 @@ start_node() {
         "${flags[@]}" >>"$output_directory/server.log" 2>&1 &
     node_pids+=("$!")
     url_arguments+=(--url "http://127.0.0.1:$port")
+}
+
+# An index that is created before all nodes have joined would move its shards during the load.
+wait_for_nodes() {
+    until [[ $(curl --silent "${url_arguments[1]}/_cluster/health" | jq .number_of_nodes) == "${#node_pids[@]}" ]]; do
+        ((SECONDS < 60)) || exit_with_error "the nodes did not form a cluster; see $output_directory/server.log"
+        sleep 0.2
+    done
 }
 
 run_bench() {
@@ -147,10 +155,12 @@ mkdir -p "$output_directory"
 data_directory=$(mktemp -d "$output_directory/data.XXXXXX")
 trap stop_servers EXIT
 start_store
-start_node "${options[node-cpus]}"
-[[ -z ${options[standby-cpus]} ]] || start_node "${options[standby-cpus]}"
+for cpu_list in ${options[node-cpus]} ${options[standby-cpus]}; do
+    start_node "$cpu_list"
+done
+wait_for_nodes
 read -ra load_flags <<<"${options[load-flags]}"
-run_bench --load-only --replicas "$((${#node_pids[@]} - 1))" "${load_flags[@]}" ||
+run_bench --load-only --replicas "$((${#node_pids[@]} > 1))" "${load_flags[@]}" ||
     exit_with_error "the load failed: $(tail -n 1 "$output_directory/bench.log")"
 echo "seed ${options[seed]}, loaded in $SECONDS s, output in $output_directory"
 for phase in "${phases[@]}"; do

@@ -36,7 +36,7 @@ impl Default for NodeConfig {
         Self {
             wal_interval: None,
             duplicates_wal_puts: false,
-            freeze_bytes: 64 << 20,
+            freeze_bytes: 128 << 20,
             freeze_interval: Duration::from_secs(10),
             max_merge_backlog_bytes: 3 << 30,
             max_pending_write_bytes: 64 << 20,

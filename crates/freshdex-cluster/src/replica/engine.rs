@@ -29,8 +29,8 @@ const MAX_SOURCE_COUNT: f32 = 1500.0;
 const MEMTABLES_WITHOUT_PRESSURE: u64 = 6;
 
 /// A standby that lags or is the straggler exerts no admission pressure, so it is reopened at this many full memtables.
-/// The default of 2 GiB is four times the stream that an owner retains for a standby that catches up.
-const MAX_STANDBY_MEMTABLES: u64 = 64;
+/// The default of 4 GiB is eight times the stream that an owner retains for a standby that catches up.
+const MAX_STANDBY_MEMTABLES: u64 = 32;
 
 const PRESSURE_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
