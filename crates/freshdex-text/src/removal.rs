@@ -69,10 +69,21 @@ pub struct Marks {
 }
 
 impl Marks {
+    /// Returns whether the entry of this group with `ordinal` is live. `is_live` decides what the marks leave open.
+    #[inline]
+    pub fn is_entry_live(self, ordinal: u32, is_live: impl FnOnce() -> bool) -> bool {
+        let bit = 1 << (ordinal % GROUP_LENGTH);
+        if (self.mask ^ self.get_dead_mask()) & bit != 0 {
+            std::hint::cold_path();
+            return is_live();
+        }
+        self.mask & bit == 0
+    }
+
     /// Returns entries that are certainly dead.
     #[inline]
     pub fn get_dead_mask(self) -> u64 {
-        if self.has_later_removal { 0 } else { self.mask }
+        std::hint::select_unpredictable(self.has_later_removal, 0, self.mask)
     }
 }
 

@@ -89,7 +89,7 @@ impl TextSource {
         }
     }
 
-    #[inline]
+    #[inline(never)]
     pub(crate) fn get_removal_group(&self, group_index: u32) -> &RemovalGroup {
         match self {
             Self::Memtable(memtable) => memtable.get_removal_group(group_index),
@@ -98,8 +98,12 @@ impl TextSource {
     }
 
     pub(crate) fn mark_entries(&self, group_index: u32, mask: u64, version: Version) {
-        self.get_removal_group(group_index)
-            .mark_entries(mask, version);
+        match self {
+            Self::Memtable(memtable) => memtable.mark_entries(group_index, mask, version),
+            Self::Segment(_) => self
+                .get_removal_group(group_index)
+                .mark_entries(mask, version),
+        }
     }
 
     /// Returns an ordinal near that of the entry with `version`, or `None` if the source cannot have such an entry.

@@ -4,7 +4,6 @@
 //! is the address after the previous one, plus 1 if both have the same length. The first chunk has no such link.
 //! Words are written once, before the [`ListState`] that includes them is published.
 
-use std::hint::select_unpredictable;
 use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
@@ -64,6 +63,13 @@ impl ListState {
 #[inline]
 fn get_chunk_length(size_class: u8) -> u32 {
     (MIN_CHUNK_LENGTH / 2) << size_class
+}
+
+#[inline]
+fn prefetch_words(words: &[AtomicU32]) {
+    for index in (0..words.len()).step_by(CACHE_LINE_BYTES / size_of::<u32>()) {
+        prefetch_element(words, index);
+    }
 }
 
 pub struct Arena {
@@ -149,14 +155,11 @@ impl Arena {
     #[inline]
     pub fn split_last_chunk(&self, list: ListState) -> Option<(&[AtomicU32], ListState)> {
         let previous_class = list.size_class.checked_sub(1)?;
-        let start = (list.end - 1) & !(get_chunk_length(list.size_class) - 1);
-        let chunk = &self.words.get_slice(start)[..(list.end - start) as usize];
+        let chunk = self.get_last_chunk(list);
         if previous_class == 0 {
             return Some((chunk, ListState::default()));
         }
-        (0..chunk.len())
-            .step_by(CACHE_LINE_BYTES / size_of::<u32>())
-            .for_each(|index| prefetch_element(chunk, index));
+        prefetch_words(chunk);
         let link = chunk[0].load(Relaxed);
         Some((
             &chunk[1..],
@@ -183,44 +186,47 @@ impl Arena {
         Ok(chunks)
     }
 
-    /// Replaces the content of `ordinals` and `frequencies` with the postings of the list. Returns false, and leaves
-    /// unspecified content, if the list has an escaped occurrence or a frequency above 255.
-    pub fn read_frequencies<E>(
+    /// Replaces the content of `ordinals` with the ordinal of each occurrence of the list. Returns false, and leaves
+    /// unspecified content, if the list has an escaped occurrence.
+    pub fn read_ordinals<E>(
         &self,
-        list: ListState,
+        mut list: ListState,
         ordinals: &mut Vec<u32>,
-        frequencies: &mut Vec<u8>,
         charge_work: impl Fn(usize) -> Result<(), E>,
     ) -> Result<bool, E> {
-        let chunks = self.list_chunks(list, &charge_work)?;
         ordinals.clear();
-        frequencies.clear();
-        let word_count = chunks.iter().map(|chunk| chunk.len()).sum();
-        ordinals.reserve(word_count);
-        frequencies.reserve(word_count);
-        let (mut count, mut previous, mut frequency, mut is_exact) = (0, u32::MAX, 0u8, true);
-        for chunk in chunks.iter().rev() {
-            charge_work(chunk.len())?;
-            ordinals.resize(count + chunk.len(), 0);
-            frequencies.resize(count + chunk.len(), 0);
-            let (ordinal_slots, frequency_slots) = (&mut ordinals[..], &mut frequencies[..]);
-            // Repeated occurrences are unpredictable, so this loop has no branch for them.
-            for word in chunk.iter().map(|word| word.load(Relaxed)) {
-                let ordinal = word >> POSITION_BITS;
-                count += usize::from(ordinal != previous);
-                frequency = select_unpredictable(ordinal == previous, frequency, 0).wrapping_add(1);
-                ordinal_slots[count - 1] = ordinal;
-                frequency_slots[count - 1] = frequency;
-                previous = ordinal;
-                is_exact &= (word != ESCAPE) & (frequency != 0);
-            }
-            if !is_exact {
+        while let Some((chunk, rest)) = self.split_last_chunk(list) {
+            list = rest;
+            self.prefetch_last_chunk(list);
+            charge_work(CHUNK_WORK + 2 * chunk.len())?;
+            let start = ordinals.len();
+            ordinals.extend(
+                chunk
+                    .iter()
+                    .rev()
+                    .map(|word| word.load(Relaxed) >> POSITION_BITS),
+            );
+            if ordinals[start..].contains(&(ESCAPE >> POSITION_BITS)) {
                 return Ok(false);
             }
         }
-        ordinals.truncate(count);
-        frequencies.truncate(count);
+        ordinals.reverse();
         Ok(true)
+    }
+
+    /// Requests all cache lines of the list's last chunk.
+    #[inline]
+    pub fn prefetch_last_chunk(&self, list: ListState) {
+        if list.size_class > 0 {
+            prefetch_words(self.get_last_chunk(list));
+        }
+    }
+
+    /// Includes the link. The list must not be empty.
+    #[inline]
+    fn get_last_chunk(&self, list: ListState) -> &[AtomicU32] {
+        let start = (list.end - 1) & !(get_chunk_length(list.size_class) - 1);
+        &self.words.get_slice(start)[..(list.end - start) as usize]
     }
 
     /// Replaces the content of `occurrences` with the list, in the order of appending.

@@ -12,14 +12,14 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use arena::Arena;
 pub(crate) use arena::{ListState, Occurrence};
-use freshdex_core::EntryId;
+use freshdex_core::{EntryId, Version};
 use paged_array::PagedArray;
 use term_table::{TermKey, TermTable};
 pub use writer::TextMemtableWriter;
 
 use crate::FieldStatistics;
 use crate::encoding::load_prefix;
-use crate::removal::{EntryTotals, RemovalGroup};
+use crate::removal::{EntryTotals, GROUP_LENGTH, RemovalGroup};
 use crate::sync::ArcSwap;
 use crate::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 use crate::term::Term;
@@ -30,6 +30,8 @@ const INITIAL_SLOT_COUNT: usize = 16;
 struct EntryRecord {
     version: AtomicU64,
     row_id: AtomicU32,
+    /// If the entry is marked, the version from which on it is dead.
+    removal_version: AtomicU64,
     /// The statistics of this entry and all earlier ones.
     document_count: AtomicU32,
     token_count: AtomicU64,
@@ -117,10 +119,59 @@ impl TextMemtable {
         self.removal_groups.get_element(group_index)
     }
 
+    /// Marks the entries in `mask` of one group as dead from exactly `version` on.
+    pub(crate) fn mark_entries(&self, group_index: u32, mask: u64, version: Version) {
+        let mut remaining_mask = mask;
+        while remaining_mask != 0 {
+            let record = self
+                .entries
+                .get_element(group_index * GROUP_LENGTH + remaining_mask.trailing_zeros());
+            record.removal_version.store(version, Relaxed);
+            remaining_mask &= remaining_mask - 1;
+        }
+        self.get_removal_group(group_index)
+            .mark_entries(mask, version);
+    }
+
+    /// Returns how many of the entries with the ascending `ordinals`, which can repeat, are live at `version`.
+    pub(crate) fn count_live_entries(&self, ordinals: &[u32], version: Version) -> u64 {
+        let mut groups = self.removal_groups.create_reader();
+        let mut previous = u32::MAX;
+        let mut live_count = 0;
+        for &ordinal in ordinals {
+            let marks = groups
+                .get_element(ordinal / GROUP_LENGTH)
+                .load_marks(version);
+            let is_live = marks.is_entry_live(ordinal, || {
+                self.entries
+                    .get_element(ordinal)
+                    .removal_version
+                    .load(Relaxed)
+                    > version
+            });
+            live_count += u64::from(is_live & (ordinal != previous));
+            previous = ordinal;
+        }
+        live_count
+    }
+
+    /// Returns a faster [`Self::get_norm`] for ascending ordinals.
+    #[inline]
+    pub(crate) fn create_norm_reader(&self) -> impl FnMut(u32) -> u8 {
+        let mut norms = self.norms.create_reader();
+        move |ordinal| norms.get_element(ordinal).load(Relaxed)
+    }
+
     pub(crate) fn prefetch_term(&self, term: &[u8]) {
         self.term_table
             .load()
             .prefetch_slot(TermKey::new(term, load_prefix(term)));
+    }
+
+    pub(crate) fn prefetch_list(&self, term: &[u8]) {
+        if let Some(list) = self.find_list(term) {
+            self.arena.prefetch_last_chunk(list);
+        }
     }
 
     pub(crate) fn find_list(&self, term: &[u8]) -> Option<ListState> {
@@ -153,21 +204,17 @@ impl TextMemtable {
         }
     }
 
-    /// Reads the postings of a list in the first `entry_count` entries, without positions. Returns false if the list
+    /// Reads the ordinal of each occurrence of a list in the first `entry_count` entries. Returns false if the list
     /// needs [`Self::read_occurrences`] instead.
-    pub(crate) fn read_frequencies<E>(
+    pub(crate) fn read_ordinals<E>(
         &self,
         list: ListState,
         entry_count: u32,
         ordinals: &mut Vec<u32>,
-        frequencies: &mut Vec<u8>,
         charge_work: impl Fn(usize) -> Result<(), E>,
     ) -> Result<bool, E> {
-        let is_exact = self
-            .arena
-            .read_frequencies(list, ordinals, frequencies, charge_work)?;
+        let is_exact = self.arena.read_ordinals(list, ordinals, charge_work)?;
         while ordinals.pop_if(|ordinal| *ordinal >= entry_count).is_some() {}
-        frequencies.truncate(ordinals.len());
         Ok(is_exact)
     }
 

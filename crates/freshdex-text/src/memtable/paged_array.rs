@@ -38,11 +38,38 @@ impl<T: Default> PagedArray<T> {
         &self.get_slice(index)[0]
     }
 
+    pub fn create_reader(&self) -> PageReader<'_, T> {
+        PageReader {
+            array: self,
+            start: 0,
+            elements: &[],
+        }
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.pages
             .iter()
             .map_while(OnceLock::get)
             .map(|page| size_of_val(&**page))
             .sum()
+    }
+}
+
+/// Remembers the last page, for ascending indexes.
+pub struct PageReader<'a, T> {
+    array: &'a PagedArray<T>,
+    start: u32,
+    elements: &'a [T],
+}
+
+impl<'a, T: Default> PageReader<'a, T> {
+    #[inline]
+    pub fn get_element(&mut self, index: u32) -> &'a T {
+        if let Some(element) = self.elements.get(index.wrapping_sub(self.start) as usize) {
+            return element;
+        }
+        self.start = index;
+        self.elements = self.array.get_slice(index);
+        &self.elements[0]
     }
 }

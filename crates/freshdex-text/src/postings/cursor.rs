@@ -4,11 +4,33 @@ use wide::u8x16;
 
 use super::Postings;
 use super::layout::{BLOCK_LENGTH, WINDOW_BITS};
-use crate::encoding::view_array;
-use crate::prefetch::prefetch_element;
+use crate::encoding::{read_array, view_array};
+use crate::prefetch::{PrefetchQueue, prefetch_element};
 
 /// The maximum number of postings in a batch.
 pub const BATCH_CAPACITY: usize = 1024;
+
+/// The number of blocks whose cache misses overlap.
+const STAGE_LENGTH: usize = 64;
+
+/// The postings that a batch holds.
+pub struct Selection<'a> {
+    /// Marks postings of the blocks from the cursor on. The batch ends with these blocks.
+    pub masks: Option<&'a [u64]>,
+    pub min_marked_impact: u8,
+    /// The impact that any other posting needs, or `None` to select none of them.
+    pub min_impact: Option<u8>,
+}
+
+impl Selection<'_> {
+    pub fn from_min_impact(min_impact: u8) -> Self {
+        Self {
+            masks: None,
+            min_marked_impact: min_impact,
+            min_impact: Some(min_impact),
+        }
+    }
+}
 
 /// A position in a posting list. As an iterator, it yields ordinals.
 #[derive(Clone)]
@@ -38,6 +60,24 @@ impl<'a> Cursor<'a> {
             window_count: 0,
             window_end: 0,
         }
+    }
+
+    /// Returns the number of postings before the cursor.
+    pub fn get_index(&self) -> usize {
+        self.index.min(self.postings.get_posting_count())
+    }
+
+    /// Returns how many of [`BLOCK_LENGTH`] postings have at least `min_impact`, judging by the next block.
+    pub fn count_in_next_block(&self, min_impact: u8) -> usize {
+        if min_impact == 0 {
+            return BLOCK_LENGTH;
+        }
+        let impacts = &self.postings.get_impacts()[self.index..];
+        let block = &impacts[..impacts.len().min(BLOCK_LENGTH)];
+        let count = block
+            .iter()
+            .fold(0u8, |count, &impact| count + u8::from(impact >= min_impact));
+        usize::from(count) * BLOCK_LENGTH / block.len()
     }
 
     pub fn is_exhausted(&self) -> bool {
@@ -77,16 +117,15 @@ impl<'a> Cursor<'a> {
         count
     }
 
-    /// Reads the next postings whose impact is at least `min_impact`, and returns their number. It is 0 only at the
-    /// end.
+    /// Reads the next selected postings, with their impacts if these are needed, and returns their number.
     ///
     /// Each stage prefetches for the next: block maxima select blocks, impacts select postings, and only then are
     /// ordinals read.
     pub fn read_batch(
         &mut self,
-        min_impact: u8,
+        selection: &Selection,
         ordinals: &mut [u32; BATCH_CAPACITY],
-        impacts: &mut [u8; BATCH_CAPACITY],
+        mut impacts: Option<&mut [u8; BATCH_CAPACITY]>,
     ) -> usize {
         let Postings {
             bytes,
@@ -94,63 +133,106 @@ impl<'a> Cursor<'a> {
             layout,
         } = self.postings;
         let blocks = view_array::<BLOCK_LENGTH>(bytes, layout.impacts, layout.block_count);
-        let ordinal_bytes = if self.window_starts.is_empty() { 4 } else { 2 };
-        let mut count = 0;
-        while !self.is_exhausted() && count <= BATCH_CAPACITY / 2 {
-            let mut selected = [0; BATCH_CAPACITY / BLOCK_LENGTH];
-            let selected =
-                self.select_blocks(min_impact, &mut selected[count.div_ceil(BLOCK_LENGTH)..]);
-            for &block_index in selected {
-                prefetch_element(&blocks[block_index], 0);
-                prefetch_element(&blocks[block_index], BLOCK_LENGTH - 1);
+        let first_block = self.index / BLOCK_LENGTH;
+        let mut block_indexes = [0; STAGE_LENGTH];
+        let block_indexes = self.select_blocks(selection, &mut block_indexes);
+        if impacts.is_some() {
+            for &block_index in block_indexes {
+                prefetch_element(&blocks[block_index as usize], 0);
+                prefetch_element(&blocks[block_index as usize], BLOCK_LENGTH - 1);
             }
-            for &block_index in selected {
-                let (block, start) = (&blocks[block_index], block_index * BLOCK_LENGTH);
-                let length = BLOCK_LENGTH.min(header.posting_count - start);
-                let mut mask =
-                    select_at_least(block, min_impact) & u64::MAX >> (BLOCK_LENGTH - length);
-                let (first, last) = (mask.trailing_zeros() as usize, (mask | 1).ilog2() as usize);
-                for lane in [first, (first + last) / 2, last] {
-                    prefetch_element(self.ordinals, (start + lane) * ordinal_bytes);
-                }
-                // `ordinals` holds posting indexes until the last stage.
-                let (indexes, impacts) = (
-                    &mut ordinals[count..][..BLOCK_LENGTH],
-                    &mut impacts[count..][..BLOCK_LENGTH],
-                );
-                if mask & mask.wrapping_add(1) == 0 {
-                    indexes
-                        .iter_mut()
-                        .zip(start as u32..)
-                        .for_each(|(slot, index)| *slot = index);
-                    impacts.copy_from_slice(block);
-                    count += mask.trailing_ones() as usize;
-                    continue;
-                }
-                for (index, impact) in indexes.iter_mut().zip(impacts) {
-                    let lane = mask.trailing_zeros() as usize % BLOCK_LENGTH;
-                    (*index, *impact) = ((start + lane) as u32, block[lane]);
-                    count += 1;
-                    mask &= mask - 1;
-                    if mask == 0 {
-                        break;
-                    }
-                }
+        }
+        let mut masks = [0; STAGE_LENGTH];
+        let mut queue = PrefetchQueue::new();
+        let mut block_count = 0;
+        let mut count = 0;
+        for block_index in block_indexes.iter().map(|&index| index as usize) {
+            let start = block_index * BLOCK_LENGTH;
+            if count > BATCH_CAPACITY - BLOCK_LENGTH {
+                self.index = start;
+                break;
+            }
+            let select = |min_impact| match min_impact {
+                0 => u64::MAX,
+                _ => select_at_least(&blocks[block_index], min_impact),
+            };
+            let select_marked = |masks: &[u64]| {
+                masks[block_index - first_block] & select(selection.min_marked_impact)
+            };
+            let mask =
+                selection.masks.map_or(0, select_marked) | selection.min_impact.map_or(0, select);
+            let mask =
+                mask & u64::MAX >> (start + BLOCK_LENGTH).saturating_sub(header.posting_count);
+            let (first, last) = (
+                mask.trailing_zeros() as usize % BLOCK_LENGTH,
+                (mask | 1).ilog2() as usize,
+            );
+            self.postings.prefetch_ordinal(start + first, &mut queue);
+            self.postings.prefetch_ordinal(start + last, &mut queue);
+            masks[block_count] = mask;
+            block_count += 1;
+            count += mask.count_ones() as usize;
+        }
+        queue.request_lines();
+        // `ordinals` holds posting indexes until the last stage.
+        let mut length = 0;
+        for (&block_index, mut mask) in block_indexes[..block_count].iter().zip(masks) {
+            let start = block_index * BLOCK_LENGTH as u32;
+            if mask == u64::MAX {
+                let slots = ordinals[length..][..BLOCK_LENGTH].iter_mut();
+                slots.zip(start..).for_each(|(slot, index)| *slot = index);
+                length += BLOCK_LENGTH;
+                continue;
+            }
+            while mask != 0 {
+                ordinals[length] = start + mask.trailing_zeros();
+                length += 1;
+                mask &= mask - 1;
+            }
+        }
+        if let Some(impacts) = &mut impacts {
+            for (impact, &index) in impacts.iter_mut().zip(&ordinals[..count]) {
+                *impact = blocks.as_flattened()[index as usize];
             }
         }
         self.resolve_ordinals(&mut ordinals[..count]);
         count
     }
 
-    /// Advances over blocks until `selected` is full of those whose maximum impact is at least `min_impact`.
+    /// Advances over blocks until `selected` is full of those that can have a selected posting.
     #[inline]
-    fn select_blocks<'s>(&mut self, min_impact: u8, selected: &'s mut [usize]) -> &'s [usize] {
+    fn select_blocks<'s>(
+        &mut self,
+        selection: &Selection,
+        selected: &'s mut [u32; STAGE_LENGTH],
+    ) -> &'s [u32] {
         let maxima = self.postings.get_block_maxima();
-        let (mut block_index, mut count) = (self.index / BLOCK_LENGTH, 0);
-        while block_index < maxima.len() && count < selected.len() {
-            selected[count] = block_index;
-            count += usize::from(maxima[block_index] >= min_impact);
-            block_index += 1;
+        let mut block_index = self.index / BLOCK_LENGTH;
+        let mut count = 0;
+        let min_impact = selection.min_impact.map_or(u16::MAX, u16::from);
+        if let Some(masks) = selection.masks {
+            for (&mask, &maximum) in masks.iter().zip(&maxima[block_index..]) {
+                if count == STAGE_LENGTH {
+                    break;
+                }
+                let has_marked_posting = (mask != 0) & (maximum >= selection.min_marked_impact);
+                selected[count] = block_index as u32;
+                count += usize::from(has_marked_posting | (u16::from(maximum) >= min_impact));
+                block_index += 1;
+            }
+        } else {
+            while block_index < maxima.len() && count < STAGE_LENGTH {
+                let group_length = BLOCK_LENGTH.min(maxima.len() - block_index);
+                let group = read_array(self.postings.get_padded_block_maxima(), block_index);
+                let mut mask = select_at_least(&group, selection.min_marked_impact)
+                    & u64::MAX >> (BLOCK_LENGTH - group_length);
+                while mask != 0 && count < STAGE_LENGTH {
+                    selected[count] = block_index as u32 + mask.trailing_zeros();
+                    count += 1;
+                    mask &= mask - 1;
+                }
+                block_index += group_length.min(mask.trailing_zeros() as usize);
+            }
         }
         self.index = block_index * BLOCK_LENGTH;
         &selected[..count]

@@ -55,7 +55,6 @@ pub struct Layout {
     /// A bucket is a range of `1 << bucket_bits` ordinals.
     pub bucket_bits: u32,
     pub block_count: usize,
-    pub block_maxima: usize,
     pub window_starts: usize,
     pub bucket_starts: usize,
     pub impacts: usize,
@@ -82,8 +81,7 @@ impl Layout {
             bucket_count = ((entry_count as usize - 1) >> bucket_bits) + 1;
         }
         let block_count = posting_count.div_ceil(BLOCK_LENGTH);
-        let block_maxima = header_size_bytes;
-        let window_starts = block_maxima + if block_count > 1 { block_count } else { 0 };
+        let window_starts = header_size_bytes + if block_count > 1 { block_count } else { 0 };
         let bucket_starts = window_starts + if is_sparse { 0 } else { 4 * (window_count + 1) };
         let impacts = bucket_starts + 2 * bucket_count;
         let ordinals = impacts + posting_count;
@@ -94,7 +92,6 @@ impl Layout {
             bucket_count,
             bucket_bits,
             block_count,
-            block_maxima,
             window_starts,
             bucket_starts,
             impacts,

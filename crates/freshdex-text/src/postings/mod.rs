@@ -14,17 +14,17 @@ mod probe;
 use std::borrow::Cow;
 use std::ops::Range;
 
-pub use cursor::{BATCH_CAPACITY, Cursor};
+pub use cursor::{BATCH_CAPACITY, Cursor, Selection};
 pub use encoder::{DROPPED_ORDINAL, PostingsEncoder};
 pub use impact::ImpactScale;
+pub use layout::{BLOCK_LENGTH, PADDING_BYTES, WINDOW_BITS};
 use layout::{Header, Layout};
-pub use layout::{PADDING_BYTES, WINDOW_BITS};
 pub use positions::PositionReader;
-pub use probe::Hits;
+pub use probe::{Hits, ImpactFilter};
 
 use crate::budget::Budget;
 use crate::encoding::view_array;
-use crate::prefetch::{prefetch_element, prefetch_range};
+use crate::prefetch::PrefetchQueue;
 
 /// The size of the start of a list that a lookup prefetches.
 const PREFETCHED_BYTES: usize = 512;
@@ -72,36 +72,34 @@ impl<'a> Postings<'a> {
 
     /// Requests the start of the list, which is all of a short one and the tables of a long one.
     #[inline]
-    pub fn prefetch_start(&self) {
+    pub fn prefetch_start(&self, queue: &mut PrefetchQueue) {
         let end = self.layout.position_offsets.min(PREFETCHED_BYTES);
-        prefetch_range(&self.bytes, 0..=end);
+        queue.add_range(&self.bytes, 0..end);
+        if self.layout.bucket_starts > end {
+            queue.add_range(
+                &self.bytes,
+                self.layout.window_starts.max(end)..self.layout.bucket_starts,
+            );
+        }
     }
 
     /// Returns the highest impact of each block.
     #[inline]
     pub fn get_block_maxima(&self) -> &[u8] {
-        match self.layout.block_count {
-            1 => std::slice::from_ref(&self.header.max_impact),
-            _ => &self.bytes[self.layout.block_maxima..self.layout.window_starts],
-        }
+        &self.get_padded_block_maxima()[..self.layout.block_count]
+    }
+
+    /// The maximum of a single block is the last byte of the header.
+    #[inline]
+    fn get_padded_block_maxima(&self) -> &[u8] {
+        &self.bytes[self.layout.window_starts - self.layout.block_count..]
     }
 
     /// Requests what [`Self::get_ordinal`] reads.
     #[inline]
-    pub fn prefetch_ordinal(&self, index: usize) {
+    pub fn prefetch_ordinal(&self, index: usize, queue: &mut PrefetchQueue) {
         let ordinal_bytes = if self.is_sparse() { 4 } else { 2 };
-        prefetch_element(&self.bytes, self.layout.ordinals + index * ordinal_bytes);
-    }
-
-    /// Returns the ordinal of posting `index`.
-    #[inline]
-    pub fn get_ordinal(&self, index: usize) -> u32 {
-        if self.is_sparse() {
-            return u32::from_le_bytes(self.get_whole_ordinals()[index]);
-        }
-        let is_entered = |start: &[u8; 4]| u32::from_le_bytes(*start) as usize <= index;
-        let window = self.get_window_starts().partition_point(is_entered) as u32 - 1;
-        window << WINDOW_BITS | u32::from(u16::from_le_bytes(self.get_low_ordinals()[index]))
+        queue.add_element(&self.bytes, self.layout.ordinals + index * ordinal_bytes);
     }
 
     /// Returns the frequency of posting `index`, whose entry has `norm`.

@@ -1,19 +1,29 @@
 //! A batch of one term's postings, narrowed by probing the lists of the other terms.
 
+use std::cell::Cell;
+
 use freshdex_core::Result;
 
 use super::TextSearcher;
 use super::phrase::PhraseMatcher;
+use super::prefilter::Prefilter;
 use super::term_query::TermQuery;
 use super::view::SourceView;
 use crate::budget::Budget;
 use crate::postings::{BATCH_CAPACITY, Cursor, Hits, PositionReader, Postings};
-use crate::prefetch::prefetch_element;
+use crate::prefetch::{PrefetchQueue, prefetch_element};
 
 /// The number of entries that one vectorized test covers.
 const GROUP_LENGTH: usize = 16;
 /// The cost of reading the positions of a posting, in postings.
 const POSITION_WORK: usize = 8;
+/// The highest mean distance between the ordinals of a dense batch.
+const MAX_DENSE_DISTANCE: usize = 64;
+
+thread_local! {
+    /// Zeroing a new batch would touch 400 cache lines, of which a typical search uses 20.
+    static IDLE_BATCH: Cell<Option<Box<Batch>>> = const { Cell::new(None) };
+}
 
 /// A term in one source.
 #[derive(Clone, Copy)]
@@ -28,6 +38,12 @@ pub struct Clause<'a> {
 }
 
 impl Clause<'_> {
+    /// Returns the impact that this clause needs to add `score`, or the highest one if none suffices.
+    pub fn compute_min_impact(&self, score: f32) -> u8 {
+        let impact = score / self.bound_unit;
+        (impact as u8).saturating_add(u8::from(f32::from(impact as u8) < impact))
+    }
+
     /// Returns the highest score that this clause and the later ones can add.
     pub fn compute_max_bound(&self) -> f32 {
         self.bound_unit * f32::from(self.postings.get_max_impact()) + self.later_bound
@@ -42,21 +58,34 @@ pub struct Batch {
     match_counts: [u32; BATCH_CAPACITY],
     impacts: [u8; BATCH_CAPACITY],
     hits: Hits,
+    prefilter: Prefilter,
     /// For a phrase: the posting index of each entry, clause by clause.
     posting_indexes: Vec<u32>,
 }
 
 impl Batch {
-    pub fn new() -> Self {
-        Self {
+    /// Lends a batch with arbitrary content to `operation`.
+    pub fn run_with_batch<T>(operation: impl FnOnce(&mut Self) -> T) -> T {
+        let mut batch = IDLE_BATCH.take().unwrap_or_else(Self::allocate_batch);
+        batch.prefilter.has_many_matches = false;
+        let result = operation(&mut batch);
+        IDLE_BATCH.set(Some(batch));
+        result
+    }
+
+    #[cold]
+    #[inline(never)]
+    fn allocate_batch() -> Box<Self> {
+        Box::new(Self {
             length: 0,
             ordinals: [0; BATCH_CAPACITY],
             bounds: [0.0; BATCH_CAPACITY],
             match_counts: [0; BATCH_CAPACITY],
             impacts: [0; BATCH_CAPACITY],
             hits: Hits::new(),
+            prefilter: Prefilter::new(),
             posting_indexes: Vec::new(),
-        }
+        })
     }
 
     pub fn get_ordinals(&self) -> &[u32] {
@@ -69,8 +98,7 @@ impl Batch {
     }
 
     /// Advances `cursor`, which reads the list of `clauses[0]`, and keeps the visible entries that match and whose bound
-    /// reaches `threshold`. Without a threshold, no impact is read and the bounds are arbitrary. Drops nearly all dead
-    /// entries.
+    /// reaches `threshold`. Without a threshold, no impact is read and the bounds are arbitrary.
     pub fn fill_from_cursor(
         &mut self,
         cursor: &mut Cursor,
@@ -81,17 +109,24 @@ impl Batch {
         budget: &Budget,
     ) -> Result<()> {
         let lead = &clauses[0];
-        if let Some(threshold) = threshold {
-            // The cast saturates. A lead that cannot reach the threshold with the highest impact passes few postings.
-            let min_impact = ((threshold - lead.later_bound) / lead.bound_unit).ceil() as u8;
-            self.length = cursor.read_batch(min_impact, &mut self.ordinals, &mut self.impacts);
+        let (selection, mut work) = self.prefilter.select_postings(
+            cursor,
+            clauses,
+            query.minimum_match_count,
+            threshold.unwrap_or(0.0),
+        );
+        if threshold.is_some() {
+            self.length =
+                cursor.read_batch(&selection, &mut self.ordinals, Some(&mut self.impacts));
             for (bound, &impact) in self.bounds[..self.length].iter_mut().zip(&self.impacts) {
                 *bound = lead.bound_unit * f32::from(impact);
             }
+        } else if selection.masks.is_some() {
+            self.length = cursor.read_batch(&selection, &mut self.ordinals, None);
         } else {
             self.length = cursor.read_ordinals(&mut self.ordinals);
         }
-        let mut work = self.length;
+        work += self.length;
         if let Some(&last_ordinal) = self.get_ordinals().last() {
             if last_ordinal >= view.visible_count {
                 let is_visible = |&ordinal: &u32| ordinal < view.visible_count;
@@ -121,15 +156,26 @@ impl Batch {
                 self.add_hits(clause, min_match_count, min_bound.unwrap_or(0.0));
             }
         }
-        self.remove_dead_entries(view);
         if query.phrase_weight.is_some() && self.length > 0 {
+            self.remove_dead_entries(view);
             work += self.length * clauses.len() * POSITION_WORK;
             self.retain_phrases(query, clauses, budget);
         }
         budget.charge_work(work)
     }
 
-    fn remove_dead_entries(&mut self, view: &SourceView) {
+    /// Returns whether the entries are so close that their marks share cache lines.
+    pub fn is_dense(&self) -> bool {
+        matches!(*self.get_ordinals(), [first, .., last] if ((last - first) as usize) < MAX_DENSE_DISTANCE * self.length)
+    }
+
+    pub fn remove_dead_entries(&mut self, view: &SourceView) {
+        if !self.is_dense() {
+            let mut queue = PrefetchQueue::new();
+            for &ordinal in self.get_ordinals() {
+                view.prefetch_marks(ordinal, &mut queue);
+            }
+        }
         let mut length = 0;
         for index in 0..self.length {
             let ordinal = self.ordinals[index];

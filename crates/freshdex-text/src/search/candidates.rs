@@ -40,10 +40,12 @@ impl TermQuery<'_> {
     pub fn visit_candidates(
         &self,
         searcher: &TextSearcher,
+        batch: &mut Batch,
         sink: &mut dyn FnMut(&Candidates) -> f32,
     ) -> Result<()> {
-        let (mut batch, mut clauses, mut entries, mut threshold) =
-            (Batch::new(), Vec::new(), Vec::new(), 0.0);
+        let mut clauses = Vec::new();
+        let mut entries = Vec::new();
+        let mut threshold = 0.0;
         for lead in 0..self.count_leads() {
             for (source_index, view) in searcher.views.iter().enumerate() {
                 if !self.list_clauses(searcher, source_index, lead, &mut clauses) {
@@ -59,6 +61,7 @@ impl TermQuery<'_> {
                         Some(threshold),
                         &searcher.budget,
                     )?;
+                    batch.remove_dead_entries(view);
                     let (ordinals, bounds) = (batch.get_ordinals(), batch.get_bounds());
                     searcher.budget.charge_work(ordinals.len() * MATCH_WORK)?;
                     if !ordinals.is_empty() {

@@ -28,7 +28,7 @@ impl<F: FnMut(EntryId, f32) -> bool> EntryFilter for F {
 }
 
 /// Orders matches from best to worst: descending score, then ascending version.
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 struct Ranked(ScoredEntry);
 
 impl Eq for Ranked {}
@@ -57,6 +57,9 @@ pub(super) struct Collector<'a> {
     /// The worst entry is at the top.
     best: BinaryHeap<Ranked>,
     candidates: Vec<Ranked>,
+    /// The number of candidates that the filter has seen, and of those that it has accepted.
+    tested_count: usize,
+    accepted_count: usize,
 }
 
 impl<'a> Collector<'a> {
@@ -67,6 +70,8 @@ impl<'a> Collector<'a> {
             filter,
             best: BinaryHeap::with_capacity(limit.min(64)),
             candidates: Vec::with_capacity(64),
+            tested_count: 0,
+            accepted_count: 0,
         }
     }
 
@@ -100,27 +105,65 @@ impl<'a> Collector<'a> {
     #[inline]
     pub fn add_candidate(&mut self, candidate: ScoredEntry) {
         if self.is_competitive(&Ranked(candidate)) {
-            self.filter.prefetch_candidate(candidate.entry.row_id);
             self.candidates.push(Ranked(candidate));
         }
     }
 
-    /// Moves the queued matches that the filter accepts into the result.
+    /// Moves the queued matches that the filter accepts into the result. Each call of the filter costs several
+    /// cache misses, so the best matches come first, in rounds of as many as probably fill the result.
     pub fn filter_candidates(&mut self) {
         let mut candidates = std::mem::take(&mut self.candidates);
-        for candidate in candidates.drain(..) {
-            if self.is_competitive(&candidate)
-                && self
-                    .filter
-                    .accept_candidate(candidate.0.entry, candidate.0.score)
+        let mut remaining = &mut candidates[..];
+        while !remaining.is_empty() {
+            let length = self.estimate_round_length().min(remaining.len());
+            if length < remaining.len() {
+                remaining.select_nth_unstable(length);
+            }
+            let round = remaining
+                .split_off_mut(..length)
+                .expect("the length is limited");
+            for candidate in &*round {
+                self.filter.prefetch_candidate(candidate.0.entry.row_id);
+            }
+            round
+                .iter()
+                .for_each(|&candidate| self.filter_candidate(candidate));
+            if remaining
+                .first()
+                .is_some_and(|best| !self.is_competitive(best))
             {
-                if self.is_full() {
-                    self.best.pop();
-                }
-                self.best.push(candidate);
+                break;
             }
         }
+        candidates.clear();
         self.candidates = candidates;
+    }
+
+    fn estimate_round_length(&self) -> usize {
+        let missing_count = if self.is_full() {
+            self.limit
+        } else {
+            self.limit - self.best.len()
+        };
+        missing_count.saturating_mul(self.tested_count + 6) / (self.accepted_count + 5) + 1
+    }
+
+    #[inline]
+    fn filter_candidate(&mut self, candidate: Ranked) {
+        if !self.is_competitive(&candidate) {
+            return;
+        }
+        self.tested_count += 1;
+        if self
+            .filter
+            .accept_candidate(candidate.0.entry, candidate.0.score)
+        {
+            self.accepted_count += 1;
+            if self.is_full() {
+                self.best.pop();
+            }
+            self.best.push(candidate);
+        }
     }
 
     pub fn into_sorted_entries(self) -> Vec<ScoredEntry> {

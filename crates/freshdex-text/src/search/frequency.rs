@@ -4,16 +4,22 @@
 //! the whole field, and a small sample tests that. A term that fails the test is sampled until enough live entries are
 //! seen, or counted. Samples are stratified and depend only on the lists, so a snapshot always gives the same scores.
 
+use std::ops::Range;
+
 use smallvec::SmallVec;
 
 use super::TextSearcher;
+use super::term_query::TermCounts;
 use super::view::SourceView;
 use crate::postings::{BATCH_CAPACITY, Cursor, Postings};
+use crate::prefetch::PrefetchQueue;
 
-/// The size of the test sample if no entry is dead. It grows with the inverse square of the live fraction.
-const MIN_TEST_SIZE: f64 = 32.0;
+/// The size of the test sample if no entry is dead. It grows with the inverse cube of the live fraction.
+const MIN_TEST_SIZE: f64 = 23.0;
 /// The test accepts this many standard deviations.
 const TEST_TOLERANCE: f64 = 2.5;
+/// A failed test is repeated with a sample that is this many times as large.
+const RETEST_FACTOR: u64 = 4;
 /// A field with fewer documents, dead ones included, skips the test, because its marks stay in the cache.
 const MIN_TESTED_DOCUMENT_COUNT: u64 = 100_000;
 /// The size of the first sample after the test. Up to this many postings are counted exactly.
@@ -23,44 +29,173 @@ const MIN_LIVE_COUNT: u64 = 256;
 /// The cost of sampling one posting, in postings that are read in order.
 const SAMPLE_WORK: u64 = 8;
 /// The number of sampled postings whose cache misses overlap.
-const WINDOW_LENGTH: usize = 64;
+const WINDOW_LENGTH: usize = 128;
+/// The number of terms whose tests run together.
+const TERMS_PER_WINDOW: usize = 3;
+
+/// One sampled posting.
+struct Sample<'s> {
+    view: &'s SourceView<'s>,
+    postings: &'s Postings<'s>,
+    /// The index of the posting until [`check_samples`] replaces it with its ordinal.
+    position: u32,
+    is_live: bool,
+}
+
+type Samples<'s> = SmallVec<[Sample<'s>; WINDOW_LENGTH]>;
+
+/// Returns the counts of each term. `lists` has the list of each term in each source, term by term. The live counts are
+/// arbitrary unless they are needed, and once the searcher's budget has failed.
+pub fn count_segment_postings(
+    searcher: &TextSearcher,
+    lists: &[Option<Postings>],
+    term_count: usize,
+    needs_live_counts: bool,
+) -> SmallVec<[TermCounts; 4]> {
+    let open_term =
+        |index: usize| SegmentLists::new(searcher, &lists[index * searcher.views.len()..]);
+    let terms: SmallVec<[_; 4]> = (0..term_count).map(open_term).collect();
+    let live_fraction =
+        searcher.statistics.document_count as f64 / searcher.stored_document_count as f64;
+    let has_dead_entries = searcher.statistics.document_count < searcher.stored_document_count;
+    let test_size = (MIN_TEST_SIZE / live_fraction.powi(3)) as u64;
+    let has_tests = needs_live_counts
+        && has_dead_entries
+        && searcher.stored_document_count >= MIN_TESTED_DOCUMENT_COUNT;
+    let is_tested =
+        |term: &SegmentLists| has_tests && test_size < MIN_SAMPLE_SIZE.min(term.posting_count / 2);
+
+    let mut counts = SmallVec::new();
+    let mut samples = Samples::new();
+    for terms in terms.chunks(TERMS_PER_WINDOW) {
+        samples.clear();
+        for term in terms.iter().filter(|term| is_tested(term)) {
+            term.select_samples(test_size, 0..test_size, &mut samples);
+        }
+        check_samples(searcher, &mut samples);
+        let mut tests = samples.chunks(test_size.max(1) as usize);
+        for term in terms {
+            let is_typical = is_tested(term)
+                && tests
+                    .next()
+                    .is_some_and(|test| term.has_live_fraction(test, live_fraction));
+            let live_count = if is_typical {
+                (term.posting_count as f64 * live_fraction + 0.5) as u64
+            } else if needs_live_counts && has_dead_entries {
+                term.estimate_live_count()
+            } else {
+                term.posting_count
+            };
+            counts.push(TermCounts {
+                posting_count: term.posting_count,
+                live_count,
+                is_rough: is_typical || !needs_live_counts,
+            });
+        }
+    }
+    counts
+}
+
+fn count_live_samples(samples: &[Sample]) -> u64 {
+    samples.iter().filter(|sample| sample.is_live).count() as u64
+}
+
+fn is_plausible(sample_size: u64, live_count: u64, live_fraction: f64) -> bool {
+    let expected_count = sample_size as f64 * live_fraction;
+    let variance = expected_count * (1.0 - live_fraction);
+    let deviation = live_count as f64 - expected_count;
+    deviation * deviation <= TEST_TOLERANCE * TEST_TOLERANCE * variance
+}
+
+/// Sets `is_live`, unless the searcher's budget fails.
+fn check_samples(searcher: &TextSearcher, samples: &mut [Sample]) {
+    if searcher
+        .budget
+        .charge_work(samples.len() * SAMPLE_WORK as usize)
+        .is_err()
+    {
+        return;
+    }
+    let mut queue = PrefetchQueue::new();
+    for sample in &*samples {
+        sample
+            .postings
+            .prefetch_ordinal(sample.position as usize, &mut queue);
+    }
+    queue.request_lines();
+    for sample in &mut *samples {
+        sample.position = sample.postings.get_ordinal(sample.position as usize);
+        sample.view.prefetch_marks(sample.position, &mut queue);
+    }
+    queue.request_lines();
+    for sample in samples {
+        sample.is_live = sample
+            .view
+            .is_entry_live(sample.position, &*searcher.is_live);
+    }
+}
 
 /// The lists of one term in the segments.
-pub struct SegmentLists<'s> {
+struct SegmentLists<'s> {
     searcher: &'s TextSearcher<'s>,
-    lists: SmallVec<[(&'s SourceView<'s>, &'s Postings<'s>); 12]>,
-    pub posting_count: u64,
+    /// Starts with one element for each of the searcher's sources.
+    lists: &'s [Option<Postings<'s>>],
+    posting_count: u64,
 }
 
 impl<'s> SegmentLists<'s> {
-    /// `lists` is parallel to the searcher's sources.
-    pub fn new(searcher: &'s TextSearcher<'s>, lists: &'s [Option<Postings<'s>>]) -> Self {
-        let lists: SmallVec<_> = (searcher.views.iter().zip(lists))
-            .filter_map(|(view, postings)| Some((view, postings.as_ref()?)))
-            .collect();
-        let count_postings = |(_, postings): &(_, &Postings)| postings.get_posting_count() as u64;
+    fn new(searcher: &'s TextSearcher<'s>, lists: &'s [Option<Postings<'s>>]) -> Self {
+        let counts = lists[..searcher.views.len()]
+            .iter()
+            .flatten()
+            .map(Postings::get_posting_count);
         Self {
             searcher,
-            posting_count: lists.iter().map(count_postings).sum(),
             lists,
+            posting_count: counts.sum::<usize>() as u64,
         }
     }
 
-    /// The result is arbitrary once the searcher's budget has failed.
-    pub fn estimate_live_count(&self) -> u64 {
-        let stored_count = self.searcher.stored_document_count;
-        let live_count = self.searcher.statistics.document_count;
-        if live_count == stored_count || self.posting_count == 0 {
-            return self.posting_count;
+    fn list_sources(&self) -> impl Iterator<Item = (&'s SourceView<'s>, &'s Postings<'s>)> {
+        let sources = self.searcher.views.iter().zip(self.lists);
+        sources.filter_map(|(view, postings)| Some((view, postings.as_ref()?)))
+    }
+
+    /// One `test` in a hundred fails by chance, so a larger sample decides then.
+    fn has_live_fraction(&self, test: &[Sample], live_fraction: f64) -> bool {
+        let test_size = test.len() as u64;
+        let retest_size = self.posting_count.min(RETEST_FACTOR * test_size);
+        is_plausible(test_size, count_live_samples(test), live_fraction)
+            || is_plausible(
+                retest_size,
+                self.sample_live_count(retest_size),
+                live_fraction,
+            )
+    }
+
+    #[inline(never)]
+    fn sample_live_count(&self, sample_size: u64) -> u64 {
+        let mut samples = Samples::new();
+        let mut live_count = 0;
+        for start in (0..sample_size).step_by(WINDOW_LENGTH) {
+            samples.clear();
+            self.select_samples(
+                sample_size,
+                start..sample_size.min(start + WINDOW_LENGTH as u64),
+                &mut samples,
+            );
+            check_samples(self.searcher, &mut samples);
+            live_count += count_live_samples(&samples);
         }
-        let live_fraction = live_count as f64 / stored_count as f64;
-        if stored_count >= MIN_TESTED_DOCUMENT_COUNT && self.has_live_fraction(live_fraction) {
-            return (self.posting_count as f64 * live_fraction + 0.5) as u64;
-        }
+        live_count
+    }
+
+    #[inline(never)]
+    fn estimate_live_count(&self) -> u64 {
         let mut sample_size = MIN_SAMPLE_SIZE;
         let mut is_sampling_cheaper = sample_size < self.posting_count;
         while is_sampling_cheaper {
-            let live_count = self.count_live_samples(sample_size);
+            let live_count = self.sample_live_count(sample_size);
             if live_count >= MIN_LIVE_COUNT {
                 return self.posting_count * live_count / sample_size;
             }
@@ -70,61 +205,35 @@ impl<'s> SegmentLists<'s> {
         self.count_live_postings()
     }
 
-    fn has_live_fraction(&self, live_fraction: f64) -> bool {
-        let sample_size = (MIN_TEST_SIZE / (live_fraction * live_fraction)) as u64;
-        if sample_size >= MIN_SAMPLE_SIZE.min(self.posting_count / 2) {
-            return false;
-        }
-        let expected_count = sample_size as f64 * live_fraction;
-        let variance = expected_count * (1.0 - live_fraction);
-        let deviation = self.count_live_samples(sample_size) as f64 - expected_count;
-        deviation * deviation <= TEST_TOLERANCE * TEST_TOLERANCE * variance
-    }
-
-    /// Divides the postings into `sample_size` equal ranges, and checks a pseudo-random posting of each.
-    fn count_live_samples(&self, sample_size: u64) -> u64 {
+    /// Divides the postings into `sample_size` equal ranges, and appends a pseudo-random posting of each of `strata`.
+    fn select_samples(&self, sample_size: u64, strata: Range<u64>, samples: &mut Samples<'s>) {
         // Positions in the concatenated lists have 16 fractional bits.
         let step = (self.posting_count << 16) / sample_size;
-        let mut list_index = 0;
+        let select_position = |stratum: u64| {
+            let hash = xxhash_rust::xxh3::xxh3_64(&stratum.to_le_bytes());
+            let offset = ((u128::from(hash) * u128::from(step)) >> 64) as u64;
+            (stratum * step + offset) >> 16
+        };
+        let mut positions = strata.map(select_position).peekable();
         let mut list_start = 0;
-        let mut live_count = 0;
-        let mut window = [(0, 0); WINDOW_LENGTH];
-        for first_sample in (0..sample_size).step_by(WINDOW_LENGTH) {
-            let window = &mut window[..WINDOW_LENGTH.min((sample_size - first_sample) as usize)];
-            for (sample, slot) in (first_sample..).zip(&mut *window) {
-                let hash = xxhash_rust::xxh3::xxh3_64(&sample.to_le_bytes());
-                let offset = ((u128::from(hash) * u128::from(step)) >> 64) as u64;
-                let position = ((sample * step + offset) >> 16) as usize;
-                while position - list_start >= self.lists[list_index].1.get_posting_count() {
-                    list_start += self.lists[list_index].1.get_posting_count();
-                    list_index += 1;
-                }
-                self.lists[list_index]
-                    .1
-                    .prefetch_ordinal(position - list_start);
-                *slot = (list_index as u32, (position - list_start) as u32);
+        for (view, postings) in self.list_sources() {
+            let list_end = list_start + postings.get_posting_count() as u64;
+            while let Some(position) = positions.next_if(|&position| position < list_end) {
+                samples.push(Sample {
+                    view,
+                    postings,
+                    position: (position - list_start) as u32,
+                    is_live: true,
+                });
             }
-            for (list_index, index) in &mut *window {
-                let (view, postings) = self.lists[*list_index as usize];
-                *index = postings.get_ordinal(*index as usize);
-                view.prefetch_marks(*index);
-            }
-            for &(list_index, ordinal) in &*window {
-                let view = self.lists[list_index as usize].0;
-                live_count += u64::from(view.is_entry_live(ordinal, &*self.searcher.is_live));
-            }
-            let work = window.len() * SAMPLE_WORK as usize;
-            if self.searcher.budget.charge_work(work).is_err() {
-                return sample_size;
-            }
+            list_start = list_end;
         }
-        live_count
     }
 
     fn count_live_postings(&self) -> u64 {
         let mut batch = [0; BATCH_CAPACITY];
         let mut live_count = 0;
-        for &(view, postings) in &self.lists {
+        for (view, postings) in self.list_sources() {
             let mut cursor = Cursor::new(postings);
             while let length @ 1.. = cursor.read_ordinals(&mut batch)
                 && self.searcher.budget.charge_work(length).is_ok()

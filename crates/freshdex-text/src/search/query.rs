@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 
 use freshdex_core::{EntryId, Result, Version};
 
+use super::batch::Batch;
 use super::collector::Collector;
 use super::prefix_query::PrefixQuery;
 use super::scan::{Interruption, MatchWriter};
@@ -49,7 +50,8 @@ impl TextQuery<'_> {
     pub fn sample_match_count(&self) -> u64 {
         match &self.matcher {
             Matcher::Terms(query) if query.count_leads() == 1 => {
-                let (posting_count, match_count) = query.sample_matches(&self.searcher);
+                let (posting_count, match_count) =
+                    Batch::run_with_batch(|batch| query.sample_matches(&self.searcher, batch));
                 self.estimate_match_count() * match_count / posting_count
             }
             Matcher::Terms(query) if query.minimum_match_count > 1 => 0,
@@ -74,7 +76,8 @@ impl TextQuery<'_> {
 
     fn collect_top(&self, collector: &mut Collector) -> Result<()> {
         if let Some(query) = self.get_pruned_query() {
-            return TopSearch::new(&self.searcher, query, collector).run_passes();
+            let search = TopSearch::new(&self.searcher, query, collector);
+            return Batch::run_with_batch(|batch| search.run_passes(batch));
         }
         let has_constant_score = !matches!(self.matcher, Matcher::Terms(_));
         self.for_each_match(true, |entries, scores| {
@@ -112,7 +115,11 @@ impl TextQuery<'_> {
 
     fn scan_sources(&self, writer: &mut MatchWriter) -> Result<(), Interruption> {
         let query = match &self.matcher {
-            Matcher::Terms(query) => return query.scan_sources(&self.searcher, writer),
+            Matcher::Terms(query) => {
+                return Batch::run_with_batch(|batch| {
+                    query.scan_sources(&self.searcher, batch, writer)
+                });
+            }
             Matcher::Prefix(query) => query,
         };
         for (source_index, view) in self.searcher.views.iter().enumerate() {
@@ -146,7 +153,7 @@ impl TextQuery<'_> {
         let query = self
             .get_pruned_query()
             .expect("count_candidate_passes has returned a count");
-        query.visit_candidates(&self.searcher, &mut sink)
+        Batch::run_with_batch(|batch| query.visit_candidates(&self.searcher, batch, &mut sink))
     }
 
     /// Returns the score of the entry with this version, or `None` if there is none or it does not match.

@@ -10,7 +10,7 @@ use super::batch::Batch;
 use super::term_query::{TermQuery, score_term};
 use super::view::SourceView;
 use crate::budget::Budget;
-use crate::postings::{BATCH_CAPACITY, Cursor, Postings, WINDOW_BITS};
+use crate::postings::{Cursor, Postings, WINDOW_BITS};
 
 const BLOCK_LENGTH: usize = 256;
 /// The number of words of a bitmap that are converted to ordinals at a time.
@@ -141,13 +141,13 @@ impl TermQuery<'_> {
     pub fn scan_sources(
         &self,
         searcher: &TextSearcher,
+        batch: &mut Batch,
         writer: &mut MatchWriter,
     ) -> Result<(), Interruption> {
-        let mut batch = Batch::new();
         for (source_index, view) in searcher.views.iter().enumerate() {
             match self.count_leads() {
                 0 => {}
-                1 => self.scan_lead(searcher, source_index, &mut batch, writer)?,
+                1 => self.scan_lead(searcher, source_index, batch, writer)?,
                 _ if self.minimum_match_count == 1 && !writer.needs_scores => {
                     self.mark_union(view, source_index, writer)?
                 }
@@ -159,12 +159,12 @@ impl TermQuery<'_> {
     }
 
     /// For a query with one lead: returns the number of its postings in a sample, and of the matches among them.
-    pub fn sample_matches(&self, searcher: &TextSearcher) -> (u64, u64) {
+    pub fn sample_matches(&self, searcher: &TextSearcher, batch: &mut Batch) -> (u64, u64) {
         let count_postings = |index: &usize| {
             self.get_postings(&self.terms[0], *index)
                 .map(Postings::get_posting_count)
         };
-        let (mut batch, mut clauses) = (Batch::new(), Vec::new());
+        let mut clauses = Vec::new();
         let largest_index = (0..searcher.views.len()).max_by_key(count_postings);
         let Some(index) =
             largest_index.filter(|&index| self.list_clauses(searcher, index, 0, &mut clauses))
@@ -180,10 +180,7 @@ impl TermQuery<'_> {
         {
             return (1, 0);
         }
-        (
-            postings.get_posting_count().min(BATCH_CAPACITY) as u64,
-            batch.get_ordinals().len() as u64,
-        )
+        (cursor.get_index() as u64, batch.get_ordinals().len() as u64)
     }
 
     /// For a query whose matches all contain the rarest term.
@@ -202,6 +199,7 @@ impl TermQuery<'_> {
         let mut cursor = Cursor::new(clauses[0].postings);
         while !cursor.is_exhausted() {
             batch.fill_from_cursor(&mut cursor, self, &clauses, view, None, writer.budget)?;
+            batch.remove_dead_entries(view);
             let ordinals = batch.get_ordinals();
             // A block waits for one batch, during which its entries arrive.
             writer.flush_full_block(view)?;

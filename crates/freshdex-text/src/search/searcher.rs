@@ -7,7 +7,7 @@ use freshdex_core::scoring::TokenStatistics;
 use freshdex_core::{EntryId, Result, Version};
 use smallvec::SmallVec;
 
-use super::frequency::SegmentLists;
+use super::frequency::count_segment_postings;
 use super::prefix_query::PrefixQuery;
 use super::query::{Matcher, TextQuery};
 use super::term_query::{Term, TermCounts, TermQuery};
@@ -16,6 +16,7 @@ use super::view::SourceView;
 use crate::budget::Budget;
 use crate::encoding::hash_term;
 use crate::postings::Postings;
+use crate::prefetch::PrefetchQueue;
 use crate::{Bm25, EntryTotals, FieldStatistics, TextSource};
 
 /// The cost of looking up one term in one source, in postings.
@@ -208,40 +209,40 @@ impl<'a> TextSearcher<'a> {
             .iter()
             .map(|token| (token.as_bytes(), hash_term(token.as_bytes())))
             .collect();
-        let lookups = terms
-            .iter()
-            .flat_map(|&(term, hash)| self.views.iter().map(move |view| (term, hash, view)));
-        lookups
-            .clone()
-            .for_each(|(term, hash, view)| match view.source {
-                TextSource::Memtable(memtable) => memtable.prefetch_term(term),
-                TextSource::Segment(segment) => segment.prefetch_slot(hash),
-            });
-        lookups.clone().for_each(|(_, hash, view)| {
-            if let TextSource::Segment(segment) = view.source {
-                segment.prefetch_record(hash);
+        let mut queue = PrefetchQueue::new();
+        for view in &self.views {
+            for &(term, hash) in &terms {
+                match view.source {
+                    TextSource::Memtable(memtable) => memtable.prefetch_term(term),
+                    TextSource::Segment(segment) => segment.prefetch_slot(hash, &mut queue),
+                }
             }
-        });
+        }
+        queue.request_lines();
+        for view in &self.views {
+            for &(term, hash) in &terms {
+                match view.source {
+                    TextSource::Memtable(memtable) => memtable.prefetch_list(term),
+                    TextSource::Segment(segment) => segment.prefetch_record(hash, &mut queue),
+                }
+            }
+        }
+        queue.request_lines();
         let mut lists = Vec::with_capacity(terms.len() * self.views.len());
-        lists.extend(lookups.map(|(term, hash, view)| {
-            match view.source {
-                TextSource::Memtable(_) => None,
-                TextSource::Segment(segment) => segment
-                    .find_postings(term, hash)
-                    .inspect(Postings::prefetch_start),
+        for &(term, hash) in &terms {
+            for view in &self.views {
+                lists.push(match view.source {
+                    TextSource::Memtable(_) => None,
+                    TextSource::Segment(segment) => segment.find_postings(term, hash),
+                });
             }
-        }));
-        let count_term = |index: usize| {
-            let segment_lists = SegmentLists::new(self, &lists[index * self.views.len()..]);
-            TermCounts {
-                posting_count: segment_lists.posting_count,
-                live_count: match self.given_statistics {
-                    Some(_) => 0,
-                    None => segment_lists.estimate_live_count(),
-                },
-            }
-        };
-        let mut counts: SmallVec<[_; 4]> = (0..terms.len()).map(count_term).collect();
+        }
+        for postings in lists.iter().flatten() {
+            postings.prefetch_start(&mut queue);
+        }
+        queue.request_lines();
+        let mut counts =
+            count_segment_postings(self, &lists, terms.len(), self.given_statistics.is_none());
         self.budget.charge_work(lists.len() * LOOKUP_WORK)?;
         let mut transcoder = Transcoder::new(self, usage);
         for (source_index, view) in self.views.iter().enumerate() {
@@ -252,9 +253,8 @@ impl<'a> TextSearcher<'a> {
                 memtable,
                 view,
                 terms.iter().map(|term| term.0),
-                |index, live_count, postings| {
-                    counts[index].posting_count += live_count;
-                    counts[index].live_count += live_count;
+                &mut counts,
+                |index, postings| {
                     lists[index * self.views.len() + source_index] = postings;
                 },
             )?;

@@ -13,6 +13,8 @@ pub struct TermCounts {
     pub posting_count: u64,
     /// The document frequency.
     pub live_count: u64,
+    /// Whether `live_count` has an error of several percent anyway.
+    pub is_rough: bool,
 }
 
 /// A distinct token of a query.
@@ -142,6 +144,29 @@ impl<'a> TermQuery<'a> {
             }
         }
         (match_count >= self.minimum_match_count).then_some(score as f32)
+    }
+
+    /// Returns the score of a query of one term from the bound that a batch gave the entry, which saves finding its
+    /// posting again. Returns `None` for other queries, or if the bound does not determine the frequency.
+    #[inline]
+    pub fn score_from_bound(
+        &self,
+        searcher: &TextSearcher,
+        source_index: usize,
+        ordinal: u32,
+        bound: f32,
+    ) -> Option<f32> {
+        let ([term], None) = (&self.terms[..], self.phrase_weight) else {
+            return None;
+        };
+        let view = &searcher.views[source_index];
+        let unit = view
+            .impact_scale
+            .compute_bound_unit(searcher.bm25.average_length);
+        let impact = (bound / (term.weight * term.get_multiplicity() as f32 * unit) + 0.5) as u8;
+        let norm = view.source.get_norm(ordinal);
+        let frequency = view.impact_scale.decode_frequency(impact, norm)?;
+        Some(score_term(searcher, term, frequency, norm) as f32)
     }
 
     /// Returns the number of occurrences of the phrase in an entry, or `None` if the entry lacks a term.

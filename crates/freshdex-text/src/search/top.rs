@@ -8,13 +8,14 @@
 //! miss, are read only for the candidates with the highest bounds, in batches.
 //!
 //! The first pass does not wait for verified entries to raise its threshold. It assumes that the filter accepts at
-//! least 40% of the entries, and takes the threshold from the bounds alone. If the verified result does not reach that
-//! threshold, the pass is repeated without the assumption.
+//! least two thirds of the entries, and takes the threshold from the bounds alone. If the verified result does not reach
+//! that threshold, the pass is repeated without the assumption.
 
 use freshdex_core::Result;
 
 use super::batch::{Batch, Clause};
 use super::collector::Collector;
+use super::impact_sample::find_top_impact;
 use super::term_query::TermQuery;
 use super::{ScoredEntry, TextSearcher};
 use crate::postings::Cursor;
@@ -26,7 +27,7 @@ const SECOND_ROUND_LENGTH: usize = 8;
 /// The cost of verifying a candidate, in postings.
 const VERIFICATION_WORK: usize = 16;
 /// A typical score is at least this fraction of its bound. A lower one costs a repeated pass, not a wrong result.
-const BOUND_TIGHTNESS: f32 = 0.98;
+const BOUND_TIGHTNESS: f32 = 0.987;
 
 #[derive(Clone, Copy)]
 struct Candidate {
@@ -65,13 +66,12 @@ impl<'a, 'c> TopSearch<'a, 'c> {
         }
     }
 
-    pub fn run_passes(mut self) -> Result<()> {
+    pub fn run_passes(mut self, batch: &mut Batch) -> Result<()> {
         let mut leads = 0..self.query.count_leads();
-        let mut batch = Batch::new();
         // The bound of a phrase says little about its score.
         if !leads.is_empty() && self.query.phrase_weight.is_none() {
             self.assumed_threshold = Some(self.estimate_threshold());
-            self.run_pass(0, &mut batch)?;
+            self.run_pass(0, batch)?;
             if self
                 .assumed_threshold
                 .take()
@@ -82,7 +82,7 @@ impl<'a, 'c> TopSearch<'a, 'c> {
                 self.collector.clear_entries();
             }
         }
-        leads.try_for_each(|lead| self.run_pass(lead, &mut batch))
+        leads.try_for_each(|lead| self.run_pass(lead, batch))
     }
 
     #[inline]
@@ -94,7 +94,7 @@ impl<'a, 'c> TopSearch<'a, 'c> {
 
     /// Returns the number of candidates that are assumed to fill the result.
     fn compute_needed_count(&self) -> usize {
-        self.collector.get_limit().saturating_mul(5) / 2 + 4
+        self.collector.get_limit().saturating_mul(3) / 2 + 5
     }
 
     /// Returns the assumed threshold that follows from the block maxima of the rarest term, if it matches by itself.
@@ -103,22 +103,11 @@ impl<'a, 'c> TopSearch<'a, 'c> {
         if term.get_multiplicity() < self.query.minimum_match_count {
             return 0.0;
         }
-        let mut block_counts = [0u32; 256];
-        for postings in
-            (0..self.searcher.views.len()).filter_map(|index| self.query.get_postings(term, index))
-        {
-            postings
-                .get_block_maxima()
-                .iter()
-                .for_each(|&impact| block_counts[usize::from(impact)] += 1);
-        }
-        let (mut block_count, needed_count) = (0, self.compute_needed_count());
-        let impact = block_counts.iter().rposition(|&count| {
-            block_count += count as usize;
-            block_count >= needed_count
-        });
-        BOUND_TIGHTNESS * term.weight * term.get_multiplicity() as f32 * impact.unwrap_or(0) as f32
-            / f32::from(u8::MAX)
+        let lists =
+            (0..self.searcher.views.len()).filter_map(|index| self.query.get_postings(term, index));
+        let impact = find_top_impact(lists, self.compute_needed_count());
+        let weight = term.weight * term.get_multiplicity() as f32;
+        BOUND_TIGHTNESS * weight * f32::from(impact) / f32::from(u8::MAX)
     }
 
     fn run_pass(&mut self, lead: usize, batch: &mut Batch) -> Result<()> {
@@ -146,6 +135,10 @@ impl<'a, 'c> TopSearch<'a, 'c> {
                     threshold,
                     &self.searcher.budget,
                 )?;
+                // Usually it is cheaper to find the few dead candidates when they are verified.
+                if self.assumed_threshold.is_none() || batch.is_dense() {
+                    batch.remove_dead_entries(view);
+                }
                 let mut threshold = self.get_threshold();
                 for (&ordinal, &bound) in batch.get_ordinals().iter().zip(batch.get_bounds()) {
                     if bound >= threshold {
@@ -158,6 +151,9 @@ impl<'a, 'c> TopSearch<'a, 'c> {
                             lead,
                         )?;
                         threshold = self.get_threshold();
+                        if self.pending.is_empty() && self.can_only_tie(lead, source_index) {
+                            break;
+                        }
                     }
                 }
             }
@@ -213,7 +209,7 @@ impl<'a, 'c> TopSearch<'a, 'c> {
     /// Empties `pending`, best bounds first, so that the rising threshold discards most candidates unread.
     fn verify_candidates(&mut self, lead: usize) -> Result<()> {
         let (searcher, query) = (self.searcher, self.query);
-        let mut round_length = self.compute_needed_count() / 3 * 2;
+        let mut round_length = self.compute_needed_count();
         let mut next_length = SECOND_ROUND_LENGTH.max(round_length / 4);
         while !self.pending.is_empty() {
             let length = self.select_best(round_length).len();
@@ -226,12 +222,15 @@ impl<'a, 'c> TopSearch<'a, 'c> {
             for Candidate {
                 source_index,
                 ordinal,
-                ..
+                bound,
             } in round
             {
-                if let Some(score) =
-                    query.score_ordinal(searcher, source_index as usize, ordinal, lead)
-                {
+                let score = query
+                    .score_from_bound(searcher, source_index as usize, ordinal, bound)
+                    .or_else(|| {
+                        query.score_ordinal(searcher, source_index as usize, ordinal, lead)
+                    });
+                if let Some(score) = score {
                     let entry = searcher.views[source_index as usize]
                         .source
                         .get_entry(ordinal);

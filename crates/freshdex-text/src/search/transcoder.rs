@@ -1,14 +1,15 @@
 //! Converts a memtable's lists to the segment format, so that each search algorithm exists once.
 //!
-//! A list keeps only live entries, and if a query requires all its terms, only those that the shorter lists have. Only
-//! its document frequency needs the others.
+//! If a query requires all its terms, a list keeps only the entries that the shorter lists have. Only its document
+//! frequency needs the others.
 
 use std::borrow::Cow;
 
 use freshdex_core::Result;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::TextSearcher;
+use super::term_query::TermCounts;
 use super::view::SourceView;
 use crate::TextMemtable;
 use crate::memtable::{ListState, Occurrence, group_by_entry};
@@ -17,6 +18,8 @@ use crate::postings::{PADDING_BYTES, Postings, PostingsEncoder};
 
 /// Holds a typical list. Allocations of one size reuse memory that is still in the cache.
 const INITIAL_CAPACITY_BYTES: usize = 512;
+/// Occurrences are not checked if the rough count that they add to is this many times their number.
+const MIN_ROUGH_COUNT_FACTOR: u64 = 50;
 
 /// What a query reads of its lists.
 #[derive(Clone, Copy, Default)]
@@ -47,29 +50,30 @@ impl<'s> Transcoder<'s> {
         }
     }
 
-    /// Passes the index, the document frequency and the list of each of `terms` that `memtable` has to `sink`.
+    /// Passes the index and the list of each of `terms` that `memtable` has to `sink`, and adds to its `counts`.
     pub fn encode_lists<'t>(
         &mut self,
         memtable: &TextMemtable,
         view: &SourceView,
         terms: impl ExactSizeIterator<Item = &'t [u8]>,
-        mut sink: impl FnMut(usize, u64, Option<Postings<'static>>),
+        counts: &mut [TermCounts],
+        mut sink: impl FnMut(usize, Option<Postings<'static>>),
     ) -> Result<()> {
         let term_count = terms.len();
         let mut lists: SmallVec<[_; 4]> = terms
             .enumerate()
             .filter_map(|(index, term)| Some((index, memtable.find_list(term)?)))
             .collect();
-        lists
-            .iter()
-            .for_each(|&(_, list)| memtable.prefetch_chunk(list, 0));
+
         lists.sort_by_key(|(_, list)| list.get_size_class());
         self.common_ordinals.clear();
         self.is_filtered = self.usage.requires_all_terms && lists.len() < term_count;
         for (index, list) in lists {
             let live_count = match self.usage.needs_positions {
                 true => None,
-                false => self.add_postings_without_positions(memtable, list, view)?,
+                false => {
+                    self.add_postings_without_positions(memtable, list, view, counts[index])?
+                }
             };
             let live_count = match live_count {
                 Some(live_count) => live_count,
@@ -80,7 +84,9 @@ impl<'s> Transcoder<'s> {
                     .clone_from(self.encoder.get_buffers().0);
                 self.is_filtered = true;
             }
-            sink(index, live_count, self.finish_list(view));
+            counts[index].posting_count += live_count;
+            counts[index].live_count += live_count;
+            sink(index, self.finish_list(view));
         }
         Ok(())
     }
@@ -137,46 +143,86 @@ impl<'s> Transcoder<'s> {
         memtable: &TextMemtable,
         list: ListState,
         view: &SourceView,
+        counts: TermCounts,
     ) -> Result<Option<u64>> {
         let (ordinals, impacts) = self.encoder.get_buffers();
         let charge_work = |work| self.searcher.budget.charge_work(work);
-        if !memtable.read_frequencies(list, view.visible_count, ordinals, impacts, charge_work)? {
+        ordinals.reserve(INITIAL_CAPACITY_BYTES / 2);
+        if !memtable.read_ordinals(list, view.visible_count, ordinals, charge_work)? {
             return Ok(None);
         }
-        let mut live_count = 0;
-        for index in 0..ordinals.len() {
-            ordinals[live_count] = ordinals[index];
-            impacts[live_count] = impacts[index];
-            live_count += usize::from(view.is_entry_live(ordinals[index], &*self.searcher.is_live));
+        let mut live_count = ordinals.len() as u64;
+        if !counts.is_rough || counts.live_count < MIN_ROUGH_COUNT_FACTOR * live_count {
+            live_count = memtable.count_live_entries(ordinals, view.version);
         }
-        ordinals.truncate(live_count);
-        impacts.truncate(live_count);
         if self.is_filtered {
-            let (mut kept_count, mut index) = (0, 0);
-            for &common in &self.common_ordinals {
-                index += ordinals[index..].partition_point(|&ordinal| ordinal < common);
-                if ordinals.get(index) == Some(&common) {
-                    (ordinals[kept_count], impacts[kept_count]) = (common, impacts[index]);
-                    kept_count += 1;
-                }
-            }
-            ordinals.truncate(kept_count);
-            impacts.truncate(kept_count);
+            retain_common(ordinals, &self.common_ordinals);
         }
-        let (mut max_frequency, mut min_norm, mut max_norm) = (0, u8::MAX, 0);
-        for (&ordinal, impact) in ordinals.iter().zip(impacts) {
-            let (frequency, norm) = (u32::from(*impact), memtable.get_norm(ordinal));
-            (max_frequency, min_norm, max_norm) = (
-                max_frequency.max(frequency),
-                min_norm.min(norm),
-                max_norm.max(norm),
-            );
-            *impact = view.impact_scale.encode_impact(frequency, norm);
+        convert_to_postings(ordinals, impacts);
+        if ordinals.is_empty() {
+            return Ok(Some(live_count));
         }
-        let is_unambiguous = max_frequency == 0
-            || view
+        let mut read_norm = memtable.create_norm_reader();
+        let mut norms: SmallVec<[u8; 256]> = smallvec![0; ordinals.len()];
+        for (norm, &ordinal) in norms.iter_mut().zip(&*ordinals) {
+            *norm = read_norm(ordinal);
+        }
+        let min_norm = norms.iter().fold(u8::MAX, |min, &norm| min.min(norm));
+        let max_norm = norms.iter().fold(0, |max, &norm| max.max(norm));
+        let max_frequency = impacts
+            .iter()
+            .fold(0, |max, &frequency| max.max(frequency))
+            .into();
+        for (impact, &norm) in impacts.iter_mut().zip(&norms) {
+            *impact = view.impact_scale.encode_impact((*impact).into(), norm);
+        }
+        let is_unambiguous = max_frequency < u8::MAX.into()
+            && view
                 .impact_scale
                 .is_unambiguous(max_frequency, min_norm..=max_norm);
-        Ok(is_unambiguous.then_some(live_count as u64))
+        Ok(is_unambiguous.then_some(live_count))
     }
+}
+
+/// Keeps the `ordinals` that are among `common_ordinals`. Both ascend.
+fn retain_common(ordinals: &mut Vec<u32>, common_ordinals: &[u32]) {
+    let mut kept_count = 0;
+    let mut index = 0;
+    for &common in common_ordinals {
+        index += ordinals[index..].partition_point(|&ordinal| ordinal < common);
+        while ordinals.get(index) == Some(&common) {
+            ordinals[kept_count] = common;
+            kept_count += 1;
+            index += 1;
+        }
+    }
+    ordinals.truncate(kept_count);
+}
+
+/// Removes the repetitions from `ordinals`, and replaces `frequencies` with the number of each ordinal, up to 255.
+fn convert_to_postings(ordinals: &mut Vec<u32>, frequencies: &mut Vec<u8>) {
+    frequencies.clear();
+    frequencies.resize(ordinals.len(), 1);
+    let pairs = ordinals.iter().zip(ordinals.iter().skip(1));
+    if !pairs.fold(false, |has_repetition, (left, right)| {
+        has_repetition | (left == right)
+    }) {
+        return;
+    }
+    let ordinal_slots = &mut ordinals[..];
+    let frequency_slots = &mut frequencies[..ordinal_slots.len()];
+    let mut previous = ordinal_slots[0];
+    let mut last_index = 0;
+    let mut frequency = 1u32;
+    // Repetitions are unpredictable, so this loop has no branch for them.
+    for index in 1..ordinal_slots.len() {
+        let ordinal = ordinal_slots[index];
+        last_index += usize::from(ordinal != previous);
+        frequency = std::hint::select_unpredictable(ordinal == previous, frequency + 1, 1);
+        ordinal_slots[last_index] = ordinal;
+        frequency_slots[last_index] = frequency.min(u8::MAX.into()) as u8;
+        previous = ordinal;
+    }
+    ordinals.truncate(last_index + 1);
+    frequencies.truncate(last_index + 1);
 }

@@ -4,7 +4,7 @@ use freshdex_core::{EntryId, Version};
 
 use crate::TextSource;
 use crate::postings::ImpactScale;
-use crate::prefetch::prefetch_element;
+use crate::prefetch::PrefetchQueue;
 use crate::removal::{GROUP_LENGTH, Marks, RemovalGroup};
 
 #[derive(Clone, Copy)]
@@ -13,7 +13,7 @@ pub struct SourceView<'a> {
     /// Entries from this ordinal on never match.
     pub visible_count: u32,
     pub impact_scale: ImpactScale,
-    version: Version,
+    pub version: Version,
     /// Empty for a memtable, whose groups are not contiguous.
     removal_groups: &'a [RemovalGroup],
 }
@@ -41,20 +41,17 @@ impl<'a> SourceView<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn load_marks(&self, group_index: u32) -> Marks {
-        match self.removal_groups.get(group_index as usize) {
-            Some(group) => group.load_marks(self.version),
-            None => self
-                .source
-                .get_removal_group(group_index)
-                .load_marks(self.version),
-        }
+        let group = self.removal_groups.get(group_index as usize);
+        group
+            .unwrap_or_else(|| self.source.get_removal_group(group_index))
+            .load_marks(self.version)
     }
 
     #[inline]
-    pub fn prefetch_marks(&self, ordinal: u32) {
-        prefetch_element(self.removal_groups, (ordinal / GROUP_LENGTH) as usize);
+    pub fn prefetch_marks(&self, ordinal: u32, queue: &mut PrefetchQueue) {
+        queue.add_element(self.removal_groups, (ordinal / GROUP_LENGTH) as usize);
     }
 
     /// Returns nearly all dead entries of a group, and no live one.
@@ -73,11 +70,7 @@ impl<'a> SourceView<'a> {
     #[inline]
     pub fn is_entry_live(&self, ordinal: u32, is_live: &dyn Fn(EntryId) -> bool) -> bool {
         let marks = self.load_marks(ordinal / GROUP_LENGTH);
-        let is_marked = marks.mask >> (ordinal % GROUP_LENGTH) & 1 == 1;
-        if marks.has_later_removal & is_marked {
-            return is_live(self.source.get_entry(ordinal));
-        }
-        !is_marked
+        marks.is_entry_live(ordinal, || is_live(self.source.get_entry(ordinal)))
     }
 
     /// If the whole group of `ordinal` is dead, returns the first ordinal after it and the dead groups that follow it.

@@ -4,7 +4,7 @@
 //! A slot points at the record, which holds the term and its postings, so a lookup costs two cache misses.
 
 use crate::encoding::view_array;
-use crate::prefetch::prefetch_element;
+use crate::prefetch::PrefetchQueue;
 
 /// A slot is a 40-bit record offset and 8 bits of the term's hash. An empty slot is 0, which is no record's offset.
 const SLOT_BYTES: usize = 6;
@@ -69,10 +69,10 @@ impl<'a> Dictionary<'a> {
     }
 
     #[inline]
-    pub fn prefetch_slot(self, hash: u64) {
+    pub fn prefetch_slot(self, hash: u64, queue: &mut PrefetchQueue) {
         let index = compute_first_index(hash, self.slots.len());
-        prefetch_element(self.slots, index);
-        prefetch_element(self.slots, index + 2);
+        queue.add_element(self.slots, index);
+        queue.add_element(self.slots, index + 2);
     }
 
     /// Yields the offsets of the records that can have a term with this hash.

@@ -22,7 +22,7 @@ pub use writer::write_segment;
 use crate::FieldStatistics;
 use crate::encoding::{read_array, read_varint};
 use crate::postings::{ImpactScale, Postings};
-use crate::prefetch::{CACHE_LINE_BYTES, prefetch_element};
+use crate::prefetch::{CACHE_LINE_BYTES, PrefetchQueue, prefetch_element};
 use crate::removal::{EntryTotals, GROUP_LENGTH, RemovalGroup};
 
 /// Version, row id and norm. They share a cache line because a search reads all three for each candidate.
@@ -141,15 +141,15 @@ impl TextSegment {
     }
 
     /// The first stage of a lookup.
-    pub(crate) fn prefetch_slot(&self, hash: u64) {
-        self.get_dictionary().prefetch_slot(hash);
+    pub(crate) fn prefetch_slot(&self, hash: u64, queue: &mut PrefetchQueue) {
+        self.get_dictionary().prefetch_slot(hash, queue);
     }
 
     /// The second stage of a lookup.
-    pub(crate) fn prefetch_record(&self, hash: u64) {
+    pub(crate) fn prefetch_record(&self, hash: u64, queue: &mut PrefetchQueue) {
         if let Some(offset) = self.get_dictionary().list_candidates(hash).next() {
-            prefetch_element(&self.bytes, offset);
-            prefetch_element(&self.bytes, offset + CACHE_LINE_BYTES);
+            queue.add_element(&self.bytes, offset);
+            queue.add_element(&self.bytes, offset + CACHE_LINE_BYTES);
         }
     }
 

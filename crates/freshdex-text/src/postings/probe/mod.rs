@@ -2,16 +2,20 @@
 
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+#[cfg(target_arch = "x86_64")]
+mod intersection;
 
 use wide::{CmpEq, i8x16, i16x16};
 
-use super::layout::WINDOW_BITS;
+use super::layout::{BLOCK_LENGTH, WINDOW_BITS};
 use super::{BATCH_CAPACITY, Postings};
 use crate::encoding::view_array;
 use crate::prefetch::prefetch_element;
 
 /// The number of postings that one comparison covers.
 const LANE_COUNT: usize = 16;
+/// An intersection reads this many postings of the second list, or half as many of the first, in the time of one probe.
+const STREAMED_POSTINGS_PER_PROBE: usize = 50;
 
 /// The probed ordinals that a list contains, in the order of the probes.
 pub struct Hits {
@@ -54,6 +58,29 @@ impl Hits {
     }
 }
 
+/// Accepts the entries whose impacts in two lists have a high enough weighted sum. The default accepts all.
+#[derive(Clone, Copy, Default)]
+pub struct ImpactFilter {
+    weights: [u16; 2],
+    min_sum: u16,
+}
+
+impl ImpactFilter {
+    /// Rounds in favor of the entries.
+    pub fn new(weights: [f32; 2], min_sum: f32) -> Self {
+        let scale = 255.0 / (weights[0] + weights[1]);
+        Self {
+            weights: weights.map(|weight| (weight * scale) as u16 + 1),
+            min_sum: (min_sum * scale - 1.0) as u16,
+        }
+    }
+
+    fn accept_impacts(self, impacts: [u8; 2]) -> bool {
+        let weigh_impact = |index: usize| self.weights[index] * u16::from(impacts[index]);
+        weigh_impact(0).saturating_add(weigh_impact(1)) >= self.min_sum
+    }
+}
+
 /// The sections of a dense list that a probe reads.
 struct Tables<'a> {
     window_starts: &'a [[u8; 4]],
@@ -63,6 +90,24 @@ struct Tables<'a> {
 }
 
 impl Tables<'_> {
+    #[inline(always)]
+    fn get_window_start(&self, window: usize) -> usize {
+        u32::from_le_bytes(self.window_starts[window]) as usize
+    }
+
+    /// Returns the window of posting `index`.
+    #[inline]
+    fn find_window(&self, index: usize) -> usize {
+        let is_entered = |start: &[u8; 4]| u32::from_le_bytes(*start) as usize <= index;
+        self.window_starts.partition_point(is_entered) - 1
+    }
+
+    #[inline]
+    fn get_ordinal(&self, index: usize) -> u32 {
+        (self.find_window(index) as u32) << WINDOW_BITS
+            | u32::from(u16::from_le_bytes(self.low_ordinals[index]))
+    }
+
     /// Returns the index of the first posting of the bucket of `ordinal`.
     #[inline(always)]
     fn find_bucket(&self, ordinal: u32) -> u32 {
@@ -103,10 +148,15 @@ impl Tables<'_> {
     /// Stores the bucket of each ordinal in `starts`, and requests its postings.
     #[inline(always)]
     fn find_buckets(&self, ordinals: &[u32], starts: &mut [u32]) {
+        for &ordinal in ordinals {
+            prefetch_element(self.bucket_starts, (ordinal >> self.bucket_bits) as usize);
+        }
         for (start, &ordinal) in starts.iter_mut().zip(ordinals) {
             *start = self.find_bucket(ordinal);
-            prefetch_element(self.low_ordinals, *start as usize);
-            prefetch_element(self.low_ordinals, *start as usize + LANE_COUNT - 1);
+        }
+        for &start in &starts[..ordinals.len()] {
+            prefetch_element(self.low_ordinals, start as usize);
+            prefetch_element(self.low_ordinals, start as usize + LANE_COUNT - 1);
         }
     }
 
@@ -141,6 +191,15 @@ impl Postings<'_> {
         }
     }
 
+    /// Returns the ordinal of posting `index`.
+    #[inline]
+    pub fn get_ordinal(&self, index: usize) -> u32 {
+        if self.is_sparse() {
+            return u32::from_le_bytes(self.get_whole_ordinals()[index]);
+        }
+        self.get_tables().get_ordinal(index)
+    }
+
     /// Returns an index shortly before, or at, that of the first posting from `ordinal` on.
     pub fn find_bucket_start(&self, ordinal: u32) -> usize {
         if self.is_sparse() {
@@ -162,6 +221,63 @@ impl Postings<'_> {
         let tables = self.get_tables();
         let (is_found, index) = tables.search_bucket(tables.find_bucket(ordinal), ordinal);
         is_found.then_some(index as usize)
+    }
+
+    /// Returns the cost, in probes, of [`Self::mark_common_postings`] for the whole list, unless it would only probe.
+    pub fn estimate_intersection_cost(&self, other: &Postings) -> Option<usize> {
+        let posting_count = 2 * self.get_posting_count() + other.get_posting_count();
+        self.has_intersection_kernel(other)
+            .then(|| posting_count / STREAMED_POSTINGS_PER_PROBE + self.layout.window_count)
+    }
+
+    fn has_intersection_kernel(&self, other: &Postings) -> bool {
+        #[cfg(target_arch = "x86_64")]
+        let is_supported = avx512::is_supported();
+        #[cfg(not(target_arch = "x86_64"))]
+        let is_supported = false;
+        is_supported && !self.is_sparse() && !other.is_sparse()
+    }
+
+    /// Sets the bit of each posting whose entry `other` has too and `filter` accepts. `masks` covers blocks from
+    /// `first_block` on. Returns the number of common entries.
+    pub fn mark_common_postings(
+        &self,
+        other: &Postings,
+        first_block: usize,
+        filter: ImpactFilter,
+        masks: &mut [u64],
+    ) -> usize {
+        let start = first_block * BLOCK_LENGTH;
+        let indexes = start
+            ..self
+                .get_posting_count()
+                .min(start + masks.len() * BLOCK_LENGTH);
+        #[cfg(target_arch = "x86_64")]
+        if self.has_intersection_kernel(other) {
+            let kernel = match filter.min_sum {
+                0 => intersection::mark_common_postings::<false>,
+                _ => intersection::mark_common_postings::<true>,
+            };
+            // SAFETY: the processor has the features that the function enables.
+            return unsafe {
+                kernel(
+                    [self, other],
+                    indexes,
+                    filter,
+                    bytemuck::cast_slice_mut(masks),
+                )
+            };
+        }
+        let mut common_count = 0;
+        for (offset, index) in indexes.enumerate() {
+            if let Some(other_index) = other.find_posting(self.get_ordinal(index)) {
+                let is_accepted = filter
+                    .accept_impacts([self.get_impacts()[index], other.get_impacts()[other_index]]);
+                masks[offset / BLOCK_LENGTH] |= u64::from(is_accepted) << (offset % BLOCK_LENGTH);
+                common_count += 1;
+            }
+        }
+        common_count
     }
 
     /// Replaces `hits` with those among at most [`BATCH_CAPACITY`] ascending `ordinals` of the source.
@@ -188,30 +304,67 @@ mod tests {
     use super::*;
     use crate::postings::{PADDING_BYTES, PostingsEncoder};
 
+    /// Returns ordinals and their list, which has random impacts.
+    fn generate_list(rng: &mut StdRng, entry_count: u32) -> (Vec<u32>, Postings<'static>) {
+        let density = *[0.00003, 0.0002, 0.002, 0.05, 0.7, 1.0]
+            .choose(rng)
+            .unwrap();
+        // Clusters overflow their buckets.
+        let cluster_length = *[0, 20, 300].choose(rng).unwrap();
+        let is_member =
+            |&ordinal: &u32| (ordinal + 10) % 32_768 < cluster_length || rng.random_bool(density);
+        let members: Vec<u32> = (0..entry_count - 1)
+            .filter(is_member)
+            .chain([entry_count - 1])
+            .collect();
+        let mut encoder = PostingsEncoder::default();
+        for &ordinal in &members {
+            encoder.add_posting(ordinal, rng.random()).push(0);
+        }
+        let mut bytes = Vec::new();
+        encoder.finish_list(entry_count, &mut bytes);
+        bytes.extend([0; PADDING_BYTES]);
+        (members, Postings::new(bytes.into(), entry_count))
+    }
+
+    #[test]
+    fn intersection_marks_common_postings_that_reach_the_threshold() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        for _ in 0..150 {
+            let entry_count = *[40, 5000, 65_536, 65_537, 200_000].choose(rng).unwrap();
+            let (lead_members, lead) = generate_list(rng, entry_count);
+            let (other_members, other) = generate_list(rng, entry_count);
+            let weights = [0; 2].map(|_| rng.random_range(0.001..1.0));
+            let min_sum = rng.random_range(-200.0..300.0);
+            let filter = ImpactFilter::new(weights, min_sum);
+            let block_count = lead_members.len().div_ceil(BLOCK_LENGTH);
+            let first_block = *[0, rng.random_range(0..block_count)].choose(rng).unwrap();
+            let mut masks = vec![0; rng.random_range(1..=block_count - first_block)];
+            let mut common_count =
+                lead.mark_common_postings(&other, first_block, filter, &mut masks);
+            let indexes = first_block * BLOCK_LENGTH..lead_members.len();
+            for (offset, index) in indexes.enumerate().take(masks.len() * BLOCK_LENGTH) {
+                let is_marked = masks[offset / BLOCK_LENGTH] >> (offset % BLOCK_LENGTH) & 1 == 1;
+                let Ok(other_index) = other_members.binary_search(&lead_members[index]) else {
+                    assert!(!is_marked);
+                    continue;
+                };
+                let impacts = [lead.get_impacts()[index], other.get_impacts()[other_index]];
+                assert_eq!(is_marked, filter.accept_impacts(impacts));
+                let sum = weights[0] * f32::from(impacts[0]) + weights[1] * f32::from(impacts[1]);
+                assert!(is_marked || sum < min_sum);
+                common_count -= 1;
+            }
+            assert_eq!(common_count, 0);
+        }
+    }
+
     #[test]
     fn every_kernel_finds_the_same_hits_as_binary_search() {
         let rng = &mut StdRng::seed_from_u64(1);
         for _ in 0..60 {
             let entry_count = *[40, 5000, 65_536, 65_537, 300_000].choose(rng).unwrap();
-            // Clusters overflow their buckets.
-            let density = *[0.00003, 0.0002, 0.002, 0.05, 0.7, 1.0]
-                .choose(rng)
-                .unwrap();
-            let cluster_length = *[0, 20, 300].choose(rng).unwrap();
-            let is_member = |&ordinal: &u32| {
-                (ordinal + 10) % 32_768 < cluster_length || rng.random_bool(density)
-            };
-            let members: Vec<u32> = (0..entry_count - 1)
-                .filter(is_member)
-                .chain([entry_count - 1])
-                .collect();
-            let (mut encoder, mut bytes) = (PostingsEncoder::default(), Vec::new());
-            members
-                .iter()
-                .for_each(|&ordinal| encoder.add_posting(ordinal, 1).push(0));
-            encoder.finish_list(entry_count, &mut bytes);
-            bytes.extend([0; PADDING_BYTES]);
-            let postings = Postings::new(bytes.into(), entry_count);
+            let (members, postings) = generate_list(rng, entry_count);
             for probe_count in [0, 1, 15, 16, 17, 500, BATCH_CAPACITY] {
                 // A member's neighbors include the ordinals with the same low bits in other windows.
                 let generate_probe = |_| {
