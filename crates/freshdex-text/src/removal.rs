@@ -12,6 +12,7 @@ use freshdex_core::{EntryId, Version};
 
 use crate::TextSource;
 use crate::bm25::decode_norm;
+use crate::prefetch::PrefetchQueue;
 use crate::sync::atomic::AtomicU64;
 
 /// The number of consecutive ordinals in a [`RemovalGroup`].
@@ -140,14 +141,15 @@ pub fn mark_removed_entries(
     version: Version,
 ) -> EntryTotals {
     let mut totals = EntryTotals::default();
+    let mut queue = PrefetchQueue::new();
     for window in entry_versions.chunks(WINDOW_LENGTH) {
         let mut predictions = [None; WINDOW_LENGTH];
         for (prediction, &entry_version) in predictions.iter_mut().zip(window) {
-            *prediction = sources
-                .iter()
-                .rev()
-                .find_map(|source| Some((source, source.predict_ordinal(entry_version)?)));
+            *prediction = sources.iter().rev().find_map(|source| {
+                Some((source, source.predict_ordinal(entry_version, &mut queue)?))
+            });
         }
+        queue.request_lines();
         for (prediction, &entry_version) in predictions.into_iter().zip(window) {
             if let Some((source, predicted_ordinal)) = prediction
                 && let Some(ordinal) = source.find_ordinal_near(predicted_ordinal, entry_version)

@@ -1,9 +1,11 @@
 //! A memtable or a segment. Either numbers its entries from 0 in ascending order of version: their ordinals.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use freshdex_core::{EntryId, Version};
 
+use crate::prefetch::PrefetchQueue;
 use crate::removal::{EntryTotals, RemovalGroup};
 use crate::{FieldStatistics, TextMemtable, TextSegment};
 
@@ -107,24 +109,44 @@ impl TextSource {
     }
 
     /// Returns an ordinal near that of the entry with `version`, or `None` if the source cannot have such an entry.
-    pub(crate) fn predict_ordinal(&self, version: Version) -> Option<u32> {
+    pub(crate) fn predict_ordinal(
+        &self,
+        version: Version,
+        queue: &mut PrefetchQueue,
+    ) -> Option<u32> {
         match self {
             Self::Memtable(memtable) => self
                 .count_entries_through(version, memtable.get_entry_count())
                 .checked_sub(1),
-            Self::Segment(segment) => segment.predict_ordinal(version),
+            Self::Segment(segment) => segment.predict_ordinal(version, queue),
         }
     }
 
-    /// Searches linearly from `ordinal` for the entry with `version`.
-    pub(crate) fn find_ordinal_near(&self, ordinal: u32, version: Version) -> Option<u32> {
-        let get_version = |ordinal| self.get_entry(ordinal).version;
-        let closest = if get_version(ordinal) < version {
-            (ordinal..self.get_entry_count()).find(|&ordinal| get_version(ordinal) >= version)
-        } else {
-            (0..=ordinal).rfind(|&ordinal| get_version(ordinal) <= version)
-        };
-        closest.filter(|&ordinal| get_version(ordinal) == version)
+    /// Searches from `ordinal`, in steps that double, for the entry with `version`.
+    pub(crate) fn find_ordinal_near(&self, mut ordinal: u32, version: Version) -> Option<u32> {
+        let mut candidates = 0..self.get_entry_count();
+        let mut step = 1u32;
+        loop {
+            let is_before = match self.get_entry(ordinal).version.cmp(&version) {
+                Ordering::Equal => return Some(ordinal),
+                ordering => ordering.is_lt(),
+            };
+            candidates = if is_before {
+                ordinal + 1..candidates.end
+            } else {
+                candidates.start..ordinal
+            };
+            if candidates.is_empty() {
+                return None;
+            }
+            let distance = step.min(candidates.len() as u32 / 2 + 1);
+            ordinal = if is_before {
+                ordinal + distance
+            } else {
+                ordinal - distance
+            };
+            step = step.saturating_mul(2);
+        }
     }
 
     /// Returns the number of entries, among the first `entry_count`, whose version is at most `version`.

@@ -200,7 +200,7 @@ impl TextMemtable {
         if let Some(rest) =
             (0..skipped_count).try_fold(list, |rest, _| Some(self.arena.split_last_chunk(rest)?.1))
         {
-            self.arena.prefetch_list(rest);
+            self.arena.prefetch_last_chunk(rest);
         }
     }
 

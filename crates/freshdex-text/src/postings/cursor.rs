@@ -108,13 +108,44 @@ impl<'a> Cursor<'a> {
     pub fn read_ordinals(&mut self, ordinals: &mut [u32; BATCH_CAPACITY]) -> usize {
         let count =
             BATCH_CAPACITY.min(self.postings.get_posting_count().saturating_sub(self.index));
-        ordinals[..count]
-            .iter_mut()
-            .zip(self.index as u32..)
-            .for_each(|(slot, index)| *slot = index);
+        self.decode_range(self.index, &mut ordinals[..count]);
         self.index += count;
-        self.resolve_ordinals(&mut ordinals[..count]);
         count
+    }
+
+    /// Writes the ordinals of the postings from index `start` on. `start` must not decrease between calls.
+    #[inline]
+    fn decode_range(&mut self, start: usize, ordinals: &mut [u32]) {
+        const LANE_COUNT: usize = 16;
+        if self.window_starts.is_empty() {
+            for (ordinal, whole) in ordinals
+                .iter_mut()
+                .zip(self.ordinals.as_chunks().0.iter().skip(start))
+            {
+                *ordinal = u32::from_le_bytes(*whole);
+            }
+            return;
+        }
+        let mut cursor = self.clone();
+        let mut offset = 0;
+        while offset < ordinals.len() {
+            let high = cursor.read_ordinal(start + offset) >> WINDOW_BITS << WINDOW_BITS;
+            let lows: [[u8; 2]; LANE_COUNT] = bytemuck::cast(read_array::<{ 2 * LANE_COUNT }>(
+                self.ordinals,
+                2 * (start + offset),
+            ));
+            let lanes = lows.map(|low| high | u32::from(u16::from_le_bytes(low)));
+            // The lanes after the end of a window are overwritten in the next step.
+            match ordinals[offset..].first_chunk_mut() {
+                Some(chunk) => *chunk = lanes,
+                None => ordinals[offset..]
+                    .iter_mut()
+                    .zip(lanes)
+                    .for_each(|(ordinal, lane)| *ordinal = lane),
+            }
+            offset = (offset + LANE_COUNT).min(cursor.window_end - start);
+        }
+        *self = cursor;
     }
 
     /// Reads the next selected postings, with their impacts if these are needed, and returns their number.
@@ -241,25 +272,14 @@ impl<'a> Cursor<'a> {
     /// Replaces ascending posting indexes with their ordinals. Consecutive ones take a vectorized path.
     #[inline(never)]
     fn resolve_ordinals(&mut self, indexes: &mut [u32]) {
+        if let [first, .., last] = *indexes
+            && (last - first) as usize == indexes.len() - 1
+        {
+            return self.decode_range(first as usize, indexes);
+        }
         let mut cursor = self.clone();
-        match *indexes {
-            [first, .., last]
-                if (last - first) as usize == indexes.len() - 1
-                    && !self.window_starts.is_empty() =>
-            {
-                let mut start = first as usize;
-                while start <= last as usize {
-                    let high = cursor.read_ordinal(start) >> WINDOW_BITS << WINDOW_BITS;
-                    let lows = &self.ordinals.as_chunks().0[start..cursor.window_end];
-                    for (ordinal, low) in indexes[start - first as usize..].iter_mut().zip(lows) {
-                        *ordinal = high | u32::from(u16::from_le_bytes(*low));
-                    }
-                    start = cursor.window_end;
-                }
-            }
-            _ => indexes
-                .iter_mut()
-                .for_each(|index| *index = cursor.read_ordinal(*index as usize)),
+        for index in indexes {
+            *index = cursor.read_ordinal(*index as usize);
         }
         *self = cursor;
     }

@@ -118,11 +118,6 @@ impl<'a> Postings<'a> {
             .unwrap_or_else(read_frequency)
     }
 
-    /// Returns the encoded positions of all postings.
-    pub fn get_positions(&self) -> &[u8] {
-        &self.bytes[self.layout.positions..self.layout.end]
-    }
-
     /// Sets the bit of each ordinal in `windows`. Bit 0 of `bitmap` stands for the first ordinal of `windows`.
     pub fn mark_ordinals(&self, windows: Range<usize>, bitmap: &mut [u64]) {
         let set_bit = |bitmap: &mut [u64], index: usize| bitmap[index / 64] |= 1 << (index % 64);

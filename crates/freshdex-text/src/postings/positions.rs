@@ -10,9 +10,9 @@ use crate::encoding::{read_array, read_varint, write_varint};
 use crate::prefetch::prefetch_element;
 
 /// Precedes a frequency above 1, as a varint.
-const FREQUENCY_MARKER: u8 = 0xff;
+pub const FREQUENCY_MARKER: u8 = 0xff;
 /// Precedes a position delta of at least this value, as a varint.
-const LARGE_DELTA_MARKER: u8 = 0xfe;
+pub const LARGE_DELTA_MARKER: u8 = 0xfe;
 /// The number of bytes that are searched for a marker at once.
 const CHUNK_BYTES: usize = 32;
 

@@ -92,11 +92,17 @@ impl TextSegment {
     }
 
     /// Also requests the predicted entry and its marks.
-    pub(crate) fn predict_ordinal(&self, version: Version) -> Option<u32> {
+    #[inline]
+    pub(crate) fn predict_ordinal(
+        &self,
+        version: Version,
+        queue: &mut PrefetchQueue,
+    ) -> Option<u32> {
         let ordinal = self.get_summary().predict_ordinal(version)?;
-        let ordinal = ordinal.min(self.get_entry_count() - 1);
-        self.prefetch_entry(ordinal);
-        prefetch_element(self.get_removal_groups(), (ordinal / GROUP_LENGTH) as usize);
+        let offset = ordinal as usize * ENTRY_BYTES;
+        queue.add_element(&self.bytes, offset.wrapping_sub(CACHE_LINE_BYTES / 2));
+        queue.add_element(&self.bytes, offset + CACHE_LINE_BYTES / 2);
+        queue.add_element(self.get_removal_groups(), (ordinal / GROUP_LENGTH) as usize);
         Some(ordinal)
     }
 

@@ -201,13 +201,11 @@ impl<'a> SegmentWriter<'a> {
                 postings,
                 impact_scale,
             } => {
-                let start = self.encoder.get_posting_count();
                 self.statistics.token_count += self
                     .encoder
                     .copy_postings(&postings, |ordinals| renumbering.map_ordinals(ordinals));
                 if impact_scale != self.impact_scale {
-                    self.encoder
-                        .rescale_impacts(start, self.impact_scale, &self.norms);
+                    self.encoder.rescale_impacts(self.impact_scale, &self.norms);
                 }
             }
         }
