@@ -126,7 +126,7 @@ pub fn list_incomplete_shards(
 /// Returns the hits of any shards in their final order.
 pub fn merge_hits<'a>(
     request: &'a SearchRequest,
-    shard_results: &'a [ShardResult],
+    shard_results: impl IntoIterator<Item = &'a ShardResult>,
 ) -> impl Iterator<Item = &'a RankedRow> {
     merge_tied_hits(request, shard_results).map(|(hit, _)| hit)
 }
@@ -136,10 +136,10 @@ type TiedHit<'a> = (&'a RankedRow, u32);
 
 fn merge_tied_hits<'a>(
     request: &'a SearchRequest,
-    shard_results: &'a [ShardResult],
+    shard_results: impl IntoIterator<Item = &'a ShardResult>,
 ) -> impl Iterator<Item = TiedHit<'a>> {
     shard_results
-        .iter()
+        .into_iter()
         .map(|result| number_ties(request, &result.hits))
         .kmerge_by(|left, right| compare_tied_hits(request, *left, *right).is_lt())
 }

@@ -3,6 +3,7 @@
 //! Most searches need one round trip: each shard ranks its likely share of the hits, and each node adds the sources of
 //! its best ones. A shard whose share was too small is asked for all hits, and missing sources are fetched last.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use freshdex_query::{
     classify_request, list_incomplete_shards, list_neighbor_requests, merge_results,
 };
 use freshdex_runtime::{Pool, Time, contain_panic};
-use futures::future::try_join_all;
+use futures::future::{poll_immediate, try_join, try_join_all};
 
 use super::Gateway;
 use super::scatter::{Assignment, ReadPlan};
@@ -112,28 +113,21 @@ impl Gateway {
 
         let needs_single_phase = is_slow || classify_request(request) == QueryClass::ExactVector;
         let window_size = request.get_window_size();
-        let hit_limit = choose_hit_limit(request, shard_count);
-        let choose_options = |assignment: &Assignment| {
-            if needs_single_phase {
-                return RankOptions::new(window_size, window_size);
-            }
-            // Local rows are fetched without a round trip, once it is known which are needed.
-            if self.is_local(assignment) {
-                return RankOptions::new(hit_limit, 0);
-            }
-            let share = assignment.shard_ids.len() as f64 / f64::from(shard_count);
-            RankOptions::new(hit_limit, choose_prefetch_count(request, share))
+        let mut ranked = if needs_single_phase {
+            let create_options = |_: &_| RankOptions::new(window_size, window_size);
+            self.rank_shards(plan, request, |_| true, create_options)
+                .await?
+        } else {
+            self.rank_shares(plan, request).await?
         };
-        let mut ranked = self
-            .rank_shards(plan, request, |_| true, choose_options)
-            .await?;
 
         let incomplete_shard_ids = list_incomplete_shards(request, &ranked.results);
         let is_incomplete = |shard_id| incomplete_shard_ids.contains(&shard_id);
         if !incomplete_shard_ids.is_empty() {
-            let options = RankOptions::new(window_size, choose_prefetch_count(request, 1.0));
+            let create_options =
+                |_: &_| RankOptions::new(window_size, choose_prefetch_count(request, 1.0));
             ranked.replace_shards(
-                self.rank_shards(plan, request, is_incomplete, |_| options)
+                self.rank_shards(plan, request, is_incomplete, create_options)
                     .await?,
             );
         }
@@ -239,9 +233,65 @@ impl Gateway {
             ..RankOptions::new(request.limit, 0)
         };
         let ranked = self
-            .rank_shards(plan, request, |_| true, |_| options)
+            .rank_shards(plan, request, |_| true, |_| options.clone())
             .await?;
         merge_results(request, ranked.results, &Budget::unlimited())
+    }
+
+    /// Ranks each shard's likely share of the hits.
+    ///
+    /// The local shards go first. If they finish within their first time slice, their hits tell the other nodes more
+    /// precisely which of theirs are worth fetching. Local rows are fetched after the merge, without a round trip.
+    async fn rank_shares(
+        &self,
+        plan: &ReadPlan,
+        request: &Arc<SearchRequest>,
+    ) -> Result<RankedShards> {
+        let shard_count = plan.count_shards();
+        let hit_limit = choose_hit_limit(request, shard_count);
+        let local_assignment = plan
+            .assignments
+            .iter()
+            .find(|assignment| self.is_local(assignment));
+        let is_local =
+            |shard_id| local_assignment.is_some_and(|local| local.shard_ids.contains(&shard_id));
+        let rank_remote_shards = |known_results: Option<Arc<Vec<ShardResult>>>| {
+            let known_count = known_results.as_ref().map_or(0, |results| results.len());
+            let choose_options = move |assignment: &Assignment| {
+                let share =
+                    (assignment.shard_ids.len() + known_count) as f64 / f64::from(shard_count);
+                RankOptions {
+                    known_results: known_results.clone(),
+                    ..RankOptions::new(hit_limit, choose_prefetch_count(request, share))
+                }
+            };
+            self.rank_shards(
+                plan,
+                request,
+                move |shard_id| !is_local(shard_id),
+                choose_options,
+            )
+        };
+        let mut local_ranking =
+            pin!(self.rank_shards(plan, request, is_local, |_| RankOptions::new(hit_limit, 0)));
+        // Counts and aggregations take long enough that running them first would delay the search noticeably.
+        let goes_first = request.count_limit == 0
+            && request.aggregations.is_empty()
+            && choose_prefetch_count(request, 1.0) > 0;
+        let (local, mut ranked) =
+            if goes_first && let Some(local) = poll_immediate(&mut local_ranking).await {
+                let mut local = local?;
+                let known_results = Arc::new(local.results);
+                let remote = rank_remote_shards(Some(known_results.clone())).await?;
+                local.results = Arc::unwrap_or_clone(known_results);
+                (local, remote)
+            } else {
+                let (remote, local) = try_join(rank_remote_shards(None), local_ranking).await?;
+                (local, remote)
+            };
+        ranked.results.extend(local.results);
+        ranked.prefetched.extend(local.prefetched);
+        Ok(ranked)
     }
 
     /// Sends one request to each node that reads a shard for which `is_selected` holds.
@@ -312,9 +362,9 @@ impl Gateway {
     }
 }
 
-/// Returns how many of its best hits a node with `share` of the shards fetches while it ranks.
+/// Returns how many of the best hits of `share` of the shards are fetched while they are ranked.
 ///
-/// Keys are spread by hash, so its number of final hits is binomial. Two standard deviations above the mean spare
+/// Keys are spread by hash, so their number of final hits is binomial. Two standard deviations above the mean spare
 /// most searches the second round trip.
 fn choose_prefetch_count(request: &SearchRequest, share: f64) -> u32 {
     let window_size = request.get_window_size();

@@ -20,6 +20,7 @@ use freshdex_query::{
 use freshdex_runtime::{Pool, contain_panic, get_thread_cpu_time};
 use freshdex_shard::Snapshot;
 use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
 
 use super::ReplicaHost;
 use super::read_request::{ReadReply, ShardRead};
@@ -50,11 +51,11 @@ impl ReplicaHost {
         timestamp: Timestamp,
         read: ShardRead,
     ) -> Result<ReadReply> {
-        let shard_ids: Vec<ShardId> = match &read {
+        let shard_ids: SmallVec<[ShardId; 8]> = match &read {
             ShardRead::Get { keys, .. } => keys.iter().map(|(shard_id, _)| *shard_id).collect(),
             ShardRead::Fetch { rows, .. } => rows.iter().map(|(shard_id, _)| *shard_id).collect(),
             ShardRead::Rank { shard_ids, .. } | ShardRead::Statistics { shard_ids, .. } => {
-                shard_ids.clone()
+                shard_ids[..].into()
             }
             ShardRead::Search { shard_count, .. } => (0..*shard_count).collect(),
         };
@@ -272,15 +273,18 @@ impl PinnedRead {
                     budget,
                 )?;
                 let results = std::mem::take(&mut *finished_results);
-                let best_hits: Vec<_> = merge_hits(request, &results)
-                    .take(options.prefetch_count as usize)
-                    .collect();
+                let known_results = options.known_results.as_deref().into_iter().flatten();
+                let best_hits: SmallVec<[_; 16]> =
+                    merge_hits(request, results.iter().chain(known_results))
+                        .take(options.prefetch_count as usize)
+                        .map(|hit| (hit.shard_id, hit.row_id))
+                        .collect();
                 let mut prefetched = Vec::with_capacity(shard_ids.len());
                 for (&shard_id, snapshot) in shard_ids.iter().zip(snapshots) {
-                    let row_ids: Vec<_> = best_hits
+                    let row_ids: SmallVec<[_; 16]> = best_hits
                         .iter()
-                        .filter(|hit| hit.shard_id == shard_id)
-                        .map(|hit| hit.row_id)
+                        .filter(|(id, _)| *id == shard_id)
+                        .map(|(_, row_id)| *row_id)
                         .collect();
                     // Prefetched rows may exceed the source limit although the final hits do not.
                     let fetched =
@@ -348,11 +352,15 @@ pub(crate) fn restore_order(
     shard_ids: impl Iterator<Item = ShardId>,
     groups: Vec<(ShardId, Vec<Option<Document>>)>,
 ) -> impl Iterator<Item = Option<Document>> {
-    let mut groups: std::collections::BTreeMap<_, _> = groups
+    let mut groups: SmallVec<[_; 8]> = groups
         .into_iter()
         .map(|(id, documents)| (id, documents.into_iter()))
         .collect();
-    shard_ids.map(move |shard_id| groups.get_mut(&shard_id)?.next()?)
+    groups.sort_unstable_by_key(|(id, _)| *id);
+    shard_ids.map(move |shard_id| {
+        let index = groups.binary_search_by_key(&shard_id, |(id, _)| *id).ok()?;
+        groups[index].1.next()?
+    })
 }
 
 /// `documents` has one element per hit.

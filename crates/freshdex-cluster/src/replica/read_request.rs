@@ -86,12 +86,14 @@ pub(crate) enum ShardRead {
     },
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RankOptions {
     /// How many hits each shard ranks.
     pub hit_limit: u32,
-    /// For how many of its best hits the node fetches the documents.
+    /// The node fetches its documents among this many best hits of its own results and `known_results`.
     pub prefetch_count: u32,
+    /// The results of the gateway's shards.
+    pub known_results: Option<Arc<Vec<ShardResult>>>,
     /// Whether the snapshots stay available to later phases, however long this one takes.
     pub retains_snapshots: bool,
 }
@@ -101,6 +103,7 @@ impl RankOptions {
         Self {
             hit_limit,
             prefetch_count,
+            known_results: None,
             retains_snapshots: false,
         }
     }

@@ -167,8 +167,9 @@ async fn page_is_complete_when_one_shard_has_all_its_hits() -> Result<()> {
             let numbers: Vec<u64> = (0..400).filter(is_in_shard).collect();
             let query =
                 json!({"bool": {"should": [{"match_all": {}}, {"terms": {"number": numbers}}]}});
-            for offset in [0, 5] {
-                let body = json!({"query": query, "sort": ["_score", "number"], "from": offset, "size": 20});
+            for (offset, counts_hits) in [(0, false), (0, true), (5, false)] {
+                let body = json!({"query": query, "sort": ["_score", "number"], "from": offset, "size": 20,
+                    "track_total_hits": counts_hits});
                 assert_eq!(
                     search_numbers(client, body).await?,
                     numbers[offset..offset + 20]
