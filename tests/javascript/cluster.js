@@ -7,13 +7,20 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 
-const BINARY = process.env.FRESHDEX_BINARY ?? join(import.meta.dirname, "../../target/debug/freshdex");
+export const BINARY = process.env.FRESHDEX_BINARY ?? join(import.meta.dirname, "../../target/debug/freshdex");
 
-/** Returns each node's `{ url, pid }` by node id. The cluster stops at the end of the test `context`. */
-export async function startCluster(context) {
+/**
+ * Returns `{ url, pid }` by node id, and for "store". The cluster stops at the end of the test `context`.
+ * `environment` configures the nodes, and `onLogEvent` receives their warnings and errors.
+ */
+export async function startCluster(context, { environment, onLogEvent } = {}) {
   const dataDirectory = await mkdtemp(join(tmpdir(), "freshdex-"));
-  const args = ["dev", "--port", "0", "--data-dir", dataDirectory, "--log-level", "error"];
-  const child = spawn(BINARY, args, { stdio: ["ignore", "pipe", "inherit"] });
+  const logArgs = onLogEvent ? ["--log-format", "json"] : ["--log-level", "error"];
+  const args = ["dev", "--port", "0", "--data-dir", dataDirectory, ...logArgs];
+  const stdio = ["ignore", "pipe", onLogEvent ? "pipe" : "inherit"];
+  const child = spawn(BINARY, args, { stdio, env: { ...process.env, ...environment } });
+  if (onLogEvent)
+    createInterface(child.stderr).on("line", (line) => onLogEvent(JSON.parse(line.slice(line.indexOf("{")))));
   const exit = once(child, "exit");
   context.after(async () => {
     child.kill();
@@ -25,7 +32,7 @@ export async function startCluster(context) {
     if (line.includes("is ready")) {
       return nodes;
     }
-    const [, nodeId, url, pid] = line.match(/^(node-\d+) +(\S+) +\(pid (\d+)\)/) ?? [];
+    const [, nodeId, url, pid] = line.match(/^(node-\d+|store) +(\S+) +\(pid (\d+)\)/) ?? [];
     if (nodeId) {
       nodes.set(nodeId, { url, pid: Number(pid) });
     }

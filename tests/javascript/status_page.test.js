@@ -1,73 +1,190 @@
-// The status page in headless Chromium, against three nodes. FRESHDEX_CHROMIUM names the browser if it is not on PATH.
+// The status page in headless Chromium, against three nodes. FRESHDEX_CHROMIUM names the browser if it is not on PATH,
+// and FRESHDEX_SCREENSHOTS a directory for a screenshot of each state.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { join } from "node:path";
 import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client } from "@opensearch-project/opensearch";
 import { chromium } from "playwright-core";
 import { startCluster } from "./cluster.js";
 
 const TIMEOUT_MILLIS = 120_000;
 const ROW_COUNT = 20;
+const REQUESTS_PER_SECOND = 25;
 const index = "shop";
 
+/** Starts a cluster, and opens the page of one of the two nodes that are not the coordinator. */
 async function openPage(context) {
+  const processes = await startCluster(context);
+  const status = await (await fetch(`${processes.get("node-0").url}/_freshdex/shards`)).json();
+  const names = [status.coordinator, ...status.nodes.filter((name) => name !== status.coordinator)];
+  const [coordinator, openedNode, otherNode] = names.map((name) => ({ name, ...processes.get(name) }));
   const executablePath = process.env.FRESHDEX_CHROMIUM ?? execFileSync("which", ["chromium"]).toString().trim();
   const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
-  context.after(() => browser.close());
-  const page = await browser.newPage();
+  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+  const defects = [];
+  context.after(async () => {
+    await browser.close();
+    assert.deepEqual(defects, []);
+  });
   page.setDefaultTimeout(TIMEOUT_MILLIS);
-  return page;
+  page.on("pageerror", (error) => defects.push(error.message));
+  page.on("console", (message) => /Content Security Policy/i.test(message.text()) && defects.push(message.text()));
+  page.on("request", (request) => request.url().startsWith(openedNode.url) || defects.push(request.url()));
+  await page.goto(`${openedNode.url}/_freshdex/`);
+  const client = new Client({ node: coordinator.url, requestTimeout: TIMEOUT_MILLIS });
+  const waitForText = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+  return { page, client, coordinator, openedNode, otherNode, store: processes.get("store"), waitForText };
 }
 
-/** Rewrites and searches the same rows until `signal` is aborted. */
-async function generateLoad(client, signal) {
+async function saveScreenshot(page, name) {
+  const directory = process.env.FRESHDEX_SCREENSHOTS;
+  if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage: true, caret: "initial" });
+}
+
+function writeRows(client) {
   const body = Array.from({ length: ROW_COUNT }, (_, id) => [{ index: { _id: `${id}` } }, { title: "shoes" }]).flat();
-  while (!signal.aborted) {
-    await client.bulk({ index, body });
-    await client.search({ index, body: { query: { match: { title: "shoes" } } } });
+  return client.bulk({ index, body });
+}
+
+async function createIndex(client, shardCount = 3) {
+  const mappings = { properties: { title: { type: "text" } } };
+  await client.indices.create({ index, body: { settings: { number_of_shards: shardCount }, mappings } });
+  await writeRows(client);
+  await client.cluster.health({ wait_for_status: "green" });
+}
+
+/** Repeats `action` until `check` has finished. */
+async function repeatDuring(action, check) {
+  let isFinished = false;
+  const repeatAction = async () => {
+    while (!isFinished) await action();
+  };
+  const repetition = repeatAction();
+  try {
+    await check();
+  } finally {
+    isFinished = true;
+    await repetition;
   }
 }
 
-test("status page shows shards, live rates, a failover and the loss of its node", async (context) => {
-  const nodes = await startCluster(context);
-  const { url, pid } = nodes.get("node-0");
-  const page = await openPage(context);
-  const defects = [];
-  page.on("pageerror", (error) => defects.push(error.message));
-  page.on("console", (message) => /Content Security Policy/i.test(message.text()) && defects.push(message.text()));
-  page.on("request", (request) => request.url().startsWith(url) || defects.push(`request to ${request.url()}`));
-  const waitForText = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+/** Sends `REQUESTS_PER_SECOND` bulks and as many searches, without waiting for their responses. */
+async function generateLoadDuring(client, check) {
+  const startTime = performance.now();
+  const requests = [];
+  await repeatDuring(async () => {
+    const search = client.search({ index, body: { query: { match: { title: "shoes" } } } });
+    requests.push(Promise.allSettled([writeRows(client), search]));
+    await sleep(Math.max(0, startTime + (requests.length * 1000) / REQUESTS_PER_SECOND - performance.now()));
+  }, check);
+  await Promise.all(requests);
+}
 
-  await page.goto(`${url}/_freshdex/`);
-  await waitForText("#shards", "No indexes yet.");
+test("page shows the rates, latencies and cost of load on another node", async (context) => {
+  const { page, client, coordinator, openedNode, waitForText } = await openPage(context);
+  await waitForText("#indexes", "No indexes yet.");
+  await createIndex(client);
+  await waitForText("#indexes tr", /^shopgreen3620\d/);
+  await generateLoadDuring(client, async () => {
+    // 500 operations and 25 searches a second.
+    await waitForText("figure:has-text('Writes per second') .legend", /operations (4[89]|5[01])\d●/);
+    await waitForText("figure:has-text('Reads per second') .legend", /keyword 2[45](\.\d)?$/);
+    await waitForText("figure:has-text('Write latency') .legend", /p50 ([2-9]\d|\d{3})(\.\d)? ms/);
+    await waitForText("figure:has-text('Merge lag') .legend", /slowest shard [3-9](\.\d+)? s/);
+    await waitForText(`#nodes tr:has-text('${coordinator.name}') td:nth-child(6)`, /^(4[89]|5[01])\d$/);
+    await waitForText(`#nodes tr:has-text('${openedNode.name}') td:nth-child(6)`, /^0$/);
+    await fetch(`${coordinator.url}/_freshdex/export/${index}`, { method: "POST" });
+    await waitForText("#nodes td:nth-child(3)", "exports: 1");
+    await saveScreenshot(page, "load");
+    const summary = await page.locator("#summary").textContent();
+    const [, putRate, cost] = summary.replaceAll(",", "").match(/PUTs per second([\d.]+)PUT cost per month\$(\d+)/);
+    assert.ok(putRate > 10 && Math.abs(cost / putRate - 12.96) < 0.2, summary);
+  });
+});
 
-  const client = new Client({ node: url, requestTimeout: TIMEOUT_MILLIS });
-  const mappings = { properties: { title: { type: "text" } } };
-  await client.indices.create({ index, body: { settings: { number_of_shards: 3 }, mappings } });
-  const controller = new AbortController();
-  const waitForPlots = async () => {
-    await waitForText("figure:has-text('Writes per second') .legend", /operations [1-9]/);
-    await waitForText("figure:has-text('Reads per second') .legend", /keyword [1-9]/);
-    await waitForText("figure:has-text('Write latency') .legend", /p99 [\d.]+ m?s/);
-    await waitForText("figure:has-text('Merge lag') .legend", /slowest shard [1-9]/);
-    await page.locator("figure:has-text('Writes per second') path[d*='L']").first().waitFor({ state: "attached" });
+test("page names a lost node and the shards that lack a replica", async (context) => {
+  const { page, client, otherNode, coordinator, waitForText } = await openPage(context);
+  await createIndex(client);
+  await waitForText("#summary", "Healthy nodes3 of 3");
+  process.kill(coordinator.pid, "SIGKILL");
+  await waitForText("#problems", new RegExp(`${coordinator.name} \\(lost\\): .* its heartbeats stopped`));
+  await waitForText("#problems", "(yellow): 1 of 2 replicas");
+  await waitForText("#summary", "Healthy nodes2 of 3");
+  await waitForText("#indexes tr", /^shopyellow.*3420\d/);
+  await page.locator("#shards", { hasText: otherNode.name, hasNotText: coordinator.name }).waitFor();
+  await saveScreenshot(page, "lost");
+  process.kill(otherNode.pid, "SIGTERM");
+  await waitForText("#nodes tr", new RegExp(`^${otherNode.name}stopped`));
+});
+
+test("page names a slow node", async (context) => {
+  const { page, client, otherNode, waitForText } = await openPage(context);
+  await createIndex(client);
+  const stallNode = async () => {
+    process.kill(otherNode.pid, "SIGSTOP");
+    await sleep(350);
+    process.kill(otherNode.pid, "SIGCONT");
+    await sleep(30);
   };
-  await Promise.all([generateLoad(client, controller.signal), waitForPlots().finally(() => controller.abort())]);
+  const checkPage = async () => {
+    await waitForText("#problems", new RegExp(`${otherNode.name} \\(slow\\): .* more slowly than the other nodes`));
+    await waitForText("#summary", "Healthy nodes2 of 3");
+    await waitForText(`#nodes tr:has(.slow) td:nth-child(4)`, /^0$/);
+    await saveScreenshot(page, "slow");
+  };
+  await generateLoadDuring(client, () => repeatDuring(stallNode, checkPage));
+});
 
-  await waitForText("#health", "green");
-  await page.waitForFunction((expectedCount) => {
-    const cells = [...document.querySelectorAll("#shards td:nth-child(7)")];
-    return cells.length === 3 && cells.reduce((sum, cell) => sum + Number(cell.textContent), 0) === expectedCount;
-  }, ROW_COUNT);
+test("page without a coordinator lists the indexes and names the store as the cause", async (context) => {
+  const { page, client, store, waitForText } = await openPage(context);
+  await createIndex(client);
+  process.kill(store.pid, "SIGSTOP");
+  try {
+    await waitForText("#problems", /No coordinator.*the object store has not answered it for \d+ s/);
+    await waitForText("#health", "red");
+    await waitForText("#summary", "Coordinatornone");
+    await waitForText("#indexes tr", /^shopred–+$/);
+    await page.locator("#nodes .store_unreachable").nth(2).waitFor();
+    await saveScreenshot(page, "no-coordinator");
+  } finally {
+    process.kill(store.pid, "SIGCONT");
+  }
+  await waitForText("#indexes tr", /^shopgreen3620\d/);
+});
 
-  await waitForText("#shards td:nth-child(-n+5)", "node-2");
-  process.kill(nodes.get("node-2").pid, "SIGKILL");
-  await waitForText("#summary div", /^Nodes2$/);
-  await page.locator("#shards", { hasText: "node-0", hasNotText: "node-2" }).waitFor();
+test("page shows no old figure while its node is frozen, and leaves a gap in the plots", async (context) => {
+  const { page, openedNode, waitForText } = await openPage(context);
+  const plot = "figure:has-text('Writes per second')";
+  await page.locator(`${plot} path[d*='L']`).waitFor({ state: "attached" });
+  process.kill(openedNode.pid, "SIGSTOP");
+  try {
+    await waitForText("#error", /No complete answer since .* Cannot load/);
+    await waitForText("#health", "unknown");
+    await waitForText(`${plot} .legend`, "operations –");
+    await saveScreenshot(page, "frozen");
+  } finally {
+    process.kill(openedNode.pid, "SIGCONT");
+  }
+  await waitForText(`${plot} .legend`, "operations 0");
+  assert.match(await page.locator(`${plot} path`).getAttribute("d"), /^M.*L.*M/);
+});
 
-  process.kill(pid, "SIGKILL");
-  await waitForText("#error", "Cannot load stats");
-  await waitForText("#health", "unknown");
-  assert.deepEqual(defects, []);
+test("scrolled shard table keeps its headings and index names", async (context) => {
+  const { page, client, waitForText } = await openPage(context);
+  await page.setViewportSize({ width: 420, height: 500 });
+  await page.emulateMedia({ colorScheme: "dark" });
+  await createIndex(client, 16);
+  await waitForText("#shards td:nth-child(2)", "15");
+  const offsets = await page.locator(".scroll:has(#shards)").evaluate((container) => {
+    container.scrollTo(200, 200);
+    const getBounds = (selector) => container.querySelector(selector).getBoundingClientRect();
+    const { top, left } = container.getBoundingClientRect();
+    const cellOffsets = [getBounds("th:last-child").top - top, getBounds("tr:last-child td").left - left];
+    return [container.scrollTop, container.scrollLeft, ...cellOffsets.map(Math.round)];
+  });
+  await saveScreenshot(page, "scrolled");
+  assert.deepEqual(offsets, [200, 200, 1, 1]);
 });

@@ -28,7 +28,7 @@ pub struct ApiArgs {
     #[arg(value_delimiter = ',', hide_env_values = true)]
     pub api_keys: Vec<Secret>,
 
-    /// A file with one ROLE:SECRET per line
+    /// A file with one ROLE:SECRET per line. SIGHUP reloads it
     #[arg(long, env = "FRESHDEX_API_KEY_FILE", value_name = "FILE")]
     pub api_key_file: Option<PathBuf>,
 
@@ -46,7 +46,7 @@ pub struct ApiArgs {
     )]
     pub allowed_hosts: Vec<String>,
 
-    /// Serve HTTPS with this PEM certificate chain
+    /// Serve HTTPS with this PEM certificate chain. SIGHUP reloads it and its key
     #[arg(
         long,
         env = "FRESHDEX_TLS_CERTIFICATE",

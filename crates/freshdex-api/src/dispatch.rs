@@ -12,15 +12,16 @@ use freshdex_core::service::Service;
 use http::StatusCode;
 
 use crate::ApiArgs;
-use crate::access::{AccessPolicy, check_role};
+use crate::access::check_role;
 use crate::admission::{ReadAdmission, ReadPermit};
 use crate::body::{BodyReader, discard_body};
 use crate::budget::MemoryBudget;
+use crate::credentials::Credentials;
 use crate::error::ApiError;
 use crate::filter_path::FilterPath;
 use crate::handlers::{Request, run_handler};
 use crate::limits::MAX_SMALL_BODY_BYTES;
-use crate::metrics::{Metrics, RequestClass, RequestLog, RequestTrace};
+use crate::metrics::{Metrics, Report, RequestClass, RequestLog, RequestTrace};
 use crate::parameters::Parameters;
 use crate::protocol::{Connection, RequestHead};
 use crate::response::{JSON_CONTENT_TYPE, JsonBuffer, Response};
@@ -36,7 +37,7 @@ pub struct Api {
     pub response_budget: Arc<MemoryBudget>,
     /// Fails the readiness endpoint. Other requests are still served.
     pub is_stopping: AtomicBool,
-    access_policy: AccessPolicy,
+    pub credentials: Credentials,
     max_bulk_bytes: u64,
 }
 
@@ -45,17 +46,23 @@ impl Api {
         service: Arc<dyn Service>,
         args: &ApiArgs,
         listen_address: SocketAddr,
-    ) -> anyhow::Result<Self> {
-        Ok(Self {
+    ) -> anyhow::Result<Arc<Self>> {
+        let api = Arc::new(Self {
             service,
             metrics: Metrics::new()?,
             request_log: RequestLog::new(args.slow_query_threshold),
             body_reader: BodyReader::new(args),
             response_budget: MemoryBudget::new("responses", args.max_in_flight_mib),
             is_stopping: AtomicBool::new(false),
-            access_policy: AccessPolicy::new(args, listen_address)?,
+            credentials: Credentials::load_files(args, listen_address)?,
             max_bulk_bytes: u64::from(args.max_body_mib) << 20,
-        })
+        });
+        let weak_api = Arc::downgrade(&api);
+        api.service.set_report_source(Box::new(move || {
+            let api = weak_api.upgrade()?;
+            Some(Report::collect_from(&api).to_json().to_string())
+        }));
+        Ok(api)
     }
 
     pub async fn handle_request(
@@ -102,8 +109,11 @@ impl Api {
         let is_page = route
             .as_ref()
             .is_ok_and(|route| matches!(route.endpoint, Endpoint::GetAsset(_)));
-        self.access_policy.check_origin(head, is_page)?;
-        let role = self.access_policy.authenticate_request(head)?;
+        let role = {
+            let access_policy = self.credentials.access_policy.load();
+            access_policy.check_origin(head, is_page)?;
+            access_policy.authenticate_request(head)?
+        };
         let route = route?;
         let endpoint = route.endpoint;
         trace.class = RequestClass::from_endpoint(endpoint);

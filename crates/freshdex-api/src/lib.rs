@@ -9,6 +9,7 @@ mod admission;
 mod args;
 mod body;
 mod budget;
+mod credentials;
 mod dispatch;
 mod error;
 mod filter_path;

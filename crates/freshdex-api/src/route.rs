@@ -61,6 +61,7 @@ pub enum Endpoint {
     CatShards,
     GetShards,
     GetStatistics,
+    GetClusterStatistics,
     GetMetrics,
     SetMergesPaused(bool),
     GetAsset(&'static Asset),
@@ -160,6 +161,7 @@ fn match_segments<'a>(
         ("GET" | "OPTIONS", None, ["_freshdex", "ready"]) => GetReadiness,
         ("GET", None, ["_freshdex", "shards"]) => GetShards,
         ("GET", None, ["_freshdex", "stats"]) => GetStatistics,
+        ("GET", None, ["_freshdex", "cluster", "stats"]) => GetClusterStatistics,
         ("POST", None, ["_freshdex", "merges", "pause"]) => SetMergesPaused(true),
         ("POST", None, ["_freshdex", "merges", "resume"]) => SetMergesPaused(false),
         ("GET", None, ["_freshdex", asset_path @ ..]) => GetAsset(find_asset(asset_path)?),
@@ -191,8 +193,9 @@ impl Endpoint {
             | SetMergesPaused(_) => Role::Admin,
             GetDocument | GetSource | MultiGet | Search | MultiSearch | Count | GetIndex
             | GetMapping | GetSettings | Refresh | GetInfo | ListMethods | GetHealth
-            | GetReadiness | CatIndices | CatShards | GetShards | GetStatistics | GetMetrics
-            | OpenExport | ReadExportPage | CloseExport | GetAsset(_) => Role::Read,
+            | GetReadiness | CatIndices | CatShards | GetShards | GetStatistics
+            | GetClusterStatistics | GetMetrics | OpenExport | ReadExportPage | CloseExport
+            | GetAsset(_) => Role::Read,
         }
     }
 
@@ -267,8 +270,8 @@ impl Endpoint {
             GetHealth => &[HEALTH, ADMIN_HINTS],
             CatIndices | CatShards => &[&["format", "v", "h", "bytes"], ADMIN_HINTS],
             OpenExport | ReadExportPage | CloseExport => &[],
-            GetInfo | ListMethods | GetReadiness | GetShards | GetStatistics | GetMetrics
-            | SetMergesPaused(_) | GetAsset(_) => &[],
+            GetInfo | ListMethods | GetReadiness | GetShards | GetStatistics
+            | GetClusterStatistics | GetMetrics | SetMergesPaused(_) | GetAsset(_) => &[],
         }
     }
 }

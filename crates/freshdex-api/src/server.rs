@@ -12,10 +12,12 @@ use std::time::{Duration, Instant};
 
 use freshdex_core::service::Service;
 use freshdex_runtime::spawn_http_thread;
+use futures::{Stream, StreamExt};
 use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::ApiArgs;
 use crate::dispatch::Api;
@@ -32,7 +34,7 @@ const QUIET_TIMEOUT: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 const ABSENT_INTERFACE_INDEX: NonZeroU32 = NonZeroU32::new(i32::MAX as u32).unwrap();
 
-/// Serves the REST API on `thread_count` new threads.
+/// Serves the REST API on `thread_count` new threads. Each of `reload_signals` reloads the API keys and the certificate.
 ///
 /// When `stop_signal` completes, the readiness endpoint fails and `handover` starts. After that and `--shutdown-delay`,
 /// refuses new connections, and returns when the established ones have ended.
@@ -41,6 +43,7 @@ pub async fn serve(
     service: Arc<dyn Service>,
     args: &ApiArgs,
     thread_count: NonZeroUsize,
+    reload_signals: impl Stream<Item = ()> + Send + 'static,
     stop_signal: impl Future<Output = ()>,
     handover: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
@@ -52,7 +55,6 @@ pub async fn serve(
         .unzip();
     let server = Arc::new(Server {
         api: Api::new(service, args, listen_address)?,
-        tls_acceptor: args.load_tls_acceptor()?,
         idle_timeout: args.idle_timeout,
         is_draining: AtomicBool::new(false),
         has_recent_request: AtomicBool::new(false),
@@ -66,6 +68,9 @@ pub async fn serve(
         spawn_http_thread(move || run_worker(server, thread_index, receiver))?;
     }
     let connection_permits = Arc::new(Semaphore::new(args.max_connections as usize));
+    let api = server.api.clone();
+    let reloads = reload_signals.map(move |()| api.credentials.reload_files());
+    let _reload_task = AbortOnDropHandle::new(tokio::spawn(reloads.collect::<()>()));
     let start_shutdown = async {
         stop_signal.await;
         server.api.is_stopping.store(true, Relaxed);

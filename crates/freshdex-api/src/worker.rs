@@ -17,7 +17,6 @@ use slab::Slab;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::{MissedTickBehavior, timeout};
-use tokio_rustls::TlsAcceptor;
 
 use crate::admission::ReadAdmission;
 use crate::body::DISCARD_TIMEOUT;
@@ -35,8 +34,7 @@ const IDLE_CHECKS_PER_TIMEOUT: u32 = 16;
 
 /// The state that all threads share.
 pub struct Server {
-    pub api: Api,
-    pub tls_acceptor: Option<TlsAcceptor>,
+    pub api: Arc<Api>,
     pub idle_timeout: Duration,
     /// Responses carry `Connection: close`.
     pub is_draining: AtomicBool,
@@ -179,7 +177,7 @@ impl Worker {
     async fn open_stream(&self, socket: std::net::TcpStream) -> io::Result<Stream> {
         socket.set_nodelay(true)?;
         let socket = TcpStream::from_std(socket)?;
-        Ok(match &self.server.tls_acceptor {
+        Ok(match self.server.api.credentials.tls_acceptor.load_full() {
             None => Stream::Left(socket),
             Some(acceptor) => Stream::Right(Box::new(
                 timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??,

@@ -1,6 +1,7 @@
 //! A node's monotonic counters.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -55,6 +56,8 @@ pub(crate) enum Stage {
     ReadTimestamp,
     /// Reading the shards, on this node and on others, and merging their results.
     ReadExecution,
+    /// Until every node would use at least that read timestamp.
+    ReadVisibility,
 }
 
 #[derive(Default)]
@@ -63,7 +66,24 @@ struct StageTotals {
     nanoseconds: AtomicU64,
 }
 
+/// Counts running jobs.
+#[derive(Default)]
+pub(crate) struct JobGauge(Arc<()>);
+
+impl JobGauge {
+    /// Counts one job until the result is dropped.
+    pub(crate) fn track_job(&self) -> Arc<()> {
+        self.0.clone()
+    }
+
+    pub(crate) fn get_count(&self) -> usize {
+        Arc::strong_count(&self.0) - 1
+    }
+}
+
 pub(crate) struct Metrics {
+    pub running_flushes: JobGauge,
+    pub running_merges: JobGauge,
     counts: [AtomicU64; Counter::COUNT],
     stages: [StageTotals; Stage::COUNT],
 }
@@ -71,6 +91,8 @@ pub(crate) struct Metrics {
 impl Default for Metrics {
     fn default() -> Self {
         Self {
+            running_flushes: JobGauge::default(),
+            running_merges: JobGauge::default(),
             counts: [const { AtomicU64::new(0) }; Counter::COUNT],
             stages: Default::default(),
         }

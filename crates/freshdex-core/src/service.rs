@@ -111,7 +111,19 @@ pub trait Service: Send + Sync + 'static {
 
     /// Returns this node's counters and gauges.
     fn get_node_statistics(&self) -> NodeStatistics;
+
+    /// Sets what this node answers to [`Self::collect_node_reports`]. Only the first call has an effect.
+    fn set_report_source(&self, _source: ReportSource) {}
+
+    /// Returns the report of each node that was a member when this node last had a coordinator, by node id. It is
+    /// `None` if the node does not answer promptly.
+    async fn collect_node_reports(&self) -> BTreeMap<String, Option<String>> {
+        BTreeMap::new()
+    }
 }
+
+/// Returns a node's statistics with those of its REST layer, or `None` once that has stopped.
+pub type ReportSource = Box<dyn Fn() -> Option<String> + Send + Sync>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -133,6 +145,9 @@ pub struct ClusterStatus {
     pub term: u64,
     /// The ids of the live nodes.
     pub nodes: Vec<String>,
+    /// The live nodes and those that have left within a day, by id.
+    #[serde(default)]
+    pub node_states: BTreeMap<String, NodeStatus>,
     pub merges_paused: bool,
     pub shards: Vec<ShardStatus>,
 }
@@ -149,13 +164,36 @@ impl ClusterStatus {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum NodeState {
+    Healthy,
+    Slow,
+    StoreUnreachable,
+    Draining,
+    /// Left after it began to drain.
+    Stopped,
+    Lost,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub state: NodeState,
+    /// Why the node is not healthy.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<String>,
+    /// `None` for a node that has left.
+    pub free_cache_bytes: Option<u64>,
+}
+
 /// One element of `GET /_freshdex/shards`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardStatus {
     pub index: String,
     pub shard: ShardId,
     pub health: Health,
-    /// Why a replica cannot open the shard or take it over.
+    /// Why the shard is not green.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<String>,
     pub epoch: u64,

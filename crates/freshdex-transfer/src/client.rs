@@ -1,5 +1,6 @@
 //! The HTTP client of both commands. It repeats a request only if the request was certainly not applied.
 
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -34,7 +35,7 @@ pub struct ConnectionArgs {
 
     /// PEM file of certificates to trust for https, instead of the system's
     #[arg(long, value_name = "FILE", env = "FRESHDEX_CA_CERT")]
-    ca_cert: Option<std::path::PathBuf>,
+    ca_cert: Option<PathBuf>,
 
     /// Seconds for which a refused request (429, 503 or no connection) is repeated
     #[arg(
@@ -101,23 +102,28 @@ impl Backoff {
     }
 }
 
+/// Returns a builder for a client of nodes. With `ca_cert`, it trusts only the certificates in that PEM file.
+pub fn create_client_builder(ca_cert: Option<&Path>) -> Result<reqwest::ClientBuilder> {
+    let builder = reqwest::Client::builder().no_proxy();
+    let Some(path) = ca_cert else {
+        return Ok(builder);
+    };
+    let pem =
+        std::fs::read(path).with_context(|| format!("cannot read --ca-cert {}", path.display()))?;
+    let certificates = Certificate::from_pem_bundle(&pem)?;
+    ensure!(
+        !certificates.is_empty(),
+        "--ca-cert {} has no PEM certificate",
+        path.display()
+    );
+    Ok(builder.tls_certs_only(certificates))
+}
+
 impl Client {
     /// A URL without a scheme means `http://`.
     pub fn new(args: &ConnectionArgs) -> Result<Self> {
-        let mut builder = reqwest::Client::builder()
-            .no_proxy()
-            .connect_timeout(CONNECT_TIMEOUT);
-        if let Some(path) = &args.ca_cert {
-            let pem = std::fs::read(path)
-                .with_context(|| format!("cannot read --ca-cert {}", path.display()))?;
-            let certificates = Certificate::from_pem_bundle(&pem)?;
-            ensure!(
-                !certificates.is_empty(),
-                "--ca-cert {} has no PEM certificate",
-                path.display()
-            );
-            builder = builder.tls_certs_only(certificates);
-        }
+        let builder =
+            create_client_builder(args.ca_cert.as_deref())?.connect_timeout(CONNECT_TIMEOUT);
         let complete_url = |url: &String| {
             format!(
                 "{}{}",

@@ -10,5 +10,6 @@ mod export_format;
 mod import;
 mod progress;
 
+pub use client::create_client_builder;
 pub use export::{ExportArgs, run_export};
 pub use import::{ImportArgs, run_import};

@@ -1,9 +1,11 @@
 //! Reads a node's status endpoints.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use freshdex_core::service::{ClusterStatus, Health};
+use freshdex_transfer::create_client_builder;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -25,11 +27,10 @@ pub struct NodeClient {
 
 impl NodeClient {
     /// A `url` without a scheme means `http://`.
-    pub fn new(url: &str, api_key: Option<String>) -> anyhow::Result<Self> {
+    pub fn new(url: &str, api_key: Option<String>, ca_cert: Option<&Path>) -> anyhow::Result<Self> {
         let scheme = if url.contains("://") { "" } else { "http://" };
         let base_url = format!("{scheme}{}", url.trim_end_matches('/'));
-        let http_client = reqwest::Client::builder()
-            .no_proxy()
+        let http_client = create_client_builder(ca_cert)?
             .timeout(REQUEST_TIMEOUT)
             .build()?;
         Ok(Self {

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use futures::{Stream, stream};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -54,6 +55,12 @@ pub fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Installs a handler for SIGHUP now, and returns its arrivals.
+pub fn listen_for_reload_signals() -> io::Result<impl Stream<Item = ()>> {
+    let mut hangup = signal(SignalKind::hangup())?;
+    Ok(stream::poll_fn(move |context| hangup.poll_recv(context)))
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! `freshdex status`: the cluster's health and one table row per shard.
 
 use std::io::Write;
+use std::path::PathBuf;
 
 use comfy_table::{CellAlignment, Table, presets};
 use freshdex_core::service::{ClusterStatus, Health, ShardStatus};
@@ -19,10 +20,14 @@ pub struct StatusArgs {
     /// API key, sent as a Bearer token
     #[arg(long, env = "FRESHDEX_API_KEY", hide_env_values = true)]
     api_key: Option<String>,
+
+    /// PEM file of certificates to trust for https, instead of the system's
+    #[arg(long, value_name = "FILE", env = "FRESHDEX_CA_CERT")]
+    ca_cert: Option<PathBuf>,
 }
 
 pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
-    let status = NodeClient::new(&args.url, args.api_key)?
+    let status = NodeClient::new(&args.url, args.api_key, args.ca_cert.as_deref())?
         .get_cluster_status()
         .await?;
     Ok(std::io::stdout().write_all(format_status(&status).as_bytes())?)
@@ -41,7 +46,10 @@ fn format_status(status: &ClusterStatus) -> String {
             "enabled"
         }
     );
-    let reasons = status.list_reasons().into_iter();
+    let node_reasons = status.node_states.iter().filter_map(|(name, node)| {
+        Some(format!("{name} ({}) {}", node.state, node.reason.as_ref()?))
+    });
+    let reasons = node_reasons.chain(status.list_reasons());
     let reasons: String = reasons
         .map(|reason| format!("reason: {reason}\n"))
         .collect();
@@ -123,6 +131,7 @@ mod tests {
             },
         };
         let status = ClusterStatus {
+            node_states: Default::default(),
             reason: None,
             health: Health::Yellow,
             coordinator: "b".into(),

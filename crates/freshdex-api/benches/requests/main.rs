@@ -128,6 +128,7 @@ fn measure_server(
                     service,
                     &ApiArgs::default(),
                     NonZeroUsize::MIN,
+                    futures::stream::empty(),
                     shutdown,
                     async {},
                 ))

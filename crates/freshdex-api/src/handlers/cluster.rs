@@ -1,5 +1,6 @@
 //! The state of the cluster and of this node.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -9,14 +10,16 @@ use freshdex_core::Error;
 use freshdex_core::service::{ClusterStatus, Health};
 use freshdex_core::source_filter::matches_wildcard;
 use http::StatusCode;
+use serde::Serialize;
 use serde_json::json;
+use serde_json::value::RawValue;
 use tokio::time::{sleep, timeout};
 
 use super::Request;
 use super::active_shards::{ActiveShards, count_active_replicas, parse_deadline};
 use crate::error::ApiError;
 use crate::metrics::{Report, format_prometheus};
-use crate::response::{Response, create_json_response, create_response};
+use crate::response::{JSON_CONTENT_TYPE, Response, create_json_response, create_response};
 
 /// The OpenSearch version whose behavior this API follows. Clients choose their wire format by it.
 const COMPATIBLE_VERSION: &str = "3.5.0";
@@ -214,7 +217,7 @@ fn create_health_response(status: &ClusterStatus, is_timed_out: bool) -> Respons
         "timed_out": is_timed_out,
         "number_of_nodes": status.nodes.len(),
         "number_of_data_nodes": status.nodes.len(),
-        "discovered_cluster_manager": true,
+        "discovered_cluster_manager": !status.nodes.is_empty(),
         "active_primary_shards": owner_count,
         "active_shards": active_count,
         "relocating_shards": 0,
@@ -255,6 +258,25 @@ pub async fn set_merges_paused(
 
 pub fn get_statistics(request: &Request<'_>) -> Response {
     create_json_response(&Report::collect_from(request.api).to_json())
+}
+
+pub async fn get_cluster_statistics(request: &Request<'_>) -> Response {
+    #[derive(Serialize)]
+    struct ClusterStatistics {
+        node_id: String,
+        nodes: BTreeMap<String, Option<Box<RawValue>>>,
+    }
+    let service = &request.api.service;
+    let reports = service.collect_node_reports().await.into_iter();
+    let parse_report = |report| RawValue::from_string(report).ok();
+    let statistics = ClusterStatistics {
+        node_id: service.get_node_statistics().node_id,
+        nodes: reports
+            .map(|(name, report)| (name, report.and_then(parse_report)))
+            .collect(),
+    };
+    let body = serde_json::to_vec(&statistics).expect("all keys are strings");
+    create_response(StatusCode::OK, JSON_CONTENT_TYPE, body)
 }
 
 /// A node that cannot reach the cluster still reports its own metrics.

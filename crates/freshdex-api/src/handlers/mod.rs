@@ -80,6 +80,9 @@ async fn run_endpoint(request: &mut Request<'_>) -> Result<Response, ApiError> {
         Endpoint::GetHealth => Box::pin(cluster::get_health(request)).await,
         Endpoint::GetReadiness => Ok(Box::pin(cluster::get_readiness(request)).await),
         Endpoint::GetShards => Box::pin(cluster::get_shards(request)).await,
+        Endpoint::GetClusterStatistics => {
+            Ok(Box::pin(cluster::get_cluster_statistics(request)).await)
+        }
         Endpoint::GetMetrics => Box::pin(cluster::get_metrics(request)).await,
         Endpoint::SetMergesPaused(is_paused) => {
             Box::pin(cluster::set_merges_paused(request, is_paused)).await

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use freshdex_core::service::{ClusterStatus, Health, ShardStatus};
+use freshdex_core::service::{ClusterStatus, Health, NodeStatus, ShardStatus};
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, Result, TextEncoder};
 
 use super::Report;
@@ -97,6 +97,14 @@ impl<'a> Samples<'a> {
         ] {
             let shards = status.shards.iter().filter(|shard| shard.health == health);
             self.add_gauge("cluster_shards", &[("health", name)], shards.count() as f64)?;
+        }
+        for (node, NodeStatus { state, .. }) in &status.node_states {
+            let state = state.to_string();
+            self.add_gauge(
+                "cluster_node_state",
+                &[("node", node), ("state", &state)],
+                1.0,
+            )?;
         }
         let is_owned = |shard: &&ShardStatus| shard.owner.as_deref() == Some(node_id);
         let mut owned_shards = status.shards.iter().filter(is_owned);

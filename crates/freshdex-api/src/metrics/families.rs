@@ -101,10 +101,12 @@ pub fn get_help(name: &str) -> &str {
         "store_hedged_requests" => "Copies of slow store requests.",
         "store_put_bytes" => "Bytes written to the store.",
         "store_put_requests" => "PUT requests, with retries and hedges.",
+        "store_silence_seconds" => "Time since the store last answered.",
         "stragglers" => "Nodes that this coordinator found slow.",
         "stream_starts" => "Starts and restarts of streams to standbys.",
         "thread_cpu_seconds" => "CPU time of each class of threads.",
         "transfer_chunk_limit" => "File chunks transferred at once.",
+        "wal_segments" => "WAL segments of this node's shards.",
         "write_pressure" => "Writes slow down above 0 and are refused at 1.",
         _ if name.starts_with(QUERY_CPU_PREFIX) => {
             "Deprecated: use freshdex_query_cpu_seconds_total."

@@ -15,15 +15,24 @@ pub struct Asset {
 
 /// Finds an asset by its path segments below `/_freshdex/`.
 pub fn find_asset(segments: &[&str]) -> Option<&'static Asset> {
+    macro_rules! include_script {
+        ($name:literal) => {
+            Some(&Asset {
+                content_type: "text/javascript; charset=utf-8",
+                content: include_str!($name),
+            })
+        };
+    }
     match segments {
         [] => Some(&Asset {
             content_type: "text/html; charset=utf-8",
             content: include_str!("index.html"),
         }),
-        ["page.js"] => Some(&Asset {
-            content_type: "text/javascript; charset=utf-8",
-            content: include_str!("page.js"),
-        }),
+        ["format.js"] => include_script!("format.js"),
+        ["page.js"] => include_script!("page.js"),
+        ["plots.js"] => include_script!("plots.js"),
+        ["statistics.js"] => include_script!("statistics.js"),
+        ["tables.js"] => include_script!("tables.js"),
         ["page.css"] => Some(&Asset {
             content_type: "text/css; charset=utf-8",
             content: include_str!("page.css"),

@@ -1,186 +1,90 @@
-// Polls this node and draws its last two minutes. Text from the cluster reaches the page only as text nodes.
+// Polls the opened node for the cluster's status and every node's statistics, and renders each poll whole.
+
+import { createElement, formatCount, formatInteger, formatOptional, updateChildren } from "./format.js";
+import { measurePlots, renderPlots, WINDOW_MILLIS } from "./plots.js";
+import { Interval, sumValues } from "./statistics.js";
+import { listNodes, listProblems, renderIndexes, renderNodes, renderShards } from "./tables.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
-const WINDOW_MILLIS = 120_000;
-const AREA = { width: 400, height: 160, left: 52, right: 394, top: 14, bottom: 138 };
-const SEARCH_CLASSES = ["get", "filter", "keyword", "vector", "exact_vector", "multi_search"];
-const REFUSAL_REASONS = ["overloaded", "unavailable", "timeout", "internal"];
+const REQUEST_TIMEOUT_MILLIS = 3000;
+const PUT_RATE_WINDOW_MILLIS = 60_000;
+const DOLLARS_PER_PUT = 0.005 / 1000;
+const SECONDS_PER_MONTH = 30 * 24 * 3600;
 
-const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
-const formatCount = (count) => compactFormat.format(count);
-const formatSeconds = (seconds) => (seconds > 0 && seconds < 1 ? `${formatCount(seconds * 1000)} ms` : `${formatCount(seconds)} s`);
-const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
-const mapNames = (names, getValue) => Object.fromEntries(names.map((name) => [name, getValue(name)]));
+let history = [];
+let lastAnswerTime = new Date();
 
-function formatBytes(bytes) {
-  const exponent = Math.min(4, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
-  return `${(bytes / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
-}
-
-/** The change of this node's statistics between two polls. */
-class Interval {
-  constructor(previous, current) {
-    Object.assign(this, { previous, current, seconds: (current.time - previous.time) / 1000 });
-  }
-
-  getRate(getCounter) {
-    return Math.max(0, getCounter(this.current.statistics) - getCounter(this.previous.statistics)) / this.seconds;
-  }
-
-  getRequestRate(name) {
-    return this.getRate((statistics) => sumValues(statistics.requests[name].latency_counts));
-  }
-
-  /** Interpolates within a histogram bucket. Returns null without requests. */
-  getLatencySeconds(name, quantile) {
-    const bounds = [0, ...this.current.statistics.latency_bounds_micros];
-    const rates = bounds.map((_, index) => this.getRate((statistics) => statistics.requests[name].latency_counts[index]));
-    let remaining = sumValues(rates) * quantile;
-    for (const [index, rate] of rates.entries()) {
-      if (rate > 0 && remaining <= rate) {
-        return (bounds[index] + (((bounds[index + 1] ?? bounds[index]) - bounds[index]) * remaining) / rate) / 1e6;
-      }
-      remaining -= rate;
-    }
+/** Returns the body, or adds a message to `errors` and returns null. */
+async function fetchJson(path, errors) {
+  try {
+    // A relative URL would inherit credentials from the page's URL, which fetch refuses.
+    const response = await fetch(`${location.origin}/_freshdex/${path}`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS) });
+    const body = await response.json();
+    if (!response.ok) throw new Error(body.error.reason);
+    return body;
+  } catch (error) {
+    errors.push(`Cannot load ${path}: ${error.message}.`);
     return null;
   }
 }
 
-const PLOTS = [
-  {
-    title: "Writes per second",
-    measure: (interval) => ({
-      operations: interval.getRate((statistics) => statistics.counters.operations),
-      requests: interval.getRequestRate("write"),
-    }),
-  },
-  {
-    title: "Reads per second",
-    measure: (interval) => mapNames(SEARCH_CLASSES, (name) => interval.getRequestRate(name)),
-  },
-  {
-    title: "Refusals and failures per second",
-    measure: (interval) =>
-      mapNames(REFUSAL_REASONS, (reason) =>
-        interval.getRate((statistics) => sumValues(Object.values(statistics.requests).map(({ failures }) => failures[reason]))),
-      ),
-  },
-  {
-    title: "Write latency",
-    format: formatSeconds,
-    measure: (interval) => ({ p50: interval.getLatencySeconds("write", 0.5), p99: interval.getLatencySeconds("write", 0.99) }),
-  },
-  {
-    title: "Read latency, p99",
-    format: formatSeconds,
-    measure: (interval) => mapNames(SEARCH_CLASSES, (name) => interval.getLatencySeconds(name, 0.99)),
-  },
-  {
-    title: "Merge lag",
-    scope: "cluster",
-    format: formatSeconds,
-    measure: ({ current }) => ({
-      "slowest shard": current.cluster && Math.max(0, ...current.cluster.shards.map((shard) => shard.merge_lag_seconds)),
-    }),
-  },
-].map((plot) => ({ scope: "this node", format: formatCount, samples: [], ...plot }));
-
-function createElement(tag, attributes, ...children) {
-  const isSvg = ["svg", "line", "text", "path"].includes(tag);
-  const element = isSvg ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children);
-  return element;
+function getMeanPutRate() {
+  const samples = history.filter(({ time }) => Date.now() - time <= PUT_RATE_WINDOW_MILLIS);
+  const rates = samples.map(({ putRate }) => putRate).filter(Number.isFinite);
+  return sumValues(rates) / rates.length;
 }
 
-/** Returns the lowest of 1, 2, 4, 6, 8 and 10 times a power of ten that is at least `value`. */
-function roundAxisMaximum(value) {
-  const power = 10 ** Math.floor(Math.log10(value || 1));
-  return ([1, 2, 4, 6, 8].find((factor) => factor * power >= value) ?? 10) * power;
-}
-
-function renderPlot({ title, scope, format, samples }, now) {
-  const maximum = roundAxisMaximum(Math.max(0, ...samples.flatMap(({ values }) => Object.values(values))));
-  const toX = (time) => AREA.right - ((now - time) / WINDOW_MILLIS) * (AREA.right - AREA.left);
-  const toY = (value) => AREA.bottom - (value / maximum) * (AREA.bottom - AREA.top);
-  const svg = createElement("svg", { viewBox: `0 0 ${AREA.width} ${AREA.height}`, role: "img", "aria-label": title });
-  for (const value of [0, maximum / 2, maximum]) {
-    svg.append(createElement("line", { x1: AREA.left, x2: AREA.right, y1: toY(value), y2: toY(value) }));
-    svg.append(createElement("text", { x: AREA.left - 6, y: toY(value) + 4, "text-anchor": "end" }, format(value)));
-  }
-  svg.append(createElement("text", { x: AREA.left, y: AREA.height - 6 }, "2 min ago"));
-  svg.append(createElement("text", { x: AREA.right, y: AREA.height - 6, "text-anchor": "end" }, "now"));
-  const legend = createElement("div", { class: "legend" });
-  Object.entries(samples.at(-1)?.values ?? {}).forEach(([name, latest], seriesIndex) => {
-    if (seriesIndex > 0 && !samples.some(({ values }) => values[name])) return;
-    const commands = samples.map(({ time, values }, index) => {
-      const command = (samples[index - 1]?.values[name] ?? null) === null ? "M" : "L";
-      return values[name] === null ? "" : `${command}${toX(time)} ${toY(values[name])}h0`;
-    });
-    svg.append(createElement("path", { class: `series-${seriesIndex}`, d: commands.join("") }));
-    legend.append(createElement("span", { class: `series-${seriesIndex}` }, `● ${name} ${latest === null ? "–" : format(latest)}`));
-  });
-  return createElement("figure", {}, createElement("figcaption", {}, title, createElement("small", {}, scope)), svg, legend);
-}
-
-function renderShard(shard) {
-  const standbys = [...shard.standbys, ...shard.recovering_standbys.map((node) => `${node} (recovering)`)];
-  const badge = createElement("span", { class: `badge ${shard.health}` }, shard.health);
-  const labels = [shard.index, shard.shard, badge, shard.owner ?? "–", standbys.join(", ") || "–"];
-  const tiers = ["memtable", "run", "base"].map((tier) => `${formatCount(shard[`${tier}_entries`])} · ${formatBytes(shard[`${tier}_bytes`])}`);
-  const numbers = [shard.epoch, shard.row_count.toLocaleString("en"), ...tiers, formatSeconds(shard.merge_lag_seconds)];
-  return createElement(
-    "tr",
-    {},
-    ...labels.map((label) => createElement("td", {}, label)),
-    ...numbers.map((number) => createElement("td", { class: "number" }, number)),
-  );
-}
-
-function renderState({ statistics, cluster }, interval) {
-  Object.assign(document.getElementById("health"), { textContent: cluster?.health ?? "unknown", className: `badge ${cluster?.health}` });
+function renderHeader(poll) {
+  const { cluster, interval } = poll;
+  const health = cluster?.health ?? "unknown";
+  Object.assign(document.getElementById("health"), { textContent: health, className: `badge ${health}` });
+  const nodes = listNodes(poll).filter(({ state }) => state !== "stopped");
+  const healthyCount = nodes.filter(({ state }) => state === "healthy").length;
+  const putRate = interval && getMeanPutRate();
   const summary = {
-    "This node": statistics?.node_id,
-    CPU: interval && `${interval.getRate((statistics) => statistics.process_cpu_seconds).toFixed(2)} cores`,
-    "Resident memory": statistics && formatBytes(statistics.resident_bytes),
-    Nodes: cluster?.nodes.length,
-    Coordinator: cluster?.coordinator,
-    Merges: cluster && (cluster.merges_paused ? "paused" : "running"),
+    "This node": poll.nodeId,
+    "Healthy nodes": cluster?.coordinator ? `${healthyCount} of ${nodes.length}` : null,
+    Coordinator: cluster && (cluster.coordinator || "none"),
+    "Busy cores": interval?.getBusyCores().toFixed(2),
+    "PUTs per second": formatOptional(putRate, formatCount),
+    "PUT cost per month": formatOptional(putRate, (rate) => `$${formatInteger(rate * SECONDS_PER_MONTH * DOLLARS_PER_PUT)}`),
+    Merges: cluster && (cluster.merges_paused ? "paused" : "enabled"),
   };
-  const renderEntry = ([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value ?? "–"));
-  document.getElementById("summary").replaceChildren(...Object.entries(summary).map(renderEntry));
-  const rows = cluster?.shards.map(renderShard) ?? [];
-  const placeholder = createElement("tr", {}, createElement("td", { colspan: 11 }, cluster ? "No indexes yet." : "Not available."));
-  document.getElementById("shards").replaceChildren(...(rows.length ? rows : [placeholder]));
+  const renderEntry = ([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, formatOptional(value)));
+  updateChildren("summary", Object.entries(summary).map(renderEntry));
 }
 
-/** Returns the body and its arrival time, or adds a message to `errors`. */
-async function fetchJson(name, errors) {
-  try {
-    // A relative URL would inherit credentials from the page's URL, which fetch refuses.
-    const response = await fetch(`${location.origin}/_freshdex/${name}`, { signal: AbortSignal.timeout(3000) });
-    const body = await response.json();
-    if (!response.ok) throw new Error(body.error.reason);
-    return { body, time: performance.now() };
-  } catch (error) {
-    errors.push(`Cannot load ${name}: ${error.message}.`);
-    return { body: null, time: performance.now() };
-  }
+function renderPoll(poll, errors) {
+  const isStale = errors.length > 0;
+  const errorText = `No complete answer since ${lastAnswerTime.toLocaleTimeString()}. ${errors.join(" ")} Try another node.`;
+  document.body.classList.toggle("stale", isStale);
+  Object.assign(document.getElementById("error"), { textContent: isStale ? errorText : "", hidden: !isStale });
+  const problems = listProblems(poll).map((problem) => createElement("li", {}, problem));
+  document.getElementById("problems").hidden = problems.length === 0;
+  updateChildren("problems", problems);
+  const nodeCount = Object.keys(poll.nodes).length;
+  const measuredCount = poll.interval?.changes.length ?? nodeCount;
+  document.getElementById("coverage").textContent = measuredCount < nodeCount ? `figures of ${measuredCount} of ${nodeCount} nodes` : "";
+  renderHeader(poll);
+  updateChildren("nodes", renderNodes(poll));
+  updateChildren("plots", renderPlots(history));
+  updateChildren("indexes", renderIndexes(poll));
+  updateChildren("shards", renderShards(poll));
 }
 
-async function pollNode(previous) {
+async function pollCluster(previousNodes) {
   const errors = [];
-  const [statistics, cluster] = await Promise.all(["stats", "shards"].map((name) => fetchJson(name, errors)));
-  const current = { time: statistics.time, statistics: statistics.body, cluster: cluster.body };
-  const interval = previous?.statistics && current.statistics ? new Interval(previous, current) : null;
-  for (const plot of PLOTS) {
-    if (interval) plot.samples.push({ time: current.time, values: plot.measure(interval) });
-    plot.samples = plot.samples.filter(({ time }) => current.time - time <= WINDOW_MILLIS);
-  }
-  document.getElementById("plots").replaceChildren(...PLOTS.map((plot) => renderPlot(plot, current.time)));
-  Object.assign(document.getElementById("error"), { textContent: errors.join(" "), hidden: errors.length === 0 });
-  renderState(current, interval);
-  setTimeout(pollNode, POLL_INTERVAL_MILLIS, current);
+  const [statistics, cluster] = await Promise.all(["cluster/stats", "shards"].map((path) => fetchJson(path, errors)));
+  const nodes = statistics?.nodes ?? {};
+  setTimeout(pollCluster, POLL_INTERVAL_MILLIS, nodes);
+  const interval = Interval.fromPolls(previousNodes, nodes, Object.keys(nodes));
+  const poll = { nodeId: statistics?.node_id, cluster, nodes, previousNodes, interval };
+  // Unlike performance.now(), the wall clock advances while the computer sleeps.
+  const time = Date.now();
+  if (errors.length === 0) lastAnswerTime = new Date(time);
+  history = history.filter((sample) => sample.time <= time && time - sample.time <= WINDOW_MILLIS);
+  history.push({ time, plotValues: measurePlots(poll), putRate: interval?.getCounterRate("store_put_requests") });
+  renderPoll(poll, errors);
 }
 
-pollNode(null);
+pollCluster({});

@@ -89,7 +89,16 @@ impl TestServer {
             _ = shutdown_receiver.await
         });
         let task = tokio::spawn(async move {
-            serve(listener, served, &args, thread_count, shutdown, async {}).await
+            serve(
+                listener,
+                served,
+                &args,
+                thread_count,
+                futures::stream::empty(),
+                shutdown,
+                async {},
+            )
+            .await
         });
         Self {
             address,

@@ -285,6 +285,7 @@ impl Service for MockService {
             nodes
         };
         Ok(ClusterStatus {
+            node_states: BTreeMap::new(),
             health,
             reason: None,
             coordinator,

@@ -3,16 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_core::service::{ClusterStatus, Health, Index, IndexId, ShardStatus};
+use freshdex_core::service::{Index, IndexId};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
 use freshdex_runtime::Time;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
-use super::placement::get_desired_replica_count;
 use super::progress::IndexProgress;
 use super::{Coordinator, CoordinatorEvent, CoordinatorHost};
-use crate::catalog::{IndexState, NodeId, Placement, ShardKey};
+use crate::catalog::{IndexState, Placement};
 use crate::rpc::{Context, Request, RequestKind};
 
 /// Bounds the size of the catalog and of every publication.
@@ -81,7 +80,7 @@ impl Coordinator {
                 return drop(sender.send(Err(self.host.explain_outage())));
             }
             Administration::GetStatus => {
-                let json = serde_json::to_string(&self.get_status())
+                let json = serde_json::to_string(&self.get_status(context.now))
                     .expect("a status has only string keys");
                 return drop(sender.send(Ok(AdministrationReply::Status(json))));
             }
@@ -192,99 +191,5 @@ impl Coordinator {
             },
         );
         Ok(index)
-    }
-
-    fn get_status(&self) -> ClusterStatus {
-        let mut shards = Vec::new();
-        for index in self.state.indexes.values() {
-            shards.extend(
-                index
-                    .list_placements()
-                    .map(|(key, placement)| self.get_shard_status(index, key, placement)),
-            );
-        }
-        let mut nodes: Vec<_> = self
-            .renewal
-            .get_durable()
-            .state
-            .members
-            .values()
-            .map(|member| member.name.clone())
-            .collect();
-        nodes.sort();
-        ClusterStatus {
-            health: shards
-                .iter()
-                .map(|shard| shard.health)
-                .min()
-                .unwrap_or(Health::Green),
-            coordinator: self.get_member_name(self.state.coordinator),
-            reason: None,
-            term: self.state.term,
-            nodes,
-            merges_paused: self.state.merges_paused,
-            shards,
-        }
-    }
-
-    fn get_member_name(&self, node_id: NodeId) -> String {
-        self.state
-            .members
-            .get(&node_id)
-            .map(|member| member.name.clone())
-            .unwrap_or_default()
-    }
-
-    fn get_shard_status(
-        &self,
-        index: &IndexState,
-        key: ShardKey,
-        placement: &Placement,
-    ) -> ShardStatus {
-        let progress = &self.progress[&key.index_id];
-        let condition = Self::get_shard_condition(progress, key, placement);
-        let is_serving = |node_id: &NodeId| condition.serving_replicas.contains(node_id);
-        let (standbys, recovering_standbys): (Vec<_>, Vec<_>) =
-            placement.standbys.iter().copied().partition(is_serving);
-        let desired_count =
-            get_desired_replica_count(index, self.state.members.len() - self.state.draining.len());
-        let is_readable = self.find_read_timestamp(key.index_id).is_some()
-            && !condition.serving_replicas.is_empty();
-        let failures = &progress.shards[key.shard_id as usize].failures;
-        let reason =
-            (placement.list_replicas()).find_map(|replica| failures.get(&replica).cloned());
-        let has_owner_failed = placement
-            .owner
-            .is_some_and(|owner| failures.contains_key(&owner));
-        let health = if !condition.is_owner_active || !is_readable || has_owner_failed {
-            Health::Red
-        } else if reason.is_some()
-            || condition.serving_replicas.len()
-                < desired_count.max(placement.list_replicas().count())
-        {
-            Health::Yellow
-        } else {
-            Health::Green
-        };
-        let list_names = |node_ids: Vec<NodeId>| {
-            node_ids
-                .into_iter()
-                .map(|id| self.get_member_name(id))
-                .collect()
-        };
-        ShardStatus {
-            index: index.index.definition.name.clone(),
-            shard: key.shard_id,
-            health,
-            reason,
-            epoch: placement.epoch,
-            owner: placement.owner.map(|owner| self.get_member_name(owner)),
-            standbys: list_names(standbys),
-            recovering_standbys: list_names(recovering_standbys),
-            read_timestamp: progress.publication.read_timestamp,
-            tiers: progress.shards[key.shard_id as usize]
-                .tiers
-                .unwrap_or_default(),
-        }
     }
 }

@@ -20,7 +20,9 @@ pub(super) struct Losses(BTreeMap<String, Loss>);
 #[derive(Clone)]
 pub(super) struct Loss {
     pub node_id: NodeId,
-    time: Time,
+    pub time: Time,
+    /// The node had begun to drain.
+    pub is_planned: bool,
     /// The shards whose files the node probably still has in its cache.
     pub shards: Vec<ShardKey>,
 }
@@ -32,9 +34,11 @@ impl Losses {
         let loss = self.0.entry(member.name.clone()).or_insert(Loss {
             node_id: member.id,
             time: now,
+            is_planned: false,
             shards: Vec::new(),
         });
         loss.time = now;
+        loss.is_planned = state.draining.contains(&member.id);
         loss.shards.extend(
             state
                 .list_placements()
@@ -71,6 +75,12 @@ impl Losses {
         {
             self.take_loss(&member.name);
         }
+    }
+
+    pub(super) fn list_losses(&self, now: Time) -> impl Iterator<Item = (&String, &Loss)> {
+        self.0
+            .iter()
+            .filter(move |(_, loss)| now < loss.time + RETENTION)
     }
 
     pub(super) fn count_recent(&self, now: Time, period: Duration) -> usize {

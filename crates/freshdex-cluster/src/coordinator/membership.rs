@@ -223,6 +223,10 @@ impl Membership {
         }
     }
 
+    pub(super) fn get_losses(&self) -> &Losses {
+        &self.losses
+    }
+
     /// Returns how many members were lost or began to drain within `period` and have not returned.
     pub(super) fn count_recent_losses(&self, now: Time, period: Duration) -> usize {
         self.losses.count_recent(now, period)

@@ -15,6 +15,7 @@ mod publisher;
 mod registry;
 mod renewal;
 mod schedule;
+mod status;
 mod store_task;
 mod straggler;
 mod subscriber;

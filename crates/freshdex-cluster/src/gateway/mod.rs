@@ -5,6 +5,7 @@
 
 mod export;
 mod inbox;
+pub(crate) mod monitoring;
 mod scatter;
 mod scoring;
 mod search;
@@ -12,9 +13,10 @@ mod service;
 mod view;
 pub(crate) mod write;
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, OnceLock};
 
+use freshdex_core::service::ReportSource;
 use freshdex_runtime::Runtime;
 
 use self::inbox::WriteInbox;
@@ -37,6 +39,7 @@ pub(crate) struct Gateway {
     write_inbox: Arc<WriteInbox>,
     pending_write_bytes: AtomicUsize,
     read_window: ReadWindow,
+    pub report_source: Arc<OnceLock<ReportSource>>,
 }
 
 impl Gateway {
@@ -59,6 +62,7 @@ impl Gateway {
             write_inbox: Arc::new(WriteInbox::new(write_signal)),
             pending_write_bytes: AtomicUsize::new(0),
             read_window: ReadWindow::new(),
+            report_source: Arc::default(),
         }
     }
 }

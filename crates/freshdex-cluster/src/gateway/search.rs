@@ -18,7 +18,7 @@ use futures::future::{poll_immediate, try_join, try_join_all};
 
 use super::Gateway;
 use super::scatter::{Assignment, ReadPlan};
-use crate::metrics::{Counter, Stage};
+use crate::metrics::Counter;
 use crate::replica::read::{assemble_response, group_by_shard, restore_order};
 use crate::replica::read_request::{PrefetchedRows, RankOptions, ReadReply, ShardRead};
 use crate::rpc::create_reply_error;
@@ -91,9 +91,6 @@ impl Gateway {
         request: &Arc<SearchRequest>,
         start_time: Time,
     ) -> Result<SearchResponse> {
-        let _timer = self
-            .metrics
-            .start_timer(Stage::ReadExecution, &self.runtime);
         let shard_count = plan.count_shards();
         let is_slow = self.runtime.get_elapsed(start_time) >= SLOW_QUERY_THRESHOLD;
         let request = &self

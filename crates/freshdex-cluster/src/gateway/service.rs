@@ -1,5 +1,6 @@
 //! A node's implementation of the operations that the REST layer calls.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -9,7 +10,7 @@ use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
 use freshdex_core::operation::OperationResult;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::{
-    ClusterStatus, Health, Index, NodeStatistics, Service, ShardOperations, TierStatistics,
+    ClusterStatus, Index, NodeStatistics, ReportSource, Service, ShardOperations, TierStatistics,
 };
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
 use tokio::sync::oneshot;
@@ -279,16 +280,15 @@ impl Service for Gateway {
             return serde_json::from_str(&json)
                 .map_err(|error| Error::internal(format!("malformed status: {error}")));
         }
-        let (coordinator, nodes, shards) = (String::new(), Vec::new(), Vec::new());
-        Ok(ClusterStatus {
-            health: Health::Red,
-            reason: Some(self.coordinator.explain_outage().to_string()),
-            coordinator,
-            term: state.term,
-            nodes,
-            merges_paused: state.merges_paused,
-            shards,
-        })
+        Ok(self.create_outage_status(&state))
+    }
+
+    fn set_report_source(&self, source: ReportSource) {
+        self.report_source.get_or_init(|| source);
+    }
+
+    async fn collect_node_reports(&self) -> BTreeMap<String, Option<String>> {
+        self.fetch_node_reports().await
     }
 
     async fn read_shard_tiers(&self, index: &Index, shard_id: ShardId) -> Option<TierStatistics> {
@@ -309,7 +309,10 @@ impl Service for Gateway {
             .iter()
             .flat_map(|publication| publication.indexes.values())
             .map(|index| index.pressure);
+        let store_answer_time = self.replicas.control_store.get_last_answer_time();
+        let store_silence = self.runtime.get_elapsed(store_answer_time);
         let gauges = [
+            ("store_silence_seconds", store_silence.as_secs_f64()),
             (
                 "pending_write_bytes",
                 self.pending_write_bytes.load(Relaxed) as f64,
@@ -319,6 +322,15 @@ impl Service for Gateway {
                 (MAX_PENDING_QUERIES - self.replicas.query_permits.available_permits()) as f64,
             ),
             ("open_replicas", self.replicas.storages.load().len() as f64),
+            ("open_exports", self.replicas.exports.lock().len() as f64),
+            (
+                "running_flushes",
+                self.metrics.running_flushes.get_count() as f64,
+            ),
+            (
+                "running_merges",
+                self.metrics.running_merges.get_count() as f64,
+            ),
             ("write_pressure", f64::from(pressures.fold(0.0, f32::max))),
             (
                 "transfer_chunk_limit",

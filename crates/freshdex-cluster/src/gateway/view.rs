@@ -39,7 +39,11 @@ impl Gateway {
             return Err(Box::pin(self.explain_missing_index(index)).await?);
         }
         let visible_time = view.validity.visible_time;
+        let start_timer = |stage| self.metrics.start_timer(stage, &self.runtime);
+        let execution_timer = start_timer(Stage::ReadExecution);
         let result = read(view).await;
+        drop(execution_timer);
+        let _visibility_timer = start_timer(Stage::ReadVisibility);
         self.wait_until_visible(visible_time).await;
         result
     }

@@ -22,6 +22,7 @@ use crate::config::NodeConfig;
 use crate::coordinator::CoordinatorHost;
 use crate::coordinator::administration::Administration;
 use crate::gateway::Gateway;
+use crate::gateway::monitoring::StatisticsRequest;
 use crate::replica::ReplicaHost;
 use crate::replica::export::ExportRequest;
 use crate::replica::read_request::ReadRequest;
@@ -150,6 +151,10 @@ impl Node {
                 endpoint.serve_call::<ExportRequest>(replicas, from, call_id, body)
             }
 
+            RequestKind::Statistics => {
+                let source = &self.gateway.report_source;
+                endpoint.serve_call::<StatisticsRequest>(source, from, call_id, body)
+            }
             RequestKind::Administration => {
                 endpoint.serve_call::<Administration>(coordinator, from, call_id, body)
             }

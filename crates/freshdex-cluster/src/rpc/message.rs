@@ -95,6 +95,7 @@ pub(crate) enum RequestKind {
     Prefetch,
     Export,
     Administration,
+    Statistics,
 }
 
 impl RequestKind {

@@ -275,7 +275,7 @@ async fn wait_for_node(
     api_key: Option<String>,
     node_count: usize,
 ) -> anyhow::Result<()> {
-    let client = NodeClient::new(url, api_key)?;
+    let client = NodeClient::new(url, api_key, None)?;
     let mut report_time = tokio::time::Instant::now() + SLOW_START_INTERVAL;
     loop {
         let reason = match client.get_health().await {

@@ -16,7 +16,7 @@ use freshdex_runtime::{Executor, Threads};
 use freshdex_wal::Store;
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::process::listen_for_stop_signal;
+use crate::process::{listen_for_reload_signals, listen_for_stop_signal};
 use crate::store_client::{ClientFactory, StoreOptions};
 
 const LISTEN_BACKLOG: u32 = 8192;
@@ -174,6 +174,7 @@ async fn run_node(
     core_count: NonZeroUsize,
 ) -> anyhow::Result<()> {
     let (runtime, control) = (threads.get_runtime(), threads.get_handle(Executor::Control));
+    let reload_signals = listen_for_reload_signals()?;
     let mut client_factory = ClientFactory::new(&args.store)?;
     let http_listener = bind_listener("--listen", args.listen)?;
     let peer_listener = {
@@ -247,6 +248,7 @@ async fn run_node(
         node.get_service(),
         &args.api,
         core_count,
+        reload_signals,
         stop_signal,
         handover,
     );

@@ -113,6 +113,10 @@ impl Maintainer<'_> {
                 self.host.runtime.sleep(POLL_INTERVAL).await;
                 continue;
             };
+            let _running_job = match kind {
+                JobKind::Flush => self.host.metrics.running_flushes.track_job(),
+                JobKind::Merge => self.host.metrics.running_merges.track_job(),
+            };
             match self.prepare_edit(kind, job).await {
                 Ok(edit) => {
                     if let Err(event) = self.commit_edit(kind, &edit).await {

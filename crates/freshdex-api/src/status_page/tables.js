@@ -1,0 +1,136 @@
+// The rows of the node, index and shard tables, and the list of problems.
+
+import { createElement, formatBytes, formatCount, formatInteger, formatOptional, formatSeconds } from "./format.js";
+import { Interval, READ_CLASSES, sumValues } from "./statistics.js";
+
+const TIERS = ["memtable", "run", "base"];
+const MAX_SHARD_PROBLEM_COUNT = 5;
+
+/** An idle node probes the store more often than this. */
+const MAX_STORE_SILENCE_SECONDS = 5;
+
+const compareNames = new Intl.Collator("en", { numeric: true }).compare;
+
+function renderState(state, reason) {
+  const badge = createElement("span", { class: `badge ${state}` }, state.replace("_", " "));
+  return createElement("div", {}, badge, reason ? createElement("small", {}, reason) : "");
+}
+
+function renderRow(labels, numbers) {
+  const labelCells = labels.map((label) => createElement("td", {}, formatOptional(label)));
+  const numberCells = numbers.map((number) => createElement("td", { class: "number" }, formatOptional(number)));
+  return createElement("tr", {}, ...labelCells, ...numberCells);
+}
+
+/** Adds what the opened node observes to the coordinator's view, if there is one. */
+function getNodeState({ cluster, nodeId, nodes }, name) {
+  const status = cluster?.node_states[name];
+  if (status?.reason) return status;
+  if (!nodeId) return { state: "unknown" };
+  if (!nodes[name]) return { ...status, state: "silent", reason: `it does not answer ${nodeId}` };
+  const storeSilenceSeconds = Math.round(nodes[name].gauges.store_silence_seconds);
+  if (storeSilenceSeconds > MAX_STORE_SILENCE_SECONDS) {
+    return { ...status, state: "store_unreachable", reason: `the object store has not answered it for ${storeSilenceSeconds} s` };
+  }
+  return status ?? { state: "running" };
+}
+
+/** Returns every known node's name, state and reason, with the nodes that have a reason first. */
+export function listNodes(poll) {
+  const names = Object.keys({ ...poll.nodes, ...poll.cluster?.node_states }).sort(compareNames);
+  const nodes = names.map((name) => ({ name, ...getNodeState(poll, name) }));
+  return [...nodes.filter(({ reason }) => reason), ...nodes.filter(({ reason }) => !reason)];
+}
+
+export function listProblems(poll) {
+  const { reason, shards = [] } = poll.cluster ?? {};
+  const problems = reason ? [`No coordinator: ${reason}. Reads and writes through this node fail.`] : [];
+  const formatOthers = (others) => (others.length > 0 ? ` and ${others.length} more` : "");
+  const affectedNodes = listNodes(poll).filter((node) => node.reason && node.state !== "stopped");
+  for (const [state, [first, ...others]] of Map.groupBy(affectedNodes, (node) => node.state)) {
+    problems.push(`${first.name}${formatOthers(others)} (${state.replace("_", " ")}): ${first.reason}.`);
+  }
+  const affectedShards = ["red", "yellow"].flatMap((health) => shards.filter((shard) => shard.reason && shard.health === health));
+  const groups = [...Map.groupBy(affectedShards, (shard) => shard.reason).values()];
+  for (const [first, ...others] of groups.slice(0, MAX_SHARD_PROBLEM_COUNT)) {
+    const subject = `Shard ${first.shard} of ${first.index}${formatOthers(others)}`;
+    problems.push(`${subject} (${first.health}): ${first.reason}.`);
+  }
+  if (groups.length > MAX_SHARD_PROBLEM_COUNT) problems.push("The shard table has further reasons.");
+  return problems;
+}
+
+function describeWork({ gauges }, recoveryCount) {
+  const counts = {
+    recoveries: recoveryCount,
+    flushes: gauges.running_flushes,
+    merges: gauges.running_merges,
+    exports: gauges.open_exports,
+    "long queries": gauges.pending_queries,
+  };
+  const running = Object.entries(counts).filter(([, count]) => count > 0);
+  return running.map(([name, count]) => `${name}: ${count}`).join(", ") || "none";
+}
+
+export function renderNodes(poll) {
+  const shards = poll.cluster?.coordinator ? poll.cluster.shards : null;
+  const countShards = (isCounted) => shards?.filter(isCounted).length;
+  return listNodes(poll).map(({ name, state, reason, free_cache_bytes: freeCacheBytes }) => {
+    const statistics = poll.nodes[name];
+    const interval = Interval.fromPolls(poll.previousNodes, poll.nodes, [name]);
+    const recoveryCount = countShards((shard) => shard.recovering_standbys.includes(name));
+    const label = name === poll.cluster?.coordinator ? `${name} (coordinator)` : name;
+    return renderRow(
+      [label, renderState(state, reason), statistics && describeWork(statistics, recoveryCount)],
+      [
+        countShards((shard) => shard.owner === name),
+        countShards((shard) => shard.standbys.includes(name)),
+        formatOptional(interval?.getCounterRate("operations"), formatCount),
+        formatOptional(interval?.getRequestRate(READ_CLASSES), formatCount),
+        formatOptional(interval?.getLatencySeconds(["write"], 0.99), formatSeconds),
+        formatOptional(interval?.getLatencySeconds(READ_CLASSES, 0.99), formatSeconds),
+        interval?.getBusyCores().toFixed(2),
+        formatOptional(statistics?.anonymous_bytes, formatBytes),
+        formatOptional(freeCacheBytes, formatBytes),
+      ],
+    );
+  });
+}
+
+/** Only a coordinator knows the numbers, and whether there are no indexes. */
+function renderCatalogRows(cluster, rows) {
+  const hasCoordinator = Boolean(cluster?.coordinator);
+  if (rows.length > 0) return rows.map(({ labels, numbers }) => renderRow(labels, hasCoordinator ? numbers : numbers.fill(null)));
+  const text = hasCoordinator ? "No indexes yet." : "Not available.";
+  return [createElement("tr", {}, createElement("td", { colspan: 11 }, text))];
+}
+
+export function renderIndexes({ cluster }) {
+  const indexes = Map.groupBy(cluster?.shards ?? [], (shard) => shard.index);
+  const rows = [...indexes.keys()].sort(compareNames).map((name) => {
+    const shards = indexes.get(name);
+    const health = ["red", "yellow", "green"].find((health) => shards.some((shard) => shard.health === health));
+    const reason = shards.find((shard) => shard.health === health).reason;
+    const numbers = [
+      shards.length,
+      sumValues(shards.map((shard) => shard.standbys.length + (shard.health === "red" ? 0 : 1))),
+      formatInteger(sumValues(shards.map((shard) => shard.row_count))),
+      formatBytes(sumValues(shards.flatMap((shard) => TIERS.map((tier) => shard[`${tier}_bytes`])))),
+      formatSeconds(Math.max(...shards.map((shard) => shard.merge_lag_seconds))),
+    ];
+    return { labels: [name, renderState(health, reason)], numbers };
+  });
+  return renderCatalogRows(cluster, rows);
+}
+
+export function renderShards({ cluster }) {
+  const rows = (cluster?.shards ?? []).map((shard) => {
+    const standbys = [...shard.standbys, ...shard.recovering_standbys.map((node) => `${node} (recovering)`)];
+    const tiers = TIERS.map((tier) => `${formatCount(shard[`${tier}_entries`])} · ${formatBytes(shard[`${tier}_bytes`])}`);
+    return {
+      labels: [shard.index, shard.shard, renderState(shard.health, shard.reason), shard.owner, standbys.join(", ") || null],
+      numbers: [shard.epoch, formatInteger(shard.row_count), ...tiers, formatSeconds(shard.merge_lag_seconds)],
+    };
+  });
+  return renderCatalogRows(cluster, rows);
+}

@@ -1,0 +1,209 @@
+//! The state of each node and shard as the coordinator sees it, with the reason for an operator.
+
+use std::collections::BTreeMap;
+
+use freshdex_core::service::{ClusterStatus, Health, NodeState, NodeStatus, ShardStatus};
+use freshdex_runtime::Time;
+
+use super::Coordinator;
+use super::placement::{ShardCondition, get_desired_replica_count};
+use crate::catalog::{IndexState, NodeId, Placement, ShardKey};
+
+impl Coordinator {
+    pub(super) fn get_status(&self, now: Time) -> ClusterStatus {
+        let mut shards = Vec::new();
+        for index in self.state.indexes.values() {
+            shards.extend(
+                index
+                    .list_placements()
+                    .map(|(key, placement)| self.get_shard_status(index, key, placement)),
+            );
+        }
+        let mut nodes: Vec<_> = self
+            .renewal
+            .get_durable()
+            .state
+            .members
+            .values()
+            .map(|member| member.name.clone())
+            .collect();
+        nodes.sort();
+        ClusterStatus {
+            health: shards
+                .iter()
+                .map(|shard| shard.health)
+                .min()
+                .unwrap_or(Health::Green),
+            coordinator: self.get_member_name(self.state.coordinator),
+            reason: None,
+            term: self.state.term,
+            nodes,
+            node_states: self.list_node_states(now),
+            merges_paused: self.state.merges_paused,
+            shards,
+        }
+    }
+
+    fn list_node_states(&self, now: Time) -> BTreeMap<String, NodeStatus> {
+        let mut states = BTreeMap::new();
+        for (name, loss) in self.membership.get_losses().list_losses(now) {
+            let minutes = now.saturating_sub(loss.time).as_secs() / 60;
+            let age = match minutes {
+                0 => "less than a minute".to_owned(),
+                1..120 => format!("{minutes} min"),
+                _ => format!("{} h", minutes / 60),
+            };
+            let (state, cause) = if loss.is_planned {
+                (NodeState::Stopped, "after a stop signal")
+            } else {
+                (NodeState::Lost, "because its heartbeats stopped")
+            };
+            let status = NodeStatus {
+                state,
+                reason: Some(format!("removed {age} ago, {cause}")),
+                free_cache_bytes: None,
+            };
+            states.insert(name.clone(), status);
+        }
+        for member in self.state.members.values() {
+            states.insert(member.name.clone(), self.get_member_status(member.id));
+        }
+        states
+    }
+
+    fn get_member_status(&self, node_id: NodeId) -> NodeStatus {
+        let (state, reason) = if self.membership.is_store_unreachable(node_id) {
+            (
+                NodeState::StoreUnreachable,
+                Some("the object store does not answer its requests"),
+            )
+        } else if self.state.draining.contains(&node_id) {
+            (
+                NodeState::Draining,
+                Some("it hands over its shards after a stop signal"),
+            )
+        } else if self.straggler_detector.get_straggler() == Some(node_id) {
+            let reason = "it answered pings or applied writes far more slowly than the other nodes";
+            (NodeState::Slow, Some(reason))
+        } else {
+            (NodeState::Healthy, None)
+        };
+        NodeStatus {
+            state,
+            reason: reason.map(str::to_owned),
+            free_cache_bytes: Some(self.membership.get_free_cache_bytes(node_id)),
+        }
+    }
+
+    /// Returns why a shard is red.
+    fn find_outage_reason(
+        &self,
+        key: ShardKey,
+        placement: &Placement,
+        condition: &ShardCondition,
+    ) -> Option<String> {
+        let reason = match placement.owner {
+            None => "no node can own the shard: none reaches the store and has the cache space"
+                .to_owned(),
+            Some(owner) if !condition.is_owner_active => format!(
+                "owner {} is still recovering the shard from the store",
+                self.get_member_name(owner)
+            ),
+            Some(_) if self.find_read_timestamp(key.index_id).is_none() => {
+                "the index waits until each of its shards has a serving owner".to_owned()
+            }
+            Some(_) if condition.serving_replicas.is_empty() => {
+                "no replica has applied the acknowledged writes yet".to_owned()
+            }
+            Some(owner) => return self.find_failure(key, [owner]),
+        };
+        Some(
+            self.find_failure(key, placement.list_replicas())
+                .unwrap_or(reason),
+        )
+    }
+
+    /// Returns why a shard that is not red is yellow.
+    fn find_degradation_reason(
+        &self,
+        index: &IndexState,
+        key: ShardKey,
+        placement: &Placement,
+        condition: &ShardCondition,
+    ) -> Option<String> {
+        if let Some(failure) = self.find_failure(key, placement.list_replicas()) {
+            return Some(failure);
+        }
+        let is_behind = |replica: &NodeId| !condition.serving_replicas.contains(replica);
+        if let Some(replica) = placement.list_replicas().find(is_behind) {
+            return Some(format!(
+                "the replica on {} is catching up",
+                self.get_member_name(replica)
+            ));
+        }
+        let node_count = self.state.members.len() - self.state.draining.len();
+        let desired_count = get_desired_replica_count(index, node_count);
+        let serving_count = condition.serving_replicas.len();
+        (serving_count < desired_count).then(|| format!("{serving_count} of {desired_count} replicas; waiting for a node to return, or for cache space on another"))
+    }
+
+    /// Returns why one of `replicas` cannot open the shard or take it over.
+    fn find_failure(
+        &self,
+        key: ShardKey,
+        replicas: impl IntoIterator<Item = NodeId>,
+    ) -> Option<String> {
+        let failures = &self.progress[&key.index_id].shards[key.shard_id as usize].failures;
+        replicas
+            .into_iter()
+            .find_map(|replica| failures.get(&replica).cloned())
+    }
+
+    fn get_member_name(&self, node_id: NodeId) -> String {
+        self.state
+            .members
+            .get(&node_id)
+            .map(|member| member.name.clone())
+            .unwrap_or_default()
+    }
+
+    fn get_shard_status(
+        &self,
+        index: &IndexState,
+        key: ShardKey,
+        placement: &Placement,
+    ) -> ShardStatus {
+        let progress = &self.progress[&key.index_id];
+        let condition = Self::get_shard_condition(progress, key, placement);
+        let is_serving = |node_id: &NodeId| condition.serving_replicas.contains(node_id);
+        let (standbys, recovering_standbys): (Vec<_>, Vec<_>) =
+            placement.standbys.iter().copied().partition(is_serving);
+        let (health, reason) = match self.find_outage_reason(key, placement, &condition) {
+            Some(reason) => (Health::Red, Some(reason)),
+            None => match self.find_degradation_reason(index, key, placement, &condition) {
+                Some(reason) => (Health::Yellow, Some(reason)),
+                None => (Health::Green, None),
+            },
+        };
+        let list_names = |node_ids: Vec<NodeId>| {
+            node_ids
+                .into_iter()
+                .map(|id| self.get_member_name(id))
+                .collect()
+        };
+        ShardStatus {
+            index: index.index.definition.name.clone(),
+            shard: key.shard_id,
+            health,
+            reason,
+            epoch: placement.epoch,
+            owner: placement.owner.map(|owner| self.get_member_name(owner)),
+            standbys: list_names(standbys),
+            recovering_standbys: list_names(recovering_standbys),
+            read_timestamp: progress.publication.read_timestamp,
+            tiers: progress.shards[key.shard_id as usize]
+                .tiers
+                .unwrap_or_default(),
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! What a node reports about itself, and about the cluster without a coordinator's help.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use freshdex_core::service::{ClusterStatus, Health, ReportSource, ShardStatus, TierStatistics};
+use freshdex_core::{Result, Timestamp};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::Gateway;
+use crate::catalog::{ClusterState, NodeDescriptor};
+use crate::rpc::{Alternative, Request, RequestKind};
+
+/// Below the status page's poll interval, so that a frozen node does not delay the figures of the others.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(800);
+
+/// To any node: the text of its [`ReportSource`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StatisticsRequest;
+
+impl Request for StatisticsRequest {
+    const KIND: RequestKind = RequestKind::Statistics;
+    type Reply = Option<String>;
+    type Server = OnceLock<ReportSource>;
+
+    async fn handle_request(self, source: &Arc<Self::Server>) -> Result<Option<String>> {
+        Ok(source.get().and_then(|source| source()))
+    }
+}
+
+impl Gateway {
+    pub(super) async fn fetch_node_reports(&self) -> BTreeMap<String, Option<String>> {
+        let state = self.endpoint.state.load_full();
+        let own_member = &*self.endpoint.member;
+        let peers = state
+            .members
+            .values()
+            .filter(|member| member.name != own_member.name);
+        let reports = peers
+            .chain([own_member])
+            .map(|member| async { (member.name.clone(), self.fetch_node_report(member).await) });
+        join_all(reports).await.into_iter().collect()
+    }
+
+    async fn fetch_node_report(&self, member: &NodeDescriptor) -> Option<String> {
+        let call = self.endpoint.call_node(
+            &self.report_source,
+            member.id,
+            StatisticsRequest,
+            Alternative::None,
+        );
+        self.runtime
+            .run_with_timeout(REPORT_TIMEOUT, call)
+            .await?
+            .ok()?
+    }
+
+    /// Returns the status while this node has no coordinator: the shards of `state` exist, and none can be used.
+    pub(super) fn create_outage_status(&self, state: &ClusterState) -> ClusterStatus {
+        let shards = state.list_placements().map(|(key, placement)| ShardStatus {
+            index: state.indexes[&key.index_id].index.definition.name.clone(),
+            shard: key.shard_id,
+            health: Health::Red,
+            reason: None,
+            epoch: placement.epoch,
+            owner: None,
+            standbys: Vec::new(),
+            recovering_standbys: Vec::new(),
+            read_timestamp: Timestamp::ZERO,
+            tiers: TierStatistics::default(),
+        });
+        ClusterStatus {
+            health: Health::Red,
+            reason: Some(self.coordinator.explain_outage().to_string()),
+            coordinator: String::new(),
+            term: state.term,
+            nodes: Vec::new(),
+            node_states: BTreeMap::new(),
+            merges_paused: state.merges_paused,
+            shards: shards.collect(),
+        }
+    }
+}
