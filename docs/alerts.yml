@@ -1,4 +1,4 @@
-# Example Prometheus alerting rules. They expect every node's /metrics under the job name "freshdex".
+# Example Prometheus alerting rules. They expect every node's /metrics under the job name "freshdex", at least every 30 s.
 # With API keys, give the scrape job a read key as its `authorization` credentials.
 groups:
   - name: freshdex
@@ -25,7 +25,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards have no serving owner"
-          action: Find the shards with `freshdex status`, then read their owners' logs.
+          action: The status page and `freshdex status` give each shard's reason.
 
       - alert: FreshdexStandbyMissing
         expr: max(freshdex_cluster_shards{health="yellow"}) > 0
@@ -40,7 +40,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} read a corrupt object"
-          action: The node's log names the object. Restore it from the bucket's versions or from a backup.
+          action: The node's log names the object. Export the index while a replica serves it and import it into a new one, or import a backup. Never restore single objects.
 
       - alert: FreshdexRequestsFailing
         expr: sum by (class, reason) (rate(freshdex_request_failures_total{reason=~"unavailable|timeout|internal"}[2m])) > 0
@@ -85,11 +85,11 @@ groups:
           action: Results stay fresh, but a growing backlog ends in 429. Resume merges or add nodes.
 
       - alert: FreshdexSlowNode
-        expr: increase(freshdex_stragglers_total[15m]) > 0
+        expr: max by (node) (max_over_time(freshdex_cluster_node_state{state="slow"}[15m])) > 0
         labels: {severity: warning}
         annotations:
-          summary: A node was far slower than the others, and has lost its roles
-          action: "The log of {{ $labels.instance }} names it. Check that machine's CPU and network."
+          summary: "{{ $labels.node }} was far slower than the other nodes, and has lost its roles"
+          action: Check that machine's CPU and network.
 
       - alert: FreshdexFrequentFailovers
         expr: sum(increase(freshdex_elections_total[30m])) > 3 or max(max_over_time(freshdex_shard_epoch[30m]) - min_over_time(freshdex_shard_epoch[30m])) > 3

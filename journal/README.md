@@ -77,6 +77,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [load-generator](load-generator.md) | A load generator that is not the bottleneck |
 | [benchmark-answer-checks](benchmark-answer-checks.md) | Checking answers during a benchmark |
 | [peer-comparison](peer-comparison.md) | A fair set-up of PostgreSQL and OpenSearch |
+| [monitoring](monitoring.md) | Cluster-wide figures, CPU time per thread class, and released metric names |
 | [store-backend](store-backend.md) | The disk backend of the local S3 service |
 | [threads](threads.md) | Scheduling, HTTP threads, shedding reads, the allocator and the shard count of one node |
 | [wal-policy](wal-policy.md) | The WAL interval, hedging, duplicated and repeated segments, against latency and PUT cost |
