@@ -67,7 +67,8 @@ impl ThinBytes {
     pub fn prefetch_bytes(address: u64) {
         let (start, length_bytes) = split_address(address);
         prefetch_line(start);
-        prefetch_line(start.wrapping_byte_add(length_bytes.clamp(1, CACHE_LINE_BYTES) - 1));
+        // `memcmp` loads a whole vector of 32 bytes even for a shorter value.
+        prefetch_line(start.wrapping_byte_add(length_bytes.clamp(32, CACHE_LINE_BYTES) - 1));
     }
 
     /// # Safety

@@ -30,7 +30,9 @@ pub(crate) use memtables::Memtables;
 
 use crate::Shard;
 use crate::directory::DirectoryWriter;
-use crate::layout::{DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, STATE_COLUMN};
+use crate::layout::{
+    DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, MAX_SMALL_GROUP_BYTES, STATE_COLUMN,
+};
 use crate::manifest::FlushPoint;
 use crate::sources::SourceLists;
 use change::{Outcome, RowChange};
@@ -170,7 +172,7 @@ impl ShardWriter {
             context,
             lookahead: Lookahead::new(encoded_operations),
             arena: Bump::new(),
-            payloads: Vec::new(),
+            payloads: Vec::with_capacity(MAX_SMALL_GROUP_BYTES),
         };
         let mut decoder = OperationDecoder::new(encoded_operations);
         let mut window = Window::new();
@@ -182,6 +184,7 @@ impl ShardWriter {
                 self.expire_deletes(context.layout);
                 results.push(self.apply_operation(&mut batch, &item)?);
             }
+            self.rows.append_index_entries();
         }
 
         let _text_removals = shard.text_removals.commit_batch(

@@ -12,10 +12,17 @@ use crate::directory::{AttributeColumn, DirectoryWriter, Stamp};
 use crate::layout::{
     AttributeId, FamilyId, FamilyKind, FieldTarget, Layout, ROWS_FAMILY, UNMAPPED_FAMILY,
 };
-use crate::{Cell, KeywordId, MISSING_CELL, MULTIPLE_CELL, encode_float};
+use crate::{Cell, IndexKey, KeywordId, MISSING_CELL, MULTIPLE_CELL, encode_float};
 
 /// What an entry of an attribute index counts as in [`RowWriter::commit_row`], whatever its size in memory.
 const INDEX_ENTRY_BYTES: usize = 32;
+
+struct PendingEntry {
+    index: FamilyId,
+    attribute_id: AttributeId,
+    key: IndexKey,
+    entry: EntryId,
+}
 
 pub struct RowWriter {
     pub directory: DirectoryWriter,
@@ -23,6 +30,8 @@ pub struct RowWriter {
     pub unmapped_names: UnmappedNames,
     /// The attribute indexes whose key the staged change modifies.
     changed_indexes: Vec<FamilyId>,
+    /// Committed entries whose first key component is still a cell. See [`Self::append_index_entries`].
+    pending_entries: Vec<PendingEntry>,
     staged_bytes: usize,
     cell_buffer: Vec<Cell>,
 }
@@ -34,6 +43,7 @@ impl RowWriter {
             memtables,
             unmapped_names: UnmappedNames::default(),
             changed_indexes: Vec::new(),
+            pending_entries: Vec::new(),
             staged_bytes: 0,
             cell_buffer: Vec::new(),
         }
@@ -224,12 +234,34 @@ impl RowWriter {
             );
             let column = view.get_attribute(attributes[0]);
             for &value in column.get_values(entry.row_id).iter().dedup() {
-                let key = [encode_key_component(column, value), second_component];
-                self.memtables.get_ordered(index).append_entry(key, entry);
+                self.pending_entries.push(PendingEntry {
+                    index,
+                    attribute_id: attributes[0],
+                    key: [value, second_component],
+                    entry,
+                });
                 self.staged_bytes += INDEX_ENTRY_BYTES;
             }
         }
         std::mem::take(&mut self.staged_bytes)
+    }
+
+    /// Completes the committed rows before their batch ends. Reading the hashes of all their keywords in one loop
+    /// overlaps the cache misses, and no keyword id is reused within a batch.
+    pub fn append_index_entries(&mut self) {
+        let view = self.directory.get_view();
+        for PendingEntry {
+            attribute_id, key, ..
+        } in &mut self.pending_entries
+        {
+            key[0] = encode_key_component(view.get_attribute(*attribute_id), key[0]);
+        }
+        for PendingEntry {
+            index, key, entry, ..
+        } in self.pending_entries.drain(..)
+        {
+            self.memtables.get_ordered(index).append_entry(key, entry);
+        }
     }
 }
 
