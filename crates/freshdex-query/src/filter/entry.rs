@@ -22,7 +22,7 @@ impl LiveMatchFilter<'_> {
     #[inline]
     fn prefetch_row(&self, row_id: RowId) {
         self.liveness.prefetch_row(row_id);
-        self.filter.prefetch_row(row_id);
+        self.filter.prefetch_rows(&[row_id]);
     }
 }
 

@@ -170,12 +170,17 @@ impl<'a> Filter<'a> {
     }
 
     /// Starts loading what [`Self::matches_row`] reads from the row directory.
-    #[inline]
-    pub fn prefetch_row(&self, row_id: RowId) {
+    #[inline(always)]
+    pub fn prefetch_rows(&self, row_ids: &[RowId]) {
         for conjunct in self.get_conjuncts().iter().take(3) {
+            let row_ids = row_ids.iter().copied();
             match conjunct {
-                Self::Attribute(filter) => filter.attribute.column.prefetch_cell(row_id),
-                Self::HasEntry(liveness) => liveness.prefetch_row(row_id),
+                Self::Attribute(filter) => {
+                    row_ids.for_each(|row_id| filter.attribute.column.prefetch_cell(row_id))
+                }
+                Self::HasEntry(liveness) => {
+                    row_ids.for_each(|row_id| liveness.prefetch_row(row_id))
+                }
                 _ => {}
             }
         }
@@ -217,9 +222,7 @@ impl<'a> Filter<'a> {
                     });
                 }
                 conjunct => {
-                    row_ids
-                        .iter()
-                        .for_each(|&row_id| conjunct.prefetch_row(row_id));
+                    conjunct.prefetch_rows(row_ids);
                     retain_rows(row_ids, |row_id| conjunct.matches_row(row_id));
                 }
             }

@@ -246,15 +246,17 @@ impl OrderedScan<'_> {
         loop {
             let earlier_count = accepted_count.max(ranker.hit_limit);
             for _ in 0..CHARGED_ENTRY_COUNT {
-                let prefetch_row = |row_id| {
-                    self.residual.prefetch_row(row_id);
+                let prefetch_rows = |row_ids: &[RowId]| {
+                    self.residual.prefetch_rows(row_ids);
                     if let Some(column) = &self.list_column {
-                        column.prefetch_cell(row_id);
+                        row_ids
+                            .iter()
+                            .for_each(|&row_id| column.prefetch_cell(row_id));
                     }
                 };
                 let charge_dead_entries =
                     |count| self.context.budget.charge_work(count as u64 * ENTRY_NANOS);
-                let Some(entry) = entries.read_entry(prefetch_row, charge_dead_entries)? else {
+                let Some(entry) = entries.read_entry(prefetch_rows, charge_dead_entries)? else {
                     return Ok(true);
                 };
                 let (row_id, number) = (

@@ -158,7 +158,7 @@ impl TextScan<'_, '_> {
             .map(|&index| candidates.entries[index].row_id)
         {
             self.clause.liveness.prefetch_row(row_id);
-            self.residual.prefetch_row(row_id);
+            self.residual.prefetch_rows(&[row_id]);
         }
         row_ids.clear();
         text_scores.clear();

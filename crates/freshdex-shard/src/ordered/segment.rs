@@ -267,8 +267,12 @@ fn advance_searches<const SIDE: usize>(searches: &mut [RangeSearch<'_>]) {
         search.node = search.segment.fences.prefetch_root();
         level_count = level_count.max(search.node.level);
     }
-    for _ in 0..level_count {
-        for search in searches.iter_mut().filter(|search| search.node.level > 0) {
+    // All searches reach their leaves, which are the least likely to be cached, in the same round.
+    for level in (1..=level_count).rev() {
+        for search in searches
+            .iter_mut()
+            .filter(|search| search.node.level == level)
+        {
             let segment = search.segment;
             search.node = segment
                 .fences
@@ -276,10 +280,18 @@ fn advance_searches<const SIDE: usize>(searches: &mut [RangeSearch<'_>]) {
             if search.node.level == 0 {
                 let start = search.node.first_index;
                 let end = segment.get_entry_count().min(start + NODE_KEY_COUNT - 1);
-                segment.prefetch_entries(start..end);
+
                 search.ordinals[SIDE] = start;
                 search.choice_count = end - start + 1;
             }
+        }
+    }
+    for entry_count in [1, SHORT_RANGE_ENTRY_COUNT] {
+        for search in &*searches {
+            let start = search.ordinals[SIDE];
+            search
+                .segment
+                .prefetch_entries(start..start + entry_count.min(search.choice_count));
         }
     }
     for search in searches {

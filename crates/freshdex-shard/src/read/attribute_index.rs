@@ -290,12 +290,12 @@ impl IndexScan<'_> {
         checked_count
     }
 
-    /// Like `next`. `prefetch_row` is called some entries earlier, when the row's liveness is prefetched.
+    /// Like `next`. `prefetch_rows` gets the rows of the next entries when their liveness is prefetched.
     /// `charge_dead_entries` gets the number of entries that were checked without a result, and can end the scan.
     #[inline]
     pub fn read_entry<E>(
         &mut self,
-        prefetch_row: impl Fn(RowId),
+        prefetch_rows: impl Fn(&[RowId]),
         charge_dead_entries: impl Fn(usize) -> Result<(), E>,
     ) -> Result<Option<IndexEntry>, E> {
         loop {
@@ -307,10 +307,14 @@ impl IndexScan<'_> {
                 while self.candidates.len() < entry_count
                     && let Some(entry) = self.pop_entry()
                 {
-                    self.liveness.prefetch_row(entry.row_id);
-                    prefetch_row(entry.row_id);
                     self.candidates.push(entry);
                 }
+                let row_ids: SmallVec<[RowId; MAX_WINDOW_ENTRY_COUNT]> =
+                    self.candidates.iter().map(|entry| entry.row_id).collect();
+                row_ids
+                    .iter()
+                    .for_each(|&row_id| self.liveness.prefetch_row(row_id));
+                prefetch_rows(&row_ids);
                 self.candidates.reverse();
             }
             let Some(candidate) = self.candidates.pop() else {

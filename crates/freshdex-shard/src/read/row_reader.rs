@@ -2,6 +2,7 @@
 //!
 //! A row is spread over about 25 cache lines, behind up to five dependent loads. A batch of rows therefore passes
 //! through stages, each of which prefetches what the next one reads, and every location is computed once.
+//! A prefetch that misses the TLB waits for its page walk, so only those of one tight loop overlap.
 
 use bumpalo::Bump;
 use freshdex_core::operation::{MemberDecoder, MemberName, SourceValue};
@@ -14,15 +15,12 @@ use super::Snapshot;
 use super::row::{Mirror, SourceMember, read_group, report_missing_entry};
 use crate::directory::hash_key;
 use crate::layout::{DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, STATE_COLUMN, UNMAPPED_FAMILY};
-use crate::memory::prefetch_bytes;
+use crate::memory::{prefetch_bytes, prefetch_line};
 use crate::stored::{Delta, StoredSource, StoredSources};
 use crate::{Cell, KeywordId, MISSING_CELL};
 
 /// Rows whose cache misses overlap; their prefetched lines fit into the L1 cache.
 const BATCH_ROW_COUNT: usize = 20;
-
-/// Payloads are prefetched this many ahead, so that they arrive while earlier rows are assembled.
-const PREFETCH_PAYLOAD_COUNT: usize = 6;
 
 const MAX_KEPT_ARENA_BYTES: usize = 64 << 10;
 
@@ -136,13 +134,13 @@ impl<'a> RowReader<'a> {
             .iter_mut()
             .zip(locations)
             .for_each(|(payload, location)| payload.location = location);
-        let prefetch_payload = |payload: &Payload<'_>| {
-            prefetch_bytes(payload.location.map_or(&[], |(_, bytes)| bytes))
+        let list_bytes = || {
+            payloads
+                .iter()
+                .filter_map(|payload| Some(payload.location?.1))
         };
-        payloads
-            .iter()
-            .take(PREFETCH_PAYLOAD_COUNT)
-            .for_each(prefetch_payload);
+        list_bytes().for_each(|bytes| prefetch_line(bytes.as_ptr()));
+        list_bytes().for_each(prefetch_bytes);
         self.prefetch_keywords(&cells, row_ids.len());
 
         let delta_family = view.get_layout().delta_family;
@@ -167,10 +165,6 @@ impl<'a> RowReader<'a> {
                 .get(payload_index)
                 .filter(|payload| payload.row_index == row_index)
             {
-                payloads
-                    .get(payload_index + PREFETCH_PAYLOAD_COUNT)
-                    .into_iter()
-                    .for_each(prefetch_payload);
                 let (source, bytes) = payload
                     .location
                     .ok_or_else(|| report_missing_entry(view, payload.group, payload.entry))?;
@@ -285,7 +279,7 @@ impl<'a> RowReader<'a> {
         }
     }
 
-    /// Returns the payloads in the order of their rows, and prefetches the first step of locating them.
+    /// Returns the payloads in the order of their rows.
     fn list_payloads(&self, row_ids: &[RowId]) -> SmallVec<[Payload<'a>; 24]> {
         let view = self.snapshot.get_view();
         let livenesses: SmallVec<[_; 12]> = self
@@ -297,11 +291,6 @@ impl<'a> RowReader<'a> {
         for (row_index, &row_id) in row_ids.iter().enumerate() {
             for &(group, ref liveness) in &livenesses {
                 if let Some(entry) = liveness.get_entry(row_id) {
-                    self.snapshot
-                        .sources
-                        .get_family(group)
-                        .stored
-                        .prefetch_lookup(entry.version);
                     payloads.push(Payload {
                         row_index,
                         group,

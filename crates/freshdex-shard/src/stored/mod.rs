@@ -147,13 +147,6 @@ impl StoredSources {
             .last()
     }
 
-    /// Prefetches the first cache line that a lookup of `version` reads.
-    #[inline]
-    pub fn prefetch_lookup(&self, version: Version) {
-        self.find_source(version)
-            .inspect(|source| source.prefetch_bucket(version));
-    }
-
     /// Returns the payload as stored, or `None` if a flush or a merge has dropped the entry.
     #[inline]
     pub fn find_payload(&self, version: Version) -> Option<&[u8]> {
