@@ -114,8 +114,13 @@ impl Column {
     }
 
     #[inline(always)]
+    pub(super) fn find_word(&self, row_id: RowId) -> &AtomicU64 {
+        self.words.find_word(self.get_word_index(row_id))
+    }
+
+    #[inline(always)]
     pub fn prefetch_bits(&self, row_id: RowId) {
-        self.words.prefetch_word(self.get_word_index(row_id));
+        prefetch_line(self.find_word(row_id));
     }
 
     /// Returns the bits of [`MULTIPLE_CELL`], the highest of the column.

@@ -92,15 +92,6 @@ impl DirectoryWriter {
         unsafe { DirectoryView::for_writer(&self.directory) }
     }
 
-    /// Prefetches what every change of a row touches.
-    #[inline]
-    pub fn prefetch_bookkeeping(&self, row_id: RowId) {
-        self.directory.undo_heads.prefetch_word(row_id);
-        self.directory
-            .block_changes
-            .prefetch_word(get_block(row_id));
-    }
-
     fn retire_garbage(&mut self, garbage: Garbage) {
         self.garbage.push_back((self.batch_number, garbage));
     }

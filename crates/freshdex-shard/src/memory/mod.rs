@@ -23,6 +23,15 @@ pub fn prefetch_bytes(bytes: &[u8]) {
         .for_each(|byte| prefetch_line(byte));
 }
 
+/// Like [`prefetch_bytes`] for each of `slices`. Their first lines come first, so that their page walks overlap.
+#[inline]
+pub fn prefetch_slices<'a>(slices: impl Iterator<Item = &'a [u8]> + Clone) {
+    slices
+        .clone()
+        .for_each(|bytes| prefetch_line(bytes.as_ptr()));
+    slices.for_each(prefetch_bytes);
+}
+
 /// Iterates over the positions of the set bits of `mask`.
 #[inline]
 pub fn list_bits(mut mask: u64) -> impl Iterator<Item = u32> {

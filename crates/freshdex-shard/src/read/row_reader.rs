@@ -15,7 +15,7 @@ use super::Snapshot;
 use super::row::{Mirror, SourceMember, read_group, report_missing_entry};
 use crate::directory::hash_key;
 use crate::layout::{DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, STATE_COLUMN, UNMAPPED_FAMILY};
-use crate::memory::{prefetch_bytes, prefetch_line};
+use crate::memory::prefetch_slices;
 use crate::stored::{Delta, StoredSource, StoredSources};
 use crate::{Cell, KeywordId, MISSING_CELL};
 
@@ -134,13 +134,11 @@ impl<'a> RowReader<'a> {
             .iter_mut()
             .zip(locations)
             .for_each(|(payload, location)| payload.location = location);
-        let list_bytes = || {
+        prefetch_slices(
             payloads
                 .iter()
-                .filter_map(|payload| Some(payload.location?.1))
-        };
-        list_bytes().for_each(|bytes| prefetch_line(bytes.as_ptr()));
-        list_bytes().for_each(prefetch_bytes);
+                .filter_map(|payload| Some(payload.location?.1)),
+        );
         self.prefetch_keywords(&cells, row_ids.len());
 
         let delta_family = view.get_layout().delta_family;

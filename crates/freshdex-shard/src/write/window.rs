@@ -15,11 +15,11 @@ use smallvec::SmallVec;
 
 use super::BatchContext;
 use super::row::RowWriter;
-use crate::directory::{DirectoryView, hash_key};
+use crate::directory::{CellPrefetches, hash_key};
 use crate::layout::{
     DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, Layout, STATE_COLUMN, UNMAPPED_FAMILY,
 };
-use crate::memory::prefetch_bytes;
+use crate::memory::prefetch_slices;
 use crate::read::SourceMember;
 use crate::stored::StoredSources;
 
@@ -107,8 +107,7 @@ impl<'a> Window<'a> {
     }
 
     pub fn prefetch_rows(&self, rows: &RowWriter, context: BatchContext<'_>) {
-        let directory = &rows.directory;
-        let view = directory.get_view();
+        let view = rows.directory.get_view();
         self.list_operations()
             .for_each(|item| view.prefetch_key_slot(item.key_hash));
 
@@ -120,22 +119,25 @@ impl<'a> Window<'a> {
             .get_family(delta_family)
             .stored
             .has_entries();
+        let mut cells = CellPrefetches::new(view);
         for item in self.list_operations() {
             let Some(row_id) = view.predict_row(item.key_hash) else {
                 continue;
             };
-            directory.prefetch_bookkeeping(row_id);
-            let patches_unmapped = prefetch_cells(view, &item, row_id, &mut reads);
+            cells.push_bookkeeping(row_id);
+            let patches_unmapped =
+                list_accesses(context.layout, &item, row_id, &mut cells, &mut reads);
             if patches_unmapped {
                 rows.unmapped_names.prefetch_row(row_id);
             }
             found_items.push((row_id, item.members, patches_unmapped));
             if has_deltas {
-                view.prefetch_cell(context.layout.get_delta_column(), row_id);
+                cells.push_cell(context.layout.get_delta_column(), row_id);
                 reads.push((delta_family, row_id));
             }
         }
 
+        cells.prefetch_cells();
         for &(row_id, members, patches_unmapped) in &found_items {
             view.prefetch_key(row_id);
             if patches_unmapped && !rows.unmapped_names.has_same_names(row_id, members) {
@@ -149,13 +151,13 @@ impl<'a> Window<'a> {
                 lookups.push((&context.sources.get_family(family_id).stored, entry.version));
             }
         }
+        let mut payloads = SmallVec::<[&[u8]; 2 * WINDOW_OPERATION_COUNT]>::new();
         StoredSources::locate_in_families(
             &lookups,
             |lookup| *lookup,
-            |location| {
-                prefetch_bytes(location.map_or(&[], |(_, payload)| payload));
-            },
+            |location| payloads.push(location.map_or(&[], |(_, payload)| payload)),
         );
+        prefetch_slices(payloads.iter().copied());
     }
 }
 
@@ -165,23 +167,23 @@ type PayloadReads = SmallVec<[(FamilyId, RowId); 2 * WINDOW_OPERATION_COUNT]>;
 /// Prefetches the cells that `item` reads or writes, and appends the payloads that its mapped members read to `reads`.
 /// Returns whether it patches an unmapped member.
 #[inline]
-fn prefetch_cells(
-    view: DirectoryView<'_>,
+fn list_accesses(
+    layout: &Layout,
     item: &BatchItem<'_, '_>,
     row_id: RowId,
+    cells: &mut CellPrefetches<'_>,
     reads: &mut PayloadReads,
 ) -> bool {
-    let layout = view.get_layout();
     let is_patch = matches!(
         item.operation.kind,
         OperationKind::Update | OperationKind::Upsert
     );
     if is_patch {
         for column_id in [KEY_COLUMN, STATE_COLUMN, DOCUMENT_VERSION_COLUMN] {
-            view.prefetch_cell(column_id, row_id);
+            cells.push_cell(column_id, row_id);
         }
     } else {
-        view.prefetch_row(row_id);
+        (0..layout.columns.len()).for_each(|column_id| cells.push_cell(column_id, row_id));
     }
     let mut has_unmapped = false;
     for &(name, value) in item.members {
@@ -189,7 +191,7 @@ fn prefetch_cells(
             MemberName::Mapped(member_id) if is_patch => {
                 let member = layout.get_member(member_id);
                 for &column_id in &member.patch_columns {
-                    view.prefetch_cell(column_id, row_id);
+                    cells.push_cell(column_id, row_id);
                 }
                 let keeps_payload = !layout.has_one_member(member.group) || is_object(value);
                 member
@@ -198,7 +200,7 @@ fn prefetch_cells(
             }
             MemberName::Mapped(member_id) => layout.get_member(member_id).compared_family,
             MemberName::Unmapped(_) => {
-                view.get_liveness(UNMAPPED_FAMILY).prefetch_row(row_id);
+                cells.push_cell(layout.families[UNMAPPED_FAMILY].stamp_column, row_id);
                 has_unmapped = true;
                 None
             }
