@@ -21,5 +21,26 @@ The names are a cache of each replica, which costs no format change but is empty
 must therefore write the same entry as one that does not, even if it finds the payload unchanged. That rule is limited to 512 bytes, so a
 longer unchanged group is still not rewritten.
 
-A patch that names only some unmapped members still reads the group. In the reference mix, the time to apply is now mostly the
-tokenizer, the postings and the vector's cell, which owner and standby each compute.
+A patch that names only some unmapped members still reads the group.
+
+**Whole nodes.** Two nodes of `--cores 2`, one shard of 500,000 rows with a standby, 100,000 such patches a second for 15 s, caches on tmpfs.
+Both versions ran at the same time, three times. CPU time per write, in µs; the runs are too short for the steady state of merges.
+
+| Threads | First release | Now |
+|---|---|---|
+| `apply`, both replicas | 6.35-6.55 | 2.59-2.74 |
+| `flush`, `merge`, `transfer` | 1.68-1.82 | 2.19-2.38 |
+| `control`, `http` | 5.69-6.65 | 6.37-7.40 |
+| All | 13.9-14.9 | 11.4-12.3 |
+
+The target of 8 µs is missed on this loaded machine, and more than half of what remains is outside the shard. The second row rose
+in the same period in which flushes began to compress row records.
+
+**The reference mix** has a flat profile: the largest function of the shard's own is the prefetch stage, at 7% of the `apply` threads.
+Text and vectors, which owner and standby each compute, are about half. Two stalls were visible in the annotated code, and were measured by their share
+of those threads' samples, because the noise of the total is larger than they are:
+
+| Change | Before | After |
+|---|---|---|
+| Read the keyword hashes of a window's index keys in one loop | 7.1% | 5.6% |
+| Prefetch 32 bytes of a shorter key, which `memcmp` loads anyway | 2.7% | 1.8% |
