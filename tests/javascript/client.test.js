@@ -18,7 +18,7 @@ function createProducts(rowCount) {
 }
 
 async function setUpShop(context) {
-  const nodes = await startCluster(context);
+  const { nodes } = await startCluster(context);
   // Everything else is the client's default: round robin, and retries after a broken connection or 502 to 504.
   const client = new Client({ nodes: [...nodes.values()].map((node) => node.url), compression: "gzip" });
   context.after(() => client.close());

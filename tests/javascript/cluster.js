@@ -10,7 +10,7 @@ import { createInterface } from "node:readline";
 export const BINARY = process.env.FRESHDEX_BINARY ?? join(import.meta.dirname, "../../target/debug/freshdex");
 
 /**
- * Returns `{ url, pid }` by node id, and for "store". The cluster stops at the end of the test `context`.
+ * Returns `{ url, pid }` of the `nodes`, by node id, and of the `store`. The cluster stops at the end of the test `context`.
  * `environment` configures the nodes, and `onLogEvent` receives their warnings and errors.
  */
 export async function startCluster(context, { environment, onLogEvent } = {}) {
@@ -28,13 +28,16 @@ export async function startCluster(context, { environment, onLogEvent } = {}) {
     await rm(dataDirectory, { recursive: true });
   });
   const nodes = new Map();
+  let store;
   for await (const line of createInterface(child.stdout)) {
     if (line.includes("is ready")) {
-      return nodes;
+      return { nodes, store };
     }
-    const [, nodeId, url, pid] = line.match(/^(node-\d+|store) +(\S+) +\(pid (\d+)\)/) ?? [];
-    if (nodeId) {
-      nodes.set(nodeId, { url, pid: Number(pid) });
+    const [, name, url, pid] = line.match(/^(node-\d+|store) +(\S+) +\(pid (\d+)\)/) ?? [];
+    if (name === "store") {
+      store = { url, pid: Number(pid) };
+    } else if (name) {
+      nodes.set(name, { url, pid: Number(pid) });
     }
   }
   throw new Error("freshdex dev exited before the cluster was ready");

@@ -24,11 +24,11 @@ function sendRequest(method, url, body, headers) {
 
 /** Starts a cluster whose every node owns a shard of the index "shop". */
 async function startClusterWithIndex(context, options) {
-  const processes = await startCluster(context, options);
-  const { url } = processes.get("node-0");
+  const { nodes, store } = await startCluster(context, options);
+  const { url } = nodes.get("node-0");
   await sendRequest("PUT", `${url}/shop`, '{"mappings": {"properties": {"title": {"type": "text"}}}}');
   await sendRequest("GET", `${url}/_cluster/health?wait_for_status=green`);
-  return { url, store: processes.get("store") };
+  return { url, store };
 }
 
 test("promtool accepts the metrics, and the alerts and the dashboard name only those", async (context) => {

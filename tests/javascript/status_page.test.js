@@ -17,10 +17,10 @@ const index = "shop";
 
 /** Starts a cluster, and opens the page of one of the two nodes that are not the coordinator. */
 async function openPage(context) {
-  const processes = await startCluster(context);
-  const status = await (await fetch(`${processes.get("node-0").url}/_freshdex/shards`)).json();
+  const { nodes, store } = await startCluster(context);
+  const status = await (await fetch(`${nodes.get("node-0").url}/_freshdex/shards`)).json();
   const names = [status.coordinator, ...status.nodes.filter((name) => name !== status.coordinator)];
-  const [coordinator, openedNode, otherNode] = names.map((name) => ({ name, ...processes.get(name) }));
+  const [coordinator, openedNode, otherNode] = names.map((name) => ({ name, ...nodes.get(name) }));
   const executablePath = process.env.FRESHDEX_CHROMIUM ?? execFileSync("which", ["chromium"]).toString().trim();
   const browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
   const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
@@ -36,7 +36,7 @@ async function openPage(context) {
   await page.goto(`${openedNode.url}/_freshdex/`);
   const client = new Client({ node: coordinator.url, requestTimeout: TIMEOUT_MILLIS });
   const waitForText = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
-  return { page, client, coordinator, openedNode, otherNode, store: processes.get("store"), waitForText };
+  return { page, client, coordinator, openedNode, otherNode, store, waitForText };
 }
 
 async function saveScreenshot(page, name) {
