@@ -30,10 +30,11 @@ pub enum LinkFault {
 }
 
 /// The names of the messages' variants.
-pub(crate) const MESSAGE_TYPES: [&str; 18] = [
+pub(crate) const MESSAGE_TYPES: [&str; 19] = [
     "Report",
     "Publication",
     "Extension",
+    "ViewRequest",
     "LeaseHeartbeat",
     "Grant",
     "ElectionPong",

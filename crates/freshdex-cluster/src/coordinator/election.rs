@@ -158,6 +158,8 @@ impl Candidate {
     pub(crate) fn receive_grant(&mut self, context: &Context, from: NodeId, grant: &Grant) {
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.renewal.receive_grant(context, from, grant);
+            let round_trip = context.lease_now.saturating_sub(grant.heartbeat_send_time);
+            coordinator.publisher.record_round_trip(round_trip);
         }
     }
 

@@ -68,10 +68,11 @@ impl Heartbeat {
     }
 
     pub(crate) fn poll_heartbeat(&mut self, context: &mut Context, replicas: &mut ReplicaSet) {
-        let progress_time = context
+        self.subscriber.poll_request(context);
+        let report_time = context
             .report_time
             .max(self.report_pacer.get_earliest_time());
-        let report_time = progress_time.min(self.subscriber.poll_report_time(context));
+
         if context.state.revision == 0 || !context.poll_deadline(report_time) {
             return;
         }
@@ -89,8 +90,6 @@ impl Heartbeat {
         let report = Report {
             member: context.endpoint.member.clone(),
             sequence: self.report_count,
-            query_demand: self.subscriber.take_demand(context),
-            send_time: context.runtime.get_lease_time(),
             supported_versions: SUPPORTED_CLUSTER_VERSIONS,
             routing_revision: self.subscriber.get_routing_revision(),
             state_revision: context.state.revision,

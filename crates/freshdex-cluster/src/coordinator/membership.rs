@@ -284,7 +284,6 @@ mod tests {
     use std::ops::RangeInclusive;
     use std::sync::Arc;
 
-    use super::super::message::QueryDemand;
     use super::*;
     use crate::catalog::NodeDescriptor;
 
@@ -302,10 +301,8 @@ mod tests {
                 address: String::new(),
             }),
             sequence,
-            send_time: NOW,
             supported_versions,
             routing_revision: (0, 0),
-            query_demand: QueryDemand::None,
             state_revision: 0,
             clock_micros: 0,
             condition: NodeCondition {

@@ -31,6 +31,7 @@ pub(crate) enum CoordinationMessage {
         publication_id: PublicationId,
         timing: Timing,
     },
+    ViewRequest(ViewRequest),
     State(Arc<ClusterState>),
     LeaseHeartbeat(LeaseHeartbeat),
     Grant(Grant),
@@ -47,11 +48,8 @@ impl Notification for CoordinationMessage {
 pub(crate) struct Report {
     pub member: Arc<NodeDescriptor>,
     pub sequence: u64,
-    /// On the sender's lease clock.
-    pub send_time: Time,
     pub supported_versions: RangeInclusive<u32>,
     pub routing_revision: RoutingRevision,
-    pub query_demand: QueryDemand,
     pub state_revision: u64,
     pub clock_micros: u64,
     pub condition: NodeCondition,
@@ -71,12 +69,15 @@ pub(crate) struct NodeCondition {
     pub slow_peer: Option<NodeId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum QueryDemand {
-    None,
-    Recent,
-    /// A query waits for a publication.
-    Waiting,
+/// From a gateway that has had queries since its last request.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ViewRequest {
+    /// On the sender's lease clock.
+    pub send_time: Time,
+    pub publication_id: PublicationId,
+    pub routing_revision: RoutingRevision,
+    /// A query waits for the answer.
+    pub is_waiting: bool,
 }
 
 /// The term, and a counter within it.
@@ -109,7 +110,7 @@ pub(crate) struct Timing {
     pub clock_micros: u64,
     /// `None` while the lease has lapsed. The publication then never becomes visible.
     pub validity: Option<Validity>,
-    pub last_report: Option<ClockSample>,
+    pub last_request: Option<ClockSample>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -76,7 +76,7 @@ pub(crate) struct Coordinator {
     update_pacer: Pacer,
     last_update_time: Time,
     last_planning_time: Time,
-    publisher: Publisher,
+    pub(crate) publisher: Publisher,
     deferred_replies: Vec<DeferredReply>,
     collector: Collector,
 }
@@ -204,8 +204,7 @@ impl Coordinator {
         }
         // A node joins only after it has heard the coordinator, which proves that both directions work.
         let needs_answer = !is_accepted && !report.has_only_progress;
-        self.publisher
-            .receive_report(context, &report, needs_answer);
+        self.publisher.receive_report(&report, needs_answer);
         if !is_accepted {
             return;
         }

@@ -1,7 +1,7 @@
 //! Sends the coordinator's publications, and extends the newest one for the gateways that have queries.
 //!
-//! The coordinator waits for no gateway. While none has queries, a publication promises nothing about the future, so
-//! the next one is visible at once and delays no acknowledgement.
+//! The coordinator waits for no gateway. However long a publication is promised to hold, the next one's
+//! acknowledgements wait as long. So it promises nothing while no gateway has queries, and little where asking is cheap.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,12 +11,11 @@ use freshdex_core::Timestamp;
 use freshdex_core::service::IndexId;
 use freshdex_runtime::Time;
 
-use super::message::{QueryDemand, Timing};
+use super::message::{Timing, ViewRequest};
 use super::schedule::{ClockSample, Schedule};
 use super::view::{Routing, RoutingRevision, View, Views};
 use super::{CoordinationMessage, Publication, Report};
 use crate::catalog::{ClusterState, IndexPublication, NodeId};
-use crate::flow::HEARTBEAT_INTERVAL;
 use crate::rpc::Context;
 
 /// The time between two messages to a gateway with queries. It grows with the cluster from 20 nodes on.
@@ -26,10 +25,18 @@ const MIN_EXTENSION_INTERVAL: Duration = Duration::from_millis(2);
 /// acknowledgement waits up to the interval plus this. See `journal/read-timestamps.md`.
 const VALIDITY_LEAD: Duration = Duration::from_millis(2);
 
+/// Below this median round trip, extensions would cost a write far more than they save a query. A gateway then asks
+/// whenever its view has expired, and each answer holds for [`REQUESTED_VALIDITY`].
+const MIN_ROUND_TRIP_FOR_EXTENSIONS: Duration = Duration::from_micros(800);
+const REQUESTED_VALIDITY: Duration = Duration::from_micros(500);
+
+/// A gateway counts as having queries for this long after its last request.
+const DEMAND_PERIOD: Duration = Duration::from_millis(30);
+
 /// The longest time between two publications to every member.
 const BROADCAST_INTERVAL: Duration = Duration::from_millis(80);
 
-pub(super) struct Publisher {
+pub(crate) struct Publisher {
     schedule: Schedule,
     publication: Arc<Publication>,
     routing: Arc<Routing>,
@@ -38,6 +45,7 @@ pub(super) struct Publisher {
     /// When the publication's catalog version becomes visible, on the lease clock.
     catalog_visible_time: Option<Time>,
     receivers: BTreeMap<NodeId, Receiver>,
+    median_round_trip: Duration,
     has_waiting_receiver: bool,
     has_queries: bool,
     next_broadcast_time: Time,
@@ -46,11 +54,13 @@ pub(super) struct Publisher {
 
 #[derive(Default)]
 struct Receiver {
-    last_report: Option<ClockSample>,
+    last_request: Option<ClockSample>,
     routing_revision: RoutingRevision,
     /// It is sent extensions until then.
     demand_end_time: Time,
     is_waiting: bool,
+    /// An extension would not give it a view.
+    needs_publication: bool,
 }
 
 impl Publisher {
@@ -67,6 +77,7 @@ impl Publisher {
             is_scheduled: false,
             catalog_visible_time: None,
             receivers: BTreeMap::new(),
+            median_round_trip: MIN_ROUND_TRIP_FOR_EXTENSIONS / 2,
             has_waiting_receiver: false,
             has_queries: false,
             next_broadcast_time: Time::ZERO,
@@ -88,27 +99,45 @@ impl Publisher {
     }
 
     /// With `needs_answer`, the node is sent a publication whether or not it has queries.
-    pub(super) fn receive_report(
+    pub(super) fn receive_report(&mut self, report: &Report, needs_answer: bool) {
+        let receiver = self.receivers.entry(report.member.id).or_default();
+        receiver.routing_revision = report.routing_revision;
+        receiver.is_waiting |= needs_answer;
+        receiver.needs_publication |= needs_answer;
+        self.has_waiting_receiver |= needs_answer;
+    }
+
+    pub(crate) fn receive_request(
         &mut self,
         context: &Context,
-        report: &Report,
-        needs_answer: bool,
+        from: NodeId,
+        request: &ViewRequest,
     ) {
-        let receiver = self.receivers.entry(report.member.id).or_default();
-        receiver.last_report = Some(ClockSample {
-            gateway_time: report.send_time,
+        let receiver = self.receivers.entry(from).or_default();
+        receiver.last_request = Some(ClockSample {
+            gateway_time: request.send_time,
             coordinator_time: context.lease_now,
         });
-        receiver.routing_revision = report.routing_revision;
-        let has_queries = report.query_demand != QueryDemand::None;
-        receiver.demand_end_time = if has_queries {
-            context.now + HEARTBEAT_INTERVAL
+        receiver.routing_revision = request.routing_revision;
+        receiver.demand_end_time = context.now + DEMAND_PERIOD;
+        self.has_queries = true;
+        if request.is_waiting {
+            receiver.is_waiting = true;
+            receiver.needs_publication |= request.publication_id != self.publication.id
+                || request.routing_revision != self.routing.revision;
+            self.has_waiting_receiver = true;
+        }
+    }
+
+    /// Moves the estimate by a fixed fraction toward the sample, which converges to the median.
+    pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
+        let step = self.median_round_trip / 8;
+        let median = if round_trip > self.median_round_trip {
+            self.median_round_trip + step
         } else {
-            Time::ZERO
+            self.median_round_trip - step
         };
-        receiver.is_waiting |= needs_answer || report.query_demand == QueryDemand::Waiting;
-        self.has_waiting_receiver |= receiver.is_waiting;
-        self.has_queries |= has_queries;
+        self.median_round_trip = median.max(MIN_ROUND_TRIP_FOR_EXTENSIONS / 8);
     }
 
     /// `catalog_version` must be durable, and `routing` must hold for the read timestamps of `indexes`.
@@ -147,8 +176,10 @@ impl Publisher {
         let has_lease = context.lease_now < lease_end;
         let is_broadcast =
             context.now >= self.next_broadcast_time || (has_lease && !self.is_scheduled);
+        let sends_extensions =
+            self.has_queries && self.median_round_trip >= MIN_ROUND_TRIP_FOR_EXTENSIONS;
         let is_extension =
-            has_lease && self.has_queries && context.poll_deadline(self.next_extension_time);
+            has_lease && sends_extensions && context.poll_deadline(self.next_extension_time);
         if !is_broadcast && !is_extension && !self.has_waiting_receiver {
             return;
         }
@@ -157,10 +188,10 @@ impl Publisher {
             .receivers
             .values()
             .any(|receiver| context.now < receiver.demand_end_time);
-        let duration = if self.has_queries {
-            interval + VALIDITY_LEAD
-        } else {
-            Duration::ZERO
+        let duration = match (self.has_queries, sends_extensions) {
+            (false, _) => Duration::ZERO,
+            (true, false) => REQUESTED_VALIDITY,
+            (true, true) => interval + VALIDITY_LEAD,
         };
         let validity = self
             .schedule
@@ -182,7 +213,7 @@ impl Publisher {
         if is_broadcast || is_extension {
             self.next_extension_time = context.now + interval;
         }
-        if self.has_queries {
+        if sends_extensions {
             context.poll_deadline(self.next_extension_time);
         }
         self.has_waiting_receiver = false;
@@ -191,9 +222,10 @@ impl Publisher {
             let timing = Timing {
                 clock_micros,
                 validity,
-                last_report: receiver.last_report,
+                last_request: receiver.last_request,
             };
-            if std::mem::take(&mut receiver.is_waiting) || is_broadcast {
+            let is_waiting = std::mem::take(&mut receiver.is_waiting);
+            if std::mem::take(&mut receiver.needs_publication) || is_broadcast {
                 let publication = self.publication.clone();
                 let routing = (receiver.routing_revision != self.routing.revision)
                     .then(|| self.routing.clone());
@@ -205,7 +237,7 @@ impl Publisher {
                         timing,
                     },
                 );
-            } else if is_extension && context.now < receiver.demand_end_time {
+            } else if is_waiting || (is_extension && context.now < receiver.demand_end_time) {
                 let publication_id = self.publication.id;
                 context.send_directly(
                     node_id,

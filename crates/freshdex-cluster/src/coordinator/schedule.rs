@@ -99,16 +99,16 @@ impl Validity {
 #[derive(Default)]
 pub(super) struct ClockBounds {
     publication_sample: Option<ClockSample>,
-    report_sample: Option<ClockSample>,
+    request_sample: Option<ClockSample>,
 }
 
 impl ClockBounds {
-    /// Converts a validity that arrived at `now`, with the times of one of this gateway's reports.
+    /// Converts a validity that arrived at `now`, with the times of one of this gateway's requests.
     pub(super) fn convert_validity(
         &mut self,
         now: Time,
         validity: Validity,
-        report: Option<ClockSample>,
+        request: Option<ClockSample>,
     ) -> LocalValidity {
         let Validity {
             send_time,
@@ -124,12 +124,12 @@ impl ClockBounds {
             _ => received,
         };
         self.publication_sample = Some(publication_sample);
-        let report_samples = self.report_sample.into_iter().chain(report);
-        self.report_sample = report_samples.max_by_key(|sample| sample.get_earliest_time(end));
+        let request_samples = self.request_sample.into_iter().chain(request);
+        self.request_sample = request_samples.max_by_key(|sample| sample.get_earliest_time(end));
         LocalValidity {
             visible_time: publication_sample.get_latest_time(start),
             expiry_time: self
-                .report_sample
+                .request_sample
                 .map_or(Time::ZERO, |sample| sample.get_earliest_time(end)),
         }
     }
@@ -167,12 +167,12 @@ mod tests {
             let mut bounds = ClockBounds::default();
             let mut now = Time::ZERO;
             for _ in 0..2000 {
-                let [report_time, receive_time, send_time, arrival_time] = [(); 4].map(|()| {
+                let [request_time, receive_time, send_time, arrival_time] = [(); 4].map(|()| {
                     now += Duration::from_micros(1 << random.random_range(0..16));
                     now
                 });
-                let report = ClockSample {
-                    gateway_time: read_gateway_clock(report_time),
+                let request = ClockSample {
+                    gateway_time: read_gateway_clock(request_time),
                     coordinator_time: receive_time,
                 };
                 let validity = Validity {
@@ -183,13 +183,13 @@ mod tests {
                 let local = bounds.convert_validity(
                     read_gateway_clock(arrival_time),
                     validity,
-                    Some(report),
+                    Some(request),
                 );
                 assert!(local.visible_time >= read_gateway_clock(validity.start));
                 assert!(local.expiry_time <= read_gateway_clock(validity.end));
                 assert!(
-                    local.expiry_time > report.gateway_time,
-                    "a query that prompted the report must be served"
+                    local.expiry_time > request.gateway_time,
+                    "a query that prompted the request must be served"
                 );
             }
         }

@@ -7,21 +7,18 @@ use std::time::Duration;
 
 use freshdex_runtime::Time;
 
-use super::message::{PublicationId, QueryDemand, Timing};
+use super::message::{PublicationId, Timing, ViewRequest};
 use super::schedule::ClockBounds;
 use super::view::{Routing, RoutingRevision, View};
-use super::{CoordinatorHost, Publication};
+use super::{CoordinationMessage, CoordinatorHost, Publication};
 use crate::catalog::IndexPublication;
 use crate::rpc::Context;
 
-/// A gateway asks for extensions this long after its last query.
-const QUERY_DEMAND_PERIOD: Duration = Duration::from_millis(20);
+/// A request bounds the coordinator's clock less tightly as it ages: by 0.5 ms at this age.
+const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
-/// A report bounds the coordinator's clock less tightly as it ages: by 0.5 ms at this age.
-const QUERY_REPORT_INTERVAL: Duration = Duration::from_millis(10);
-
-/// The least time between two reports that waiting queries prompt.
-const REQUEST_INTERVAL: Duration = Duration::from_millis(2);
+/// The least time between two requests for waiting queries, unless a view arrives in between.
+const UNANSWERED_REQUEST_INTERVAL: Duration = Duration::from_millis(2);
 
 pub(crate) struct Subscriber {
     host: Arc<CoordinatorHost>,
@@ -30,8 +27,7 @@ pub(crate) struct Subscriber {
     bounds: ClockBounds,
     /// The publications that are not visible yet, each with the time of the lease clock at which it is.
     scheduled: VecDeque<(Time, Arc<Publication>)>,
-    last_query_time: Time,
-    last_report_time: Time,
+    last_request_time: Time,
     next_request_time: Time,
 }
 
@@ -43,8 +39,7 @@ impl Subscriber {
             routing: Arc::default(),
             bounds: ClockBounds::default(),
             scheduled: VecDeque::new(),
-            last_query_time: Time::ZERO,
-            last_report_time: Time::ZERO,
+            last_request_time: Time::ZERO,
             next_request_time: Time::ZERO,
         }
     }
@@ -109,7 +104,7 @@ impl Subscriber {
         }
         let validity =
             self.bounds
-                .convert_validity(context.lease_now, validity, timing.last_report);
+                .convert_validity(context.lease_now, validity, timing.last_request);
         self.scheduled
             .push_back((validity.visible_time, publication.clone()));
         if self.routing.revision == publication.routing_revision {
@@ -121,6 +116,7 @@ impl Subscriber {
             self.host
                 .views
                 .install_view(context.lease_now, view, Time::ZERO);
+            self.next_request_time = Time::ZERO;
         }
     }
 
@@ -143,36 +139,33 @@ impl Subscriber {
         has_advanced
     }
 
-    /// Returns when this node's queries need its next report.
-    pub(super) fn poll_report_time(&mut self, context: &Context) -> Time {
-        if context.state.coordinator == context.node_id {
-            return Time::MAX;
+    pub(super) fn poll_request(&mut self, context: &mut Context) {
+        if context.state.revision == 0 || context.state.coordinator == context.node_id {
+            return;
         }
-        if self.host.views.take_has_queries() {
-            self.last_query_time = context.now;
+        let views = &self.host.views;
+        let is_waiting =
+            views.is_requested.load(Relaxed) && context.poll_deadline(self.next_request_time);
+        if is_waiting {
+            views.is_requested.store(false, Relaxed);
+            self.next_request_time = context.now + UNANSWERED_REQUEST_INTERVAL;
+        } else if context.get_elapsed(self.last_request_time) < CLOCK_SAMPLE_INTERVAL {
+            return;
         }
-        if self.host.views.is_requested.load(Relaxed) {
-            self.next_request_time
-        } else if context.get_elapsed(self.last_query_time)
-            < QUERY_DEMAND_PERIOD + QUERY_REPORT_INTERVAL * 2
-        {
-            self.last_report_time + QUERY_REPORT_INTERVAL
-        } else {
-            Time::MAX
+        if !views.take_has_queries() && !is_waiting {
+            return;
         }
-    }
-
-    /// Returns the demand for a report. Its send time must be read afterward, to follow the waiting queries' arrival.
-    pub(super) fn take_demand(&mut self, context: &Context) -> QueryDemand {
-        self.last_report_time = context.now;
-        let is_requested = self.host.views.is_requested.swap(false, Relaxed);
-        if is_requested && context.state.coordinator != context.node_id {
-            self.next_request_time = context.now + REQUEST_INTERVAL;
-            QueryDemand::Waiting
-        } else if context.get_elapsed(self.last_query_time) < QUERY_DEMAND_PERIOD {
-            QueryDemand::Recent
-        } else {
-            QueryDemand::None
-        }
+        self.last_request_time = context.now;
+        let request = ViewRequest {
+            // The poll's own time may precede the arrival of a waiting query.
+            send_time: context.runtime.get_lease_time(),
+            publication_id: self.publication.id,
+            routing_revision: self.routing.revision,
+            is_waiting,
+        };
+        context.send_directly(
+            context.state.coordinator,
+            CoordinationMessage::ViewRequest(request),
+        );
     }
 }

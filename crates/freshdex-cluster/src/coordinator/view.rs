@@ -72,6 +72,8 @@ impl Views {
         }
         list.lease_end = lease_end;
         drop(list);
+        // A query that this view does not cover asks again.
+        self.is_requested.store(false, Relaxed);
         self.installed.notify_waiters();
     }
 

@@ -1,4 +1,4 @@
-//! Chooses a request's view among the coordinator's publications, normally without a message.
+//! Chooses a request's view among the coordinator's publications, and asks for one only if all have expired.
 //!
 //! Invariants:
 //! 1. The view has not expired when the request arrives, so it covers every acknowledged write and everything that an

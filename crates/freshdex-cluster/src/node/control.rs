@@ -227,6 +227,13 @@ impl ControlLoop {
                 .heartbeat
                 .subscriber
                 .receive_extension(context, publication_id, timing),
+            CoordinationMessage::ViewRequest(request) => {
+                if let Some(coordinator) = self.candidate.get_coordinator() {
+                    coordinator
+                        .publisher
+                        .receive_request(context, from, &request);
+                }
+            }
             CoordinationMessage::LeaseHeartbeat(heartbeat) => {
                 self.candidate.receive_heartbeat(context, from, &heartbeat)
             }

@@ -356,20 +356,26 @@ fn late_claim_overlaps_no_extended_lease() {
 /// The clock passes the record's limit, and the successor's replica lacks the last writes.
 #[test]
 fn successor_with_a_lagging_replica_answers_no_stale_read() {
-    run_directed(2 * SEED_COUNT, create_replicated_topology(2), async |fixture| {
-        let cluster = &fixture.workload.cluster;
-        let coordinator = fixture.find_coordinator();
-        cluster.store.add_rule(SECOND, |request| (request.object_kind == ObjectKind::Lease).then_some(StoreFault::Fail));
-        coordinator.process.advance_clock(800 * MILLISECOND);
-        sleep(200 * MILLISECOND).await;
-        coordinator.process.advance_clock(800 * MILLISECOND);
-        sleep(250 * MILLISECOND).await;
-        fixture.block_messages(&[0, 1], &[0, 1], "Replication", SECOND);
-        fixture.send_writes(&coordinator, 550 * MILLISECOND).await;
-        cluster.kill_node(coordinator.process.machine);
-        fixture.send_reads(10 * MILLISECOND, 2 * SECOND).await;
-        Ok(())
-    });
+    run_directed(
+        2 * SEED_COUNT,
+        create_replicated_topology(2),
+        async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let coordinator = fixture.find_coordinator();
+            cluster.store.add_rule(SECOND, |request| {
+                (request.object_kind == ObjectKind::Lease).then_some(StoreFault::Fail)
+            });
+            coordinator.process.advance_clock(800 * MILLISECOND);
+            sleep(200 * MILLISECOND).await;
+            coordinator.process.advance_clock(800 * MILLISECOND);
+            sleep(250 * MILLISECOND).await;
+            fixture.block_messages(&[0, 1], &[0, 1], "Replication", SECOND);
+            fixture.send_writes(&coordinator, 550 * MILLISECOND).await;
+            cluster.kill_node(coordinator.process.machine);
+            fixture.send_reads(10 * MILLISECOND, 2 * SECOND).await;
+            Ok(())
+        },
+    );
 }
 
 /// Each publication reaches the gateways at different times, while all of them answer reads.
