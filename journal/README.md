@@ -12,6 +12,8 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [cluster-layout](cluster-layout.md) | The cluster crate's modules, typed messages and TLS between peers |
 | [quarantine](quarantine.md) | A panic in a query, and a batch that cannot be applied |
 | [lost-objects](lost-objects.md) | Telling a lost object from a crash, checksums of uploads, and limits on store requests |
+| [cluster-state](cluster-state.md) | Copied and replaced stores, the catalog's version, and the coordinator's lease |
+| [read-timestamps](read-timestamps.md) | Scheduled publications, against the delay of acknowledgements |
 | [commit-protocol](commit-protocol.md) | Atomic batches across shards in one store round trip, and the read timestamp |
 | [congestion](congestion.md) | Saturated links, hedge budgets, stream restarts and slow nodes |
 | [busy-threads](busy-threads.md) | Fewer threads and packets per search, and the choice of a replica |

@@ -207,3 +207,31 @@ pub enum VectorSpace {
     Cosine,
     InnerProduct,
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn hash_ranges_are_adjacent_and_contain_the_keys_of_their_shards() {
+        let mut definition = crate::mapping::parse_index_definition("rows", b"{}").unwrap();
+        for shard_count in [1, 3, 7, 1000, 1024] {
+            definition.shard_count = Some(shard_count);
+            let ranges: Vec<_> = definition
+                .list_hash_ranges()
+                .map(|(_, range)| range)
+                .collect();
+            assert!(
+                ranges
+                    .windows(2)
+                    .all(|pair| pair[0].end() + 1 == *pair[1].start())
+            );
+            assert_eq!(
+                (*ranges[0].start(), *ranges[ranges.len() - 1].end()),
+                (0, u32::MAX)
+            );
+            for key in (0..2000).map(|number| number.to_string()) {
+                let hash = (xxhash_rust::xxh3::xxh3_64(key.as_bytes()) >> 32) as u32;
+                assert!(ranges[definition.route_key(&key) as usize].contains(&hash));
+            }
+        }
+    }
+}

@@ -268,6 +268,19 @@ fn nodes_that_restart_with_their_caches_do_not_wait_for_the_grace() {
 }
 
 #[test]
+fn draining_nodes_replace_a_killed_coordinator_and_finish() {
+    run_directed(SEED_COUNT, THREE_NODES, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        cluster.kill_node(fixture.find_coordinator().process.machine);
+        let drains = futures::future::join_all((0..3).map(|machine| cluster.drain_node(machine)));
+        tokio::time::timeout(5 * SECOND, drains)
+            .await
+            .context("a drain did not finish")?;
+        Ok(())
+    });
+}
+
+#[test]
 fn disconnected_coordinator_answers_no_stale_read() {
     run_directed(
         2 * SEED_COUNT,

@@ -390,6 +390,23 @@ mod tests {
     }
 
     #[test]
+    fn process_inherits_ids_from_its_own_directory_but_not_from_a_copy() {
+        let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let start_process = |directory: &Path, id| {
+            DiskCache::open(directory, 1)
+                .unwrap()
+                .register_process(NodeId(id))
+                .unwrap()
+        };
+        assert_eq!(start_process(original.path(), 1), []);
+        assert_eq!(start_process(original.path(), 2), [NodeId(1)]);
+        assert_eq!(start_process(original.path(), 3), [NodeId(2), NodeId(1)]);
+        let name = "cluster-0000000000000001.processes";
+        fs::copy(original.path().join(name), copy.path().join(name)).unwrap();
+        assert_eq!(start_process(copy.path(), 4), []);
+    }
+
+    #[test]
     fn mapping_keeps_its_content_when_file_is_replaced_and_removed() {
         let root = tempfile::tempdir().unwrap();
         let cache = DiskCache::open(root.path(), 1).unwrap();
