@@ -246,6 +246,11 @@ impl Quantizer {
         self.parameters.dimension as usize
     }
 
+    /// Returns the number of directions in which the centroids can vary.
+    pub(crate) fn get_centroid_rank(&self) -> usize {
+        self.centroids.get_dimension().min(self.get_dimension())
+    }
+
     pub(crate) fn get_cell_count(&self) -> usize {
         self.centroids.get_cell_count()
     }

@@ -23,8 +23,6 @@ const FIRST_ROUND_CELL_COUNT: usize = 16;
 /// Gaps are measured from the key of the cell with this rank, which varies less than that of the nearest cell.
 const REFERENCE_RANK: usize = 7;
 const MAX_GAP_FROM_NEIGHBOR: f32 = 0.75;
-/// Embeddings rarely vary in more directions than this around a centroid.
-const MAX_INTRINSIC_DIMENSION: usize = 64;
 /// The assumed bound on the cosine between the query and an outlier's residual.
 const MAX_OUTLIER_COSINE: f32 = 0.7;
 
@@ -240,15 +238,12 @@ impl<'a> ProbeSequence<'a> {
         squared_distance / (neighbor_key + (squared_distance - key)).max(f32::MIN_POSITIVE)
     }
 
-    /// Returns by how many standard deviations the query is farther from its nearest centroid than a typical row is.
-    pub fn compute_residual_z_score(&self) -> f32 {
+    /// Returns the squared distance of the nearest centroid divided by that of a typical row.
+    pub fn compute_residual_ratio(&self) -> f32 {
         let quantizer = self.quantizer;
         let typical_length =
             quantizer.convert_scale_to_length(quantizer.parameters.baseline.mean_scale);
-        let ratio = self.nearest.squared_distance / typical_length.powi(2).max(f32::MIN_POSITIVE);
-        // The logarithm of the squared length of a Gaussian vector has a variance of about 2 / dimension.
-        let dimension = self.point.len().min(quantizer.get_dimension());
-        ratio.ln() * (dimension.min(MAX_INTRINSIC_DIMENSION) as f32 / 2.0).sqrt()
+        self.nearest.squared_distance / typical_length.powi(2).max(f32::MIN_POSITIVE)
     }
 
     /// Returns how far `probe` lies beyond the reference cell, if the k-th neighbor has `neighbor_key`.

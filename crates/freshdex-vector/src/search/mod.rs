@@ -210,7 +210,8 @@ impl<F: EntryFilter> Search<'_, F> {
             let gap_limit = self.compute_gap_limit(quantizer);
             let geometry = QueryGeometry {
                 centroid_ratio: sequence.compute_centroid_ratio(neighbor_key),
-                residual_z_score: sequence.compute_residual_z_score(),
+                residual_ratio: sequence.compute_residual_ratio(),
+                dimension: quantizer.get_centroid_rank(),
                 cell_size_per_neighbor,
                 row_share: self.query.row_share,
             };
