@@ -12,6 +12,7 @@ mod missing_objects;
 mod protocol_rules;
 mod random_faults;
 mod replication;
+mod search_phases;
 mod slow_nodes;
 mod votes;
 mod write_groups;
