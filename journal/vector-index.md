@@ -151,16 +151,47 @@ Over half of `take_cells` was a dependent miss on each centroid group's header, 
 In a second profile, choosing cells without the distance kernels took 12 µs instead of 35, while the scan took the same time.
 The query's total did not change measurably: 344 and 346 µs in the two runs of `measure-shapes.sh`. What remains waits for memory.
 
+The late-share guard was later replaced; see [vector-recall.md](vector-recall.md).
+
+## A full-size shard
+
+One shard of 7.5M rows in six segments and a memtable, with the effort of one shard among eight, and 2,000 queries. Variants ran
+at once on one core, so that they saw the same noise. "Hot" repeats each query 100 times; "cold" reads 4 MiB before each.
+
+| Change | Hot µs | Cold µs |
+|---|---|---|
+| None | 103 | 293 |
+| Byte tables: `vpermb` and `vpdpbusd` look up 64 entries at once. Other processors use the same integers as `f32` | 81 | 284 |
+| Also a threshold from folded minimums instead of counting passes over all keys | 73 | 281 |
+
+So a cold query still waits for its 700 KB of records and about 1.3 µs per probe. With the new probe rule, two such runs against
+the previous release gave 178 and 182 µs instead of 191 and 192, at recall 0.970 instead of 0.976, and as one shard among four
+194 and 212 instead of 208 and 227, at 0.973 instead of 0.977. Shards of 50,000 and 500,000 rows did not change beyond the noise.
+
+These were not kept:
+
+| Option | Result |
+|---|---|
+| 0.54, 1 and 2 times the cells | 62, 79 and 114 probes for 50,000, 35,600 and 28,300 records: 237, 234 and 232 µs |
+| 64 instead of 28 training points per cell | 5% fewer records, for more than twice the training time |
+| 16 instead of 6 groups searched per append | 4% fewer records, and slower appends |
+| 16 or 64 centroids compared per probe | Recall 0.968 and 0.977 instead of 0.976 |
+| Prefetching to the L2 cache, without caching, or 3 to 24 KiB ahead | Within the noise; 380 µs instead of 221 without any |
+| Clustering each cell's records into blocks, and skipping distant blocks (only the bound was measured) | With exact block centroids, 30% of the blocks hold 99% of the neighbors found. Regaining that 1% takes a fifth more probes, which leaves an estimated 15%, less the clustering in each merge |
+
+Writing the index is not worth optimizing: a flush takes 680 ns per entry and a merge 70-110 ns, so flushes need 0.01 cores at the peak.
+
 ## Retraining
 
 A quantizer is trained at 4,096 rows, and again after growth by 3x or shrinkage by 8x. So a bulk load trains seven times
 up to 7.5M rows and re-encodes at most 1.5 times the final row count (computed, not measured). Drift triggers it once a
 fifth of the rows are newer than the quantizer, and either their residuals are 15% longer or two records are twice as
-likely to share a cell. The fifth bounds the re-encoding per write and excludes a retraining loop.
+likely to share a cell. From a twentieth of the rows on, proportionally longer residuals suffice, because vectors of
+another model make their queries 4 to 14 times as expensive. That share bounds the re-encoding per write and excludes a retraining loop.
 
 ## Known weaknesses
 
-- Drift that affects under a fifth of the rows is never retrained. Its queries keep their recall and took 640 µs at 200,000 rows.
+- Drift that affects under a twentieth of the rows is never retrained. Its queries keep their recall and took 640 µs at 200,000 rows.
 - Many identical vectors near a query are all reranked (not measured).
 - On isotropic data, 1-bit codes are too coarse, and reranking dominates. A second level of codes was not built.
 - Shards on one node do not share their k-th distance, so four shards cost about twice as much as one shard of the same total size.

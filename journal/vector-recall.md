@@ -9,8 +9,8 @@ reacted once about a tenth of the neighbors were already being missed.
 
 ## Method
 
-A throwaway program crossed 8 distributions (the reference one; 50 and 500 Gaussian clusters in 64-d; 200 in 16-d; 100 in a
-noisy 12-d subspace; isotropic 8-d and 32-d; 2-d) with the three spaces and 15 situations, at 100,000 rows and 200 queries.
+A throwaway program crossed 15 distributions (the reference one, Gaussian clusters of several widths in 2 to 384 dimensions,
+and isotropic noise) with the three spaces and 18 situations, at 60,000 or 100,000 rows and 200 queries.
 It counted probes, scanned records and reranked rows. Recall has a sampling error of about 0.005.
 `crates/freshdex-vector/tests/index/drift.rs` keeps three of the situations.
 
@@ -37,9 +37,41 @@ It counted probes, scanned records and reranked rows. Recall has a sampling erro
   deleted neighbors fell from 0.965 to 0.950. Taking `M` only from the entries that can reach the final result gave 0.957.
 - With `k` = 1, the rank of a single entry gave 0.918 with 200 deleted neighbors, so `M` covers the 10 best scored entries.
 
-The chosen factor is 5.5 for one shard and 4.2 for eight, 7.5 at low ratios, and 15 more at high ones. Reference data in 8
-shards of 500,000 rows scans 9,900 instead of 9,000 records a shard, at recall 0.984 instead of 0.982. Queries halfway between
-two rows rose there from 0.951 to 0.963.
+## A second look
+
+That rule passed 210 combinations, and I took it as done. Distributions that I had not tuned to then failed: sparse new clusters
+that overlap the old ones have a centroid ratio of only 0.95 to 1.4. What gives them away is the *residual ratio*: the query is
+1.5 to 2.8 times as far (squared) from its nearest centroid as a row was at training time, against about 0.9 for typical queries.
+
+| 60,000 rows, 3% in 100 new clusters; recall, probes | Centroid ratio from 1.5 | From 1.1 | Also the residual ratio |
+|---|---|---|---|
+| 64-d, 100 clusters of deviation 0.8 | 0.892, 128 | 0.934, 265 | 0.996, 687 |
+| 64-d, 200 clusters of deviation 1.1 | 0.910, 170 | 0.910, 173 | 0.973, 548 |
+| 384-d with a noisy 48-d subspace | 0.943, 84 | 0.959, 138 | 0.993, 378 |
+
+The ratio also varies by chance, more so in few dimensions, and every false alarm triples a query's probes.
+
+| Probes of typical queries, a shard of 7.5M reference rows among eight | |
+|---|---|
+| Without the residual ratio | 79 |
+| A fixed range of 1.2 to 1.6 | 105 |
+| As a z-score for the dimension | 84 |
+| The same only beyond 1.2 times the calibrated gap. Rejected: 0.945 in four shards of the first distribution | 81 |
+| The z-score, and the calibration extrapolated with an exponent of up to 0.2 instead of 0.17 | 78 |
+| Also less weight below 40 dimensions, and a base factor of 3.6 instead of 4.2 (**chosen**) | 69 |
+
+A filter makes the neighbors distant too, which the calibration already covers. Counting only matching entries in the cell size
+took a 1% filter from 492 to 322 probes in four shards of 75,000 rows, at recall 0.999.
+
+The final factor is 5.5 for one shard and 3.6 for eight, 7.5 with distant neighbors, and up to 15 more with distant centroids.
+With a new seed, all 432 combinations of six distributions, three spaces, twelve situations and one or three shards reached 0.96.
+The weakest cases seen are near that: 0.953 with 200 deleted neighbors in the second distribution (another seed), and 0.961 for
+queries halfway between two of 2M reference rows.
+
+| Two nodes over HTTP; recall with 1 and 3 shards | Before | After |
+|---|---|---|
+| 100,000 32-d vectors, the 2,000 nearest of 30 queries deleted, `_forcemerge` | 0.910, 0.860 | 0.980, 0.983 |
+| 60,000 64-d vectors rewritten, 3% into 20 new clusters; 100 queries there | 0.805, 0.894 | 0.995, 0.999 |
 
 ## The inner product
 
@@ -61,5 +93,3 @@ excess length could beat its last neighbor.
   because a vector's second record often lies in another cluster.
 - Raising every cell's norm to the median fixed new clusters (0.966), but not grown norms (0.766).
 - The cost on unchanged reference data with the inner product is 94 probes instead of 69, at recall 0.991 instead of 0.979.
-
-The lowest of 210 combinations was 0.951: isotropic 32-d data, the inner product, and 200 deleted neighbors.
