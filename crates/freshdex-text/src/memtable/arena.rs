@@ -1,7 +1,7 @@
 //! The storage of a memtable's occurrence lists and long terms.
 //!
 //! A list is a chain of chunks of 4, 8, ... 256, 256, ... words, each aligned to its length. The first word of a chunk
-//! is the address after the previous one, plus 1 if both have the same length. The first chunk has no such link.
+//! is the address after the previous one, plus 1 if the chunk count has saturated. The first chunk has no such link.
 //! Words are written once, before the [`ListState`] that includes them is published.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -33,8 +33,8 @@ pub struct Occurrence {
 pub struct ListState {
     /// The address after the last word.
     end: u32,
-    /// The number of chunks, up to `SIZE_CLASS_COUNT`.
-    size_class: u8,
+    /// The number of chunks, up to 255.
+    chunk_count: u8,
 }
 
 impl ListState {
@@ -44,25 +44,34 @@ impl ListState {
     pub fn from_bits(bits: u64) -> Self {
         Self {
             end: bits as u32,
-            size_class: (bits >> 32) as u8,
+            chunk_count: (bits >> 32) as u8,
         }
     }
 
-    /// Returns a number that grows with the logarithm of the list's length, up to a limit.
+    /// Returns the number of words, which is at least that of the occurrences, or `None` if the list is too long.
     #[inline]
-    pub fn get_size_class(self) -> u8 {
-        self.size_class
+    pub fn count_words(self) -> Option<u32> {
+        let earlier_count = match self.chunk_count {
+            0 => return Some(0),
+            u8::MAX => return None,
+            count => count - 1,
+        };
+        let growing_count = earlier_count.min(SIZE_CLASS_COUNT);
+        let earlier_length = (MIN_CHUNK_LENGTH << growing_count) - MIN_CHUNK_LENGTH
+            + u32::from(earlier_count - growing_count) * MAX_CHUNK_LENGTH;
+        let last_length = ((self.end - 1) & (get_chunk_length(self.chunk_count) - 1)) + 1;
+        Some(earlier_length + last_length - u32::from(earlier_count))
     }
 
     #[inline]
     pub fn to_bits(self) -> u64 {
-        u64::from(self.size_class) << 32 | u64::from(self.end)
+        u64::from(self.chunk_count) << 32 | u64::from(self.end)
     }
 }
 
 #[inline]
-fn get_chunk_length(size_class: u8) -> u32 {
-    (MIN_CHUNK_LENGTH / 2) << size_class
+fn get_chunk_length(chunk_count: u8) -> u32 {
+    (MIN_CHUNK_LENGTH / 2) << chunk_count.min(SIZE_CLASS_COUNT)
 }
 
 #[inline]
@@ -137,14 +146,14 @@ impl Arena {
 
     #[inline(always)]
     fn append_word(&self, allocator: &mut Allocator, list: &mut ListState, word: u32) {
-        if list.end & (get_chunk_length(list.size_class) - 1) == 0 {
-            let size_class = SIZE_CLASS_COUNT.min(list.size_class + 1);
-            let address = allocator.allocate_chunk(get_chunk_length(size_class));
-            let link = list.end | u32::from(size_class == list.size_class);
+        if list.end & (get_chunk_length(list.chunk_count) - 1) == 0 {
+            let chunk_count = list.chunk_count.saturating_add(1);
+            let address = allocator.allocate_chunk(get_chunk_length(chunk_count));
+            let link = list.end | u32::from(chunk_count == list.chunk_count);
             self.words.get_element(address).store(link, Relaxed);
             *list = ListState {
-                end: address + u32::from(size_class > 1),
-                size_class,
+                end: address + u32::from(chunk_count > 1),
+                chunk_count,
             };
         }
         self.words.get_element(list.end).store(word, Relaxed);
@@ -154,9 +163,9 @@ impl Arena {
     /// Returns the words of the list's last chunk, and the list without that chunk.
     #[inline]
     pub fn split_last_chunk(&self, list: ListState) -> Option<(&[AtomicU32], ListState)> {
-        let previous_class = list.size_class.checked_sub(1)?;
+        let earlier_count = list.chunk_count.checked_sub(1)?;
         let chunk = self.get_last_chunk(list);
-        if previous_class == 0 {
+        if earlier_count == 0 {
             return Some((chunk, ListState::default()));
         }
         prefetch_words(chunk);
@@ -165,7 +174,7 @@ impl Arena {
             &chunk[1..],
             ListState {
                 end: link & !1,
-                size_class: previous_class + (link & 1) as u8,
+                chunk_count: earlier_count + (link & 1) as u8,
             },
         ))
     }
@@ -217,7 +226,7 @@ impl Arena {
     /// Requests all cache lines of the list's last chunk.
     #[inline]
     pub fn prefetch_last_chunk(&self, list: ListState) {
-        if list.size_class > 0 {
+        if list.chunk_count > 0 {
             prefetch_words(self.get_last_chunk(list));
         }
     }
@@ -225,7 +234,7 @@ impl Arena {
     /// Includes the link. The list must not be empty.
     #[inline]
     fn get_last_chunk(&self, list: ListState) -> &[AtomicU32] {
-        let start = (list.end - 1) & !(get_chunk_length(list.size_class) - 1);
+        let start = (list.end - 1) & !(get_chunk_length(list.chunk_count) - 1);
         &self.words.get_slice(start)[..(list.end - start) as usize]
     }
 
@@ -311,4 +320,36 @@ fn resolve_escapes(occurrences: &mut Vec<Occurrence>, start: usize) -> usize {
     }
     occurrences.drain(output_index..input_index);
     output_index
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn list_knows_its_length_until_its_chunk_count_saturates() {
+        let arena = Arena::new();
+        let mut allocator = Allocator::default();
+        let mut list = ListState::default();
+        for ordinal in 0..70_000 {
+            assert!(
+                list.count_words()
+                    .map_or(ordinal > 60_000, |count| count == ordinal)
+            );
+            arena.append_occurrence(
+                &mut allocator,
+                &mut list,
+                Occurrence {
+                    ordinal,
+                    position: 0,
+                },
+            );
+        }
+        let mut ordinals = Vec::new();
+        assert_eq!(
+            arena.read_ordinals(list, &mut ordinals, |_| Ok::<_, ()>(())),
+            Ok(true)
+        );
+        assert!(ordinals.into_iter().eq(0..70_000));
+    }
 }

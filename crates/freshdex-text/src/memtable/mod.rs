@@ -8,6 +8,7 @@ mod paged_array;
 mod term_table;
 mod writer;
 
+use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 
 use arena::Arena;
@@ -41,6 +42,9 @@ struct EntryRecord {
 /// The read side of an in-memory index. See [`TextMemtableWriter`].
 pub struct TextMemtable {
     entry_count: AtomicU32,
+    /// The lowest and highest norm of the entries with a token.
+    min_norm: AtomicU8,
+    max_norm: AtomicU8,
     entries: PagedArray<EntryRecord>,
     norms: PagedArray<AtomicU8>,
     removal_groups: PagedArray<RemovalGroup>,
@@ -52,6 +56,8 @@ impl TextMemtable {
     fn new() -> Self {
         Self {
             entry_count: AtomicU32::new(0),
+            min_norm: AtomicU8::new(u8::MAX),
+            max_norm: AtomicU8::new(0),
             entries: PagedArray::new(),
             norms: PagedArray::new(),
             removal_groups: PagedArray::new(),
@@ -87,6 +93,11 @@ impl TextMemtable {
     #[inline]
     pub(crate) fn get_norm(&self, ordinal: u32) -> u8 {
         self.norms.get_element(ordinal).load(Relaxed)
+    }
+
+    /// Includes the norm of every visible entry with a token.
+    pub(crate) fn get_norm_range(&self) -> RangeInclusive<u8> {
+        self.min_norm.load(Relaxed)..=self.max_norm.load(Relaxed)
     }
 
     /// Returns the statistics of the first `entry_count` entries.

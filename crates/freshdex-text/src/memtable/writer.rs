@@ -86,6 +86,15 @@ impl TextMemtableWriter {
             .norms
             .get_element(ordinal)
             .store(norm, Relaxed);
+        let norm_range = self.memtable.get_norm_range();
+        if norm > 0 && !norm_range.contains(&norm) {
+            self.memtable
+                .min_norm
+                .store(norm.min(*norm_range.start()), Relaxed);
+            self.memtable
+                .max_norm
+                .store(norm.max(*norm_range.end()), Relaxed);
+        }
         // Allocates the group, so that the memtable's size does not depend on its readers.
         self.memtable.get_removal_group(ordinal / GROUP_LENGTH);
         self.memtable.entry_count.store(ordinal + 1, Release);

@@ -7,6 +7,7 @@ mod batch;
 mod candidates;
 mod collector;
 mod frequency;
+mod frequency_lists;
 mod impact_sample;
 mod phrase;
 mod prefilter;

@@ -10,20 +10,16 @@ use smallvec::SmallVec;
 use super::frequency::count_segment_postings;
 use super::prefix_query::PrefixQuery;
 use super::query::{Matcher, TextQuery};
-use super::term_query::{Term, TermCounts, TermQuery};
+use super::term_query::{Term, TermCounts, TermLists, TermQuery};
 use super::transcoder::{ListUsage, Transcoder};
 use super::view::SourceView;
 use crate::budget::Budget;
 use crate::encoding::hash_term;
-use crate::postings::Postings;
 use crate::prefetch::PrefetchQueue;
 use crate::{Bm25, EntryTotals, FieldStatistics, TextSource};
 
 /// The cost of looking up one term in one source, in postings.
 const LOOKUP_WORK: usize = 16;
-
-/// The list of each token in each source, token by token.
-type TermLists<'a> = Vec<Option<Postings<'a>>>;
 
 /// One text field in one snapshot.
 #[derive(Clone, Copy)]
@@ -244,19 +240,16 @@ impl<'a> TextSearcher<'a> {
         let mut counts =
             count_segment_postings(self, &lists, terms.len(), self.given_statistics.is_none());
         self.budget.charge_work(lists.len() * LOOKUP_WORK)?;
-        let mut transcoder = Transcoder::new(self, usage);
+        let mut transcoder = Transcoder::new(self, usage, lists);
         for (source_index, view) in self.views.iter().enumerate() {
             let TextSource::Memtable(memtable) = view.source else {
                 continue;
             };
             transcoder.encode_lists(
                 memtable,
-                view,
+                source_index,
                 terms.iter().map(|term| term.0),
                 &mut counts,
-                |index, postings| {
-                    lists[index * self.views.len() + source_index] = postings;
-                },
             )?;
         }
         for (counts, &token) in counts.iter_mut().zip(tokens) {
@@ -265,6 +258,6 @@ impl<'a> TextSearcher<'a> {
                 None => counts.live_count.min(self.statistics.document_count),
             };
         }
-        Ok((lists, counts))
+        Ok((transcoder.into_lists(), counts))
     }
 }

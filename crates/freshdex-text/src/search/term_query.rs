@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use super::TextSearcher;
+use super::frequency_lists::FrequencyLists;
 use super::phrase::PhraseMatcher;
 use crate::postings::Postings;
 
@@ -15,6 +16,13 @@ pub struct TermCounts {
     pub live_count: u64,
     /// Whether `live_count` has an error of several percent anyway.
     pub is_rough: bool,
+}
+
+impl TermCounts {
+    pub fn add_entries(&mut self, live_count: u64) {
+        self.posting_count += live_count;
+        self.live_count += live_count;
+    }
 }
 
 /// A distinct token of a query.
@@ -33,10 +41,17 @@ impl Term {
     }
 }
 
+/// The list of each token in each source.
+pub struct TermLists<'a> {
+    /// Token by token, except for the frequency lists.
+    pub postings: Vec<Option<Postings<'a>>>,
+    pub frequency_lists: FrequencyLists<'a>,
+}
+
 pub struct TermQuery<'a> {
     /// In ascending order of posting count.
     pub terms: Vec<Term>,
-    lists: Vec<Option<Postings<'a>>>,
+    pub lists: TermLists<'a>,
     /// The sum of multiplicities that a match reaches.
     pub minimum_match_count: u32,
     /// The weight of the whole query if it is a phrase.
@@ -44,11 +59,7 @@ pub struct TermQuery<'a> {
 }
 
 impl<'a> TermQuery<'a> {
-    pub fn new_match(
-        mut terms: Vec<Term>,
-        lists: Vec<Option<Postings<'a>>>,
-        minimum_match_count: u32,
-    ) -> Self {
+    pub fn new_match(mut terms: Vec<Term>, lists: TermLists<'a>, minimum_match_count: u32) -> Self {
         terms.retain(|term| term.posting_count > 0);
         terms.sort_by_key(|term| term.posting_count);
         Self {
@@ -59,7 +70,7 @@ impl<'a> TermQuery<'a> {
         }
     }
 
-    pub fn new_phrase(terms: Vec<Term>, lists: Vec<Option<Postings<'a>>>) -> Self {
+    pub fn new_phrase(terms: Vec<Term>, lists: TermLists<'a>) -> Self {
         let token_count = terms.iter().map(Term::get_multiplicity).sum();
         let weight: f64 = terms
             .iter()
@@ -73,7 +84,9 @@ impl<'a> TermQuery<'a> {
 
     #[inline]
     pub fn get_postings(&self, term: &Term, source_index: usize) -> Option<&Postings<'a>> {
-        self.lists[term.first_list + source_index].as_ref()
+        let list_index = term.first_list + source_index;
+        let postings = self.lists.postings[list_index].as_ref();
+        postings.or_else(|| self.lists.frequency_lists.get_postings(list_index))
     }
 
     /// Returns the number of leads: the rarest terms, of which every match contains at least one.

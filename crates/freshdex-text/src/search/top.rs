@@ -18,6 +18,7 @@ use super::collector::Collector;
 use super::impact_sample::find_top_impact;
 use super::term_query::TermQuery;
 use super::{ScoredEntry, TextSearcher};
+use crate::TextSource;
 use crate::postings::Cursor;
 
 /// Candidates are thinned out or verified when this many times the needed number have accumulated.
@@ -82,7 +83,24 @@ impl<'a, 'c> TopSearch<'a, 'c> {
                 self.collector.clear_entries();
             }
         }
-        leads.try_for_each(|lead| self.run_pass(lead, batch))
+        leads.try_for_each(|lead| self.run_pass(lead, batch))?;
+        for (source_index, view) in self.searcher.views.iter().enumerate() {
+            if let TextSource::Memtable(memtable) = view.source
+                && !self.has_postings(source_index)
+            {
+                self.query.collect_from_frequencies(
+                    self.searcher,
+                    source_index,
+                    memtable,
+                    self.collector,
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    fn has_postings(&self, source_index: usize) -> bool {
+        !self.query.lists.frequency_lists.has_source(source_index)
     }
 
     #[inline]
@@ -103,8 +121,9 @@ impl<'a, 'c> TopSearch<'a, 'c> {
         if term.get_multiplicity() < self.query.minimum_match_count {
             return 0.0;
         }
-        let lists =
-            (0..self.searcher.views.len()).filter_map(|index| self.query.get_postings(term, index));
+        let lists = (0..self.searcher.views.len())
+            .filter(|&index| self.has_postings(index))
+            .filter_map(|index| self.query.get_postings(term, index));
         let impact = find_top_impact(lists, self.compute_needed_count());
         let weight = term.weight * term.get_multiplicity() as f32;
         BOUND_TIGHTNESS * weight * f32::from(impact) / f32::from(u8::MAX)
@@ -112,9 +131,10 @@ impl<'a, 'c> TopSearch<'a, 'c> {
 
     fn run_pass(&mut self, lead: usize, batch: &mut Batch) -> Result<()> {
         for (source_index, view) in self.searcher.views.iter().enumerate() {
-            if !self
-                .query
-                .list_clauses(self.searcher, source_index, lead, &mut self.clauses)
+            if !self.has_postings(source_index)
+                || !self
+                    .query
+                    .list_clauses(self.searcher, source_index, lead, &mut self.clauses)
             {
                 continue;
             }

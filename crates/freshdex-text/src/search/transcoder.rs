@@ -1,15 +1,18 @@
-//! Converts a memtable's lists to the segment format, so that each search algorithm exists once.
+//! Reads a memtable's lists into frequency lists, or into the segment format.
 //!
 //! If a query requires all its terms, a list keeps only the entries that the shorter lists have. Only its document
 //! frequency needs the others.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
+use std::ops::Range;
 
 use freshdex_core::Result;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
 use super::TextSearcher;
-use super::term_query::TermCounts;
+use super::frequency_lists::{FrequencyList, FrequencyLists};
+use super::term_query::{TermCounts, TermLists};
 use super::view::SourceView;
 use crate::TextMemtable;
 use crate::memtable::{ListState, Occurrence, group_by_entry};
@@ -20,6 +23,8 @@ use crate::postings::{PADDING_BYTES, Postings, PostingsEncoder};
 const INITIAL_CAPACITY_BYTES: usize = 512;
 /// Occurrences are not checked if the rough count that they add to is this many times their number.
 const MIN_ROUGH_COUNT_FACTOR: u64 = 50;
+/// Frequency lists are searched only if the field has this many times their memtable's entries, so that the threshold is high.
+const MIN_FIELD_SIZE_FACTOR: u64 = 8;
 
 /// What a query reads of its lists.
 #[derive(Clone, Copy, Default)]
@@ -28,9 +33,10 @@ pub struct ListUsage {
     pub requires_all_terms: bool,
 }
 
-pub struct Transcoder<'s> {
-    searcher: &'s TextSearcher<'s>,
+pub struct Transcoder<'s, 'a> {
+    searcher: &'s TextSearcher<'a>,
     usage: ListUsage,
+    lists: TermLists<'a>,
     encoder: PostingsEncoder,
     occurrences: Vec<Occurrence>,
     /// If `is_filtered`, the entries of the current memtable that can still match.
@@ -38,9 +44,17 @@ pub struct Transcoder<'s> {
     is_filtered: bool,
 }
 
-impl<'s> Transcoder<'s> {
-    pub fn new(searcher: &'s TextSearcher<'s>, usage: ListUsage) -> Self {
+impl<'s, 'a> Transcoder<'s, 'a> {
+    pub fn new(
+        searcher: &'s TextSearcher<'a>,
+        usage: ListUsage,
+        postings: Vec<Option<Postings<'a>>>,
+    ) -> Self {
         Self {
+            lists: TermLists {
+                postings,
+                frequency_lists: FrequencyLists::default(),
+            },
             searcher,
             usage,
             encoder: PostingsEncoder::default(),
@@ -50,55 +64,99 @@ impl<'s> Transcoder<'s> {
         }
     }
 
-    /// Passes the index and the list of each of `terms` that `memtable` has to `sink`, and adds to its `counts`.
+    pub fn into_lists(mut self) -> TermLists<'a> {
+        self.lists
+            .frequency_lists
+            .lists
+            .sort_unstable_by_key(|list| list.list_index);
+        self.lists
+    }
+
+    /// Adds the lists of `terms` in `memtable`, which is source `source_index`, and adds to their `counts`.
     pub fn encode_lists<'t>(
         &mut self,
-        memtable: &TextMemtable,
-        view: &SourceView,
+        memtable: &'a TextMemtable,
+        source_index: usize,
         terms: impl ExactSizeIterator<Item = &'t [u8]>,
         counts: &mut [TermCounts],
-        mut sink: impl FnMut(usize, Option<Postings<'static>>),
     ) -> Result<()> {
+        let view = &self.searcher.views[source_index];
         let term_count = terms.len();
         let mut lists: SmallVec<[_; 4]> = terms
             .enumerate()
             .filter_map(|(index, term)| Some((index, memtable.find_list(term)?)))
             .collect();
 
-        lists.sort_by_key(|(_, list)| list.get_size_class());
+        lists.sort_by_key(|(_, list)| list.count_words().unwrap_or(u32::MAX));
         self.common_ordinals.clear();
         self.is_filtered = self.usage.requires_all_terms && lists.len() < term_count;
+        let first_list = self.lists.frequency_lists.lists.len();
+        let mut needs_postings = MIN_FIELD_SIZE_FACTOR * u64::from(view.visible_count)
+            > self.searcher.stored_document_count;
         for (index, list) in lists {
-            let live_count = match self.usage.needs_positions {
+            let rough_count = estimate_rough_count(list, counts[index]);
+            if self.is_filtered
+                && self.common_ordinals.is_empty()
+                && let Some(count) = rough_count
+            {
+                counts[index].add_entries(count);
+                continue;
+            }
+            let frequencies = match self.usage.needs_positions {
                 true => None,
-                false => {
-                    self.add_postings_without_positions(memtable, list, view, counts[index])?
-                }
+                false => self.read_frequencies(memtable, list, view, rough_count)?,
             };
-            let live_count = match live_count {
-                Some(live_count) => live_count,
+            let live_count = match frequencies {
+                Some((live_count, _)) => live_count,
                 None => self.add_postings_with_positions(memtable, list, view)?,
             };
+            counts[index].add_entries(rough_count.unwrap_or(live_count));
             if self.usage.requires_all_terms && term_count > 1 {
                 self.common_ordinals
                     .clone_from(self.encoder.get_buffers().0);
                 self.is_filtered = true;
             }
-            counts[index].posting_count += live_count;
-            counts[index].live_count += live_count;
-            sink(index, self.finish_list(view));
+            if self.encoder.get_posting_count() == 0 {
+                continue;
+            }
+            let list_index = index * self.searcher.views.len() + source_index;
+            if let Some((_, max_frequency)) = frequencies {
+                let range = self.store_frequencies();
+                self.lists.frequency_lists.lists.push(FrequencyList {
+                    list_index,
+                    source_index,
+                    memtable,
+                    view: *view,
+                    range,
+                    max_frequency,
+                    postings: OnceCell::new(),
+                });
+            } else {
+                self.lists.postings[list_index] = Some(finish_list(&mut self.encoder, view));
+                needs_postings = true;
+            }
+        }
+        if needs_postings {
+            let TermLists {
+                postings,
+                frequency_lists,
+            } = &mut self.lists;
+            for list in &frequency_lists.lists[first_list..] {
+                postings[list.list_index] = Some(frequency_lists.convert_list(list));
+            }
+            frequency_lists.lists.truncate(first_list);
         }
         Ok(())
     }
 
-    fn finish_list(&mut self, view: &SourceView) -> Option<Postings<'static>> {
-        if self.encoder.get_posting_count() == 0 {
-            return None;
-        }
-        let mut bytes = Vec::with_capacity(INITIAL_CAPACITY_BYTES);
-        self.encoder.finish_list(view.visible_count, &mut bytes);
-        bytes.extend_from_slice(&[0; PADDING_BYTES]);
-        Some(Postings::new(Cow::Owned(bytes), view.visible_count))
+    /// Moves the result of [`Self::read_frequencies`] to the frequency lists, and returns its range there.
+    fn store_frequencies(&mut self) -> Range<usize> {
+        let (ordinals, frequencies) = self.encoder.get_buffers();
+        let lists = &mut self.lists.frequency_lists;
+        let start = lists.ordinals.len();
+        lists.ordinals.append(ordinals);
+        lists.frequencies.append(frequencies);
+        start..lists.ordinals.len()
     }
 
     fn add_postings_with_positions(
@@ -136,52 +194,55 @@ impl<'s> Transcoder<'s> {
         Ok(live_count)
     }
 
-    /// Returns the document frequency, or `None` if an impact does not determine its frequency, which a search then
-    /// needs the positions for.
-    fn add_postings_without_positions(
+    /// Fills the encoder's buffers with ordinals and frequencies, and returns the document frequency and the highest
+    /// frequency. Returns `None` if an impact may not determine its frequency, which a search then needs the positions for.
+    fn read_frequencies(
         &mut self,
         memtable: &TextMemtable,
         list: ListState,
         view: &SourceView,
-        counts: TermCounts,
-    ) -> Result<Option<u64>> {
-        let (ordinals, impacts) = self.encoder.get_buffers();
+        rough_count: Option<u64>,
+    ) -> Result<Option<(u64, u8)>> {
+        let (ordinals, frequencies) = self.encoder.get_buffers();
         let charge_work = |work| self.searcher.budget.charge_work(work);
-        ordinals.reserve(INITIAL_CAPACITY_BYTES / 2);
+        ordinals.clear();
+        ordinals.reserve(list.count_words().unwrap_or(0) as usize);
         if !memtable.read_ordinals(list, view.visible_count, ordinals, charge_work)? {
             return Ok(None);
         }
-        let mut live_count = ordinals.len() as u64;
-        if !counts.is_rough || counts.live_count < MIN_ROUGH_COUNT_FACTOR * live_count {
-            live_count = memtable.count_live_entries(ordinals, view.version);
-        }
+        let live_count =
+            rough_count.unwrap_or_else(|| memtable.count_live_entries(ordinals, view.version));
         if self.is_filtered {
             retain_common(ordinals, &self.common_ordinals);
         }
-        convert_to_postings(ordinals, impacts);
-        if ordinals.is_empty() {
-            return Ok(Some(live_count));
+        // A row that is replaced often leaves long lists of dead entries.
+        if 4 * live_count < ordinals.len() as u64 {
+            ordinals.retain(|&ordinal| !view.is_known_dead(ordinal));
         }
-        let mut read_norm = memtable.create_norm_reader();
-        let mut norms: SmallVec<[u8; 256]> = smallvec![0; ordinals.len()];
-        for (norm, &ordinal) in norms.iter_mut().zip(&*ordinals) {
-            *norm = read_norm(ordinal);
-        }
-        let min_norm = norms.iter().fold(u8::MAX, |min, &norm| min.min(norm));
-        let max_norm = norms.iter().fold(0, |max, &norm| max.max(norm));
-        let max_frequency = impacts
+        convert_to_postings(ordinals, frequencies);
+        let max_frequency = frequencies
             .iter()
-            .fold(0, |max, &frequency| max.max(frequency))
-            .into();
-        for (impact, &norm) in impacts.iter_mut().zip(&norms) {
-            *impact = view.impact_scale.encode_impact((*impact).into(), norm);
-        }
-        let is_unambiguous = max_frequency < u8::MAX.into()
+            .fold(0, |max, &frequency| max.max(frequency));
+        let is_unambiguous = max_frequency < u8::MAX
             && view
                 .impact_scale
-                .is_unambiguous(max_frequency, min_norm..=max_norm);
-        Ok(is_unambiguous.then_some(live_count))
+                .is_unambiguous(max_frequency.into(), memtable.get_norm_range());
+        Ok((max_frequency == 0 || is_unambiguous).then_some((live_count, max_frequency)))
     }
+}
+
+/// The encoder must have a posting.
+pub fn finish_list(encoder: &mut PostingsEncoder, view: &SourceView) -> Postings<'static> {
+    let mut bytes = Vec::with_capacity(INITIAL_CAPACITY_BYTES);
+    encoder.finish_list(view.visible_count, &mut bytes);
+    bytes.extend_from_slice(&[0; PADDING_BYTES]);
+    Postings::new(Cow::Owned(bytes), view.visible_count)
+}
+
+/// Returns the length of `list` if its dead entries and repetitions hardly change `counts`.
+fn estimate_rough_count(list: ListState, counts: TermCounts) -> Option<u64> {
+    let length = u64::from(list.count_words()?);
+    (counts.is_rough && MIN_ROUGH_COUNT_FACTOR * length <= counts.live_count).then_some(length)
 }
 
 /// Keeps the `ordinals` that are among `common_ordinals`. Both ascend.

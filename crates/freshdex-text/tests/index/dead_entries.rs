@@ -34,7 +34,7 @@ fn scores_equal_those_of_live_entries_alone_in_every_snapshot() {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut index = Index::default();
         for source_index in 0..4 {
-            index.add_memtable(rng, 300, |rng, _| {
+            index.add_memtable(rng, [400, 400, 300, 100][source_index], |rng, _| {
                 let word_count = rng.random_range(0..12);
                 vec![generate_text(rng, word_count, 40)]
             });

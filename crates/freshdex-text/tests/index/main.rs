@@ -189,6 +189,22 @@ fn queries_match_model_with_several_windows_and_clustered_terms() {
 }
 
 #[test]
+fn queries_match_model_with_small_memtables_after_a_large_segment() {
+    for vocabulary_size in [4, 40, 400] {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut index = Index::default();
+        for entry_count in [2000, 200, 100] {
+            index.add_memtable(rng, entry_count, |rng, _| {
+                let word_count = rng.random_range(3..8);
+                vec![generate_text(rng, word_count, vocabulary_size)]
+            });
+        }
+        index.merge_range(rng, 0..1, 1.0);
+        index.check_queries(rng, index.last_version, vocabulary_size, 25);
+    }
+}
+
+#[test]
 fn top_search_returns_oldest_of_equal_scores_without_reading_the_rest() {
     let rng = &mut StdRng::seed_from_u64(1);
     let mut index = Index::default();

@@ -15,7 +15,7 @@ use crate::prefetch::prefetch_element;
 /// The number of postings that one comparison covers.
 const LANE_COUNT: usize = 16;
 /// An intersection reads this many postings of the second list, or half as many of the first, in the time of one probe.
-const STREAMED_POSTINGS_PER_PROBE: usize = 50;
+const STREAMED_POSTINGS_PER_PROBE: usize = 90;
 
 /// The probed ordinals that a list contains, in the order of the probes.
 pub struct Hits {
