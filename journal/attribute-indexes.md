@@ -68,3 +68,47 @@ hundreds of searches per query, the searches' share of the node's profile was, i
 
 Fence keys alone changed nothing (521 and 507 µs): the searches waited for loads that did not overlap, not for more lines.
 About 4% of one query shape does not repay the memory and a pass over every file when it is opened.
+
+## Changes that made a cheap sort expensive
+
+One node with 1M rows, the lower quartile of 60 requests over HTTP, in ms, on a loaded machine where identical runs differ by 2x.
+
+| Change, then query | Before the change | After it, old | After it, new |
+|---|---|---|---|
+| Reprice the cheaper half of a category of 125,000; its cheapest 20 | 0.10-0.14 | 5.0 | 0.13-0.19 |
+| The same with a count to 10,000 | 0.12 | 3.4 | 0.16-0.22 |
+| Delete the oldest 8%; oldest first, by the date's index | 0.13-0.18 | 3.7 | 0.10-0.21 |
+| One price becomes `[1,2]`; the cheapest 20 of a price range, by the price's index | 0.15-0.20 | 1.0 | 0.11-0.17 |
+| 57,000 rows get one price; sort by price and `_id` | 0.10-0.16 | 30 | 2.1 |
+
+- **Dead entries.** Readers record blocks of 32 entries that they found dead, with the snapshot's version, in a tree of fan-out 32. The first
+  query pays, within its time slices, and keeps its progress. Marks by the writer would need a search for the old entry in every patch, and an
+  earlier merge would rewrite a whole file and still come seconds late. The category of a row with 2,000 fresh patches takes
+  13.5 µs instead of 9.2; restoring the old special case for such rows gained nothing.
+- **Arrays.** A row is offered at the entry of the value that it sorts by. Only a range filter needs the rows whose sort value precedes the
+  range, and the directory lists the blocks that have arrays for that. A block leaves the list when no snapshot has an array in it.
+- **Ties** with the threshold are compared with its second sort key in batches.
+
+**Not solved:** live entries that fail the rest of the filter. With 29,000 sold-out rows before the first hit, a query takes 2 to 3 ms. Without
+`index.sort.field`, the reprice above moves the category out of the cheap half of the price index, and the query falls back to a scan of 1 to 2 ms.
+
+## The CPU time of the reference filter and of a get
+
+`query_benchmark --rows 2000000 --copy-files --evicted-mib 3`, which makes the caches as cold as on a node. `shard_filter` ranks 10 hits and
+fetches 8. The versions ran at the same time on one core, where identical binaries differ by 2%. Medians in µs, one run:
+
+| Change | Get | `shard_filter` |
+|---|---|---|
+| None | 8.2 | 37.3 |
+| A static B-tree over each sorted array, for 1 byte of memory per entry | 8.1 | 33.8 |
+| A first prefetch window that follows the number of hits | 8.3 | 33.9 |
+| Seven fewer allocations | 8.0 | 32.7 |
+| One symbol table for the files that have equal ones | 7.9 | 32.0 |
+| A get prefetches cells while it compares the key; a first-byte test of source patterns | 6.9 | 31.4 |
+| Prefetches in tight loops (a second run, against 7.1 and 32.9) | 7.2 | 28.6 |
+
+The B-tree gains where the fence keys above did not, because this query has few searches to overlap and so waits for their depth.
+
+**Wrong guess:** that a prefetch is free. Most samples were on prefetch instructions, apparently waiting for page walks, and spreading them
+between other work made those walks serial. Collecting an apply window's prefetches in the same way saved 3 to 14% of the apply time.
+A fetched row still touches about 23 pages, and only a row-major copy of its cells would change that.

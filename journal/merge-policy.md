@@ -1,5 +1,7 @@
 # Merge policy
 
+The current rules and limits are in [file-bytes](file-bytes.md).
+
 ## Problem
 Every write must be in the base within about 60 s, queries want few sources per index, and the store allows 8 bytes
 written per byte ingested. Half of the keys are uniform over 7.5M rows, so each minute kills a few entries in every file.

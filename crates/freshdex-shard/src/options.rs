@@ -53,6 +53,7 @@ pub struct ShardOptions {
     pub text_index_limits: IndexLimits,
     pub vector_index_limits: IndexLimits,
     /// A merge of base files waits while it and the running ones would write more than this. One always runs.
+    /// Indexes and stored families count separately.
     pub max_concurrent_rewrite_bytes: u64,
     /// A vector field gets its first trained quantizer at this number of rows.
     pub min_training_row_count: u64,
@@ -73,7 +74,7 @@ impl Default for ShardOptions {
                 max_small_file_count: 128,
                 max_file_bytes: 256 << 20,
                 dead_fractions: 0.12..=0.33,
-                free_disk_bytes: 1536 << 20..=2560 << 20,
+                free_disk_bytes: 2048 << 20..=2816 << 20,
             },
             attribute_index_limits: IndexLimits {
                 max_base_file_count: 3,

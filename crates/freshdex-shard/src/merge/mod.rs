@@ -132,10 +132,7 @@ impl JobPlanner {
             .collect();
         let (family_id, MergeChoice { inputs, action, .. }) =
             self.choose_merge(&summaries, goal)?;
-        let input_summaries = &summaries[family_id][inputs.clone()];
-        if self.exceeds_rewrite_limit(&summaries, input_summaries) {
-            return None;
-        }
+
         let files = &table.families[family_id].files[inputs.clone()];
         let resources = files
             .iter()
@@ -168,7 +165,18 @@ impl JobPlanner {
             };
             Some((family_id, choice?))
         });
+        let may_start = |(family_id, choice): &(FamilyId, MergeChoice)| {
+            // The upload of a large index file takes up to a minute, in which flushes would fill a tight disk if the
+            // stored families had to wait for it.
+            let is_index = |family_id: FamilyId| self.get_index_limits(family_id).is_some();
+            let competitors = families
+                .clone()
+                .filter(|&(id, _)| is_index(id) == is_index(*family_id));
+            let inputs = &summaries[*family_id][choice.inputs.clone()];
+            !self.exceeds_rewrite_limit(competitors.flat_map(|(_, files)| files), inputs)
+        };
         let choice = choices
+            .filter(may_start)
             .filter(|(family_id, choice)| {
                 self.fits_on_disk(&summaries[*family_id][choice.inputs.clone()])
             })
@@ -176,11 +184,13 @@ impl JobPlanner {
         if choice.is_some() || !matches!(goal, MergeGoal::Background { .. }) {
             return choice;
         }
-        let stored_families =
-            families.filter(|&(family_id, _)| self.get_index_limits(family_id).is_none());
+        let stored_families = families
+            .clone()
+            .filter(|&(family_id, _)| self.get_index_limits(family_id).is_none());
         choose_reclamation(stored_families, stored_limits, || {
             self.store.get_free_bytes()
         })
+        .filter(may_start)
     }
 
     /// Returns false for a merge of base files that would leave flushes too little space. It waits until replaced
@@ -188,14 +198,14 @@ impl JobPlanner {
     fn fits_on_disk(&self, inputs: &[FileSummary]) -> bool {
         let output_bytes: u64 = inputs.iter().map(|file| file.live_bytes).sum();
         inputs.iter().any(|file| file.oldest_write.is_some())
-            || output_bytes * 3 / 2 <= self.store.get_free_bytes()
+            || 2 * output_bytes <= self.store.get_free_bytes()
     }
 
     /// An output coexists with its inputs on the disk and in memory, and delays other transfers. Merges of runs are
     /// exempt, because they bound the source count and the merge lag.
-    fn exceeds_rewrite_limit(
+    fn exceeds_rewrite_limit<'a>(
         &self,
-        summaries: &[Vec<FileSummary>],
+        files: impl Iterator<Item = &'a FileSummary>,
         inputs: &[FileSummary],
     ) -> bool {
         let count_base_bytes = |file: &FileSummary| {
@@ -205,9 +215,7 @@ impl JobPlanner {
                 0
             }
         };
-        let running_bytes: u64 = summaries
-            .iter()
-            .flatten()
+        let running_bytes: u64 = files
             .filter(|file| file.is_reserved)
             .map(count_base_bytes)
             .sum();

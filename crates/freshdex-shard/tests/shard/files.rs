@@ -139,7 +139,7 @@ fn stored_runs_enter_base_without_rewrite_and_dead_ones_are_removed() {
 }
 
 #[test]
-fn merges_of_base_files_run_one_at_a_time_at_the_rewrite_limit() {
+fn one_index_and_one_stored_family_merge_base_files_at_the_rewrite_limit() {
     let mut shard = create_shard_with_runs(1);
     shard.finish_merges(ALL_WRITES);
     let delete_row = |number| Write::new(OperationKind::Delete, &format!("0-{number}"), json!({}));
@@ -168,7 +168,7 @@ fn merges_of_base_files_run_one_at_a_time_at_the_rewrite_limit() {
         });
         jobs.collect::<Vec<_>>().len()
     };
-    assert_eq!(count_concurrent_jobs(1), 1);
+    assert_eq!(count_concurrent_jobs(1), 2);
     assert!(count_concurrent_jobs(u64::MAX) > 3);
 }
 
