@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 pub(crate) const MAX_CHUNK_LIMIT: u32 = 12;
 
 /// The rate of a background chunk while flushes and merges keep up (`journal/pacing.md`).
-const BASE_CHUNK_BYTES_PER_SECOND: f64 = 12e6;
+const BASE_CHUNK_BYTES_PER_SECOND: f64 = 24e6;
 
 /// Divisible by every limit.
 const PERMIT_COUNT: u32 = 27_720;

@@ -193,7 +193,7 @@ impl ShardFiles {
     pub(super) async fn fetch_files(
         &self,
         host: &ReplicaHost,
-        files: Vec<FileReference>,
+        mut files: Vec<FileReference>,
         limit: &TransferLimit,
     ) -> Result<()> {
         let fetch_file = |file: FileReference| async move {
@@ -207,10 +207,13 @@ impl ShardFiles {
             host.metrics.add_count(Counter::CorruptObjects, 1);
             Err(create_corruption_error(self.key, &file))
         };
-        stream::iter(files)
-            .map(Ok)
-            .try_for_each_concurrent(CONCURRENT_FILE_DOWNLOADS, fetch_file)
-            .await
+        // The owner replaces small files soonest. One that is gone must not cancel the downloads of the large ones,
+        // which the next manifest still names, or a replica that lags would never finish them.
+        files.sort_by_key(|file| file.size_bytes);
+        let downloads = stream::iter(files)
+            .map(fetch_file)
+            .buffer_unordered(CONCURRENT_FILE_DOWNLOADS);
+        downloads.collect::<Vec<_>>().await.into_iter().collect()
     }
 
     /// Downloads files that are being uploaded in this order, without verifying them.
