@@ -31,13 +31,13 @@ The old policy wrote 1,804 bytes at `--scale-down 2`, against 1,628 to 1,808 in 
 |---|---|---|---|---|---|---|
 | 7.5M, before | 64 MiB | | 1,628 | 1,746 | 1,315 / 1,460 | 6.0 |
 | 7.5M | 64 MiB | ample | 784 | 911 | 1,660 / 1,815 | 6.8 |
-| 7.5M | 128 MiB | ample | 792 | 806 | 1,650 / 1,802 | 5.7 |
+| 7.5M | 128 MiB | ample | 734 | 806 | 1,650 / 1,818 | 5.7 |
 | 15M, before | 64 MiB | | 1,662 | 1,675 (to 1,800) | 1,326 / 1,388 | 8.0 |
-| 15M | 128 MiB | ample | 742 | 852 | 1,655 / 1,740 | 7.9 |
-| 15M | 128 MiB | 24 GiB | 779 | 897 | 1,548 / 1,630 | 7.9 |
-| 15M | 256 MiB | 24 GiB | 726 | 820 | 1,549 / 1,633 | 7.4 |
+| 15M | 128 MiB | 32 GiB | 767 | 820 | 1,655 / 1,743 | 7.9 |
+| 15M, two seeds | 128 MiB | 24 GiB | 805, 774 | 876, 874 | 1,530 / 1,611 | 7.9 |
+| 15M | 256 MiB | 24 GiB | 738 | 830 | 1,529 / 1,618 | 7.4 |
 
-**The target holds in the second half of 20 minutes, and is missed by 1 to 14% later**, once vectors are old enough to be rewritten.
+**With 128 MiB and enough disk, the target holds in the second half of 20 minutes, and is missed by 1 to 3% later**, once vectors are old enough to be rewritten.
 A shard has about 600 files instead of 140, so the planner now samples a stored file again only after 1/16 of its family may have died.
 Opening a shard took no measurably longer, but a node with an empty cache downloads a quarter more. Larger memtables make keyword queries
 convert more postings, which was not measured here.
