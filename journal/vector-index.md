@@ -176,6 +176,7 @@ These were not kept:
 | 64 instead of 28 training points per cell | 5% fewer records, for more than twice the training time |
 | 16 instead of 6 groups searched per append | 4% fewer records, and slower appends |
 | 16 or 64 centroids compared per probe | Recall 0.968 and 0.977 instead of 0.976 |
+| Later rounds of 32 or 48 cells instead of 16, for fewer dependent misses | The same probes, and 191-260 and 198-260 µs instead of 194-244 |
 | Prefetching to the L2 cache, without caching, or 3 to 24 KiB ahead | Within the noise; 380 µs instead of 221 without any |
 | Clustering each cell's records into blocks, and skipping distant blocks (only the bound was measured) | With exact block centroids, 30% of the blocks hold 99% of the neighbors found. Regaining that 1% takes a fifth more probes, which leaves an estimated 15%, less the clustering in each merge |
 
