@@ -19,6 +19,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [busy-threads](busy-threads.md) | Fewer threads and packets per search, and the choice of a replica |
 | [pacing](pacing.md) | Spreading file transfers over time |
 | [file-deletion](file-deletion.md) | Why deleting files stalled the network |
+| [write-credits](write-credits.md) | Sharing a gateway's pending write bytes among indexes |
 | [commit-latency](commit-latency.md) | Where an acknowledgement on 8 nodes spends its time above the PUT |
 | [file-transfer](file-transfer.md) | Table files as chunks instead of multipart uploads |
 | [failover-and-overload](failover-and-overload.md) | Failure detection, takeover and admission |

@@ -130,9 +130,6 @@ impl Api {
         } else {
             MAX_SMALL_BODY_BYTES
         };
-        if matches!(endpoint, Endpoint::Bulk | Endpoint::WriteDocument(_)) {
-            self.service.check_write_admission()?;
-        }
         let read_permit = endpoint
             .is_read()
             .then(|| ReadPermit::acquire_permit(admission))

@@ -61,8 +61,8 @@ pub trait Service: Send + Sync + 'static {
 
     async fn list_indexes(&self) -> Result<Vec<Index>>;
 
-    /// Fails if [`Self::write_batch`] would refuse any write now, so that a refusal need not cost a parse.
-    fn check_write_admission(&self) -> Result<()> {
+    /// Fails if [`Self::write_batch`] would refuse about `size_bytes` now, so that a refusal need not cost a parse.
+    fn check_write_admission(&self, _index: &Index, _size_bytes: usize) -> Result<()> {
         Ok(())
     }
 

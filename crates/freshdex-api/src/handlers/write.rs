@@ -76,6 +76,9 @@ async fn parse_bulk(
                 .map_err(ApiError::from),
             Err(error) => Err(error),
         };
+        if let (Ok(index), true) = (&index, indexes.is_empty()) {
+            api.service.check_write_admission(index, body.len())?;
+        }
         let target = match &index {
             Ok(index) => Target::Index(index.definition.clone()),
             Err(error) if error.is_permanent() => Target::Unresolved {
@@ -130,6 +133,7 @@ pub async fn write_document(
     }
     let index_name = parse_index_name(request.route.index_name.as_deref())?;
     let index = api.service.find_cached_index(index_name).await?;
+    api.service.check_write_admission(&index, body_bytes)?;
     let mut batch = Batch::new(Target::Index(index.definition.clone()), body_bytes, 1);
     let parse = move || {
         batch

@@ -4,6 +4,7 @@ pub(crate) mod congestion;
 pub(crate) mod pacer;
 pub(crate) mod read_window;
 pub(crate) mod throttle;
+pub(crate) mod write_credits;
 
 use std::time::Duration;
 

@@ -13,7 +13,6 @@ mod service;
 mod view;
 pub(crate) mod write;
 
-use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
 use freshdex_core::service::ReportSource;
@@ -23,6 +22,7 @@ use self::inbox::WriteInbox;
 use crate::config::NodeConfig;
 use crate::coordinator::CoordinatorHost;
 use crate::flow::read_window::ReadWindow;
+use crate::flow::write_credits::WriteCredits;
 use crate::metrics::Metrics;
 use crate::replica::ReplicaHost;
 use crate::rpc::{Context, Endpoint, EventSink};
@@ -37,7 +37,7 @@ pub(crate) struct Gateway {
     coordinator: Arc<CoordinatorHost>,
 
     write_inbox: Arc<WriteInbox>,
-    pending_write_bytes: AtomicUsize,
+    write_credits: WriteCredits,
     read_window: ReadWindow,
     pub report_source: Arc<OnceLock<ReportSource>>,
 }
@@ -60,7 +60,7 @@ impl Gateway {
             coordinator,
 
             write_inbox: Arc::new(WriteInbox::new(write_signal)),
-            pending_write_bytes: AtomicUsize::new(0),
+            write_credits: WriteCredits::new(context.config.max_pending_write_bytes),
             read_window: ReadWindow::new(),
             report_source: Arc::default(),
         }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -27,15 +26,6 @@ const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Counted per write request beside its operations, which bounds the number of tiny requests too.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
-
-/// Counts a write request's bytes until it is answered or abandoned.
-struct PendingWrite<'a>(&'a AtomicUsize, usize);
-
-impl Drop for PendingWrite<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Relaxed);
-    }
-}
 
 impl Gateway {
     async fn call_coordinator(&self, request: Administration) -> Result<AdministrationReply> {
@@ -78,8 +68,10 @@ impl Gateway {
                 .flatten()
                 .map(|shard| shard.encoded.len())
                 .sum::<usize>();
-        self.pending_write_bytes.fetch_add(size_bytes, Relaxed);
-        let _pending = PendingWrite(&self.pending_write_bytes, size_bytes);
+        if operations.is_some() {
+            self.check_write_admission(index, size_bytes)?;
+        }
+        let _credit = self.write_credits.take_credit(index.id, size_bytes);
         let (reply, receiver) = oneshot::channel();
         let arrival_time = self.runtime.get_time();
         self.write_inbox.post_write_request(WriteRequest {
@@ -206,17 +198,8 @@ impl Service for Gateway {
             .collect())
     }
 
-    fn check_write_admission(&self) -> Result<()> {
-        let (pending_bytes, limit_bytes) = (
-            self.pending_write_bytes.load(Relaxed),
-            self.config.max_pending_write_bytes,
-        );
-        if pending_bytes >= limit_bytes {
-            return Err(Error::overloaded(format!(
-                "pending writes of {pending_bytes} bytes exceed the limit of {limit_bytes} bytes"
-            )));
-        }
-        Ok(())
+    fn check_write_admission(&self, index: &Index, size_bytes: usize) -> Result<()> {
+        self.write_credits.check_admission(index.id, size_bytes)
     }
 
     async fn write_batch(
@@ -227,7 +210,6 @@ impl Service for Gateway {
         if shards.is_empty() {
             return Ok(Vec::new());
         }
-        self.check_write_admission()?;
         Ok(self.submit_write(index, Some(shards)).await?.results)
     }
 
@@ -315,7 +297,7 @@ impl Service for Gateway {
             ("store_silence_seconds", store_silence.as_secs_f64()),
             (
                 "pending_write_bytes",
-                self.pending_write_bytes.load(Relaxed) as f64,
+                self.write_credits.get_pending_bytes() as f64,
             ),
             (
                 "pending_queries",

@@ -1,0 +1,27 @@
+# Sharing a gateway's pending write bytes
+
+## Problem
+
+A gateway refused every write once 64 MiB were unanswered. Seven bulks of 10 MB reach that, so clients that loaded one index caused
+429s for half of the single writes to another.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A fixed limit per index | Memory grows with the number of indexes, or one index cannot use the whole limit |
+| Only a reserve for small requests | A flood of small requests still locks out every other index |
+| Above the limit, admit only an account below its equal share | Chosen. Each index has an account for requests of up to 16 KiB and one for larger ones |
+
+Only the last was built. The early check needs the index, so it moved from before the body is read to before it is parsed. A refused body
+was already read in order to be discarded; now it is also collected and decompressed. That cost was not measured.
+
+## Measurements
+
+Clients with 10 MB bulks to one index and eight with single writes to another, all through one of three nodes, for 8 s. One run each;
+the new binary was a development build, so its lower bulk count means nothing.
+
+| Bulk clients | Before: single writes refused; bulks committed | After |
+|---|---|---|
+| 8 | 387 of 735; 126 | 0 of 295; 87 |
+| 16 | 555 of 775; 102 | 0 of 265; 61 |
