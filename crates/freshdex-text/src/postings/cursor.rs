@@ -90,6 +90,18 @@ impl<'a> Cursor<'a> {
         self.index = self.index.max(index - index % BLOCK_LENGTH);
     }
 
+    /// Advances over the blocks in which each frequency is 1 and each impact is below `impact`. Returns their number.
+    pub fn skip_blocks_below(&mut self, impact: u8) -> usize {
+        let first_block = self.index / BLOCK_LENGTH;
+        let maxima = (first_block..).zip(&self.postings.get_block_maxima()[first_block..]);
+        let is_skipped = |&(block, &maximum): &(usize, &u8)| {
+            maximum < impact && self.postings.has_single_occurrences_in_block(block)
+        };
+        let block_count = maxima.take_while(is_skipped).count();
+        self.index += block_count * BLOCK_LENGTH;
+        block_count
+    }
+
     /// Returns the ordinal of posting `index`, which must not decrease between calls.
     #[inline(always)]
     fn read_ordinal(&mut self, index: usize) -> u32 {

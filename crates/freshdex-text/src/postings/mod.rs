@@ -61,6 +61,20 @@ impl<'a> Postings<'a> {
         self.header.positions_size_bytes == self.header.posting_count
     }
 
+    /// Like [`Self::has_single_occurrences`], for one block.
+    #[inline]
+    fn has_single_occurrences_in_block(&self, block: usize) -> bool {
+        let offsets = view_array::<4>(
+            &self.bytes,
+            self.layout.position_offsets,
+            self.layout.block_count - 1,
+        );
+        let get_end = |block: usize| Some(u32::from_le_bytes(*offsets.get(block)?) as usize);
+        let start = get_end(block.wrapping_sub(1)).unwrap_or(0);
+        let end = get_end(block).unwrap_or(self.header.positions_size_bytes);
+        end - start == BLOCK_LENGTH.min(self.header.posting_count - block * BLOCK_LENGTH)
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.layout.end
     }

@@ -119,6 +119,38 @@ impl<'a> TermQuery<'a> {
         Some(bound as f32)
     }
 
+    /// Returns the impact that a single occurrence of the rarest term needs for a score above `threshold`, or `None` if
+    /// an entry of the source repeats another term.
+    pub fn find_impact_above(
+        &self,
+        searcher: &TextSearcher,
+        source_index: usize,
+        threshold: f32,
+    ) -> Option<u8> {
+        let mut later_lists = self.terms[1..]
+            .iter()
+            .filter_map(|term| self.get_postings(term, source_index));
+        if self.phrase_weight.is_none() && !later_lists.all(Postings::has_single_occurrences) {
+            return None;
+        }
+        let compute_max_score = |norm| match self.phrase_weight {
+            Some(weight) => searcher.bm25.compute_score_from_norm(weight, 1, norm),
+            None => self
+                .terms
+                .iter()
+                .map(|term| score_term(searcher, term, 1, norm))
+                .sum::<f64>() as f32,
+        };
+        let max_norm = (0..=u8::MAX)
+            .take_while(|&norm| compute_max_score(norm) > threshold)
+            .last()?;
+        Some(
+            searcher.views[source_index]
+                .impact_scale
+                .encode_impact(1, max_norm),
+        )
+    }
+
     /// Returns the score of an entry, or `None` if it does not match or contains one of the terms before `first_term`.
     pub fn score_ordinal(
         &self,

@@ -176,6 +176,9 @@ impl<'a, 'c> TopSearch<'a, 'c> {
                         }
                     }
                 }
+                if lead == 0 {
+                    self.skip_tied_blocks(&mut cursor, source_index)?;
+                }
             }
         }
         self.verify_candidates(lead)
@@ -190,6 +193,20 @@ impl<'a, 'c> TopSearch<'a, 'c> {
                 .query
                 .compute_exact_bound(self.searcher, source_index)
                 .is_some_and(|bound| bound <= self.collector.get_threshold())
+    }
+
+    /// Like [`Self::can_only_tie`] for each of the next blocks, in a list of which a few entries are better or repeat the term.
+    fn skip_tied_blocks(&self, cursor: &mut Cursor, source_index: usize) -> Result<()> {
+        if !self.collector.is_full() || cursor.is_exhausted() {
+            return Ok(());
+        }
+        let impact = self.query.find_impact_above(
+            self.searcher,
+            source_index,
+            self.collector.get_threshold(),
+        );
+        let block_count = impact.map_or(0, |impact| cursor.skip_blocks_below(impact));
+        self.searcher.budget.charge_work(block_count)
     }
 
     #[inline]

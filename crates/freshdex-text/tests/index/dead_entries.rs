@@ -202,3 +202,28 @@ fn search_skips_oldest_entries_once_they_are_dead() {
         assert!(top.iter().map(|hit| hit.entry.version).eq(60_001..=60_010));
     }
 }
+
+#[test]
+fn search_skips_ties_around_a_few_better_entries() {
+    for better_text in ["red", "red red"] {
+        let mut texts = vec!["red shoe".to_owned(); 60_000];
+        texts[20_000] = better_text.to_owned();
+        texts[59_999] = better_text.to_owned();
+        let sources = create_segments(&texts, 1);
+        let mut field = create_snapshot(&sources);
+        field.live_totals -= mark_removed_entries(&sources, &[20_001], 60_001);
+        let poll_count = std::cell::Cell::new(0);
+        let is_cancelled = || poll_count.replace(poll_count.get() + 1) > 4;
+        let query = TextSearcher::new(field, |_| false, is_cancelled)
+            .prepare_match(&["red"], 1)
+            .unwrap();
+        let top = query
+            .search_top(10, &mut |entry: EntryId, _: f32| entry.version != 20_001)
+            .unwrap();
+        assert!(
+            top.iter()
+                .map(|hit| hit.entry.version)
+                .eq([60_000].into_iter().chain(1..10))
+        );
+    }
+}
