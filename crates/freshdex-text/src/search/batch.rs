@@ -19,6 +19,8 @@ const GROUP_LENGTH: usize = 16;
 const POSITION_WORK: usize = 8;
 /// The highest mean distance between the ordinals of a dense batch.
 const MAX_DENSE_DISTANCE: usize = 64;
+/// A prime, so that few periodic patterns of deletes hide from the sample.
+const DEAD_SAMPLE_INTERVAL: usize = 67;
 
 thread_local! {
     /// Zeroing a new batch would touch 400 cache lines, of which a typical search uses 20.
@@ -167,6 +169,23 @@ impl Batch {
     /// Returns whether the entries are so close that their marks share cache lines.
     pub fn is_dense(&self) -> bool {
         matches!(*self.get_ordinals(), [first, .., last] if ((last - first) as usize) < MAX_DENSE_DISTANCE * self.length)
+    }
+
+    /// Removes the dead entries if a sample has many. The marks cost more than a few dead entries cost the caller.
+    pub fn remove_frequent_dead_entries(&mut self, view: &SourceView) {
+        let sample = self
+            .get_ordinals()
+            .iter()
+            .step_by(DEAD_SAMPLE_INTERVAL)
+            .skip(1);
+        let sample_size = sample.len();
+        if 3 * sample
+            .filter(|&&ordinal| view.is_known_dead(ordinal))
+            .count()
+            > sample_size
+        {
+            self.remove_dead_entries(view);
+        }
     }
 
     pub fn remove_dead_entries(&mut self, view: &SourceView) {

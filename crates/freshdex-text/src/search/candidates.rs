@@ -61,7 +61,7 @@ impl TermQuery<'_> {
                         Some(threshold),
                         &searcher.budget,
                     )?;
-                    batch.remove_dead_entries(view);
+                    batch.remove_frequent_dead_entries(view);
                     let (ordinals, bounds) = (batch.get_ordinals(), batch.get_bounds());
                     searcher.budget.charge_work(ordinals.len() * MATCH_WORK)?;
                     if !ordinals.is_empty() {

@@ -68,9 +68,6 @@ impl<'a> MatchWriter<'a> {
         ordinal: u32,
         score: f32,
     ) -> Result<(), Interruption> {
-        if view.is_known_dead(ordinal) {
-            return Ok(());
-        }
         view.source.prefetch_entry(ordinal);
         self.ordinals.push(ordinal);
         if self.needs_scores {
@@ -87,20 +84,29 @@ impl<'a> MatchWriter<'a> {
         words: &[u64],
         score: f32,
     ) -> Result<(), Interruption> {
-        for (first_word, words) in (first_word..)
+        for (first_word, mut words) in (first_word..)
             .step_by(CHUNK_WORD_COUNT)
             .zip(words.chunks(CHUNK_WORD_COUNT))
         {
             self.flush_full_block(view)?;
-            let mut live_words = [0; CHUNK_WORD_COUNT];
-            for ((live_word, &word), word_index) in
-                live_words.iter_mut().zip(words).zip(first_word..)
+            let mut live_words;
+            // Only among dense matches that are often dead are the marks worth their cache misses.
+            if words[0] & words[0].wrapping_sub(1) != 0
+                && 3 * view.get_dead_mask(first_word).count_ones() > u64::BITS
             {
-                if word != 0 {
-                    *live_word = word & !view.get_dead_mask(word_index);
+                live_words = [0; CHUNK_WORD_COUNT];
+                for ((live_word, &word), word_index) in
+                    live_words.iter_mut().zip(words).zip(first_word..)
+                {
+                    *live_word = if word == 0 {
+                        0
+                    } else {
+                        word & !view.get_dead_mask(word_index)
+                    };
                 }
+                words = &live_words;
             }
-            let ordinals = list_set_bits(first_word, &live_words, &mut self.buffer);
+            let ordinals = list_set_bits(first_word, words, &mut self.buffer);
             view.source.prefetch_entries(ordinals);
             self.ordinals.extend_from_slice(ordinals);
             while self
@@ -199,7 +205,7 @@ impl TermQuery<'_> {
         let mut cursor = Cursor::new(clauses[0].postings);
         while !cursor.is_exhausted() {
             batch.fill_from_cursor(&mut cursor, self, &clauses, view, None, writer.budget)?;
-            batch.remove_dead_entries(view);
+            batch.remove_frequent_dead_entries(view);
             let ordinals = batch.get_ordinals();
             // A block waits for one batch, during which its entries arrive.
             writer.flush_full_block(view)?;
