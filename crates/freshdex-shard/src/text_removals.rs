@@ -17,6 +17,9 @@ use crate::sources::Source;
 use crate::table::Table;
 use crate::timeline::Timeline;
 
+/// The writer waits for the lock, so a new file catches up this many times without it.
+const UNLOCKED_ROUND_COUNT: usize = 3;
+
 /// The totals of the live entries of each text index, by family id.
 pub type TextTotals = Arc<[EntryTotals]>;
 
@@ -65,27 +68,37 @@ impl TextRemovals {
         timeline: &Mutex<Timeline>,
         table: &Table,
         previous_table: &Table,
-    ) -> MutexGuard<'_, PendingChanges> {
+    ) -> Option<MutexGuard<'_, PendingChanges>> {
         let files = list_text_files(table, Some(previous_table));
+        if files.is_empty() {
+            return None;
+        }
         *self.0.lock() = Some(Vec::new());
         let point = timeline.lock().get_newest_point().clone();
         for &(family_id, source) in &files {
             scan_file(&point, family_id, source);
         }
-        let mut pending_changes = self.0.lock();
-        for (changes, version) in pending_changes.take().into_iter().flatten() {
-            for &(family_id, source) in &files {
-                if let Some(change) = changes.get(&family_id) {
-                    let sources = std::slice::from_ref(source);
-                    mark_removed_entries(
-                        sources,
-                        &change.removed_versions,
-                        version.max(point.version),
-                    );
+        let mark_batches = |batches: PendingChanges| {
+            for (changes, version) in batches.into_iter().flatten() {
+                for &(family_id, source) in &files {
+                    if let Some(change) = changes.get(&family_id) {
+                        let sources = std::slice::from_ref(source);
+                        mark_removed_entries(
+                            sources,
+                            &change.removed_versions,
+                            version.max(point.version),
+                        );
+                    }
                 }
             }
+        };
+        for _ in 0..UNLOCKED_ROUND_COUNT {
+            let batches = self.0.lock().replace(Vec::new());
+            mark_batches(batches);
         }
-        pending_changes
+        let mut pending_changes = self.0.lock();
+        mark_batches(pending_changes.take());
+        Some(pending_changes)
     }
 }
 

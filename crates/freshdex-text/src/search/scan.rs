@@ -45,6 +45,10 @@ pub struct MatchWriter<'a> {
     scores: Vec<f32>,
     entries: Vec<EntryId>,
     buffer: Vec<u32>,
+    /// Whether the last sampled marks justify the cache misses of reading all marks.
+    has_many_dead_entries: bool,
+    /// The matches and the words of marks that bitmaps have had since that sample.
+    unsampled_count: usize,
 }
 
 impl<'a> MatchWriter<'a> {
@@ -57,6 +61,8 @@ impl<'a> MatchWriter<'a> {
             scores: Vec::new(),
             entries: Vec::new(),
             buffer: Vec::new(),
+            has_many_dead_entries: false,
+            unsampled_count: 0,
         }
     }
 
@@ -90,10 +96,13 @@ impl<'a> MatchWriter<'a> {
         {
             self.flush_full_block(view)?;
             let mut live_words;
-            // Only among dense matches that are often dead are the marks worth their cache misses.
-            if words[0] & words[0].wrapping_sub(1) != 0
-                && 3 * view.get_dead_mask(first_word).count_ones() > u64::BITS
-            {
+            if self.unsampled_count >= BLOCK_LENGTH && first_word < view.visible_count / u64::BITS {
+                self.unsampled_count = 0;
+                self.has_many_dead_entries =
+                    3 * view.get_dead_mask(first_word).count_ones() > u64::BITS;
+            }
+            if self.has_many_dead_entries {
+                self.unsampled_count += CHUNK_WORD_COUNT;
                 live_words = [0; CHUNK_WORD_COUNT];
                 for ((live_word, &word), word_index) in
                     live_words.iter_mut().zip(words).zip(first_word..)
@@ -107,6 +116,7 @@ impl<'a> MatchWriter<'a> {
                 words = &live_words;
             }
             let ordinals = list_set_bits(first_word, words, &mut self.buffer);
+            self.unsampled_count += ordinals.len();
             view.source.prefetch_entries(ordinals);
             self.ordinals.extend_from_slice(ordinals);
             while self
