@@ -45,6 +45,8 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | Entry | Decision |
 |---|---|
 | [keyword-index](keyword-index.md) | Postings and top-k search over all tiers |
+| [dead-text-entries](dead-text-entries.md) | BM25 statistics without replaced and deleted rows |
+| [keyword-cpu](keyword-cpu.md) | What made keyword searches and text merges cheaper, and what did not |
 | [tokenizer](tokenizer.md) | The same tokens as OpenSearch for all of Unicode, and analyzer versions |
 | [vector-index](vector-index.md) | Quantized codes, when to stop probing, and retraining |
 | [search-fan-out](search-fan-out.md) | One set of `knn` rows, ties across shards, and shares of a page |
