@@ -144,6 +144,10 @@ impl SimulatedNetwork {
         fault: LinkFault,
         duration: Duration,
     ) {
+        assert!(
+            message_type.is_none_or(|name| MESSAGE_TYPES.contains(&name)),
+            "unknown message_type {message_type:?}"
+        );
         let effect = FaultEffect::default();
         self.add_tracked_fault(senders, receivers, message_type, fault, duration, effect);
     }

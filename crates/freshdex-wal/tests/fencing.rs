@@ -69,6 +69,9 @@ fn writer_closes_one_segment_per_interval_and_one_more_when_idle() {
             writer.complete_upload(now, segment.position);
             segment_count += 1;
         }
+        if (1000..1500).contains(&elapsed_ms) {
+            assert_eq!(segment_count, 101);
+        }
     }
     assert_eq!(segment_count, 101 + 1);
 }

@@ -101,36 +101,22 @@ fn paused_owner_stays_fenced_after_its_log_is_collected() {
 
 #[test]
 fn claimant_paused_at_any_store_request_loses_no_write() {
-    // The claim takes two requests, and the listing, the reads of the log, the seals and the recheck follow.
-    const SKIPPED_COUNTS: [u32; 20] = [
-        0,
-        1,
-        1,
-        1,
-        1,
-        2,
-        3,
-        4,
-        5,
-        6,
-        7,
-        8,
-        9,
-        10,
-        11,
-        12,
-        13,
-        14,
-        15,
-        u32::MAX,
+    // The requests of a takeover, each with the number of equal ones to skip. The last one is the recheck.
+    let mut steps = vec![
+        (Method::Get, ObjectKind::Manifest, 0),
+        (Method::List, ObjectKind::Segment, 0),
     ];
-    // The other seeds pause at the claim's PUT.
-    run_directed(80, ONE_SHARD, async |fixture| {
-        let skipped_count = SKIPPED_COUNTS
-            .get(fixture.seed as usize)
-            .copied()
-            .unwrap_or(1);
-        pause_claimant(fixture, skipped_count).await
+    steps.extend((0..12).map(|count| (Method::Get, ObjectKind::Segment, count)));
+    steps.extend((0..8).map(|index| (Method::Put, ObjectKind::Seal, index % 4)));
+    steps.push((Method::Get, ObjectKind::Manifest, u32::MAX));
+    // Only about 10% of the schedules that pause at the claim's PUT depend on the recheck.
+    steps.extend([(Method::Put, ObjectKind::Manifest, 0); 68]);
+    run_directed(steps.len() as u64, ONE_SHARD, async |fixture| {
+        let (method, object_kind, skipped_count) = steps[fixture.seed as usize];
+        let is_counted = move |request: &StoreRequest| {
+            request.method == method && request.object_kind == object_kind
+        };
+        pause_claimant(fixture, is_counted, skipped_count).await
     });
 }
 
@@ -143,12 +129,17 @@ fn claimant_paused_between_reading_and_sealing_loses_no_write() {
         store.add_rule(SECOND, move |request| {
             is_segment_put(request).then_some(delay)
         });
-        pause_claimant(fixture, 3).await
+        pause_claimant(fixture, |_| true, 3).await
     });
 }
 
-/// Replaces the owner, and pauses the claimant after `skipped_count` requests until it has been replaced too.
-async fn pause_claimant(fixture: &Fixture, skipped_count: u32) -> Result<()> {
+/// Replaces the owner, and pauses the claimant until it has been replaced too. The pause starts at a request that
+/// `is_counted` accepts, after `skipped_count` others.
+async fn pause_claimant(
+    fixture: &Fixture,
+    is_counted: impl Fn(&StoreRequest) -> bool + Send + 'static,
+    skipped_count: u32,
+) -> Result<()> {
     let (mut remaining_count, workload) = (Some(skipped_count), &fixture.workload);
     let (network, machines) = (
         workload.cluster.network.clone(),
@@ -161,6 +152,9 @@ async fn pause_claimant(fixture: &Fixture, skipped_count: u32) -> Result<()> {
         }
         // The number of requests depends on the log's length, so a count beyond the last one pauses there.
         has_sealed |= request.object_kind == ObjectKind::Seal;
+        if !is_counted(request) {
+            return None;
+        }
         let is_recheck = has_sealed && request.object_kind == ObjectKind::Manifest;
         remaining_count = remaining_count?.checked_sub(1).filter(|_| !is_recheck);
         remaining_count.is_none().then(|| {
