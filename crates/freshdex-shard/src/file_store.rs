@@ -23,7 +23,12 @@ pub struct FileReference {
 impl FileReference {
     /// Fails unless `content` has the file's size and checksum.
     pub fn verify_content(&self, content: &[u8]) -> Result<()> {
-        if content.len() as u64 == self.size_bytes && crc32fast::hash(content) == self.checksum {
+        self.verify_checksum(content.len() as u64, crc32fast::hash(content))
+    }
+
+    /// Like [`Self::verify_content`], given the size and the CRC-32 of the local copy.
+    pub fn verify_checksum(&self, size_bytes: u64, checksum: u32) -> Result<()> {
+        if size_bytes == self.size_bytes && checksum == self.checksum {
             return Ok(());
         }
         Err(Error::internal(format!(
@@ -207,6 +212,10 @@ impl FileTrailer {
     pub fn write_trailer(&self, output: &mut impl Write) -> io::Result<()> {
         output.write_all(&self.format_version.to_le_bytes())?;
         output.write_all(&self.magic)
+    }
+
+    pub fn is_suffix_of(&self, content: &[u8]) -> bool {
+        content.ends_with([self.format_version.to_le_bytes(), self.magic].as_flattened())
     }
 
     /// Verifies the trailer of `content` and returns the bytes before it.

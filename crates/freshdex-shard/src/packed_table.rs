@@ -12,7 +12,7 @@ const LOAD_BYTES: usize = size_of::<u64>();
 /// A minimum and a width.
 const COLUMN_FOOTER_BYTES: usize = 9;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Column {
     minimum: i64,
     mask: u64,
@@ -59,6 +59,18 @@ impl<const N: usize> PackedTable<N> {
             row_bytes,
             columns,
         })
+    }
+
+    /// Appends columns of zeros, up to `M` columns.
+    pub fn extend_columns<const M: usize>(self) -> PackedTable<M> {
+        PackedTable {
+            rows: self.rows,
+            row_count: self.row_count,
+            row_bytes: self.row_bytes,
+            columns: std::array::from_fn(|index| {
+                self.columns.get(index).copied().unwrap_or_default()
+            }),
+        }
     }
 
     #[inline]

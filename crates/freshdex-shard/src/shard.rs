@@ -318,6 +318,15 @@ impl Shard {
         self.tiers.lock().table.clone()
     }
 
+    /// Returns the bytes that queries read for the file `name`. Files of row records and replaced files have none.
+    pub fn find_queried_file(&self, name: &str) -> Option<bytes::Bytes> {
+        let table = self.get_table();
+        let families = (table.families.iter().enumerate()).filter(|(id, _)| *id != ROWS_FAMILY);
+        let mut files = families.flat_map(|(_, family)| &family.files);
+        let file = files.find(|file| file.description.file.name == name)?;
+        Some(file.content.clone())
+    }
+
     pub(crate) fn record_first_write(&self, timestamp: Timestamp) {
         self.tiers.lock().active.oldest_write = Some(timestamp);
     }

@@ -174,7 +174,10 @@ impl TableFamily {
                 let tables = self
                     .list_symbol_tables()
                     .chain(previous.list_symbol_tables());
-                let segment = StoredSegment::open(content)?.share_symbol_table(tables);
+                let mut segment = StoredSegment::open(content)?.share_symbol_table(tables);
+                if !matches!(family.kind, FamilyKind::Rows) {
+                    segment = segment.complete_checksums();
+                }
                 Source::Stored(StoredSource::Segment(Arc::new(segment)))
             }
             FamilyKind::AttributeIndex { .. } => Source::Ordered(OrderedSource::Segment(Arc::new(

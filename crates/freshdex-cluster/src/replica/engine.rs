@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use freshdex_core::operation::OperationResult;
 use freshdex_core::{Result, Timestamp};
-use freshdex_runtime::{Pool, Time};
+use freshdex_runtime::{Executor, Pool, TaskHandle, Time};
 use freshdex_shard::{ShardStatistics, ShardWriter};
 
 use super::retention::SnapshotRetention;
 use super::storage::ReplicaStorage;
+use super::storage::scrubber::scrub_files;
 use super::{EventSender, ReplicaEvent};
 use crate::catalog::Watermark;
 use crate::commit::history::History;
@@ -48,6 +49,7 @@ pub(super) struct Engine {
     queued_watermark: Option<Watermark>,
     next_warning_time: Time,
     retention: SnapshotRetention,
+    _scrubber: TaskHandle,
 }
 
 pub(crate) struct ApplyProgress {
@@ -65,6 +67,7 @@ impl Engine {
         events: EventSender,
     ) -> Self {
         let manifest = storage.get_manifest();
+        let scrubber = scrub_files(events.clone(), Arc::downgrade(&storage));
         Self {
             history: History::new(
                 manifest.table.get_flushed_timestamp(),
@@ -79,6 +82,7 @@ impl Engine {
             queued_watermark: None,
             next_warning_time: Time::ZERO,
             retention: SnapshotRetention::default(),
+            _scrubber: context.runtime.spawn(Executor::Transfer, scrubber),
         }
     }
 

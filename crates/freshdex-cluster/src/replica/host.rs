@@ -43,6 +43,8 @@ pub(crate) struct ReplicaHost {
     pub(super) requirement_reads: RequirementReads,
     pub(super) apply_markers: Mutex<BTreeMap<ShardKey, Arc<ApplyMarker>>>,
     pub(super) apply_retry_lock: Mutex<()>,
+    /// Makes the scrubbers of all replicas share one rate.
+    pub(super) scrub_lock: tokio::sync::Mutex<()>,
     pub(super) event_sink: EventSink<AddressedEvent>,
 }
 
@@ -71,6 +73,7 @@ impl ReplicaHost {
             requirement_reads: RequirementReads::default(),
             apply_markers: Mutex::default(),
             apply_retry_lock: Mutex::default(),
+            scrub_lock: tokio::sync::Mutex::default(),
             event_sink,
         }
     }

@@ -7,7 +7,7 @@ use freshdex_core::Result;
 use crate::FileStore;
 use crate::table::TableFile;
 
-/// The files that a [`Job`](super::Job) merges, or moves into the base.
+/// The files that a [`Job`](super::Job) merges or moves into the base, and the vectors that it trains on or encodes.
 #[derive(Default)]
 pub struct JobInputs {
     pub(super) files: Vec<TableFile>,

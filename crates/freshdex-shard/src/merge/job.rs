@@ -73,16 +73,28 @@ impl Job {
     }
 
     pub fn get_inputs(&self) -> JobInputs {
-        let (JobKind::Merge {
-            family_id, inputs, ..
-        }
-        | JobKind::Promotion { family_id, inputs }) = &self.kind
-        else {
-            return JobInputs::default();
+        let (family_id, inputs) = match &self.kind {
+            JobKind::Flush { .. } => return JobInputs::default(),
+            JobKind::Merge {
+                family_id, inputs, ..
+            }
+            | JobKind::Promotion { family_id, inputs } => (*family_id, inputs.clone()),
+            JobKind::Training { family_id, .. } => (*family_id, 0..0),
         };
+        let families = &self.context.table.families;
+        let mut files = families[family_id].files[inputs].to_vec();
+        let quantizer_file = &families[family_id].quantizer_file;
+        let reads_vectors = matches!(self.kind, JobKind::Training { .. })
+            || (files.iter()).any(|file| file.description.quantizer != *quantizer_file);
+        if let FamilyKind::VectorIndex { vectors, .. } =
+            self.context.directory.layout.families[family_id].kind
+            && reads_vectors
+        {
+            files.extend_from_slice(&families[vectors].files);
+        }
         JobInputs {
-            files: self.context.table.families[*family_id].files[inputs.clone()].to_vec(),
-            store: (*family_id == ROWS_FAMILY).then(|| self.context.store.clone()),
+            files,
+            store: (family_id == ROWS_FAMILY).then(|| self.context.store.clone()),
         }
     }
 
@@ -310,8 +322,9 @@ impl JobContext {
             .collect();
         let bitmaps = selections.iter().map(|selection| &selection.bitmap[..]);
         match self.directory.layout.families[family_id].kind {
-            FamilyKind::Vectors => copy_payloads(selections, None, output),
+            FamilyKind::Vectors => copy_payloads(family_id, selections, None, output),
             FamilyKind::Rows | FamilyKind::Members { .. } => copy_payloads(
+                family_id,
                 selections,
                 choose_encoder(selections, &self.table.families[family_id]),
                 output,
@@ -376,7 +389,7 @@ fn write_row_records(
     }
     let mut encoder =
         choose_record_encoder(ranges.iter().map(|range| &records[range.clone()]), family);
-    let mut writer = StoredSegmentWriter::new(output, entries.len());
+    let mut writer = StoredSegmentWriter::new(output, ROWS_FAMILY, entries.len());
     for (entries, ranges) in entries
         .chunks(RECORD_WINDOW_ROW_COUNT)
         .zip(ranges.chunks(RECORD_WINDOW_ROW_COUNT))

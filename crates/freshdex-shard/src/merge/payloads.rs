@@ -7,6 +7,7 @@ use bumpalo::Bump;
 use itertools::Itertools;
 
 use super::selection::Selection;
+use crate::layout::FamilyId;
 use crate::sources::Source;
 use crate::stored::{PayloadEncoder, StoredSegmentWriter, StoredSource, SymbolTable};
 use crate::table::TableFamily;
@@ -66,12 +67,14 @@ fn choose_encoder_for_payloads<'a>(
 
 /// Copies the payloads of inputs that have the symbol table of `encoder`, and transcodes the others.
 pub fn copy_payloads(
+    family_id: FamilyId,
     selections: &[Selection],
     mut encoder: Option<PayloadEncoder>,
     output: impl Write,
 ) -> io::Result<()> {
     let mut writer = StoredSegmentWriter::new(
         output,
+        family_id,
         selections.iter().map(Selection::count_entries).sum(),
     );
     let (table, mut arena) = (

@@ -50,13 +50,13 @@ pub(crate) fn read_group<'a>(
 }
 
 #[cold]
-pub(super) fn report_missing_entry(
+pub(crate) fn report_missing_entry(
     view: DirectoryView<'_>,
     family_id: FamilyId,
     entry: EntryId,
 ) -> Error {
     Error::internal(format!(
-        "family {} lacks the live {entry:?}",
+        "the live {entry:?} is missing or corrupt in the local files of family {}",
         view.get_layout().families[family_id].name
     ))
 }

@@ -3,6 +3,7 @@
 //! Invariant: the sources of a family cover disjoint ascending version ranges, and each lists its entries in version
 //! order. The directory therefore needs no locator, a flush needs no sort, and a merge is a filtered concatenation.
 
+mod checksum;
 mod compression;
 mod delta;
 mod memtable;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use bumpalo::Bump;
 use freshdex_core::{EntryId, Version};
 
+use checksum::VerifiedPart;
 pub use compression::{PayloadEncoder, SymbolTable};
 pub use delta::{Delta, DeltaHeader, Node, NodeMembers, SourceSize};
 pub use memtable::{StoredMemtable, StoredMemtableWriter};
@@ -105,11 +107,26 @@ impl StoredSource {
     }
 
     #[inline]
-    fn search_bucket(
+    fn search_bucket(&self, bucket: Range<u32>, version: Version) -> Option<&[u8]> {
+        Some(self.get_payload(self.find_ordinal(bucket, version)?))
+    }
+
+    /// Returns `None` if the entry is absent, or if `part` of its payload is corrupt in the file.
+    #[inline]
+    fn find_verified_payload(&self, version: Version, part: VerifiedPart) -> Option<&[u8]> {
+        let ordinal = self.find_ordinal(self.read_bucket(version), version)?;
+        match self {
+            Self::Memtable(memtable) => Some(memtable.get_payload(ordinal)),
+            Self::Segment(segment) => segment.get_verified_payload(ordinal, part),
+        }
+    }
+
+    #[inline]
+    fn find_ordinal(
         &self,
         Range { mut start, mut end }: Range<u32>,
         version: Version,
-    ) -> Option<&[u8]> {
+    ) -> Option<u32> {
         while start < end {
             let middle = start.midpoint(end);
             let middle_version = match self {
@@ -118,7 +135,7 @@ impl StoredSource {
             };
             match middle_version.cmp(&version) {
                 std::cmp::Ordering::Less => start = middle + 1,
-                std::cmp::Ordering::Equal => return Some(self.get_payload(middle)),
+                std::cmp::Ordering::Equal => return Some(middle),
                 std::cmp::Ordering::Greater => end = middle,
             }
         }
@@ -154,20 +171,18 @@ impl StoredSources {
         source.search_bucket(source.read_bucket(version), version)
     }
 
-    /// Like [`Self::find_payload`], but decodes the payload.
+    /// Like [`Self::find_payload`], but verifies and decodes the payload. A corrupt one is `None`.
     #[inline]
     pub fn read_payload<'a>(&'a self, version: Version, arena: &'a Bump) -> Option<&'a [u8]> {
         let source = self.find_source(version)?;
-        Some(source.decode_payload(
-            source.search_bucket(source.read_bucket(version), version)?,
-            arena,
-        ))
+        let payload = source.find_verified_payload(version, VerifiedPart::Content)?;
+        Some(source.decode_payload(payload, arena))
     }
 
     /// Returns the length of the result of [`Self::read_payload`] without decoding it.
     pub fn measure_payload(&self, version: Version) -> Option<usize> {
         let source = self.find_source(version)?;
-        let payload = source.search_bucket(source.read_bucket(version), version)?;
+        let payload = source.find_verified_payload(version, VerifiedPart::Length)?;
         Some(match source.get_symbol_table() {
             Some(_) => SymbolTable::measure_payload(payload),
             None => payload.len(),

@@ -11,13 +11,20 @@ use bytes::{Buf, Bytes};
 use freshdex_core::{EntryId, Error, Result, RowId, Version};
 
 use super::SymbolTable;
+use super::checksum::{VerifiedPart, compute_checksum};
 use crate::file_store::FileTrailer;
+use crate::layout::{FamilyId, ROWS_FAMILY};
 use crate::memory::prefetch_line;
 use crate::packed_table::{PackedTable, split_suffix, write_packed_table};
 
 const TRAILER: FileTrailer = FileTrailer {
-    format_version: 1,
+    format_version: 2,
     magic: *b"FDXS",
+};
+/// Its entries lack the checksum column.
+const VERSION_1_TRAILER: FileTrailer = FileTrailer {
+    format_version: 1,
+    ..TRAILER
 };
 const FOOTER_BYTES: usize = 28;
 const ENTRIES_PER_BUCKET: u64 = 4;
@@ -26,12 +33,24 @@ const ROW_ID_COLUMN: usize = 0;
 const VERSION_COLUMN: usize = 1;
 /// The payload's end offset minus that of payloads of the mean length. It has no bytes if all lengths are equal.
 const OFFSET_COLUMN: usize = 2;
+const CHECKSUM_COLUMN: usize = 3;
+/// The checksum of every row record. Those are only read right after their whole file has been verified.
+const NO_CHECKSUM: u32 = u32::MAX;
+
+enum Checksums {
+    Column,
+    /// The file has version 1.
+    Absent,
+    /// By ordinal, for a file of version 1.
+    Computed(Box<[u32]>),
+}
 
 pub struct StoredSegment {
     payloads: Bytes,
     /// `None` if the payloads are not compressed.
     symbol_table: Option<Arc<SymbolTable>>,
-    entries: PackedTable<3>,
+    entries: PackedTable<4>,
+    checksums: Checksums,
     /// The first ordinal of each bucket, then the entry count.
     buckets: Bytes,
     first_version: Version,
@@ -43,12 +62,16 @@ pub struct StoredSegment {
 
 impl StoredSegment {
     pub fn open(content: Bytes) -> Result<Self> {
-        Self::split_sections(TRAILER.strip_trailer(content)?).ok_or_else(|| {
+        let (trailer, checksums) = match VERSION_1_TRAILER.is_suffix_of(&content) {
+            true => (VERSION_1_TRAILER, Checksums::Absent),
+            false => (TRAILER, Checksums::Column),
+        };
+        Self::split_sections(trailer.strip_trailer(content)?, checksums).ok_or_else(|| {
             Error::internal("the footer of the stored segment does not match its size")
         })
     }
 
-    fn split_sections(mut payloads: Bytes) -> Option<Self> {
+    fn split_sections(mut payloads: Bytes, checksums: Checksums) -> Option<Self> {
         let size_bytes = payloads.len() as u64;
         let mut footer = split_suffix(&mut payloads, FOOTER_BYTES)?;
         let (first_version, mean_payload_bytes) = (footer.get_u64_le(), footer.get_i64_le());
@@ -62,11 +85,15 @@ impl StoredSegment {
             &mut payloads,
             (bucket_count as usize + 1) * size_of::<u32>(),
         )?;
-        let entries = PackedTable::split_from(&mut payloads)?;
+        let entries = match checksums {
+            Checksums::Column => PackedTable::split_from(&mut payloads)?,
+            _ => PackedTable::<CHECKSUM_COLUMN>::split_from(&mut payloads)?.extend_columns(),
+        };
         let segment = Self {
             payloads,
             symbol_table,
             entries,
+            checksums,
             buckets,
             first_version,
             bucket_shift,
@@ -74,6 +101,30 @@ impl StoredSegment {
             size_bytes,
         };
         (bucket_shift < Version::BITS).then_some(segment)
+    }
+
+    /// Computes the checksums that a file of version 1 lacks. Call it right after the file has been verified.
+    pub fn complete_checksums(mut self) -> Self {
+        if matches!(self.checksums, Checksums::Absent) {
+            let checksums = (0..self.get_entry_count()).map(|ordinal| {
+                compute_checksum(self.get_version(ordinal), self.get_payload(ordinal))
+            });
+            self.checksums = Checksums::Computed(checksums.collect());
+        }
+        self
+    }
+
+    /// Like [`Self::get_payload`], but returns `None` unless `part` of the payload matches its checksum.
+    #[inline]
+    pub fn get_verified_payload(&self, ordinal: u32, part: VerifiedPart) -> Option<&[u8]> {
+        let checksum = match &self.checksums {
+            Checksums::Column => self.entries.get_value(ordinal as usize, CHECKSUM_COLUMN) as u32,
+            Checksums::Computed(checksums) => checksums[ordinal as usize],
+            Checksums::Absent => NO_CHECKSUM,
+        };
+        let payload = self.get_payload(ordinal);
+        part.matches_checksum(self.get_version(ordinal), payload, checksum)
+            .then_some(payload)
     }
 
     #[inline]
@@ -190,16 +241,24 @@ impl StoredSegment {
 pub struct StoredSegmentWriter<W> {
     output: W,
     payload_bytes: u64,
-    /// Each entry and the end offset of its payload.
-    entries: Vec<(EntryId, u64)>,
+    entries: Vec<WrittenEntry>,
+    has_checksums: bool,
+}
+
+struct WrittenEntry {
+    row_id: RowId,
+    checksum: u32,
+    version: Version,
+    end_offset: u64,
 }
 
 impl<W: Write> StoredSegmentWriter<W> {
-    pub fn new(output: W, entry_count: usize) -> Self {
+    pub fn new(output: W, family_id: FamilyId, entry_count: usize) -> Self {
         Self {
             output,
             payload_bytes: 0,
             entries: Vec::with_capacity(entry_count),
+            has_checksums: family_id != ROWS_FAMILY,
         }
     }
 
@@ -207,30 +266,37 @@ impl<W: Write> StoredSegmentWriter<W> {
     #[inline]
     pub fn append_entry(&mut self, entry: EntryId, payload: &[u8]) -> io::Result<()> {
         self.payload_bytes += payload.len() as u64;
-        self.entries.push((entry, self.payload_bytes));
+        self.entries.push(WrittenEntry {
+            row_id: entry.row_id,
+            checksum: match self.has_checksums {
+                true => compute_checksum(entry.version, payload),
+                false => NO_CHECKSUM,
+            },
+            version: entry.version,
+            end_offset: self.payload_bytes,
+        });
         self.output.write_all(payload)
     }
 
     /// `symbol_table` is the one that all payloads are encoded with.
     pub fn finish_segment(mut self, symbol_table: Option<&SymbolTable>) -> io::Result<()> {
         // The bucket of a version below the first would wrap around, and the bucket table would have no end.
-        if !self.entries.is_sorted_by_key(|(entry, _)| entry.version) {
+        if !self.entries.is_sorted_by_key(|entry| entry.version) {
             return Err(io::Error::other(
                 "the entries of the stored segment are not in version order",
             ));
         }
         let mean_payload_bytes = (self.payload_bytes / self.entries.len().max(1) as u64) as i64;
-        let rows = (1..)
-            .zip(&self.entries)
-            .map(|(payload_count, &(entry, end_offset))| {
-                [
-                    i64::from(entry.row_id),
-                    entry.version as i64,
-                    end_offset as i64 - payload_count * mean_payload_bytes,
-                ]
-            });
+        let rows = (1..).zip(&self.entries).map(|(payload_count, entry)| {
+            [
+                i64::from(entry.row_id),
+                entry.version as i64,
+                entry.end_offset as i64 - payload_count * mean_payload_bytes,
+                i64::from(entry.checksum),
+            ]
+        });
         write_packed_table(rows.clone(), rows, &mut self.output)?;
-        let get_version = |(entry, _): &(EntryId, u64)| entry.version;
+        let get_version = |entry: &WrittenEntry| entry.version;
         let first_version = self.entries.first().map_or(0, get_version);
         let version_span = self.entries.last().map_or(0, get_version) - first_version;
         let entry_count = self.entries.len() as u32;
@@ -265,7 +331,7 @@ mod tests {
     #[test]
     fn writer_refuses_descending_versions() {
         let mut output = [0; 1024];
-        let mut writer = StoredSegmentWriter::new(&mut output[..], 2);
+        let mut writer = StoredSegmentWriter::new(&mut output[..], ROWS_FAMILY, 2);
         for version in [2, 1] {
             writer
                 .append_entry(EntryId { row_id: 0, version }, b"payload")

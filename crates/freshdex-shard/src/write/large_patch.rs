@@ -276,7 +276,7 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
         let mut kept_bytes = 0;
         for names in names.chunk_by(|left, right| get_group(left) == get_group(right)) {
             let group = get_group(&names[0]);
-            let group_bytes = self.row.measure_payload(group);
+            let group_bytes = self.row.measure_payload(group)?;
             if group_bytes > MAX_SMALL_GROUP_BYTES {
                 let delta_bytes: usize = names.iter().map(|&name| self.measure_change(name)).sum();
                 let required_bytes = (group_bytes / 2).saturating_sub(delta_bytes);

@@ -48,7 +48,7 @@ fn avoids_large_members(
     free_bytes: usize,
 ) -> Result<bool> {
     let layout = row.context.layout;
-    if row.measure_payload(layout.delta_family) > MAX_SMALL_GROUP_BYTES {
+    if !row.has_small_payload(layout.delta_family)? {
         return Ok(false);
     }
     let (header, delta_members) =
@@ -56,25 +56,37 @@ fn avoids_large_members(
     if !matches!(header.source_size, SourceSize::Bounded(bound) if bound <= free_bytes) {
         return Ok(false);
     }
-    let has_small_group =
-        |name| row.measure_payload(layout.get_group(name)) <= MAX_SMALL_GROUP_BYTES;
-    Ok(members.iter().all(|&(name, value)| {
-        let MemberName::Mapped(member_id) = name else {
-            return has_small_group(name);
-        };
-        let member = layout.get_member(member_id);
-        if member.direct_target == Some(DirectTarget::Group) && !is_object(value) {
-            // The group is overwritten, so its size does not matter.
-            return MemberDecoder::new(delta_members)
-                .all(|member| member.is_ok_and(|member| member.0 != name));
+    for &member in members {
+        if !avoids_large_groups(row, member, delta_members)? {
+            return Ok(false);
         }
-        let mut input_ids = member
-            .fields
-            .iter()
-            .flat_map(|&id| &layout.get_field(id).members);
-        has_small_group(name)
-            && input_ids.all(|&id| id == member_id || has_small_group(MemberName::Mapped(id)))
-    }))
+    }
+    Ok(true)
+}
+
+fn avoids_large_groups(
+    row: &StoredRow<'_, '_>,
+    (name, value): SourceMember<'_>,
+    delta_members: &[u8],
+) -> Result<bool> {
+    let layout = row.context.layout;
+    let has_small_group = |name| row.has_small_payload(layout.get_group(name));
+    let MemberName::Mapped(member_id) = name else {
+        return has_small_group(name);
+    };
+    let member = layout.get_member(member_id);
+    if member.direct_target == Some(DirectTarget::Group) && !is_object(value) {
+        // The group is overwritten, so its size does not matter.
+        return Ok(MemberDecoder::new(delta_members)
+            .all(|member| member.is_ok_and(|member| member.0 != name)));
+    }
+    let input_ids = (member.fields.iter()).flat_map(|&id| &layout.get_field(id).members);
+    for &id in input_ids {
+        if id != member_id && !has_small_group(MemberName::Mapped(id))? {
+            return Ok(false);
+        }
+    }
+    has_small_group(name)
 }
 
 /// A member that is stored as the single integer of an attribute, before and after a patch.

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::BatchContext;
 use crate::directory::DirectoryView;
 use crate::layout::{FamilyId, MAX_SMALL_GROUP_BYTES, is_small_mirror};
-use crate::read::{SourceMember, read_group, read_mirror};
+use crate::read::{SourceMember, read_group, read_mirror, report_missing_entry};
 
 /// The payload of a group and its members, in the order of their names.
 #[derive(Clone, Copy, Default)]
@@ -72,14 +72,20 @@ impl<'a, 'view> StoredRow<'a, 'view> {
     }
 
     /// Returns the length of [`Self::read_payload`] without decompressing it.
-    pub fn measure_payload(&self, family_id: FamilyId) -> usize {
+    pub fn measure_payload(&self, family_id: FamilyId) -> Result<usize> {
         let entry = self
             .row_id
             .and_then(|row_id| self.view.get_liveness(family_id).get_entry(row_id));
+        let Some(entry) = entry else {
+            return Ok(0);
+        };
         let sources = &self.context.sources.get_family(family_id).stored;
-        entry
-            .and_then(|entry| sources.measure_payload(entry.version))
-            .unwrap_or(0)
+        let length = sources.measure_payload(entry.version);
+        length.ok_or_else(|| report_missing_entry(self.view, family_id, entry))
+    }
+
+    pub fn has_small_payload(&self, family_id: FamilyId) -> Result<bool> {
+        Ok(self.measure_payload(family_id)? <= MAX_SMALL_GROUP_BYTES)
     }
 
     pub fn read_group(&mut self, family_id: FamilyId) -> Result<Group<'a>> {
@@ -153,11 +159,10 @@ impl<'a, 'view> StoredRow<'a, 'view> {
     /// Returns whether all groups and mirrored members are within the limits of a row without a delta.
     pub fn is_small(&self) -> Result<bool> {
         let layout = self.context.layout;
-        if layout
-            .list_groups()
-            .any(|group| self.measure_payload(group) > MAX_SMALL_GROUP_BYTES)
-        {
-            return Ok(false);
+        for group in layout.list_groups() {
+            if !self.has_small_payload(group)? {
+                return Ok(false);
+            }
         }
         for member_id in layout.list_keyword_mirrors() {
             if !self.read_mirror(member_id)?.is_none_or(is_small_mirror) {

@@ -282,11 +282,14 @@ fn open_names_missing_truncated_and_newer_files() {
         assert!(describe_open_error(&shard, &shard.manifest).contains("size is"));
         if content.ends_with(b"FDXS") || content.ends_with(b"FDXO") {
             let mut newer_content = content.to_vec();
-            newer_content[content.len() - 8] = 2;
+            newer_content[content.len() - 8] += 1;
+            let version = content[content.len() - 8];
             shard.store.insert_file(&file.name, newer_content.into());
             assert!(
-                describe_open_error(&shard, &shard.manifest)
-                    .contains("format version is 2, expected 1")
+                describe_open_error(&shard, &shard.manifest).contains(&format!(
+                    "format version is {}, expected {version}",
+                    version + 1
+                ))
             );
         }
         shard.store.insert_file(&file.name, content);

@@ -2,6 +2,7 @@
 
 mod apply;
 mod concurrency;
+mod corruption;
 mod files;
 mod harness;
 mod histories;

@@ -264,14 +264,8 @@ async fn upload_that_is_altered_in_transit_is_sent_again() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn bit_that_flips_in_the_cache_does_not_reach_the_store() -> Result<()> {
-    let (_directory, options) = create_options(1, &NODE_FLAGS)?;
-    let cluster_directory = options.directory.clone();
-    let mut cluster = Cluster::start(options).await?;
-    let client = &cluster.get_clients()[0].clone();
-    create_index(client).await?;
-    let expected_documents = write_rounds(client).await?;
+/// Alters a payload in the largest file of the cache.
+fn flip_cached_bit(cluster_directory: &std::path::Path) -> Result<()> {
     let entries = walkdir::WalkDir::new(cluster_directory)
         .into_iter()
         .flatten();
@@ -283,6 +277,18 @@ async fn bit_that_flips_in_the_cache_does_not_reach_the_store() -> Result<()> {
     let offset = content.len() * 3 / 4;
     let file = std::fs::File::options().write(true).open(&path)?;
     file.write_all_at(&[content[offset] ^ 1], offset as u64)?;
+    Ok(())
+}
+
+#[tokio::test]
+async fn bit_that_flips_in_the_cache_does_not_reach_the_store() -> Result<()> {
+    let (_directory, options) = create_options(1, &NODE_FLAGS)?;
+    let cluster_directory = options.directory.clone();
+    let mut cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0].clone();
+    create_index(client).await?;
+    let expected_documents = write_rounds(client).await?;
+    flip_cached_bit(&cluster_directory)?;
 
     wait_until(TIMEOUT, async || {
         Ok(client.post_json("/items/_forcemerge", "").await?)
@@ -299,5 +305,40 @@ async fn bit_that_flips_in_the_cache_does_not_reach_the_store() -> Result<()> {
         read_documents(client).await? == expected_documents,
         "the stored documents differ"
     );
+    Ok(())
+}
+
+#[tokio::test]
+async fn patch_does_not_copy_a_bit_that_flips_in_the_cache() -> Result<()> {
+    let (_directory, options) = create_options(1, &NODE_FLAGS)?;
+    let cluster_directory = options.directory.clone();
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0].clone();
+    create_index(client).await?;
+    let old_documents = write_rounds(client).await?;
+    flip_cached_bit(&cluster_directory)?;
+
+    let format_patch = |id: usize| {
+        let action = json!({"update": {"_id": id.to_string()}});
+        format!("{action}\n{}\n", json!({"doc": {"views": 1}}))
+    };
+    let body: String = (0..DOCUMENT_COUNT).map(format_patch).collect();
+    // The outcome is unknown if the replica is slow to open again, but the batch is logged by then.
+    drop(client.post_json("/items/_bulk", body).await);
+    wait_until(TIMEOUT, async || {
+        Ok(client.post_json("/items/_doc/barrier", json!({})).await?)
+    })
+    .await?;
+    let documents = read_documents(client).await?;
+    for id in 0..DOCUMENT_COUNT {
+        let mut expected_source = old_documents["docs"][id]["_source"].clone();
+        expected_source["views"] = json!(1);
+        assert!(
+            documents["docs"][id]["_source"] == expected_source,
+            "document {id} differs"
+        );
+    }
+    let log = std::fs::read_to_string(cluster.get_log_path("node-0"))?;
+    assert!(log.contains("is missing or corrupt in the local files"));
     Ok(())
 }

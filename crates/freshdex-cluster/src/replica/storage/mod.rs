@@ -7,6 +7,7 @@ pub(crate) mod files;
 pub(crate) mod maintenance;
 pub(crate) mod manifest;
 mod prefetch;
+pub(super) mod scrubber;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -1,0 +1,140 @@
+//! A bit that flips in a local file after its verification never reaches a new file.
+
+use bytes::Bytes;
+use freshdex_core::Timestamp;
+use freshdex_core::operation::OperationKind;
+use freshdex_shard::{FileStore, MergeGoal};
+use rand::distr::Alphanumeric;
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+use crate::harness::{TestShard, Write, encode_writes};
+
+/// Returns the offsets of a stored segment's payloads, entries and buckets. The rest is only read when it is opened.
+fn list_mapped_offsets(content: &[u8]) -> impl Iterator<Item = usize> + use<> {
+    const FOOTER_AND_TRAILER_BYTES: usize = 36;
+    const ENTRY_FOOTER_BYTES: usize = 40;
+    let footer_offset = content.len() - FOOTER_AND_TRAILER_BYTES;
+    let footer_words = content[footer_offset..].as_chunks().0;
+    let bucket_count = u32::from_le_bytes(footer_words[4]) as usize;
+    let buckets_end = footer_offset - u32::from_le_bytes(footer_words[6]) as usize;
+    let buckets_start = buckets_end - (bucket_count + 1) * size_of::<u32>();
+    (0..buckets_start - ENTRY_FOOTER_BYTES).chain(buckets_start..buckets_end)
+}
+
+fn flip_bit(content: &[u8], offset: usize) -> Bytes {
+    let mut content = content.to_vec();
+    content[offset] ^= 1 << (offset % 8);
+    content.into()
+}
+
+/// Applies `patches` to rows with `source`, once per flipped byte of the stored files. Each attempt must fail, or flush
+/// the same files as without the flip.
+fn assert_patches_fail_or_are_unaffected(source: &Value, patches: &[Value]) {
+    let mut shard = TestShard::new();
+    let create_write = |kind, index: usize, document: &Value| {
+        Write::new(kind, &index.to_string(), document.clone())
+    };
+    let rows = (0..patches.len()).map(|index| create_write(OperationKind::Index, index, source));
+    shard.apply_writes(&rows.collect::<Vec<_>>());
+    shard.flush_memtables();
+    let writes = (patches.iter().enumerate())
+        .map(|(index, patch)| create_write(OperationKind::Update, index, patch));
+    let batch = encode_writes(&shard.definition, &writes.collect::<Vec<_>>());
+    let timestamp = shard.advance_clock();
+    let patch_and_flush = || {
+        let (replica, mut writer) = shard.open_replica();
+        let results = writer.apply_batch(timestamp, &batch).ok()?;
+        writer.freeze_memtables(timestamp);
+        let edit = replica.plan_flush("patched").unwrap().run().unwrap();
+        Some((results, edit.list_new_files().to_vec()))
+    };
+    let expected = patch_and_flush().unwrap();
+    let mut failure_count = 0;
+    for file in shard.manifest.list_files() {
+        let content = shard.store.open_file(&file.name).unwrap();
+        if !content.ends_with(b"FDXS") || file.name.ends_with(".rows") {
+            continue;
+        }
+        for offset in list_mapped_offsets(&content) {
+            shard
+                .store
+                .insert_file(&file.name, flip_bit(&content, offset));
+            match patch_and_flush() {
+                Some(outcome) => assert_eq!(outcome, expected, "{} at {offset}", file.name),
+                None => failure_count += 1,
+            }
+        }
+        shard.store.insert_file(&file.name, content);
+    }
+    assert!(failure_count > 0);
+}
+
+#[test]
+fn patch_and_noop_check_use_no_corrupt_payload() {
+    let source = json!({
+        "rating": 77.5, "title": "red shoe", "description": "for rain", "embedding": [1, 2, 3, 4],
+        "details": {"color": "red", "weight": 5}, "seller": "north", "clicks": 1,
+    });
+    let patches = [
+        json!({"clicks": 2}),
+        json!({"title": "blue shoe"}),
+        json!({"details": {"weight": 6}}),
+        source.clone(),
+    ];
+    assert_patches_fail_or_are_unaffected(&source, &patches);
+}
+
+#[test]
+fn patch_of_large_row_uses_no_corrupt_payload_or_length() {
+    let mut random = SmallRng::seed_from_u64(1);
+    let html: String = (0..2500)
+        .map(|_| char::from(random.sample(Alphanumeric)))
+        .collect();
+    let source = json!({"html": html, "clicks": 1});
+    assert_patches_fail_or_are_unaffected(&source, &[json!({"clicks": 2})]);
+}
+
+#[test]
+fn training_and_reencoding_verify_the_stored_vectors() {
+    let mut shard = TestShard::new();
+    let create_write = |number: u32| {
+        let source = json!({"embedding": [number % 7, number % 11, number % 13, number]});
+        Write::new(OperationKind::Index, &number.to_string(), source)
+    };
+    shard.apply_writes(&(0..20_000).map(create_write).collect::<Vec<_>>());
+    shard.flush_memtables();
+    let names = shard.store.list_files();
+    let name = names
+        .iter()
+        .find(|name| name.contains(".vectors-"))
+        .unwrap();
+    let content = shard.store.open_file(name).unwrap();
+    shard.store.insert_file(name, flip_bit(&content, 0));
+    (shard.shard, shard.writer) = shard.open_replica();
+
+    let goal = MergeGoal::Background {
+        now: Timestamp::MAX,
+    };
+    let mut refused_outputs = Vec::new();
+    while let Some(job) = shard.plan_merge(goal) {
+        let verification = job.get_inputs().verify_files();
+        let edit = job.run().unwrap();
+        if verification.is_err_and(|error| error.message.contains(name)) {
+            refused_outputs.extend(edit.list_new_files().iter().map(|file| file.name.clone()));
+        }
+        shard.commit_edit(edit);
+    }
+    let files = shard.manifest.list_files();
+    let index_files: Vec<_> = files
+        .filter(|file| file.name.contains(".vector-index-"))
+        .collect();
+    assert!(
+        index_files
+            .iter()
+            .any(|file| file.name.ends_with("-quantizer"))
+    );
+    for file in index_files {
+        assert!(refused_outputs.contains(&file.name), "{}", file.name);
+    }
+}
