@@ -14,6 +14,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [lost-objects](lost-objects.md) | Telling a lost object from a crash, checksums of uploads, and limits on store requests |
 | [cluster-state](cluster-state.md) | Copied and replaced stores, the catalog's version, and the coordinator's lease |
 | [read-timestamps](read-timestamps.md) | Scheduled publications, against the delay of acknowledgements |
+| [cache-corruption](cache-corruption.md) | A checksum per stored payload, and scrubbing of open files |
 | [commit-protocol](commit-protocol.md) | Atomic batches across shards in one store round trip, and the read timestamp |
 | [congestion](congestion.md) | Saturated links, hedge budgets, stream restarts and slow nodes |
 | [busy-threads](busy-threads.md) | Fewer threads and packets per search, and the choice of a replica |

@@ -30,7 +30,12 @@ Three ways for one log to check another were considered, and only the last was b
 
 A failover to an open replica skips these reads. Above 8 participants the votes are not shared, so a bound is the gateway's `not_before`: a cut
 between two batches that were sent within the same few milliseconds can go unnoticed. Logs of version 1 have no bounds, but each commit
-timestamp is one shard's stamp, and the decisions in the last 16 segments serve instead.
+timestamp is one shard's stamp, and the decisions in the last 16 segments served instead. **That was too weak:** on one node, shard 0 stamps
+first, so no commit timestamp is its own. Without its 20th last segment, a store of three shards opened green with 20 partial bulks. A table of
+version 1 now requires, by batch id, every batch that the last 256 segments of another log show as committed.
+
+The state of version 1 has no `has_manifest`, and an index whose whole directory was lost before the upgrade opened empty. The conversion now
+sets it unless the index was created in the last second before the final lease renewal. If that is wrong, the red index has never had a row.
 
 Of 16 copies that were made one directory at a time under load, 8 written by each version, all were red and named an object.
 
@@ -46,8 +51,8 @@ SHA-256 ran at 1.4 GB/s here, which would be over 1 µs per write. CRC-64/NVME i
 So a node sends an altered body at start, and uses the first of CRC-64/NVME, SHA-256 and a signed payload that the store refuses.
 
 The store's checksum is computed from the cache, so the owner also compares an uploaded file with the CRC-32 of the bytes that it wrote.
-A merge verifies its inputs before it decodes them and after it has copied them. A patch can still copy an altered group from an open file:
-preventing that needs checksums per block, on the write path, and was not built.
+A merge verifies its inputs before it decodes them and after it has copied them.
+[cache-corruption](cache-corruption.md) covers patches.
 
 All CRC functions together took 0.5% of the CPU samples of two nodes at 40,000 writes/s over 300,000 rows, in one run.
 

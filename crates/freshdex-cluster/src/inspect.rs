@@ -7,7 +7,7 @@ use freshdex_core::{Error, Result, ShardId};
 use freshdex_shard::FileReference;
 use freshdex_wal::{LogContent, Store, read_log};
 
-use crate::catalog::{DurableState, IndexState, LEASE_PATH, ShardKey, load_state};
+use crate::catalog::{ClusterIdentity, DurableState, IndexState, LEASE_PATH, ShardKey, load_state};
 use crate::commit::record::decode_log;
 use crate::replica::log_check::{LogRequirements, ReplicaPosition};
 use crate::replica::storage::files::verify_stored_file;
@@ -30,6 +30,7 @@ pub async fn inspect_catalog(store: &Store) -> Result<CatalogInspection> {
             "the store holds no cluster: object {LEASE_PATH} is missing"
         )));
     };
+    ClusterIdentity::verify_objects(store).await?;
     let create_inspector = |state: &IndexState| IndexInspector {
         store: store.clone(),
         state: state.clone(),

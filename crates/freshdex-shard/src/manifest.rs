@@ -221,6 +221,11 @@ impl TableManifest {
             .min()
     }
 
+    /// Returns 1 until the first edit of a table that release 0.1.0 created.
+    pub fn get_format_version(&self) -> u32 {
+        self.format_version
+    }
+
     pub(crate) fn verify_format_version(&self) -> Result<()> {
         match self.format_version {
             1..=TABLE_FORMAT_VERSION => Ok(()),

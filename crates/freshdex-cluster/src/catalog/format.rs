@@ -17,6 +17,8 @@ use super::{ClusterState, IndexState, NodeDescriptor, NodeId, Placement};
 
 /// How long a holder of a version 1 record serves after a renewal.
 const VERSION_1_LEASE_MS: u64 = 1400;
+/// Version 1 does not record which shards have a manifest. One is required this long after the first epoch started.
+const VERSION_1_CLAIM_MS: u64 = 1000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LeaseRecord {
@@ -342,6 +344,16 @@ impl LeaseRecordV1 {
                 catalog_id: None,
             },
         };
+        let claimed_through_micros = (self.clock_limit_micros)
+            .saturating_sub((VERSION_1_LEASE_MS + VERSION_1_CLAIM_MS) * 1000);
+        let convert_placement = |stored: StoredPlacement| Placement {
+            has_manifest: match stored.epoch {
+                0 => false,
+                1 => stored.start_micros <= claimed_through_micros,
+                _ => true,
+            },
+            ..stored.into()
+        };
         let convert_index = |(id, stored): (IndexId, IndexStateV1)| {
             let state = IndexState {
                 index: Index {
@@ -349,7 +361,7 @@ impl LeaseRecordV1 {
                     definition: stored.index.definition,
                 },
                 creation_token: stored.creation_token,
-                shards: stored.shards.into_iter().map(Placement::from).collect(),
+                shards: stored.shards.into_iter().map(convert_placement).collect(),
             };
             (id, state)
         };

@@ -101,6 +101,17 @@ impl ClusterIdentity {
         }
         Ok(identity)
     }
+
+    /// Fails if an endpoint lacks an intact label or identity. It only reads.
+    pub(crate) async fn verify_objects(store: &Store) -> Result<()> {
+        for endpoint in store.split_endpoints() {
+            let label = endpoint.get_record::<EndpointLabel>(ENDPOINT_PATH).await?;
+            label.ok_or_else(|| create_missing_error(ENDPOINT_PATH))?;
+            let identity = endpoint.get_record::<Self>(IDENTITY_PATH).await?;
+            identity.ok_or_else(|| create_missing_error(IDENTITY_PATH))?;
+        }
+        Ok(())
+    }
 }
 
 async fn get_or_create<T: Record>(

@@ -3,7 +3,7 @@
 //! The log itself shows only losses that a later object of it survived. This finds the loss of its end, and a copy of
 //! the store whose shards are from different moments.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use freshdex_core::service::IndexId;
@@ -16,10 +16,11 @@ use tokio::sync::OnceCell;
 use super::storage::manifest::{Manifest, ManifestObject};
 use crate::catalog::{IndexState, ShardKey};
 use crate::commit::log_bounds::LogBounds;
-use crate::commit::record::{ReplayedLog, decode_log};
+use crate::commit::record::decode_log;
+use crate::commit::{BatchId, Participant};
 
-/// Segments of version 1 have no bounds, so those are derived from the decisions in this many.
-const VERSION_1_SEGMENT_COUNT: usize = 16;
+/// Segments of version 1 have no bounds, so the committed batches in this many serve instead.
+const VERSION_1_SEGMENT_COUNT: usize = 256;
 
 /// How far a replica has come.
 #[derive(Clone, Copy)]
@@ -43,6 +44,8 @@ pub(crate) struct LogRequirements {
     bounds: LogBounds,
     /// Every log holds the outcome of each of its prepares up to here, because a flush waits for that.
     flushed_through: Timestamp,
+    /// The commit timestamps and participants of the last batches. Only logs of version 1 depend on them.
+    committed_batches: BTreeMap<BatchId, (Timestamp, Arc<[Participant]>)>,
 }
 
 impl LogRequirements {
@@ -56,6 +59,9 @@ impl LogRequirements {
         for shard in join_all(reads).await.into_iter().flatten() {
             requirements.bounds.merge_bounds(&shard.bounds);
             requirements.flushed_through = requirements.flushed_through.max(shard.flushed_through);
+            requirements
+                .committed_batches
+                .extend(shard.committed_batches);
         }
         requirements
     }
@@ -64,15 +70,20 @@ impl LogRequirements {
         let manifest = ManifestObject::new(store, index, key).read_manifest().await;
         let manifest = manifest.unwrap_or_default();
         let directory = key.to_wal_directory();
-        let mut log = ReplayedLog::default();
-        for segment_count in [1, VERSION_1_SEGMENT_COUNT] {
-            if !log.has_bounds_record {
-                let records =
-                    read_last_records(store, &directory, manifest.replay_point, segment_count);
-                log = decode_log(&records.await?)?;
-            }
-        }
+        let segment_count = match manifest.table.get_format_version() {
+            1 => VERSION_1_SEGMENT_COUNT,
+            _ => 1,
+        };
+        let records = read_last_records(store, &directory, manifest.replay_point, segment_count);
+        let log = decode_log(&records.await?)?;
+        let committed_batches = log.prepares.into_iter().filter_map(|prepare| {
+            let batch = prepare.batch;
+            // A batch with one participant is committed only if its segment is durable.
+            let timestamp = (prepare.commit_timestamp).filter(|_| batch.participants.len() > 1)?;
+            Some((batch.id, (timestamp, batch.participants)))
+        });
         Ok(Self {
+            committed_batches: committed_batches.collect(),
             bounds: log.bounds,
             flushed_through: manifest.table.get_flushed_timestamp(),
         })
@@ -81,6 +92,16 @@ impl LogRequirements {
     /// An index commits or flushes a batch only after each of its shards has had an owner.
     pub(crate) fn requires_manifests(&self) -> bool {
         self.flushed_through > Timestamp::ZERO || !self.bounds.is_empty()
+    }
+
+    /// Returns the committed batches that a replica at `position` has yet to read from its log.
+    fn list_required_batches(&self, key: ShardKey, position: ReplicaPosition) -> BTreeSet<BatchId> {
+        let batches = self.committed_batches.iter();
+        let required_batches = batches.filter(|(_, (timestamp, participants))| {
+            *timestamp > position.received_through
+                && (participants.iter()).any(|participant| participant.shard_id == key.shard_id)
+        });
+        required_batches.map(|(batch_id, _)| *batch_id).collect()
     }
 
     /// Fails if `content`, which was read from `position` on after these requirements, lacks something.
@@ -108,7 +129,9 @@ impl LogRequirements {
             .or(content.epochs.last())
             .map_or(start, |epoch| epoch.end);
         let mut logged_through = position.received_through;
+        let mut missing_batches = self.list_required_batches(key, position);
         for prepare in decode_log(content.list_records())?.prepares {
+            missing_batches.remove(&prepare.batch.id);
             logged_through = logged_through.max(prepare.prepare_timestamp);
             if prepare.commit_timestamp.is_none()
                 && prepare.prepare_timestamp <= self.flushed_through
@@ -119,7 +142,7 @@ impl LogRequirements {
                 ));
             }
         }
-        if logged_through < self.bounds.get_bound(key.shard_id) {
+        if logged_through < self.bounds.get_bound(key.shard_id) || !missing_batches.is_empty() {
             return Err(create_error(
                 end,
                 "another shard has committed a batch that this log lacks",

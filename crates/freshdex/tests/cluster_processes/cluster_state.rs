@@ -14,6 +14,7 @@ use object_store::path::Path;
 use reqwest::Method;
 use serde_json::json;
 
+use crate::damaged_store::run_inspect;
 use crate::fixture::*;
 use crate::startup::run_failing_node;
 
@@ -188,6 +189,7 @@ async fn missing_cluster_object_is_named_and_founds_no_cluster() -> Result<()> {
     for name in ["cluster/identity", "cluster/endpoint"] {
         let path = Path::from(format!("{STORE_PREFIX}/{name}"));
         let content = take_object(&store, &path).await?;
+        assert!(!run_inspect(&cluster).await?.0, "inspect ignores {name}");
         let output = run_failing_node(
             &cluster,
             cluster.build_node_command(0, &cluster.get_store_urls()),

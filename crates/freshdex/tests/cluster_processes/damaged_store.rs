@@ -67,7 +67,7 @@ async fn start_proxied_node(
 }
 
 /// Returns whether `freshdex inspect` succeeds, and its output.
-async fn run_inspect(cluster: &Cluster) -> Result<(bool, String)> {
+pub async fn run_inspect(cluster: &Cluster) -> Result<(bool, String)> {
     let output = tokio::process::Command::new(env!("CARGO_BIN_EXE_freshdex"))
         .args(["inspect", &format!("--store=s3://{BUCKET}/{STORE_PREFIX}")])
         .args(["--store-endpoint", &cluster.get_store_urls()[0]])

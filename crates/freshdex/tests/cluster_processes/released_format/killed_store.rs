@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 
 use super::generator::{download_objects, save_store, start_release_cluster};
 use super::{read_objects, search_index, start_cluster};
+use crate::damaged_store::run_inspect;
 use crate::fixture::*;
 
 /// Saved beside the objects: the result of [`read_rows`] on the release.
@@ -144,6 +145,35 @@ async fn killed_store_keeps_every_row_and_version_through_interrupted_upgrades()
     cluster.kill_nodes(&[0, 1], CacheFault::Lost).await?;
     cluster.start_missing_nodes()?;
     check_rows(&cluster, &rows).await
+}
+
+#[tokio::test]
+async fn objects_that_were_lost_before_the_upgrade_are_named() -> Result<()> {
+    for (lost_prefix, expected_path) in [
+        ("indexes/0/0/wal/0000000001/000000000050", None),
+        ("indexes/0/1/wal/0000000001/000000000050", None),
+        ("indexes/", Some("indexes/0/0/manifest")),
+    ] {
+        let mut objects = read_objects("version-1-killed")?;
+        objects.retain(|path, _| path != ANSWERS_PATH && !path.starts_with(lost_prefix));
+        let (_directory, cluster) = start_cluster(objects, 1, &[]).await?;
+        let expected_reason = format!("{} is missing", expected_path.unwrap_or(lost_prefix));
+        let (is_intact, output) = run_inspect(&cluster).await?;
+        assert!(
+            !is_intact && output.contains(&expected_reason),
+            "{lost_prefix}: {output}"
+        );
+        wait_until(TIMEOUT, async || {
+            let health = cluster.get_clients()[0]
+                .get_json("/_cluster/health")
+                .await?;
+            assert_eq!(health["status"], "red");
+            ensure!(health.to_string().contains(&expected_reason), "{health}");
+            Ok(())
+        })
+        .await?;
+    }
+    Ok(())
 }
 
 /// Writes a row above the document limit, a large row with many patches, and a delete.
