@@ -17,8 +17,10 @@ The out-of-memory killer runs no handler, so the evidence must exist before the 
 - **Counting crashes per shard would be wrong.** A busy shard applies for a large part of the time, so two unrelated kills would often
   quarantine it. The same batch must be interrupted twice.
 - **A crash also interrupts other shards' batches**, and a replay repeats much the same schedule. Second attempts therefore run one at a time.
+- **Quarantining only the failed shard was not enough.** Under an address-space limit, the two other shards of the same bulk applied their parts
+  and then crashed the node in their flushes, 13 more times in a minute. The quarantine now covers the node's replicas of the whole index.
 - The marker is local, so a node with more memory still tries. The price is that the batch can crash each node twice.
-- It does not notice memory that grows over many batches and runs out in a different one each time.
+- It does not notice memory that grows over many batches and runs out in a different one each time, or in a flush.
 
 ## Queries
 The release profile now unwinds, and the panic hook aborts unless the thread is inside a query. Catching panics per task everywhere was rejected:

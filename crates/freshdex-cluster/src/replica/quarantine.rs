@@ -1,9 +1,11 @@
 //! Keeps a batch that cannot be applied from crashing a node at every restart.
 //!
 //! A replica records the batch that it is applying in memory that outlives the process, so an abort and the kernel's
-//! out-of-memory kill both leave a trace. After two failures of the same batch, the node no longer opens that replica.
+//! out-of-memory kill both leave a trace. After two failures of the same batch, the node opens no replica of that
+//! index, since the other shards hold parts of the same batch.
 //! The batch is never skipped: without another replica, its shard is red. See `journal/quarantine.md`.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -81,7 +83,7 @@ pub(super) fn get_marker_name(key: ShardKey) -> String {
 }
 
 impl ReplicaHost {
-    /// Fails if this node's replica of the shard is quarantined.
+    /// Fails if this node has quarantined a replica of the shard's index.
     pub(super) async fn check_quarantine(
         self: &Arc<Self>,
         key: ShardKey,
@@ -110,14 +112,27 @@ impl ReplicaHost {
                     .clone()
             }
         };
-        let Some(timestamp) = marker.get_quarantined_batch() else {
+        let markers = self.apply_markers.lock();
+        let Some((failed_key, timestamp)) = find_quarantined_shard(&markers, key) else {
             return Ok(marker);
         };
         Err(Error::internal(format!(
-            "the replica is quarantined, because applying the batch with commit timestamp {timestamp} failed twice; \
-             to try again, delete {name} in the cache directory and restart the node"
+            "the replica is quarantined, because applying the batch with commit timestamp {timestamp} to shard {} \
+             failed twice; to try again, delete {} in the cache directory and restart the node",
+            failed_key.shard_id,
+            get_marker_name(failed_key)
         )))
     }
+}
+
+/// Returns a quarantined shard of the index of `key`, and the commit timestamp of its batch.
+fn find_quarantined_shard(
+    markers: &BTreeMap<ShardKey, Arc<ApplyMarker>>,
+    key: ShardKey,
+) -> Option<(ShardKey, u64)> {
+    (markers.range(ShardKey { shard_id: 0, ..key }..))
+        .take_while(|(other, _)| other.index_id == key.index_id)
+        .find_map(|(other, marker)| Some((*other, marker.get_quarantined_batch()?)))
 }
 
 #[cfg(test)]
@@ -169,6 +184,23 @@ mod tests {
                 restart_process(directory.path(), "2").get_quarantined_batch(),
                 None
             );
+        }
+    }
+
+    #[test]
+    fn quarantine_covers_the_shards_of_one_index() {
+        let directory = tempfile::tempdir().unwrap();
+        (0..2).for_each(|_| crash_process(directory.path(), 5));
+        let create_key = |index_id, shard_id| ShardKey { index_id, shard_id };
+        let failed_key = create_key(1, 1);
+        let markers = [(failed_key, Arc::new(restart_process(directory.path(), "1")))].into();
+        for index_id in 0..3 {
+            for shard_id in 0..3 {
+                assert_eq!(
+                    find_quarantined_shard(&markers, create_key(index_id, shard_id)),
+                    (index_id == 1).then_some((failed_key, 5))
+                );
+            }
         }
     }
 
