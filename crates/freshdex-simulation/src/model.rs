@@ -52,6 +52,11 @@ pub(crate) fn create_definition(
     IndexDefinition {
         shard_count: Some(shard_count),
         replica_count: Some(standby_count),
+        // With the default, no delete expires within a run, so no row id is reused.
+        plain_delete_retention: match shard_count % 2 {
+            1 => std::time::Duration::from_millis(200),
+            _ => definition.plain_delete_retention,
+        },
         ..definition
     }
 }
