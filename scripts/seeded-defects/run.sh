@@ -25,7 +25,7 @@ run_cargo() {
 }
 
 build_simulation() {
-  run_cargo build 2>build.log || { cat build.log >&2 && exit 2; }
+  run_cargo build 2>build.log || { cat build.log >&2 && return 2; }
 }
 
 # Prints the first failed seed of the directed test $1 or, if that is empty, of the random scenario.
@@ -40,14 +40,17 @@ find_failure() {
 
 build_simulation
 cp "$simulation" unpatched-simulation
-run_cargo test --test simulation -- delete_retention fencing protocol_rules >test.log || { cat test.log >&2 && exit 2; }
+mapfile -t test_names < <(sed -n 's/^Test: //p' "${patches[@]}")
+((${#test_names[@]} == 0)) || run_cargo test --test simulation -- "${test_names[@]}" >test.log || { cat test.log >&2 && exit 2; }
 missed_count=0
 for patch in "${patches[@]}"; do
   name=$(basename "$patch" .patch)
   test_name=$(sed -n 's/^Test: //p' "$patch")
   patch --quiet --no-backup-if-mismatch --strip 1 <"$patch"
-  build_simulation
-  failure=$(find_failure "$test_name")
+  failure="(it does not compile)"
+  if build_simulation; then
+    failure=$(find_failure "$test_name")
+  fi
   # The defect is caught only if the same run passes without it.
   if [[ $failure =~ ^seed\ ([0-9]+) ]] &&
     { [[ -n $test_name ]] || ./unpatched-simulation --first-seed "${BASH_REMATCH[1]}" >/dev/null; }; then
