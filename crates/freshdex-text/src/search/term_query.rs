@@ -152,6 +152,7 @@ impl<'a> TermQuery<'a> {
     }
 
     /// Returns the score of an entry, or `None` if it does not match or contains one of the terms before `first_term`.
+    /// Returns `None` once the budget has failed.
     pub fn score_ordinal(
         &self,
         searcher: &TextSearcher,
@@ -159,6 +160,7 @@ impl<'a> TermQuery<'a> {
         ordinal: u32,
         first_term: usize,
     ) -> Option<f32> {
+        searcher.budget.check_never_cancelled().ok()?;
         let view = &searcher.views[source_index];
         let norm = view.source.get_norm(ordinal);
         if let Some(weight) = self.phrase_weight {

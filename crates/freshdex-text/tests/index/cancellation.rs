@@ -130,3 +130,21 @@ fn positions_of_long_entries_are_charged() {
         );
     }
 }
+
+#[test]
+fn cancelled_search_scores_no_further_candidate() {
+    let index = create_index(64, &"a ".repeat(5000), true);
+    let searcher = TextSearcher::new(create_snapshot(&index.sources), |_| true, || true);
+    let mut scored_count = 0;
+    let result = searcher
+        .prepare_match(&["a"], 1)
+        .unwrap()
+        .for_each_candidate(|candidates| {
+            let scores =
+                (0..candidates.entries.len()).filter_map(|index| candidates.compute_score(index));
+            scored_count += scores.count();
+            0.0
+        });
+    assert_eq!(result.unwrap_err().kind, ErrorKind::DeadlineExceeded);
+    assert!((1..32).contains(&scored_count), "{scored_count} candidates");
+}
