@@ -41,3 +41,7 @@ The wrong guess was that a 2 MB bitmap would stay in the cache. It does not: eac
 
 One shorter title in a segment, dead or alive, used to defeat the early end among equal scores. Blocks of ties are now skipped.
 That still fails if many entries repeat the word and score lower.
+
+## Long entries
+With 1,000 rows of 20,000 equal tokens and a `timeout` of 20 ms, one node answered a 20-token phrase after 2.5-2.9 s and a `match` after
+250-390 ms. Positions and memtable lists were not charged to the search. The budget now belongs to the searcher, and both end after 22-23 ms.

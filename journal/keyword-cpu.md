@@ -12,7 +12,18 @@ Binaries that shared one core repeated differences only to about 5%. Later chang
 opposite switches, which gave a standard error of 0.1-0.2 µs for 13 switches at once. That should have been the first step.
 
 ## Result
-The reference mix takes 65 µs against 83 for `9180795`.
+Mean CPU µs per query of `9180795` / this work, with 128 MiB memtables. Each pair shared one core. The newer binary also has the other
+changes up to then, such as the merge policy. The last row grew the shard to 15M rows and then applied 700,000 writes.
+
+| Rows, seed | 1 term | AND of 2 | AND of 3 | OR of 2 | OR of 3 | Reference mix | p99 |
+|---|---|---|---|---|---|---|---|
+| 7.5M, 21 | 50 / 40 | 118 / 94 | 92 / 78 | 135 / 104 | 184 / 160 | **98 / 80** | 732 / 536 |
+| 7.5M, 22 | 38 / 29 | 91 / 72 | 77 / 62 | 106 / 82 | 153 / 132 | **78 / 62** | 630 / 416 |
+| 7.5M, 23 | 39 / 29 | 94 / 73 | 76 / 60 | 111 / 80 | 154 / 125 | **79 / 61** | 636 / 415 |
+| 15M, 5 | 52 / 42 | 148 / 123 | 124 / 104 | 165 / 133 | 242 / 215 | **122 / 101** | 1,088 / 799 |
+
+In single pairs, `multi_match` and searches within a category or a seller took 14-44% less. Counts and sorts by price took 3-10% more
+before the last change to the sampling of marks in scans, and were not measured after it.
 
 ## Changes, each by itself
 Mean µs of the reference mix. Rows are from different runs.
