@@ -31,3 +31,8 @@ The reference workload at 20,000 writes/s and 4,000 searches/s, on 4 nodes over 
 
 The expected cost was 2 ms per acknowledgement, and it was nearly 5, with a write p99 that is close to its service level already. That led to the third option.
 Two further pairs of runs were dominated by other processes, with search p99s of 20 ms to seconds. Separate machines were not measured for this change alone.
+
+## Samples that outlive a clock fault
+A gateway kept its tightest clock samples for a whole term. After its clock had stopped for a second, the old sample stayed the tightest, so
+publications expired up to a second too late for the next 20 s, and a rate error above 5% grew without a bound. A review found this, not a run.
+Two samples that no permitted rates explain now discard the older one.

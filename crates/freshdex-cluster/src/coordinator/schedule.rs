@@ -75,6 +75,12 @@ impl ClockSample {
         }
         self.gateway_time + (time - self.coordinator_time).div_f64(CLOCK_RATE_MARGIN)
     }
+
+    /// For a message to the coordinator: returns whether no permitted clock rates explain both it and `publication`.
+    fn contradicts_sample(&self, publication: &Self) -> bool {
+        self.gateway_time > publication.get_latest_time(self.coordinator_time)
+            || self.get_earliest_time(publication.coordinator_time) > publication.gateway_time
+    }
 }
 
 /// A [`Validity`] on a gateway's lease clock.
@@ -100,6 +106,7 @@ impl Validity {
 pub(super) struct ClockBounds {
     publication_sample: Option<ClockSample>,
     request_sample: Option<ClockSample>,
+    has_warned: bool,
 }
 
 impl ClockBounds {
@@ -119,6 +126,18 @@ impl ClockBounds {
             gateway_time: now,
             coordinator_time: send_time,
         };
+        // After a clock has stopped or drifted, an older sample looks tighter than all later ones, and is wrong.
+        let outdated_request =
+            (self.request_sample).take_if(|known| known.contradicts_sample(&received));
+        let outdated_publication = (self.publication_sample)
+            .take_if(|known| request.is_some_and(|request| request.contradicts_sample(known)));
+        if (outdated_request.or(outdated_publication)).is_some() && !self.has_warned {
+            self.has_warned = true;
+            tracing::warn!(
+                "the monotonic clock of this node or of the coordinator has stopped or has a wrong rate"
+            );
+        }
+        let request = request.filter(|request| !request.contradicts_sample(&received));
         let publication_sample = match self.publication_sample {
             Some(known) if known.get_latest_time(send_time) < now => known,
             _ => received,
@@ -191,6 +210,34 @@ mod tests {
                     local.expiry_time > request.gateway_time,
                     "a query that prompted the request must be served"
                 );
+            }
+        }
+    }
+
+    #[test]
+    fn error_of_a_stopped_or_drifting_clock_does_not_accumulate() {
+        let gateway_clocks: [fn(Time) -> Time; 4] = [
+            |time| time.mul_f64(0.8),
+            |time| time.mul_f64(1.2),
+            |time| time.min(1000 * MS) + time.saturating_sub(2000 * MS),
+            |time| time + time.clamp(1000 * MS, 1001 * MS) * 1000,
+        ];
+        for read_gateway_clock in gateway_clocks {
+            let mut bounds = ClockBounds::default();
+            for send_time in (1..10).chain(21..30).map(|step| step * 100 * MS) {
+                let request = ClockSample {
+                    gateway_time: read_gateway_clock(send_time - MS),
+                    coordinator_time: send_time,
+                };
+                let validity = Validity {
+                    send_time,
+                    start: send_time + 2 * MS,
+                    end: send_time + 4 * MS,
+                };
+                let now = read_gateway_clock(send_time + MS);
+                let local = bounds.convert_validity(now, validity, Some(request));
+                assert!(local.visible_time >= read_gateway_clock(validity.start));
+                assert!(local.expiry_time <= read_gateway_clock(validity.end));
             }
         }
     }
