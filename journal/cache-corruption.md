@@ -26,6 +26,16 @@ A standby applies the same patches, so it finds a corrupt payload as the owner d
   again make a patch cost the row's size, so a long payload has a second checksum of its header.
 - A file of version 1 gets its checksums when it is opened, in 4 bytes of heap per entry.
 
+## Cost
+`write_mix --scale-down 4 --rows 4000000 --seconds 100 --skip-training`, alternately, with seeds 1-3 on a busy machine:
+
+| Per write | Without payload checksums | With them |
+|---|---|---|
+| CPU time of apply, flushes and merges, µs | 8.40, 7.33, 7.47 | 8.10, 7.86, 7.32 |
+| File bytes | 764, 648, 645 | 773, 656, 647 |
+
+The CPU difference is within the noise. The scrubber was not timed.
+
 ## What remains
 A query does not verify what it reads. It touches a few cache lines of each 4 KiB page of postings, attribute indexes and vector codes, so
 checksums that are cheap in bytes would multiply its memory traffic. Scrubbing at 32 MiB/s passes over a cache of 24 GB in 12 minutes.
