@@ -16,6 +16,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [read-timestamps](read-timestamps.md) | Scheduled publications, against the delay of acknowledgements |
 | [cache-corruption](cache-corruption.md) | A checksum per stored payload, and scrubbing of open files |
 | [commit-protocol](commit-protocol.md) | Atomic batches across shards in one store round trip, and the read timestamp |
+| [health-model](health-model.md) | Finding slow and half-broken nodes by comparing them |
 | [congestion](congestion.md) | Saturated links, hedge budgets, stream restarts and slow nodes |
 | [busy-threads](busy-threads.md) | Fewer threads and packets per search, and the choice of a replica |
 | [pacing](pacing.md) | Spreading file transfers over time |

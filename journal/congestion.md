@@ -60,6 +60,8 @@ The first is probably also why the standbys of the original failure reopened thr
 
 ## Slow nodes
 
+The [health model](health-model.md) has since replaced this detector.
+
 | Signal | Verdict |
 |---|---|
 | Watermark lag per owner | Useless: every batch spans all shards, so one slow owner holds all watermarks |

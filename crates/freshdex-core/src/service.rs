@@ -103,6 +103,11 @@ pub trait Service: Send + Sync + 'static {
 
     async fn get_cluster_status(&self) -> Result<ClusterStatus>;
 
+    /// Fails while other nodes would serve requests better than this one.
+    fn check_readiness(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Asks a shard's owner for its current sizes, which [`ClusterStatus`] has only as of the last heartbeat. The merge
     /// lag is not set. Returns `None` instead of waiting for a failover.
     async fn read_shard_tiers(&self, _index: &Index, _shard_id: ShardId) -> Option<TierStatistics> {
@@ -153,6 +158,16 @@ pub struct ClusterStatus {
 }
 
 impl ClusterStatus {
+    /// Returns the state of each node that has a [`NodeStatus::reason`], and a line that describes it.
+    pub fn list_node_reasons(&self) -> impl Iterator<Item = (NodeState, String)> {
+        self.node_states.iter().filter_map(|(name, node)| {
+            Some((
+                node.state,
+                format!("{name} ({}) {}", node.state, node.reason.as_ref()?),
+            ))
+        })
+    }
+
     /// Returns the cluster's reason, and one line for each shard that has a [`ShardStatus::reason`].
     pub fn list_reasons(&self) -> Vec<String> {
         let describe_shard = |status: &ShardStatus| {
@@ -171,6 +186,8 @@ pub enum NodeState {
     Healthy,
     Slow,
     StoreUnreachable,
+    /// Its cache disk is full or fails writes.
+    CacheFailed,
     Draining,
     /// Left after it began to drain.
     Stopped,

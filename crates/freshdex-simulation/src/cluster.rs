@@ -198,30 +198,29 @@ impl Cluster {
         machine.process_ids.clear();
     }
 
+    pub(crate) fn get_cache(&self, machine: usize) -> Arc<MemoryCache> {
+        self.machines
+            .lock()
+            .entry(machine)
+            .or_default()
+            .cache
+            .clone()
+    }
+
     pub fn list_cache_directories(&self, machine: usize) -> Vec<String> {
         self.machines.lock()[&machine].cache.list_directories()
     }
 
     /// Makes the cache of `machine` report no free space, or unlimited space again.
     pub fn set_cache_full(&self, machine: usize, is_full: bool) {
-        self.machines
-            .lock()
-            .entry(machine)
-            .or_default()
-            .cache
+        self.get_cache(machine)
             .is_full
             .store(is_full, Ordering::Relaxed);
     }
 
     /// Truncates or changes each cached file of a machine with `probability`. Opened files keep their bytes.
     pub fn corrupt_cache(&self, machine: usize, probability: f64) -> std::io::Result<()> {
-        let cache = self
-            .machines
-            .lock()
-            .entry(machine)
-            .or_default()
-            .cache
-            .clone();
+        let cache = self.get_cache(machine);
         for directory_name in cache.list_directories() {
             let directory = cache.open_directory(&directory_name)?;
             for name in directory
@@ -238,7 +237,10 @@ impl Cluster {
                     Some(byte) => *byte ^= 1,
                     None => content.truncate(offset),
                 }
-                let mut writer = directory.create_file(&name)?;
+                let mut writer = match directory.create_file(&name) {
+                    Err(error) if error.kind() == std::io::ErrorKind::StorageFull => continue,
+                    result => result?,
+                };
                 writer.write_all(&content).and_then(|()| writer.flush())?;
             }
         }

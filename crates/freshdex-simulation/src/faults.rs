@@ -15,6 +15,7 @@ use crate::catalog_changes::check_catalog_changes;
 use crate::cluster::Cluster;
 use crate::copied_store::check_copied_store;
 use crate::coverage::{FaultCounts, FaultEffect};
+use crate::degradation::Degradation;
 use crate::model::{Batch, ReadKind, create_definition};
 use crate::network::{LinkFault, MESSAGE_TYPES};
 use crate::object_loss::list_detectable_losses;
@@ -53,6 +54,8 @@ pub(crate) enum FaultKind {
     RecreateIndex,
     ReplaceMapping,
     CopiedStore,
+    DegradedNode,
+    SlowStore,
 }
 
 /// Starts faults for `duration`, and returns when the last one has ended and every machine runs a node.
@@ -213,6 +216,19 @@ impl Injector {
                     .filter(|_| random.draw_bool(0.5))
                     .collect();
                 self.add_network_fault(&machines, &receivers, Some("State"), self.choose_cut());
+            }
+            (FaultKind::DegradedNode, process) => {
+                process.inspect(|_| self.effect.record_effect());
+                let degradation = random.choose_element(Degradation::VARIANTS);
+                cluster
+                    .degrade_machine(machine, degradation, duration)
+                    .await;
+            }
+            (FaultKind::SlowStore, _) => {
+                let fault = StoreFault::DelayRequest(random.draw_duration(200..1500));
+                self.add_store_rule(duration, move |request| {
+                    (request.method == Method::Put).then_some(fault)
+                });
             }
             (FaultKind::UnreliableStore, _) => self.make_store_unreliable(),
             (FaultKind::StoreOutage, _) => {

@@ -10,6 +10,7 @@ mod checker;
 pub mod cluster;
 pub mod copied_store;
 pub mod coverage;
+pub mod degradation;
 mod faults;
 pub mod history;
 mod model;

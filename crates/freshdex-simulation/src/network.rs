@@ -27,7 +27,14 @@ pub enum LinkFault {
     Delay(f64, u64),
     /// Messages arrive when the fault ends, as on a TCP connection that survives a partition.
     Hold,
+    /// With this probability a message takes this much longer, and later ones wait for it, as on a TCP connection.
+    Stall(f64, Duration),
+    /// The sender's messages share one queue, which drains at this many bytes per second.
+    LimitBandwidth(f64),
 }
+
+/// Stands in for TCP's back pressure and its fairness among connections, which bound a small message's delay.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(250);
 
 /// The names of the messages' variants.
 pub(crate) const MESSAGE_TYPES: [&str; 19] = [
@@ -76,6 +83,8 @@ struct NetworkState {
     in_flight: BTreeMap<(Instant, u64), Envelope>,
     /// Keeps each link in order while it has no fault.
     last_delivery_times: BTreeMap<(usize, usize), Instant>,
+    /// When each machine's queue is empty, under a bandwidth limit.
+    drain_times: BTreeMap<usize, Instant>,
     message_count: u64,
     digest: crc32fast::Hasher,
 }
@@ -286,7 +295,20 @@ impl Network for Endpoint {
                     delivery_time += random.draw_duration(0..limit_ms);
                 }
                 LinkFault::Hold => delivery_time = delivery_time.max(rule.end_time),
-                LinkFault::Lose(_) | LinkFault::Delay(..) => continue,
+                LinkFault::Stall(probability, delay) if random.draw_bool(probability) => {
+                    *last_time = (now + delay).max(*last_time);
+                    delivery_time = delivery_time.max(*last_time);
+                }
+                LinkFault::LimitBandwidth(bytes_per_second) => {
+                    let transfer_time =
+                        Duration::from_secs_f64(encoded.len() as f64 / bytes_per_second);
+                    let drain_time = state.drain_times.entry(self.machine).or_insert(now);
+                    *drain_time =
+                        (now.max(*drain_time) + transfer_time).min(now + MAX_QUEUEING_DELAY);
+                    *last_time = (*drain_time).max(*last_time);
+                    delivery_time = delivery_time.max(*last_time);
+                }
+                LinkFault::Lose(_) | LinkFault::Delay(..) | LinkFault::Stall(..) => continue,
             }
             rule.effect.record_effect();
         }

@@ -46,9 +46,7 @@ fn format_status(status: &ClusterStatus) -> String {
             "enabled"
         }
     );
-    let node_reasons = status.node_states.iter().filter_map(|(name, node)| {
-        Some(format!("{name} ({}) {}", node.state, node.reason.as_ref()?))
-    });
+    let node_reasons = status.list_node_reasons().map(|(_, reason)| reason);
     let reasons = node_reasons.chain(status.list_reasons());
     let reasons: String = reasons
         .map(|reason| format!("reason: {reason}\n"))

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use freshdex_core::Error;
 
-use freshdex_core::service::{ClusterStatus, Health};
+use freshdex_core::service::{ClusterStatus, Health, NodeState};
 use freshdex_core::source_filter::matches_wildcard;
 use http::StatusCode;
 use serde::Serialize;
@@ -120,6 +120,9 @@ pub async fn get_readiness(request: &Request<'_>) -> Response {
     if request.api.is_stopping.load(Relaxed) {
         return ApiError::node_stopping().to_response();
     }
+    if let Err(error) = request.api.service.check_readiness() {
+        return ApiError::from(error).to_response();
+    }
     match fetch_status_as_member(request).await {
         Ok(_) => create_json_response(&json!({"ready": true})),
         Err(error) => ApiError::from(error).to_response(),
@@ -229,7 +232,16 @@ fn create_health_response(status: &ClusterStatus, is_timed_out: bool) -> Respons
         "task_max_waiting_in_queue_millis": 0,
         "active_shards_percent_as_number": if total_count == 0 { 100.0 } else { 100.0 * active_count as f64 / total_count as f64 },
     });
-    let reasons = status.list_reasons();
+    let unhealthy_nodes = status.list_node_reasons().filter(|(state, _)| {
+        matches!(
+            state,
+            NodeState::Slow | NodeState::StoreUnreachable | NodeState::CacheFailed
+        )
+    });
+    let reasons: Vec<_> = unhealthy_nodes
+        .map(|(_, reason)| reason)
+        .chain(status.list_reasons())
+        .collect();
     if !reasons.is_empty() {
         body["reasons"] = json!(reasons);
     }

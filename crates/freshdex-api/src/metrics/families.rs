@@ -102,7 +102,7 @@ pub fn get_help(name: &str) -> &str {
         "store_put_bytes" => "Bytes written to the store.",
         "store_put_requests" => "PUT requests, with retries and hedges.",
         "store_silence_seconds" => "Time since the store last answered.",
-        "stragglers" => "Nodes that this coordinator found slow.",
+        "stragglers" => "Nodes that this coordinator found unhealthy.",
         "stream_starts" => "Starts and restarts of streams to standbys.",
         "thread_cpu_seconds" => "CPU time of each class of threads.",
         "transfer_chunk_limit" => "File chunks transferred at once.",

@@ -2,6 +2,8 @@
 //!
 //! Invariant: a write is sent at most once. It moves to another node only if no connection was established.
 
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -19,6 +21,8 @@ use crate::args::BenchArgs;
 const UNRESPONSIVE_THRESHOLD: Duration = Duration::from_millis(250);
 /// Time for which requests avoid a node after a connection to it has failed.
 const NODE_BACKOFF: Duration = Duration::from_secs(1);
+const READINESS_INTERVAL: Duration = Duration::from_millis(500);
+const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A complete HTTP response.
 pub struct Response {
@@ -66,11 +70,13 @@ impl NodeHealth {
 struct Node {
     pool: ConnectionPool,
     health: Mutex<NodeHealth>,
+    is_ready: AtomicBool,
 }
 
 /// A client of all `--url`s.
 pub struct HttpClient {
     nodes: Vec<Node>,
+    redirect_count: AtomicUsize,
     authorization: Option<HeaderValue>,
 }
 
@@ -85,6 +91,7 @@ impl HttpClient {
             nodes.push(Node {
                 pool,
                 health: Mutex::default(),
+                is_ready: true.into(),
             });
         }
         let authorization = args
@@ -93,10 +100,48 @@ impl HttpClient {
             .map(|key| HeaderValue::try_from(format!("Bearer {key}")));
         Ok(Self {
             nodes,
+            redirect_count: AtomicUsize::new(0),
             authorization: authorization
                 .transpose()
                 .context("--api-key is not a valid header value")?,
         })
+    }
+
+    /// Polls each node's readiness endpoint until the client is dropped. Requests avoid a node that answers 503.
+    pub fn start_readiness_checks(self: &Arc<Self>) {
+        for node in 0..self.nodes.len() {
+            tokio::spawn(Self::poll_readiness(Arc::downgrade(self), node));
+        }
+    }
+
+    async fn poll_readiness(client: Weak<Self>, node: usize) {
+        while let Some(client) = client.upgrade() {
+            let request = (Method::GET, "/_freshdex/ready", Bytes::new());
+            if let Ok(response) = client.send_to_node(node, request, READINESS_TIMEOUT).await {
+                let is_ready = response.status != StatusCode::SERVICE_UNAVAILABLE;
+                client.get_node(node).is_ready.store(is_ready, Relaxed);
+            }
+            drop(client);
+            tokio::time::sleep(READINESS_INTERVAL).await;
+        }
+    }
+
+    /// Spreads the requests of a node that is not ready over all ready ones, so that no neighbor gets twice the load.
+    fn choose_node(&self, preferred_node: usize) -> usize {
+        let is_ready = |node: &usize| self.get_node(*node).is_ready.load(Relaxed);
+        let is_available = |node: &usize| self.get_node(*node).health.lock().is_available();
+        let mut candidates =
+            (preferred_node..preferred_node + self.nodes.len()).filter(is_available);
+        let mut ready_nodes = candidates.clone().filter(is_ready);
+        let offset = if is_ready(&preferred_node) {
+            0
+        } else {
+            self.redirect_count.fetch_add(1, Relaxed) % ready_nodes.clone().count().max(1)
+        };
+        ready_nodes
+            .nth(offset)
+            .or_else(|| candidates.next())
+            .unwrap_or(preferred_node)
     }
 
     /// Returns the number of URLs.
@@ -104,7 +149,7 @@ impl HttpClient {
         self.nodes.len()
     }
 
-    /// Sends a request to `preferred_node`, or to the next node that is responsive and has not failed recently. A
+    /// Sends a request to `preferred_node`, or to another node that is ready, responsive and without a recent failure. A
     /// request with `is_idempotent` is also repeated on another node after a broken connection or a timeout.
     pub async fn send_request(
         &self,
@@ -115,10 +160,7 @@ impl HttpClient {
     ) -> Result<Response, Failure> {
         let mut remaining_attempts = self.nodes.len();
         loop {
-            let mut candidates = preferred_node..preferred_node + self.nodes.len();
-            let node = candidates
-                .find(|&node| self.get_node(node).health.lock().is_available())
-                .unwrap_or(preferred_node);
+            let node = self.choose_node(preferred_node);
             let health = &self.get_node(node).health;
             health.lock().waiting_since.get_or_insert_with(Instant::now);
             let result = self.send_to_node(node, request.clone(), timeout).await;

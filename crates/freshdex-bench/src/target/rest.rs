@@ -26,15 +26,19 @@ const SETUP_TIMEOUT: Duration = Duration::from_secs(3_600);
 pub struct RestTarget {
     args: BenchArgs,
     workload: Arc<Workload>,
-    client: HttpClient,
+    client: Arc<HttpClient>,
 }
 
 impl RestTarget {
     pub fn new(args: &BenchArgs, workload: Arc<Workload>) -> Result<Self> {
+        let client = Arc::new(HttpClient::new(args)?);
+        if args.system == System::Freshdex && client.get_node_count() > 1 {
+            client.start_readiness_checks();
+        }
         Ok(Self {
             args: args.clone(),
             workload,
-            client: HttpClient::new(args)?,
+            client,
         })
     }
 

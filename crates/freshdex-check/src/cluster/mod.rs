@@ -333,7 +333,7 @@ impl Cluster {
         let count_in_log = |node| {
             let log = std::fs::read(self.get_log_path(&format!("node-{node}")))?;
             Ok(String::from_utf8_lossy(&log)
-                .matches("node is far slower than the others")
+                .matches("node is unhealthy; moving its roles")
                 .count())
         };
         (0..self.options.node_count).map(count_in_log).sum()

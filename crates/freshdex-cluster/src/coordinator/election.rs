@@ -33,7 +33,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// After this many probes under one version of the record, a node claims without a quorum.
 const MINORITY_PROBE_COUNT: u32 = 15;
 
-/// A node that has resigned, or that drains, leaves a vacant lease to the others for this long.
+/// A node that has resigned, drains or is unhealthy leaves a vacant lease to the others for this long.
 const CANDIDACY_DELAY: Duration = Duration::from_millis(1400);
 
 /// A claim that has taken effect.
@@ -339,7 +339,9 @@ impl Candidate {
                 return self.registry.discover_peers(context);
             }
         }
-        let is_yielding = is_draining && context.get_elapsed(self.suspicion_time) < CANDIDACY_DELAY;
+        let is_unsuitable = is_draining || context.unhealthy_nodes.contains(&context.node_id);
+        let is_yielding =
+            is_unsuitable && context.get_elapsed(self.suspicion_time) < CANDIDACY_DELAY;
         if context.now >= self.candidacy_time && !is_yielding {
             self.start_claim(context, cluster_size);
         }

@@ -3,22 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_runtime::{Executor, TaskHandle, Time};
+use freshdex_runtime::Time;
 
+use super::health::sensor::HealthSensor;
 use super::message::Timing;
 use super::subscriber::Subscriber;
 use super::view::Routing;
 use super::{CoordinationMessage, CoordinatorHost, NodeCondition, Publication, Report};
-use crate::catalog::{LEASE_PATH, NodeId, SUPPORTED_CLUSTER_VERSIONS};
+use crate::catalog::SUPPORTED_CLUSTER_VERSIONS;
 use crate::flow::HEARTBEAT_INTERVAL;
 use crate::flow::pacer::Pacer;
 use crate::replica::ReplicaSet;
 use crate::rpc::Context;
 
 const COORDINATOR_SILENCE_LIMIT: Duration = Duration::from_millis(400);
-
-/// A node that waits this long for the store without any answer probes it, and after as long again gives up its shards.
-const STORE_SILENCE_LIMIT: Duration = Duration::from_millis(500);
 
 pub(crate) struct Heartbeat {
     host: Arc<CoordinatorHost>,
@@ -28,11 +26,7 @@ pub(crate) struct Heartbeat {
     report_pacer: Pacer,
     last_statistics_time: Time,
     last_publication_time: Time,
-    /// Runs, since the given time, until the store answers again.
-    store_probe: Option<(Time, TaskHandle)>,
-    is_store_unreachable: bool,
-    free_cache_bytes: u64,
-    slow_peer: Option<NodeId>,
+    sensor: HealthSensor,
 }
 
 impl Heartbeat {
@@ -45,10 +39,7 @@ impl Heartbeat {
             report_pacer: Pacer::default(),
             last_statistics_time: Time::ZERO,
             last_publication_time: Time::ZERO,
-            store_probe: None,
-            is_store_unreachable: false,
-            free_cache_bytes: 0,
-            slow_peer: None,
+            sensor: HealthSensor::default(),
         }
     }
 
@@ -77,12 +68,14 @@ impl Heartbeat {
             return;
         }
         let has_statistics = context.get_elapsed(self.last_statistics_time) >= HEARTBEAT_INTERVAL;
-        if has_statistics {
+        let observation = has_statistics.then(|| {
             self.last_statistics_time = context.now;
-            self.free_cache_bytes = replicas.host.cache.get_free_bytes();
-            self.slow_peer = context.paths.find_slow_peer(context.now);
-            self.check_store(context, replicas.get_store_wait_start());
-        }
+            let health = self.subscriber.get_health();
+            Box::new(
+                self.sensor
+                    .collect_observation(context, &self.host, replicas, health),
+            )
+        });
         self.report_count += 1;
         self.report_pacer
             .record_message(context.now, context.get_progress_interval());
@@ -97,43 +90,16 @@ impl Heartbeat {
             condition: NodeCondition {
                 hears_coordinator: context.get_elapsed(self.last_publication_time)
                     <= COORDINATOR_SILENCE_LIMIT,
-                is_store_unreachable: self.is_store_unreachable,
                 is_draining: self.is_draining,
-                free_cache_bytes: self.free_cache_bytes,
-                slow_peer: self.slow_peer,
+                free_cache_bytes: self.sensor.free_cache_bytes,
             },
+            observation,
             has_only_progress: !has_statistics,
-            replicas: replicas.collect_reports(has_statistics, context.congestion.write_pressure),
+            replicas: replicas.collect_reports(has_statistics),
         };
         context.send_directly(
             context.state.coordinator,
             CoordinationMessage::Report(report),
         );
-    }
-
-    /// Probes the object that the coordinator keeps writing. If that answers, the store is slow for every node, or one
-    /// of its endpoints is down, and another owner would not help.
-    fn check_store(&mut self, context: &Context, wait_start: Option<Time>) {
-        let store = &self.host.control_store;
-        if context.get_elapsed(store.get_last_answer_time()) < STORE_SILENCE_LIMIT {
-            self.store_probe = None;
-        } else if self.store_probe.is_none()
-            && wait_start
-                .is_some_and(|start_time| context.get_elapsed(start_time) >= STORE_SILENCE_LIMIT)
-        {
-            let store = store.clone();
-            let probe = async move { drop(store.get_object(LEASE_PATH, 0).await) };
-            self.store_probe = Some((context.now, context.runtime.spawn(Executor::Control, probe)));
-        }
-        let is_unreachable = self
-            .store_probe
-            .as_ref()
-            .is_some_and(|(start_time, _)| context.get_elapsed(*start_time) >= STORE_SILENCE_LIMIT);
-        if !std::mem::replace(&mut self.is_store_unreachable, is_unreachable) && is_unreachable {
-            tracing::warn!(
-                "the object store has not answered for {:?}",
-                STORE_SILENCE_LIMIT * 2
-            );
-        }
     }
 }

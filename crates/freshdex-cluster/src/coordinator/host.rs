@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use freshdex_core::{Error, Result};
 use freshdex_runtime::Runtime;
 use freshdex_wal::Store;
@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 
 use super::Publication;
 use super::administration::{Administration, AdministrationReply};
+use super::health::Verdict;
 use super::view::Views;
 use crate::catalog::NodeId;
 use crate::rpc::EventSink;
@@ -29,6 +30,8 @@ pub(crate) enum CoordinatorEvent {
 pub(crate) struct CoordinatorHost {
     pub publication: RwLock<Option<Arc<Publication>>>,
     pub views: Views,
+    /// Set while this node is unhealthy.
+    pub(super) verdict: ArcSwapOption<Verdict>,
     /// The processes that are known to use this node's store. Messages of any other are ignored.
     pub verified_peers: ArcSwap<BTreeSet<NodeId>>,
     /// Why the stored cluster state cannot be used.
@@ -49,6 +52,7 @@ impl CoordinatorHost {
         Self {
             publication: RwLock::default(),
             views: Views::default(),
+            verdict: ArcSwapOption::empty(),
             verified_peers: ArcSwap::default(),
             state_error: RwLock::default(),
             control_store,
@@ -66,6 +70,22 @@ impl CoordinatorHost {
     pub(crate) fn request_view(&self) {
         if !self.views.is_requested.swap(true, Relaxed) {
             self.send_event(CoordinatorEvent::Wake);
+        }
+    }
+
+    /// Fails if this node is unhealthy, and `is_relevant` holds for its verdict.
+    pub(crate) fn check_health(&self, is_relevant: impl FnOnce(&Verdict) -> bool) -> Result<()> {
+        match self
+            .verdict
+            .load()
+            .as_deref()
+            .filter(|verdict| is_relevant(verdict))
+        {
+            Some(verdict) => Err(Error::unavailable(format!(
+                "the node is unhealthy: {}; use another node",
+                verdict.symptom.get_description()
+            ))),
+            None => Ok(()),
         }
     }
 

@@ -1,10 +1,11 @@
 //! The coordinator's failure detector. A wrong suspicion costs a failover and never a right answer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshdex_runtime::Time;
 
+use super::health::Observation;
 use super::losses::Losses;
 use super::{NodeCondition, Report};
 use crate::catalog::{ClusterState, NodeId};
@@ -44,6 +45,7 @@ struct NodeTracker {
     state_revision: u64,
     max_supported_version: u32,
     condition: NodeCondition,
+    observation: Observation,
 }
 
 impl Membership {
@@ -170,6 +172,9 @@ impl Membership {
         (tracker.report_sequence, tracker.state_revision) =
             (report.sequence, report.state_revision);
         tracker.condition = *condition;
+        if let Some(observation) = &report.observation {
+            tracker.observation.clone_from(observation);
+        }
         tracker.max_supported_version = *report.supported_versions.end();
         if condition.is_draining && state.draining.insert(member.id) {
             tracing::info!(node = member.name, "node is draining");
@@ -240,33 +245,16 @@ impl Membership {
                 .is_some_and(|tracker| tracker.report_sequence > 0)
     }
 
-    /// Returns whether a member can be given a shard.
-    pub(super) fn is_usable(&self, now: Time, node_id: NodeId) -> bool {
-        self.is_reporting(now, node_id) && !self.is_store_unreachable(node_id)
-    }
-
-    pub(super) fn is_store_unreachable(&self, node_id: NodeId) -> bool {
-        self.nodes
-            .get(&node_id)
-            .is_some_and(|tracker| tracker.condition.is_store_unreachable)
+    /// Returns `None` unless the member has reported lately.
+    pub(super) fn find_observation(&self, now: Time, node_id: NodeId) -> Option<&Observation> {
+        self.is_reporting(now, node_id)
+            .then(|| &self.nodes[&node_id].observation)
     }
 
     pub(super) fn get_free_cache_bytes(&self, node_id: NodeId) -> u64 {
         self.nodes
             .get(&node_id)
             .map_or(0, |tracker| tracker.condition.free_cache_bytes)
-    }
-
-    /// Returns the members that at least two others find slow. A single report can be about the path between the two.
-    pub(super) fn list_slow_members(&self) -> BTreeSet<NodeId> {
-        let mut named_members = BTreeSet::new();
-        let slow_peers = self
-            .nodes
-            .values()
-            .filter_map(|tracker| tracker.condition.slow_peer);
-        slow_peers
-            .filter(|node_id| !named_members.insert(*node_id))
-            .collect()
     }
 
     /// Returns the newest state revision that every member has adopted.
@@ -309,6 +297,7 @@ mod tests {
                 hears_coordinator: true,
                 ..NodeCondition::default()
             },
+            observation: None,
             has_only_progress: false,
             replicas: Vec::new(),
         }

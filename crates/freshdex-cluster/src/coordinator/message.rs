@@ -10,9 +10,10 @@ use freshdex_runtime::Time;
 use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
+use super::health::{HealthSummary, Observation};
 use super::schedule::{ClockSample, Validity};
 use super::view::{Routing, RoutingRevision};
-use crate::catalog::{ClusterState, IndexPublication, NodeDescriptor, NodeId};
+use crate::catalog::{ClusterState, IndexPublication, NodeDescriptor};
 use crate::replica::ReplicaReport;
 use crate::rpc::{Notification, NotificationKind};
 
@@ -53,6 +54,8 @@ pub(crate) struct Report {
     pub state_revision: u64,
     pub clock_micros: u64,
     pub condition: NodeCondition,
+    /// Omitted between heartbeats.
+    pub observation: Option<Box<Observation>>,
     /// The report is sent between heartbeats, possibly very often, so it prompts no reply.
     pub has_only_progress: bool,
     pub replicas: Vec<ReplicaReport>,
@@ -62,11 +65,8 @@ pub(crate) struct Report {
 pub(crate) struct NodeCondition {
     /// Publications arrive, so the connection works in both directions.
     pub hears_coordinator: bool,
-    pub is_store_unreachable: bool,
     pub is_draining: bool,
     pub free_cache_bytes: u64,
-    /// A member that answers this node's pings far more slowly than the others.
-    pub slow_peer: Option<NodeId>,
 }
 
 /// From a gateway that has had queries since its last request.
@@ -91,6 +91,7 @@ pub(crate) struct Publication {
     pub catalog_version: u64,
     pub routing_revision: RoutingRevision,
     pub indexes: BTreeMap<IndexId, IndexPublication>,
+    pub health: HealthSummary,
 }
 
 impl Publication {

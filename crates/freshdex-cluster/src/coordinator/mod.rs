@@ -3,6 +3,7 @@
 pub(crate) mod administration;
 mod collector;
 mod election;
+mod health;
 pub(crate) mod heartbeat;
 mod host;
 mod lease;
@@ -17,8 +18,8 @@ mod renewal;
 mod schedule;
 mod status;
 mod store_task;
-mod straggler;
 mod subscriber;
+mod supervision;
 pub(crate) mod view;
 
 use std::collections::BTreeMap;
@@ -33,6 +34,7 @@ use self::administration::DeferredReply;
 use self::collector::Collector;
 pub(crate) use self::election::Candidate;
 use self::election::Election;
+use self::health::{HealthModel, Severity};
 pub(crate) use self::host::{CoordinatorEvent, CoordinatorHost};
 use self::losses::Losses;
 use self::membership::Membership;
@@ -41,11 +43,9 @@ use self::placement::{PlacementInput, ShardCondition};
 use self::progress::IndexProgress;
 use self::publisher::Publisher;
 use self::renewal::LeaseRenewal;
-use self::straggler::StragglerDetector;
 use self::view::Routing;
 use crate::catalog::{ClusterState, Placement, ShardKey};
 use crate::flow::pacer::Pacer;
-use crate::metrics::Counter;
 use crate::replica::{OwnerReport, ReplicaState};
 use crate::rpc::Context;
 
@@ -68,7 +68,7 @@ pub(crate) struct Coordinator {
     term_start: Timestamp,
     resignation_allowed_time: Time,
     membership: Membership,
-    straggler_detector: StragglerDetector,
+    health: HealthModel,
     progress: BTreeMap<IndexId, IndexProgress>,
     routing: Arc<Routing>,
     has_new_reports: bool,
@@ -105,6 +105,7 @@ impl Coordinator {
             .map(|record| record.holder.id)
             .filter(|holder| !supporters.contains(holder));
         let cluster_size = durable.record.value.cluster_size;
+        let last_publication = host.publication.read().clone().unwrap_or_default();
         Self {
             collector: Collector::new(context.now, &durable),
             renewal: LeaseRenewal::new(host.clone(), context, durable, send_time, supporters),
@@ -117,7 +118,7 @@ impl Coordinator {
                     Duration::ZERO
                 },
             membership: Membership::new(context.now, &state, cluster_size, failed_holder, losses),
-            straggler_detector: StragglerDetector::new(context, previous.as_ref()),
+            health: HealthModel::new(context.now, last_publication.health.clone()),
             progress: state
                 .indexes
                 .iter()
@@ -159,11 +160,16 @@ impl Coordinator {
         {
             return Some("the node has drained");
         }
-        // A straggler does not wait for that, because its takeovers and all searches are slow until it resigns.
+        // An unhealthy node does not wait for that, because its takeovers and all searches are slow until it resigns.
+        // Its successor continues from the published verdicts.
         if context.now >= self.resignation_allowed_time
-            && self.straggler_detector.get_straggler() == Some(context.node_id)
+            && self
+                .publisher
+                .get_published_health()
+                .is_unhealthy(context.node_id)
+            && self.has_healthy_member(context.now)
         {
-            return Some("the node is far slower than the others");
+            return Some("the node is unhealthy");
         }
         self.renewal
             .find_resignation_reason(context, self.membership.get_cluster_size())
@@ -174,8 +180,14 @@ impl Coordinator {
             .publisher
             .get_last_end()
             .saturating_sub(context.lease_now);
+        // A successor repeats the pending changes sooner than an unhealthy node would store them.
+        let state = if self.health.get_summary().is_unhealthy(context.node_id) {
+            ClusterState::clone(&self.renewal.get_durable().state)
+        } else {
+            self.state
+        };
         self.renewal
-            .release_lease(self.state, self.membership.get_cluster_size(), delay)
+            .release_lease(state, self.membership.get_cluster_size(), delay)
     }
 
     fn announce_durable_state(&mut self, context: &mut Context) {
@@ -320,41 +332,9 @@ impl Coordinator {
         }
     }
 
-    fn update_straggler(&mut self, context: &Context) {
-        self.straggler_detector
-            .retain_member(|node_id| self.state.members.contains_key(node_id));
-        let (previous, mut slow_members) = (
-            self.straggler_detector.get_straggler(),
-            self.membership.list_slow_members(),
-        );
-        // A standby can be behind because of its owner or a download, so only a straggler counts as slow for that.
-        for (key, placement) in self.state.list_placements() {
-            let shard = &self.progress[&key.index_id].shards[key.shard_id as usize];
-            let active_owner = placement.owner.filter(|_| shard.is_owner_active(placement));
-            slow_members.extend(
-                active_owner
-                    .into_iter()
-                    .chain(previous)
-                    .filter(|node_id| shard.is_behind(*node_id)),
-            );
-        }
-        self.straggler_detector
-            .record_observation(context.now, &slow_members);
-        let straggler = self
-            .straggler_detector
-            .get_straggler()
-            .filter(|_| previous.is_none());
-        if let Some(member) = straggler.and_then(|node_id| self.state.members.get(&node_id)) {
-            context.metrics.add_count(Counter::Stragglers, 1);
-            tracing::warn!(
-                node = member.name,
-                "node is far slower than the others; moving its roles to other nodes"
-            );
-        }
-    }
-
     fn plan_placement(&mut self, context: &mut Context) {
-        self.update_straggler(context);
+        self.update_health(context);
+        let health = self.health.get_summary();
         let (now, membership) = (context.now, &mut self.membership);
         membership.remove_silent_members(now, &mut self.state);
         membership.update_cluster_size(now, &self.state);
@@ -365,14 +345,13 @@ impl Coordinator {
                 .count_recent_losses(now, context.config.standby_replacement_delay),
             usable_nodes: members()
                 .filter(|node_id| {
-                    membership.is_usable(now, *node_id) && !self.state.draining.contains(node_id)
+                    membership.is_reporting(now, *node_id)
+                        && health.get_severity(*node_id) < Severity::WithoutStore
+                        && !self.state.draining.contains(node_id)
                 })
                 .collect(),
             has_silent_member: members().any(|node_id| !membership.is_reporting(now, node_id)),
-            nodes_without_store: members()
-                .filter(|node_id| membership.is_store_unreachable(*node_id))
-                .collect(),
-            straggler: self.straggler_detector.get_straggler(),
+            get_severity: &|node_id| health.get_severity(node_id),
             clock_micros: context.read_clock(),
             get_free_cache_bytes: &|node_id| membership.get_free_cache_bytes(node_id),
             get_condition: &|key, placement| {
@@ -385,13 +364,13 @@ impl Coordinator {
     fn update_publication(&mut self, context: &Context) {
         let durable = self.renewal.get_durable();
         let limit = Timestamp::end_of_micros(durable.record.value.clock_limit_micros);
-        let straggler = self.straggler_detector.get_current_straggler(context.now);
+        let health = self.health.get_summary();
         let mut is_routing_current = self.routing.replicas.len() == self.progress.len();
         for (index_id, progress) in &mut self.progress {
             progress.update_publication(
                 context.now,
                 &self.state.indexes[index_id].shards,
-                straggler,
+                health,
                 limit,
             );
             let read_timestamp = progress.publication.read_timestamp;
@@ -427,8 +406,12 @@ impl Coordinator {
             .iter()
             .map(|(index_id, progress)| (*index_id, progress.publication))
             .collect();
-        self.publisher
-            .set_content(durable.state.catalog_version, indexes, &self.routing);
+        self.publisher.set_content(
+            durable.state.catalog_version,
+            indexes,
+            &self.routing,
+            health,
+        );
     }
 
     fn find_read_timestamp(&self, index_id: IndexId) -> Option<Timestamp> {

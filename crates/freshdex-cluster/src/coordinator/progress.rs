@@ -11,6 +11,7 @@ use freshdex_core::service::TierStatistics;
 use freshdex_runtime::Time;
 use freshdex_wal::Epoch;
 
+use super::health::HealthSummary;
 use crate::catalog::{IndexPublication, NodeId, Placement};
 use crate::replica::{OwnerReport, ReplicaReport, ReplicaState};
 
@@ -21,6 +22,8 @@ const MAX_REPLICA_LAG: Duration = Duration::from_millis(250);
 pub(super) struct IndexProgress {
     pub publication: IndexPublication,
     pub shards: Vec<ShardProgress>,
+    /// The least admission pressure, because of queues on the owners' links.
+    pub link_pressure: f32,
 }
 
 #[derive(Default)]
@@ -34,8 +37,6 @@ pub(super) struct ShardProgress {
     settled_through: Timestamp,
     highest_prepare_timestamp: Timestamp,
     pub tiers: Option<TierStatistics>,
-    /// A straggler would catch up and fall behind in turns, and delay writes and searches each time.
-    excluded_standby: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -45,6 +46,8 @@ struct ReplicaProgress {
     pressure: f32,
     /// The read timestamp waits for this replica.
     is_in_sync: bool,
+    /// An unhealthy standby would catch up and fall behind in turns, and delay writes and searches each time.
+    is_excluded: bool,
     /// The best replica's watermark, and when this one fell behind it.
     target: Option<(Timestamp, Time)>,
 }
@@ -114,12 +117,17 @@ impl ShardProgress {
             .is_some_and(|replica| !replica.is_in_sync)
     }
 
+    /// Returns the admission pressure of a node's replica, if that is open.
+    pub(super) fn find_pressure(&self, node_id: NodeId) -> Option<f32> {
+        self.replicas.get(&node_id).map(|replica| replica.pressure)
+    }
+
     /// Returns the lowest watermark of the replicas that are in sync.
     fn update_replicas(
         &mut self,
         now: Time,
         placement: &Placement,
-        straggler: Option<NodeId>,
+        health: &HealthSummary,
     ) -> Option<Timestamp> {
         self.replicas
             .retain(|node_id, _| placement.has_replica(*node_id));
@@ -149,18 +157,20 @@ impl ShardProgress {
         let has_alternative = self
             .replicas
             .iter()
-            .any(|(node_id, other)| other.is_in_sync && Some(*node_id) != straggler);
-        self.excluded_standby =
-            straggler.filter(|_| has_alternative && straggler != placement.owner);
+            .any(|(node_id, other)| other.is_in_sync && !health.is_unhealthy(*node_id));
+        for (&node_id, replica) in &mut self.replicas {
+            replica.is_excluded =
+                has_alternative && health.is_unhealthy(node_id) && placement.owner != Some(node_id);
+        }
         self.list_in_sync_replicas()
             .map(|(_, replica)| replica.applied_through)
             .min()
     }
 
     fn list_in_sync_replicas(&self) -> impl Iterator<Item = (&NodeId, &ReplicaProgress)> {
-        self.replicas.iter().filter(|(node_id, replica)| {
-            replica.is_in_sync && Some(**node_id) != self.excluded_standby
-        })
+        self.replicas
+            .iter()
+            .filter(|(_, replica)| replica.is_in_sync && !replica.is_excluded)
     }
 }
 
@@ -189,19 +199,20 @@ impl IndexProgress {
         &mut self,
         now: Time,
         placements: &[Placement],
-        straggler: Option<NodeId>,
+        health: &HealthSummary,
         limit: Timestamp,
     ) {
         let mut next = IndexPublication {
             read_timestamp: limit,
             settled_through: limit,
+            pressure: self.link_pressure,
             is_writable: true,
             ..Default::default()
         };
         for (shard, placement) in self.shards.iter_mut().zip(placements) {
             next.read_timestamp = next.read_timestamp.min(
                 shard
-                    .update_replicas(now, placement, straggler)
+                    .update_replicas(now, placement, health)
                     .unwrap_or_default(),
             );
             next.settled_through = next.settled_through.min(shard.settled_through);

@@ -11,6 +11,7 @@ use freshdex_core::Timestamp;
 use freshdex_core::service::IndexId;
 use freshdex_runtime::Time;
 
+use super::health::HealthSummary;
 use super::message::{Timing, ViewRequest};
 use super::schedule::{ClockSample, Schedule};
 use super::view::{Routing, RoutingRevision, View, Views};
@@ -90,6 +91,10 @@ impl Publisher {
         self.schedule.get_last_end()
     }
 
+    pub(super) fn get_published_health(&self) -> &HealthSummary {
+        &self.publication.health
+    }
+
     /// Returns whether every query from now on sees `catalog_version`.
     pub(super) fn is_catalog_visible(&self, context: &Context, catalog_version: u64) -> bool {
         self.publication.catalog_version >= catalog_version
@@ -146,11 +151,15 @@ impl Publisher {
         catalog_version: u64,
         indexes: BTreeMap<IndexId, IndexPublication>,
         routing: &Arc<Routing>,
+        health: &HealthSummary,
     ) {
         let previous = &self.publication;
         if catalog_version != previous.catalog_version {
             self.catalog_visible_time = None;
-        } else if indexes == previous.indexes && routing.revision == previous.routing_revision {
+        } else if indexes == previous.indexes
+            && routing.revision == previous.routing_revision
+            && *health == previous.health
+        {
             return;
         }
         let (term, sequence) = previous.id;
@@ -160,6 +169,7 @@ impl Publisher {
             catalog_version,
             routing_revision: routing.revision,
             indexes,
+            health: health.clone(),
         });
         self.routing = routing.clone();
         self.is_scheduled = false;

@@ -6,6 +6,7 @@ use freshdex_core::service::{ClusterStatus, Health, NodeState, NodeStatus, Shard
 use freshdex_runtime::Time;
 
 use super::Coordinator;
+use super::health::Symptom;
 use super::placement::{ShardCondition, get_desired_replica_count};
 use crate::catalog::{IndexState, NodeId, Placement, ShardKey};
 
@@ -72,27 +73,43 @@ impl Coordinator {
     }
 
     fn get_member_status(&self, node_id: NodeId) -> NodeStatus {
-        let (state, reason) = if self.membership.is_store_unreachable(node_id) {
-            (
-                NodeState::StoreUnreachable,
-                Some("the object store does not answer its requests"),
-            )
-        } else if self.state.draining.contains(&node_id) {
-            (
-                NodeState::Draining,
-                Some("it hands over its shards after a stop signal"),
-            )
-        } else if self.straggler_detector.get_straggler() == Some(node_id) {
-            let reason = "it answered pings or applied writes far more slowly than the other nodes";
-            (NodeState::Slow, Some(reason))
-        } else {
-            (NodeState::Healthy, None)
+        let (state, reason) = match self.health.get_summary().verdicts.get(&node_id) {
+            _ if self.state.draining.contains(&node_id) => {
+                let reason = "it hands over its shards after a stop signal";
+                (NodeState::Draining, Some(reason.to_owned()))
+            }
+            Some(verdict) => {
+                let state = match verdict.symptom {
+                    Symptom::PutFailure => NodeState::StoreUnreachable,
+                    Symptom::CacheFailure => NodeState::CacheFailed,
+                    _ => NodeState::Slow,
+                };
+                let prefix = if verdict.severity.is_unhealthy() {
+                    ""
+                } else {
+                    "recovered, and on probation after this fault: "
+                };
+                (
+                    state,
+                    Some(format!("{prefix}{}", verdict.symptom.get_description())),
+                )
+            }
+            None => (NodeState::Healthy, None),
         };
         NodeStatus {
             state,
-            reason: reason.map(str::to_owned),
+            reason,
             free_cache_bytes: Some(self.membership.get_free_cache_bytes(node_id)),
         }
+    }
+
+    fn describe_unhealthy_node(&self, node_id: NodeId) -> Option<String> {
+        let verdict = self.health.get_summary().find_current_verdict(node_id)?;
+        let name = self.get_member_name(node_id);
+        Some(format!(
+            "node {name} is unhealthy: {}",
+            verdict.symptom.get_description()
+        ))
     }
 
     /// Returns why a shard is red.
@@ -136,10 +153,10 @@ impl Coordinator {
         }
         let is_behind = |replica: &NodeId| !condition.serving_replicas.contains(replica);
         if let Some(replica) = placement.list_replicas().find(is_behind) {
-            return Some(format!(
-                "the replica on {} is catching up",
-                self.get_member_name(replica)
-            ));
+            let name = self.get_member_name(replica);
+            return self
+                .describe_unhealthy_node(replica)
+                .or_else(|| Some(format!("the replica on {name} is catching up")));
         }
         let node_count = self.state.members.len() - self.state.draining.len();
         let desired_count = get_desired_replica_count(index, node_count);

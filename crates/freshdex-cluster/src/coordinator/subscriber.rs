@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use freshdex_runtime::Time;
 
+use super::health::HealthSummary;
 use super::message::{PublicationId, Timing, ViewRequest};
 use super::schedule::ClockBounds;
 use super::view::{Routing, RoutingRevision, View};
@@ -48,6 +49,19 @@ impl Subscriber {
         self.routing.revision
     }
 
+    pub(super) fn get_health(&self) -> &HealthSummary {
+        &self.publication.health
+    }
+
+    fn adopt_health(&self, context: &mut Context, health: &HealthSummary) {
+        let node_ids = health.verdicts.keys().copied();
+        context.unhealthy_nodes = node_ids
+            .filter(|node_id| health.is_unhealthy(*node_id))
+            .collect();
+        let verdict = health.find_current_verdict(context.node_id);
+        self.host.verdict.store(verdict.map(Arc::new));
+    }
+
     /// `publication` must be of the adopted state's term.
     pub(super) fn receive_publication(
         &mut self,
@@ -76,6 +90,9 @@ impl Subscriber {
                 settled_through: known.settled_through.max(received.settled_through),
                 ..*received
             };
+        }
+        if publication.health != self.publication.health {
+            self.adopt_health(context, &publication.health);
         }
         *self.host.publication.write() = Some(publication.clone());
         self.publication = publication;

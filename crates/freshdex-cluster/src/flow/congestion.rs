@@ -2,7 +2,7 @@
 //!
 //! TCP shares a saturated link equally among connections. File chunks and WAL PUTs have one each, so they would starve
 //! the single connections of replication and queries: standbys would fall behind, and leave the node more work. While
-//! pings queue, the node therefore first transfers fewer chunks at once, and then asks the gateways for fewer writes.
+//! pings queue, the node therefore first transfers fewer chunks at once, and then asks the coordinator for fewer writes.
 //! See `journal/congestion.md`.
 
 use std::time::Duration;
@@ -24,7 +24,7 @@ const MAX_PRESSURE: f32 = 0.78;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Congestion {
     pub chunk_limit: u32,
-    /// The admission pressure that this node's owners report at least.
+    /// The admission pressure that this node asks for. The health model decides whether it applies.
     pub write_pressure: f32,
 }
 

@@ -62,6 +62,8 @@ impl Gateway {
         index: &Index,
         operations: Option<Vec<ShardOperations>>,
     ) -> Result<WriteReply> {
+        self.coordinator
+            .check_health(|verdict| verdict.refuses_writes)?;
         let size_bytes = REQUEST_OVERHEAD_BYTES
             + operations
                 .iter()
@@ -211,6 +213,10 @@ impl Service for Gateway {
             return Ok(Vec::new());
         }
         Ok(self.submit_write(index, Some(shards)).await?.results)
+    }
+
+    fn check_readiness(&self) -> Result<()> {
+        self.coordinator.check_health(|_| true)
     }
 
     async fn get_documents(

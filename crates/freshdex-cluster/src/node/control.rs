@@ -123,8 +123,8 @@ impl ControlLoop {
 
     fn poll_components(&mut self) -> Result<()> {
         self.context
-            .update_congestion(&self.replicas.host.transfer_throttle, || {
-                self.replicas.has_stream_backlog()
+            .update_congestion(&self.replicas.host.transfer_throttle, |context| {
+                self.replicas.has_stream_backlog(context)
             });
         if self.heartbeat.subscriber.poll_visibility(&mut self.context) {
             self.writes.notify_progress();

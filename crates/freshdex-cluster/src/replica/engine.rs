@@ -29,7 +29,7 @@ const MAX_SOURCE_COUNT: f32 = 1500.0;
 /// until it has downloaded the next manifest's files, which include a large merge if prefetching it timed out.
 const MEMTABLES_WITHOUT_PRESSURE: u64 = 6;
 
-/// A standby that lags or is the straggler exerts no admission pressure, so it is reopened at this many full memtables.
+/// A standby that lags or is unhealthy exerts no admission pressure, so it is reopened at this many full memtables.
 /// The default of 4 GiB is eight times the stream that an owner retains for a standby that catches up.
 const MAX_STANDBY_MEMTABLES: u64 = 32;
 

@@ -272,8 +272,8 @@ impl Replica {
         self.engine.as_ref().map_or(0.0, Engine::get_backlog_level)
     }
 
-    pub(super) fn has_stream_backlog(&self) -> bool {
-        matches!((&self.role, &self.engine), (Role::Owner(owner), Some(engine)) if owner.stream.has_backlog(&engine.history))
+    pub(super) fn has_stream_backlog(&self, context: &Context) -> bool {
+        matches!((&self.role, &self.engine), (Role::Owner(owner), Some(engine)) if owner.stream.has_backlog(&engine.history, &context.unhealthy_nodes))
     }
 
     pub(super) fn receive_replication(&mut self, context: &Context, replication: Replication) {
@@ -344,8 +344,7 @@ impl Replica {
         engine.poll_engine(context);
     }
 
-    /// Only an owner passes `link_pressure` on. A congested standby falls behind instead of delaying all writes.
-    pub(super) fn create_report(&self, has_statistics: bool, link_pressure: f32) -> ReplicaReport {
+    pub(super) fn create_report(&self, has_statistics: bool) -> ReplicaReport {
         let engine = self.engine.as_ref();
         let owner = match &self.role {
             Role::Owner(owner) => {
@@ -369,11 +368,6 @@ impl Replica {
         let (applied, pressure) = engine.map_or((None, 0.0), |engine| {
             (engine.applied, engine.get_pressure())
         });
-        let pressure = if owner.is_some() {
-            pressure.max(link_pressure)
-        } else {
-            pressure
-        };
         let state = match (engine, &self.role) {
             (Some(_), _) => ReplicaState::Open,
             (None, Role::Failed { .. }) => ReplicaState::Failed,

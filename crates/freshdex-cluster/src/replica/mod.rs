@@ -178,19 +178,18 @@ impl ReplicaSet {
         self.cache_cleaner.poll_cleaner(context, &self.host);
     }
 
-    pub(crate) fn collect_reports(
-        &self,
-        has_statistics: bool,
-        link_pressure: f32,
-    ) -> Vec<ReplicaReport> {
+    pub(crate) fn collect_reports(&self, has_statistics: bool) -> Vec<ReplicaReport> {
         self.replicas
             .values()
-            .map(|replica| replica.create_report(has_statistics, link_pressure))
+            .map(|replica| replica.create_report(has_statistics))
             .collect()
     }
 
-    pub(crate) fn has_stream_backlog(&self) -> bool {
-        self.replicas.values().any(Replica::has_stream_backlog)
+    /// Returns whether the network limits the stream to a healthy standby.
+    pub(crate) fn has_stream_backlog(&self, context: &Context) -> bool {
+        self.replicas
+            .values()
+            .any(|replica| replica.has_stream_backlog(context))
     }
 
     /// Returns since when an owner on this node has been waiting for the store.

@@ -6,7 +6,7 @@
 //! A gap restarts the stream once. Every message that is still in transit reveals the same gap, and a restart for each
 //! would queue a window per acknowledgement, until the link dropped messages and caused the next gap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshdex_core::Timestamp;
@@ -88,10 +88,11 @@ impl StreamSender {
         }
     }
 
-    pub(super) fn has_backlog(&self, history: &History) -> bool {
-        self.subscribers.values().any(|subscriber| {
-            history.get_offset(subscriber.sent_through)
-                > history.get_offset(subscriber.received_through) + MAX_TRANSIT_BYTES
+    pub(super) fn has_backlog(&self, history: &History, ignored_nodes: &BTreeSet<NodeId>) -> bool {
+        self.subscribers.iter().any(|(node_id, subscriber)| {
+            !ignored_nodes.contains(node_id)
+                && history.get_offset(subscriber.sent_through)
+                    > history.get_offset(subscriber.received_through) + MAX_TRANSIT_BYTES
         })
     }
 

@@ -1,6 +1,6 @@
 //! What every component of the control loop can read and do.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,9 @@ use crate::metrics::Metrics;
 /// Covers two pings of each peer.
 const CONGESTION_INTERVAL: Duration = Duration::from_millis(200);
 
+/// Every member is pinged by this many others even while they send it nothing.
+const OBSERVER_COUNT: usize = 3;
+
 /// Passes a module's events to the control loop, from any thread.
 pub(crate) type EventSink<T> = Box<dyn Fn(T) + Send + Sync>;
 
@@ -34,6 +37,8 @@ pub(crate) struct Context {
     pub lease_now: Time,
     pub state: Arc<ClusterState>,
     pub publications: BTreeMap<IndexId, IndexPublication>,
+    /// As last published by a coordinator.
+    pub unhealthy_nodes: BTreeSet<NodeId>,
     /// Messages from this node to itself.
     pub(crate) local_messages: VecDeque<(NotificationKind, Body)>,
     /// The earliest time at which a component has asked to be polled.
@@ -62,6 +67,7 @@ impl Context {
             metrics,
             state: Arc::default(),
             publications: BTreeMap::new(),
+            unhealthy_nodes: BTreeSet::new(),
             local_messages: VecDeque::new(),
             wake_time: Time::ZERO,
             report_time: Time::ZERO,
@@ -137,12 +143,28 @@ impl Context {
         }
     }
 
-    /// Sends directly or, across a partial partition, through the coordinator, which reaches every member.
-    pub(crate) fn send_message<N: Notification>(&mut self, to: NodeId, message: N) {
-        let coordinator = self.state.coordinator;
+    fn ping_peer(&mut self, to: NodeId) {
         if to != self.node_id && self.paths.start_ping(self.now, to) {
             self.send_directly(to, PathMessage::Ping(self.now));
         }
+    }
+
+    /// Pings the members that follow this node in the cyclic order of ids.
+    pub(crate) fn ping_successors(&mut self) {
+        let state = self.state.clone();
+        let members = state
+            .members
+            .range(self.node_id..)
+            .chain(state.members.range(..self.node_id));
+        for (&node_id, _) in members.skip(1).take(OBSERVER_COUNT) {
+            self.ping_peer(node_id);
+        }
+    }
+
+    /// Sends directly or, across a partial partition, through the coordinator, which reaches every member.
+    pub(crate) fn send_message<N: Notification>(&mut self, to: NodeId, message: N) {
+        let coordinator = self.state.coordinator;
+        self.ping_peer(to);
         if to != coordinator && self.node_id != coordinator && self.paths.is_broken(self.now, to) {
             let header = Header::Relay { to, kind: N::KIND };
             let body = Body::new(message);
@@ -163,21 +185,22 @@ impl Context {
     pub(crate) fn handle_path_message(&mut self, from: NodeId, message: PathMessage) {
         match message {
             PathMessage::Ping(send_time) => self.send_directly(from, PathMessage::Pong(send_time)),
-            PathMessage::Pong(send_time) => {
-                self.paths.record_pong(from, self.get_elapsed(send_time))
-            }
+            PathMessage::Pong(send_time) => self.paths.record_pong(self.now, from, send_time),
         }
     }
 
     pub(crate) fn update_congestion(
         &mut self,
         throttle: &TransferThrottle,
-        has_stream_backlog: impl FnOnce() -> bool,
+        has_stream_backlog: impl FnOnce(&Self) -> bool,
     ) {
         if self.get_elapsed(self.last_congestion_time) >= CONGESTION_INTERVAL {
             self.last_congestion_time = self.now;
-            self.congestion
-                .record_delay(self.paths.take_median_delay(), has_stream_backlog());
+            let delay = self
+                .paths
+                .take_median_delay(|peer| !self.unhealthy_nodes.contains(peer));
+            let has_backlog = has_stream_backlog(self);
+            self.congestion.record_delay(delay, has_backlog);
             throttle.set_chunk_limit(self.congestion.chunk_limit);
         }
     }

@@ -1,6 +1,6 @@
-//! What pings reveal about the path to each peer: whether it is broken, and how long packets queue on it.
+//! What pings reveal about the path to each peer: whether it is broken, its round trip, and how long packets queue on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use freshdex_runtime::Time;
@@ -18,15 +18,9 @@ const PATH_TIMEOUT: Duration = Duration::from_millis(400);
 /// The base round trip rises by this much per sample, so that it follows a change of route.
 const BASE_DRIFT: Duration = Duration::from_micros(20);
 
-/// Bounds the effect of one sample, such as the one after a pause, on the smoothed delay.
-const MAX_SMOOTHED_SAMPLE: Duration = Duration::from_millis(400);
-
-/// A peer is slow if its smoothed delay exceeds this and [`SLOW_PEER_FACTOR`] times that of every other peer.
-const MIN_SLOW_PEER_DELAY: Duration = Duration::from_millis(120);
-const SLOW_PEER_FACTOR: u32 = 3;
-
-/// Only peers that are sent messages are pinged. The delay of another one is out of date after this long.
-const DELAY_VALIDITY: Duration = Duration::from_secs(1);
+/// A median round trip covers the pings that were sent in this period.
+const ROUND_TRIP_WINDOW: Duration = Duration::from_secs(2);
+const MIN_SAMPLE_COUNT: usize = 4;
 
 #[derive(Debug, IntoStaticStr, Serialize, Deserialize)]
 pub(crate) enum PathMessage {
@@ -43,7 +37,7 @@ impl Notification for PathMessage {
 pub(crate) struct PeerPaths {
     paths: BTreeMap<NodeId, Path>,
     /// The queueing delays since the last call of [`Self::take_median_delay`].
-    recent_delays: Vec<Duration>,
+    recent_delays: Vec<(NodeId, Duration)>,
 }
 
 #[derive(Default)]
@@ -52,7 +46,8 @@ struct Path {
     unanswered_since: Option<Time>,
     /// The round trip without queueing.
     base_round_trip: Option<Duration>,
-    smoothed_delay: Duration,
+    /// The send time of each recent ping, and its round trip once it or a later ping has been answered.
+    pings: VecDeque<(Time, Option<Duration>)>,
 }
 
 impl PeerPaths {
@@ -63,6 +58,9 @@ impl PeerPaths {
         if is_due {
             path.last_ping_time = now;
             path.unanswered_since.get_or_insert(now);
+            path.pings
+                .retain(|(send_time, _)| now < *send_time + ROUND_TRIP_WINDOW);
+            path.pings.push_back((now, None));
         }
         is_due
     }
@@ -74,22 +72,29 @@ impl PeerPaths {
             .is_some_and(|since| now > since + PATH_TIMEOUT)
     }
 
-    pub(crate) fn record_pong(&mut self, from: NodeId, round_trip: Duration) {
+    pub(crate) fn record_pong(&mut self, now: Time, from: NodeId, send_time: Time) {
         let Some(path) = self.paths.get_mut(&from) else {
             return;
         };
+        for (time, round_trip) in path.pings.iter_mut().filter(|(time, _)| *time <= send_time) {
+            round_trip.get_or_insert(now.saturating_sub(*time));
+        }
+        let round_trip = now.saturating_sub(send_time);
         let base_round_trip = path
             .base_round_trip
             .map_or(round_trip, |base| round_trip.min(base + BASE_DRIFT));
         let delay = round_trip - base_round_trip;
         (path.unanswered_since, path.base_round_trip) = (None, Some(base_round_trip));
-        path.smoothed_delay = (path.smoothed_delay * 7 + delay.min(MAX_SMOOTHED_SAMPLE)) / 8;
-        self.recent_delays.push(delay);
+        self.recent_delays.push((from, delay));
     }
 
-    /// Returns the queueing delay that most paths share, which is the one on this node's own link.
-    pub(crate) fn take_median_delay(&mut self) -> Duration {
-        let mut delays = std::mem::take(&mut self.recent_delays);
+    /// Returns the queueing delay that most paths to healthy peers share, which is the one on this node's own link.
+    pub(crate) fn take_median_delay(&mut self, is_healthy: impl Fn(&NodeId) -> bool) -> Duration {
+        let samples = self.recent_delays.drain(..);
+        let mut delays: Vec<_> = samples
+            .filter(|(peer, _)| is_healthy(peer))
+            .map(|(_, delay)| delay)
+            .collect();
         delays.sort_unstable();
         delays
             .get(delays.len().saturating_sub(1) / 2)
@@ -97,20 +102,21 @@ impl PeerPaths {
             .unwrap_or_default()
     }
 
-    /// Returns the peer that answers far more slowly than the others, if there is one.
-    pub(crate) fn find_slow_peer(&self, now: Time) -> Option<NodeId> {
-        let current_paths = self
-            .paths
-            .iter()
-            .filter(|(_, path)| now < path.last_ping_time + DELAY_VALIDITY);
-        let mut delays: Vec<_> = current_paths
-            .map(|(node_id, path)| (path.smoothed_delay, *node_id))
-            .collect();
-        delays.sort_unstable();
-        let [.., (second_delay, _), (delay, node_id)] = delays[..] else {
-            return None;
+    /// Returns the median round trip to each peer that was pinged lately. An unanswered ping counts with its age.
+    pub(crate) fn collect_round_trips(&self, now: Time) -> BTreeMap<NodeId, Duration> {
+        let find_median = |path: &Path| {
+            let pings = path.pings.iter();
+            let mut samples: Vec<_> = pings
+                .filter(|(send_time, _)| now < *send_time + ROUND_TRIP_WINDOW)
+                .map(|(send_time, round_trip)| round_trip.unwrap_or(now.saturating_sub(*send_time)))
+                .collect();
+            samples.sort_unstable();
+            (samples.len() >= MIN_SAMPLE_COUNT).then(|| samples[samples.len() / 2])
         };
-        (delay > MIN_SLOW_PEER_DELAY.max(second_delay * SLOW_PEER_FACTOR)).then_some(node_id)
+        self.paths
+            .iter()
+            .filter_map(|(node_id, path)| Some((*node_id, find_median(path)?)))
+            .collect()
     }
 
     pub(crate) fn retain_peers(&mut self, is_member: impl Fn(&NodeId) -> bool) {
@@ -129,43 +135,66 @@ mod tests {
             now += PING_INTERVAL;
             for (node_id, delay_ms) in (0..).map(NodeId).zip(delays_ms) {
                 assert!(paths.start_ping(now, node_id));
-                paths.record_pong(
-                    node_id,
-                    Duration::from_millis(base_ms + delay_ms * u64::from(round > 0)),
-                );
+                let round_trip = Duration::from_millis(base_ms + delay_ms * u64::from(round > 0));
+                paths.record_pong(now + round_trip, node_id, now);
             }
         }
         (paths, now)
     }
 
+    fn list_round_trips_ms(paths: &PeerPaths, now: Time) -> Vec<u128> {
+        paths
+            .collect_round_trips(now)
+            .values()
+            .map(Duration::as_millis)
+            .collect()
+    }
+
     #[test]
-    fn distance_is_not_queueing_delay() {
+    fn distance_counts_as_round_trip_and_not_as_queueing_delay() {
         let (mut paths, now) = measure_paths(150, &[0, 0, 0]);
-        assert_eq!(
-            (paths.find_slow_peer(now), paths.take_median_delay()),
-            (None, Duration::ZERO)
-        );
+        assert_eq!(list_round_trips_ms(&paths, now), [150, 150, 150]);
+        assert_eq!(paths.take_median_delay(|_| true), Duration::ZERO);
     }
 
     #[test]
     fn delay_on_one_path_is_attributed_to_its_peer_while_it_is_measured() {
         let (mut paths, now) = measure_paths(1, &[0, 300, 0]);
-        assert_eq!(
-            (paths.find_slow_peer(now), paths.take_median_delay()),
-            (Some(NodeId(1)), Duration::ZERO)
+        assert_eq!(list_round_trips_ms(&paths, now), [1, 301, 1]);
+        assert_eq!(paths.take_median_delay(|_| true), Duration::ZERO);
+        assert!(
+            paths
+                .collect_round_trips(now + ROUND_TRIP_WINDOW)
+                .is_empty()
         );
-        assert_eq!(paths.find_slow_peer(now + DELAY_VALIDITY), None);
     }
 
     #[test]
     fn delay_on_all_paths_is_attributed_to_this_node() {
-        let (mut paths, now) = measure_paths(1, &[200, 300, 200]);
-        assert_eq!(
-            (
-                paths.find_slow_peer(now),
-                paths.take_median_delay().as_millis()
-            ),
-            (None, 199)
-        );
+        let (mut paths, _) = measure_paths(1, &[200, 300, 200]);
+        assert_eq!(paths.take_median_delay(|_| true).as_millis(), 199);
+    }
+
+    #[test]
+    fn delay_to_unhealthy_peers_is_not_attributed_to_this_node() {
+        let (mut paths, _) = measure_paths(1, &[0, 300, 200]);
+        assert_eq!(paths.take_median_delay(|peer| peer.0 == 0), Duration::ZERO);
+    }
+
+    #[test]
+    fn median_round_trip_ignores_stalls_unless_they_take_most_of_the_time() {
+        for (stall_ms, period_ms, expected_ms) in [(400, 1000, 5), (450, 500, 255)] {
+            let mut paths = PeerPaths::default();
+            for send_ms in (1000..3000).step_by(100) {
+                let reply_ms = u64::max(send_ms, send_ms / period_ms * period_ms + stall_ms) + 5;
+                let send_time = Duration::from_millis(send_ms);
+                paths.start_ping(send_time, NodeId(0));
+                paths.record_pong(Duration::from_millis(reply_ms), NodeId(0), send_time);
+            }
+            assert_eq!(
+                list_round_trips_ms(&paths, Duration::from_millis(2999)),
+                [expected_ms]
+            );
+        }
     }
 }

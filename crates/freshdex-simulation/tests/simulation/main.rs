@@ -5,6 +5,7 @@ mod cache_cleanup;
 mod cluster_state;
 mod containment;
 mod corruption;
+mod degraded_nodes;
 mod delete_retention;
 mod fencing;
 mod lease;

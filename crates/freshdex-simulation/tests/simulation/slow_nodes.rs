@@ -304,3 +304,35 @@ fn straggler_that_cannot_download_files_releases_its_memtables() {
         cluster.wait_until_green().await.map(drop)
     });
 }
+
+#[test]
+fn standby_that_applies_in_time_but_cannot_download_stops_refusing_writes() {
+    let config = NodeConfig {
+        freeze_bytes: 16 << 10,
+        ..create_node_config()
+    };
+    let topology = Topology {
+        node_count: 3,
+        shard_count: 1,
+        standby_count: 1,
+    };
+    run_directed_with_config(SEED_COUNT, topology, &config, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let machine: usize = cluster.wait_until_green().await?.shards[0].standbys[0].parse()?;
+        cluster.store.add_rule(16 * SECOND, move |request| {
+            (request.machine == machine && request.object_kind == ObjectKind::TableFile)
+                .then_some(StoreFault::Hold)
+        });
+        fixture.measure_write_latency(machine, 12 * SECOND).await;
+        let latency = fixture.measure_write_latency(machine, 4 * SECOND).await;
+        ensure!(
+            latency <= HEALTHY_WRITE_LATENCY,
+            "writes still take {latency:?}"
+        );
+        ensure!(
+            fixture.sum_counters("stragglers").await == 1,
+            "the standby got no verdict"
+        );
+        Ok(())
+    });
+}

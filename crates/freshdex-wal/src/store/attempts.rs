@@ -15,7 +15,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(40);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// The hedge delay grows with the object's size at this rate.
-const MIN_BYTES_PER_SECOND: f64 = 16e6;
+pub(super) const MIN_BYTES_PER_SECOND: f64 = 16e6;
 /// A request with a longer hedge delay moves much data or meets a slow store, and copies would add to the congestion.
 /// It has at most two attempts at a time, and the delay doubles whenever one is replaced.
 const BULK_HEDGE_DELAY: Duration = Duration::from_millis(400);

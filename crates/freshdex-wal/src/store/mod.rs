@@ -8,6 +8,7 @@ mod attempts;
 mod flows;
 mod hedge_budget;
 mod limits;
+mod put_latency;
 
 use std::collections::BTreeSet;
 use std::future::{Future, ready};
@@ -29,11 +30,13 @@ use object_store::{
 };
 use parking_lot::Mutex;
 
-use self::attempts::{AttemptError, AttemptSchedule};
+use self::attempts::{AttemptError, AttemptSchedule, MIN_BYTES_PER_SECOND};
 pub use self::flows::FlowBytes;
 use self::hedge_budget::HedgeBudget;
 pub use self::limits::RequestClass;
 use self::limits::RequestLimits;
+pub use self::put_latency::PutLatency;
+use self::put_latency::{PendingPut, PutTracker};
 use crate::envelope::Record;
 
 /// The limit of S3 on the keys of one DeleteObjects request.
@@ -83,6 +86,7 @@ pub struct Store {
     runtime: Runtime,
     counters: Arc<StoreCounters>,
     median_put_micros: Arc<AtomicU64>,
+    put_tracker: Arc<PutTracker>,
     hedge_budget: Arc<HedgeBudget>,
     limits: Arc<RequestLimits>,
     class: RequestClass,
@@ -101,6 +105,7 @@ impl Store {
             runtime,
             counters,
             median_put_micros: Arc::new(AtomicU64::new(50_000)),
+            put_tracker: Arc::default(),
             hedge_budget: Arc::new(HedgeBudget::new()),
             limits: Arc::new(RequestLimits::new()),
             class: RequestClass::General,
@@ -150,6 +155,17 @@ impl Store {
     /// Returns when any request last received an answer other than a failure.
     pub fn get_last_answer_time(&self) -> Time {
         Duration::from_micros(self.counters.last_answer_micros.load(Relaxed))
+    }
+
+    /// Covers this store and its clones.
+    pub fn get_put_latency(&self) -> PutLatency {
+        self.put_tracker.get_latency(self.runtime.get_time())
+    }
+
+    fn track_put(&self, size_bytes: usize) -> PendingPut<'_> {
+        let transfer_time = Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND);
+        self.put_tracker
+            .start_put(self.runtime.get_time() + transfer_time)
     }
 
     fn route_path(&self, path: &str) -> usize {
@@ -221,7 +237,9 @@ impl Store {
         let start_time = self.runtime.get_time();
         self.hedge_budget.record_request(size_bytes);
         let schedule = self.get_schedule(size_bytes);
+        let pending = self.track_put(size_bytes);
         let outcome = self.run_attempts(path, schedule, attempt).await;
+        pending.finish_put(self.runtime.get_time());
         self.record_put_latency(self.runtime.get_elapsed(start_time));
         outcome
     }

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshdex_core::service::IndexId;
 
 use self::loads::{Loads, Move};
+use super::health::Severity;
 use crate::catalog::{ClusterState, IndexState, NodeId, Placement, ShardKey};
 
 /// What the coordinator has observed about a shard.
@@ -32,10 +33,8 @@ pub(super) struct ShardCondition {
 pub(super) struct PlacementInput<'a> {
     /// The members that can be given shards, in ascending order.
     pub usable_nodes: Vec<NodeId>,
-    /// The members that cannot act as owners.
-    pub nodes_without_store: BTreeSet<NodeId>,
-    /// A member that owns a shard only while no other replica of it is open.
-    pub straggler: Option<NodeId>,
+    /// A member owns a shard only while no replica with a lower severity is open.
+    pub get_severity: &'a dyn Fn(NodeId) -> Severity,
     /// A member has not reported lately. It reports or is removed within two seconds, and no shard is copied meanwhile.
     pub has_silent_member: bool,
     /// Nodes that may return. Their share of the standbys is left unassigned meanwhile.
@@ -177,8 +176,8 @@ impl Planner<'_> {
             .map_or(!is_size_due, |size_bytes| free_bytes >= size_bytes * 5 / 4)
     }
 
-    fn is_straggler(&self, node_id: NodeId) -> bool {
-        self.input.straggler == Some(node_id)
+    fn get_severity(&self, node_id: NodeId) -> Severity {
+        (self.input.get_severity)(node_id)
     }
 
     fn is_departing(&self, placement: &Placement, node_id: NodeId) -> bool {
@@ -209,7 +208,7 @@ impl Planner<'_> {
             let is_open = condition.open_replicas.contains(&standby);
             let readiness = (
                 !is_open,
-                self.is_straggler(standby),
+                self.get_severity(standby),
                 !is_serving,
                 self.is_departing(placement, standby),
             );
@@ -233,8 +232,12 @@ impl Planner<'_> {
         }
         let ignores_space = placement.owner.is_none()
             && (self.input.recent_loss_count == 0 || condition.size_bytes.is_none());
+        let accepts_unhealthy = placement.list_replicas().all(|replica| {
+            self.draining.contains(&replica) || self.get_severity(replica) == Severity::WithoutStore
+        });
         let candidates = self.input.usable_nodes.iter().copied().filter(|&node_id| {
             !placement.has_replica(node_id)
+                && (accepts_unhealthy || !self.get_severity(node_id).is_unhealthy())
                 && (ignores_space || self.has_cache_space(condition, node_id))
         });
         candidates.min_by_key(|&node_id| {
@@ -247,6 +250,7 @@ impl Planner<'_> {
             };
             (
                 !self.has_cache_space(condition, node_id),
+                self.get_severity(node_id).is_unhealthy(),
                 index_load,
                 owner_load,
                 total_load,
@@ -264,22 +268,26 @@ impl Planner<'_> {
     ) {
         let successor = self.choose_successor(shape, condition, placement);
         let new_owner = match placement.owner {
-            Some(owner) if !self.input.nodes_without_store.contains(&owner) => {
+            Some(owner) if self.get_severity(owner) < Severity::WithoutStore => {
                 successor.filter(|&standby| {
                     let is_open = condition.open_replicas.contains(&standby);
+                    let is_ready = if self.get_severity(standby).is_unhealthy() {
+                        is_open && self.draining.contains(&owner)
+                    } else {
+                        condition.serving_replicas.contains(&standby)
+                    };
                     let is_handover = self.is_departing(placement, owner)
                         && !self.is_departing(placement, standby)
-                        && (condition.serving_replicas.contains(&standby)
-                            || (is_open && self.is_straggler(standby)));
+                        && is_ready;
                     // The owner may be downloading for minutes, or have a full disk.
                     let is_readier = condition.has_been_active
                         && !condition.open_replicas.contains(&owner)
                         && is_open;
-                    // A straggler cannot keep its standby caught up, which reads the rest from the WAL instead.
-                    let is_faster = self.is_straggler(owner)
+                    // A slow owner cannot keep its standby caught up, which reads the rest from the WAL instead.
+                    let is_healthier = self.get_severity(standby) < self.get_severity(owner)
                         && !self.is_departing(placement, standby)
                         && is_open;
-                    is_handover || is_readier || is_faster
+                    is_handover || is_readier || is_healthier
                 })
             }
             _ => successor.or_else(|| self.choose_new_node(shape, condition, placement)),
@@ -300,6 +308,12 @@ impl Planner<'_> {
             !condition.failed_replicas.contains(standby)
                 || self.has_cache_space(condition, *standby)
         });
+        if placement
+            .list_replicas()
+            .all(|replica| self.get_severity(replica).is_unhealthy())
+        {
+            placement.leaving.get_or_insert(owner);
+        }
         let node_count = self.input.usable_nodes.len() + self.input.recent_loss_count;
         let fair_share =
             (shape.shard_count * shape.replica_count).div_ceil(node_count.max(1)) as i64;
@@ -338,7 +352,7 @@ impl Planner<'_> {
         }
     }
 
-    /// Returns the owner if it is active, and every replica serves, stays and is no straggler.
+    /// Returns the owner if it is active, and every replica serves, stays and is healthy.
     fn find_stable_owner(
         &self,
         condition: &ShardCondition,
@@ -347,7 +361,7 @@ impl Planner<'_> {
         let is_stable = |replica| {
             condition.serving_replicas.contains(&replica)
                 && !self.is_departing(placement, replica)
-                && !self.is_straggler(replica)
+                && self.get_severity(replica) == Severity::Healthy
         };
         placement
             .owner

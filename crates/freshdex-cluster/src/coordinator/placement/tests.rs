@@ -54,8 +54,7 @@ fn converge_placement(
             .copied()
             .filter(|node_id| !state.draining.contains(node_id))
             .collect(),
-        nodes_without_store: BTreeSet::new(),
-        straggler: None,
+        get_severity: &|_| Severity::Healthy,
         has_silent_member: false,
         recent_loss_count,
         clock_micros: 0,
@@ -129,8 +128,7 @@ fn lost_standbys_are_rebuilt_only_where_they_fit() {
         );
         let input = PlacementInput {
             usable_nodes: vec![NodeId(0), NodeId(1)],
-            nodes_without_store: BTreeSet::new(),
-            straggler: None,
+            get_severity: &|_| Severity::Healthy,
             has_silent_member: false,
             recent_loss_count: 0,
             clock_micros: 0,
@@ -170,8 +168,7 @@ fn restart_waits_for_silent_standby_and_then_prefers_the_replica_that_opens_firs
         let open_replicas = || open_ids.iter().copied().map(NodeId).collect();
         let input = PlacementInput {
             usable_nodes: usable_ids.iter().copied().map(NodeId).collect(),
-            nodes_without_store: BTreeSet::new(),
-            straggler: None,
+            get_severity: &|_| Severity::Healthy,
             has_silent_member: usable_ids.len() < 3,
             recent_loss_count: 0,
             clock_micros: 0,

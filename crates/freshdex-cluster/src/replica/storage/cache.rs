@@ -29,6 +29,8 @@ pub trait Cache: Send + Sync + 'static {
     fn remove_directory(&self, name: &str);
     /// Returns how many more bytes fit.
     fn get_free_bytes(&self) -> u64;
+    /// Returns how often creating or writing a table file has failed.
+    fn count_write_errors(&self) -> u64;
     /// Opens an entry that is created with zeros.
     fn open_words(&self, name: &str) -> io::Result<Arc<dyn PersistentWords>>;
 }
@@ -59,11 +61,21 @@ pub trait CacheDirectory: FileStore {
     fn remove_cached_file(&self, name: &str);
 }
 
+#[derive(Clone, Default)]
+struct ErrorCounter(Arc<AtomicU64>);
+
+impl ErrorCounter {
+    fn record_result<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        result.inspect_err(|_| _ = self.0.fetch_add(1, Relaxed))
+    }
+}
+
 /// Files on a local disk, read through memory maps.
 pub struct DiskCache {
     root: PathBuf,
     _lock: File,
     deletions: Arc<DeletionQueue>,
+    errors: ErrorCounter,
 }
 
 impl DiskCache {
@@ -87,6 +99,7 @@ impl DiskCache {
             root,
             _lock: lock,
             deletions: DeletionQueue::start()?,
+            errors: ErrorCounter::default(),
         })
     }
 
@@ -133,6 +146,10 @@ fn warn_if_not_removed(path: &Path, result: io::Result<()>) {
 }
 
 impl Cache for DiskCache {
+    fn count_write_errors(&self) -> u64 {
+        self.errors.0.load(Relaxed)
+    }
+
     fn open_words(&self, name: &str) -> io::Result<Arc<dyn PersistentWords>> {
         const ZEROS: [u8; 32] = [0; size_of::<[AtomicU64; 4]>()];
         let mut file = File::options()
@@ -152,6 +169,7 @@ impl Cache for DiskCache {
         Ok(Arc::new(DiskDirectory {
             path: self.root.join(name),
             deletions: self.deletions.clone(),
+            errors: self.errors.clone(),
         }))
     }
 
@@ -181,19 +199,23 @@ fn read_free_bytes(path: &Path) -> u64 {
 struct DiskDirectory {
     path: PathBuf,
     deletions: Arc<DeletionQueue>,
+    errors: ErrorCounter,
 }
 
 impl FileStore for DiskDirectory {
     fn create_file(&self, name: &str) -> io::Result<Box<dyn Write + Send>> {
-        fs::create_dir_all(&self.path)?;
-        let file = tempfile::Builder::new()
-            .prefix(TEMPORARY_PREFIX)
-            .tempfile_in(&self.path)?;
+        let file = fs::create_dir_all(&self.path).and_then(|()| {
+            tempfile::Builder::new()
+                .prefix(TEMPORARY_PREFIX)
+                .tempfile_in(&self.path)
+        });
+        let file = self.errors.record_result(file)?;
         let file = Some(BufWriter::with_capacity(
             WRITE_BUFFER_BYTES,
             ReplacingFile {
                 file,
                 deletions: self.deletions.clone(),
+                errors: self.errors.clone(),
             },
         ));
         Ok(Box::new(DiskFileWriter {
@@ -270,12 +292,13 @@ impl CacheDirectory for DiskDirectory {
 struct ReplacingFile {
     file: NamedTempFile,
     deletions: Arc<DeletionQueue>,
+    errors: ErrorCounter,
 }
 
 impl Write for ReplacingFile {
     fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
         self.deletions.release_bytes(buffer.len() as u64);
-        self.file.write(buffer)
+        self.errors.record_result(self.file.write(buffer))
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -329,9 +352,22 @@ pub struct MemoryCache {
     words: Mutex<BTreeMap<String, Arc<[AtomicU64; 4]>>>,
     /// Reports no free space. Writes still succeed.
     pub is_full: AtomicBool,
+    is_failing: Arc<AtomicBool>,
+    errors: ErrorCounter,
+}
+
+impl MemoryCache {
+    /// Makes the creation of files fail, or succeed again.
+    pub fn set_failing(&self, is_failing: bool) {
+        self.is_failing.store(is_failing, Relaxed);
+    }
 }
 
 impl Cache for MemoryCache {
+    fn count_write_errors(&self) -> u64 {
+        self.errors.0.load(Relaxed)
+    }
+
     fn open_words(&self, name: &str) -> io::Result<Arc<dyn PersistentWords>> {
         Ok(self
             .words
@@ -342,12 +378,12 @@ impl Cache for MemoryCache {
     }
 
     fn open_directory(&self, name: &str) -> io::Result<Arc<dyn CacheDirectory>> {
-        Ok(self
-            .directories
-            .lock()
-            .entry(name.to_owned())
-            .or_default()
-            .clone())
+        let mut directories = self.directories.lock();
+        Ok(Arc::new(MemoryDirectory {
+            files: directories.entry(name.to_owned()).or_default().clone(),
+            is_failing: self.is_failing.clone(),
+            errors: self.errors.clone(),
+        }))
     }
 
     fn list_directories(&self) -> Vec<String> {
@@ -367,6 +403,38 @@ impl Cache for MemoryCache {
     }
 }
 
+struct MemoryDirectory {
+    files: Arc<MemoryFileStore>,
+    is_failing: Arc<AtomicBool>,
+    errors: ErrorCounter,
+}
+
+impl FileStore for MemoryDirectory {
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn Write + Send>> {
+        if self.is_failing.load(Relaxed) {
+            return self
+                .errors
+                .record_result(Err(io::ErrorKind::StorageFull.into()));
+        }
+        self.files.create_file(name)
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Bytes> {
+        self.files.open_file(name)
+    }
+}
+
+impl CacheDirectory for MemoryDirectory {
+    fn list_cached_files(&self) -> Vec<String> {
+        self.files.list_files()
+    }
+
+    fn remove_cached_file(&self, name: &str) {
+        self.files.remove_file(name);
+    }
+}
+
+#[cfg(test)]
 impl CacheDirectory for MemoryFileStore {
     fn list_cached_files(&self) -> Vec<String> {
         self.list_files()

@@ -1,0 +1,289 @@
+//! The health model: finds the members that keep reporting but would delay or stop the others.
+//!
+//! It is a pure function of times and observations. [`symptoms`] compares the nodes at one moment, and [`HealthModel`]
+//! turns lasting symptoms into verdicts. A wrong verdict costs a failover and never a right answer.
+//! See `journal/health-model.md`.
+
+pub(super) mod sensor;
+mod symptoms;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use freshdex_runtime::Time;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::symptoms::{HealthInput, Observation, Symptom};
+use self::symptoms::{PROBE_THRESHOLD, find_median};
+use crate::catalog::NodeId;
+
+/// A suspect may look healthy for this long without restarting its confirmation.
+const MAX_EVIDENCE_GAP: Duration = Duration::from_millis(300);
+
+/// Slowness that begins after a verdict may come from the moved shards, so it leads to no verdict for this long.
+const SETTLING_PERIOD: Duration = Duration::from_secs(5);
+
+/// Without a symptom, a node serves again after the first period and owns shards after the second. Each relapse
+/// doubles both, because a node that is slow only under load looks healthy without it.
+const RECOVERY_PERIOD: Duration = Duration::from_secs(3);
+const PROBATION_PERIOD: Duration = Duration::from_secs(30);
+const MAX_BACKOFF_EXPONENT: u32 = 5;
+
+/// A shard goes to the open replica with the lowest severity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Severity {
+    #[default]
+    Healthy,
+    /// The node serves as a gateway and a standby again.
+    Probation,
+    Degraded,
+    WithoutCache,
+    WithoutStore,
+}
+
+impl Severity {
+    pub(crate) fn is_unhealthy(self) -> bool {
+        self > Self::Probation
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Verdict {
+    pub severity: Severity,
+    /// The most severe one since the node became unhealthy.
+    pub symptom: Symptom,
+    /// Its prepares would arrive late, and hold back every shard's watermark.
+    pub refuses_writes: bool,
+    relapse_count: u32,
+}
+
+/// The part of the model that every node is sent, and from which the next coordinator continues.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct HealthSummary {
+    pub verdicts: BTreeMap<NodeId, Verdict>,
+    /// Nodes without PUTs of their own must send some.
+    pub needs_store_probes: bool,
+}
+
+impl HealthSummary {
+    pub(crate) fn get_severity(&self, node_id: NodeId) -> Severity {
+        self.verdicts
+            .get(&node_id)
+            .map_or(Severity::Healthy, |verdict| verdict.severity)
+    }
+
+    /// Returns the node's verdict, unless it is only on probation.
+    pub(crate) fn find_current_verdict(&self, node_id: NodeId) -> Option<Verdict> {
+        self.verdicts
+            .get(&node_id)
+            .copied()
+            .filter(|verdict| verdict.severity.is_unhealthy())
+    }
+
+    pub(crate) fn is_unhealthy(&self, node_id: NodeId) -> bool {
+        self.get_severity(node_id).is_unhealthy()
+    }
+
+    /// Returns the admission pressure that links put on an index whose shards have these `owners`.
+    ///
+    /// A queue counts only where fewer writes would drain it: on most owners' links, or on that of an owner with more
+    /// than its share of the shards.
+    pub(super) fn get_link_pressure(
+        &self,
+        owners: impl Iterator<Item = NodeId>,
+        cluster_size: usize,
+        get_node_pressure: impl Fn(NodeId) -> f32,
+    ) -> f32 {
+        let mut shard_counts = BTreeMap::<_, usize>::new();
+        for owner in owners {
+            *shard_counts.entry(owner).or_default() += 1;
+        }
+        let fair_share = shard_counts
+            .values()
+            .sum::<usize>()
+            .div_ceil(cluster_size.max(1));
+        shard_counts.retain(|owner, _| !self.is_unhealthy(*owner));
+        let shared_pressure = find_median(shard_counts.keys().copied().map(&get_node_pressure));
+        shard_counts.retain(|_, shard_count| *shard_count > fair_share);
+        shard_counts
+            .into_keys()
+            .map(get_node_pressure)
+            .fold(shared_pressure.unwrap_or(0.0), f32::max)
+    }
+}
+
+struct Suspicion {
+    start_time: Time,
+    /// Since when the node has had a symptom that is a failure.
+    failure_start_time: Option<Time>,
+    /// Since when the node has had no symptom.
+    gap_start_time: Option<Time>,
+}
+
+impl Suspicion {
+    fn is_confirmed(&self, now: Time, symptom: Symptom) -> bool {
+        let (start_time, period_ms) = match symptom {
+            // Covers the next reports of the other nodes, which may have the same failure.
+            Symptom::PutFailure | Symptom::CacheFailure => {
+                (self.failure_start_time.unwrap_or(now), 250)
+            }
+            Symptom::SlowRoundTrips | Symptom::SlowPuts => (self.start_time, 2000),
+            // Longer than a new owner needs to catch up.
+            Symptom::DownloadLag | Symptom::ApplyLag => (self.start_time, 3000),
+        };
+        now >= start_time + Duration::from_millis(period_ms)
+    }
+}
+
+pub(super) struct HealthModel {
+    summary: HealthSummary,
+    /// Of each node with a verdict.
+    last_symptom_times: BTreeMap<NodeId, Time>,
+    suspicions: BTreeMap<NodeId, Suspicion>,
+    last_verdict_time: Option<Time>,
+}
+
+impl HealthModel {
+    /// Continues from the previous coordinator's `summary`.
+    pub(super) fn new(now: Time, summary: HealthSummary) -> Self {
+        Self {
+            last_symptom_times: summary
+                .verdicts
+                .keys()
+                .map(|node_id| (*node_id, now))
+                .collect(),
+            summary,
+            suspicions: BTreeMap::new(),
+            last_verdict_time: None,
+        }
+    }
+
+    pub(super) fn get_summary(&self) -> &HealthSummary {
+        &self.summary
+    }
+
+    pub(super) fn update_verdicts(&mut self, now: Time, input: &HealthInput<'_>) {
+        let mut symptoms = input.find_symptoms();
+        // A standby can be behind because of its owner or a download, so that only prolongs a verdict.
+        for &node_id in input
+            .lagging_standbys
+            .iter()
+            .chain(input.standby_pressures.keys())
+        {
+            if self.summary.is_unhealthy(node_id) {
+                symptoms
+                    .entry(node_id)
+                    .or_default()
+                    .insert(Symptom::ApplyLag);
+            }
+        }
+        self.suspicions.retain(|node_id, suspicion| {
+            if symptoms.contains_key(node_id) {
+                return true;
+            }
+            suspicion.failure_start_time = None;
+            now < *suspicion.gap_start_time.get_or_insert(now) + MAX_EVIDENCE_GAP
+        });
+        self.relax_verdicts(now);
+        for (&node_id, node_symptoms) in &symptoms {
+            self.record_symptoms(now, node_id, node_symptoms, &input.members);
+        }
+        let mut observations = input.observations.values();
+        self.summary.needs_store_probes =
+            observations.any(|observation| observation.get_put_latency() > Some(PROBE_THRESHOLD));
+    }
+
+    fn relax_verdicts(&mut self, now: Time) {
+        self.summary.verdicts.retain(|node_id, verdict| {
+            let backoff_factor = 1 << verdict.relapse_count.min(MAX_BACKOFF_EXPONENT);
+            let healthy_duration = now.saturating_sub(self.last_symptom_times[node_id]);
+            let max_severity = if healthy_duration < RECOVERY_PERIOD * backoff_factor {
+                Severity::Degraded
+            } else {
+                Severity::Probation
+            };
+            verdict.severity = verdict.severity.min(max_severity);
+            healthy_duration < PROBATION_PERIOD * backoff_factor
+        });
+        self.last_symptom_times
+            .retain(|node_id, _| self.summary.verdicts.contains_key(node_id));
+    }
+
+    fn record_symptoms(
+        &mut self,
+        now: Time,
+        node_id: NodeId,
+        symptoms: &BTreeSet<Symptom>,
+        members: &BTreeSet<NodeId>,
+    ) {
+        let Some(&symptom) = symptoms.first() else {
+            return;
+        };
+        if !self.summary.is_unhealthy(node_id)
+            && !self.confirm_suspicion(now, node_id, symptom, members)
+        {
+            return;
+        }
+        let mut verdict = Verdict {
+            severity: match symptom {
+                Symptom::PutFailure => Severity::WithoutStore,
+                Symptom::CacheFailure => Severity::WithoutCache,
+                _ => Severity::Degraded,
+            },
+            symptom,
+            refuses_writes: symptoms.contains(&Symptom::SlowRoundTrips),
+            relapse_count: 0,
+        };
+        match self.summary.verdicts.get(&node_id) {
+            Some(previous) if previous.severity.is_unhealthy() => {
+                verdict.symptom = symptom.min(previous.symptom);
+                verdict.refuses_writes |= previous.refuses_writes;
+                verdict.relapse_count = previous.relapse_count;
+            }
+            Some(previous) => verdict.relapse_count = previous.relapse_count + 1,
+            None => {}
+        }
+        self.summary.verdicts.insert(node_id, verdict);
+        self.last_symptom_times.insert(node_id, now);
+    }
+
+    /// Returns whether the node becomes unhealthy now.
+    fn confirm_suspicion(
+        &mut self,
+        now: Time,
+        node_id: NodeId,
+        symptom: Symptom,
+        members: &BTreeSet<NodeId>,
+    ) -> bool {
+        let suspicion = self.suspicions.entry(node_id).or_insert(Suspicion {
+            start_time: now,
+            failure_start_time: None,
+            gap_start_time: None,
+        });
+        suspicion.gap_start_time = None;
+        suspicion.failure_start_time = symptom
+            .is_failure()
+            .then(|| suspicion.failure_start_time.unwrap_or(now));
+        let is_settling = self
+            .last_verdict_time
+            .is_some_and(|time| suspicion.start_time > time && now < time + SETTLING_PERIOD);
+        let unhealthy_count = members
+            .iter()
+            .filter(|member| self.summary.is_unhealthy(**member))
+            .count();
+        let is_limited = is_settling || unhealthy_count >= get_slow_node_limit(members.len());
+        if !suspicion.is_confirmed(now, symptom) || (is_limited && !symptom.is_failure()) {
+            return false;
+        }
+        self.suspicions.remove(&node_id);
+        self.last_verdict_time = Some(now);
+        true
+    }
+}
+
+/// A slow node's load can make its neighbor slow. The limit keeps that from passing through the whole cluster.
+fn get_slow_node_limit(member_count: usize) -> usize {
+    (member_count / 4).max(2).min(member_count / 2)
+}

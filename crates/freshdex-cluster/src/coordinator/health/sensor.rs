@@ -1,0 +1,88 @@
+//! Measures this node's inputs to the health model.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshdex_runtime::Time;
+use freshdex_wal::store::PutLatency;
+use futures::future::join_all;
+
+use super::symptoms::PROBE_THRESHOLD;
+use super::{HealthSummary, Observation};
+use crate::catalog::get_cluster_directory;
+use crate::coordinator::CoordinatorHost;
+use crate::coordinator::store_task::StoreTask;
+use crate::replica::ReplicaSet;
+use crate::rpc::Context;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+
+/// Processes share this many probe objects, so none needs to be deleted.
+const PROBE_OBJECT_COUNT: u64 = 256;
+
+/// A cache with less free space is full, whether or not a write has failed yet.
+const MIN_FREE_CACHE_BYTES: u64 = 1 << 20;
+
+/// A failed write to the cache counts for this long, which covers the delay until it is repeated.
+const CACHE_ERROR_RETENTION: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct HealthSensor {
+    pub free_cache_bytes: u64,
+    probe: Option<StoreTask<()>>,
+    next_probe_time: Time,
+    cache_error_count: u64,
+    cache_error_end_time: Time,
+}
+
+impl HealthSensor {
+    pub(crate) fn collect_observation(
+        &mut self,
+        context: &mut Context,
+        host: &Arc<CoordinatorHost>,
+        replicas: &ReplicaSet,
+        health: &HealthSummary,
+    ) -> Observation {
+        context.ping_successors();
+        let puts = host.control_store.get_put_latency();
+        // A takeover begins with GETs, so it can wait for the store without a pending PUT.
+        let is_waiting = replicas
+            .get_store_wait_start()
+            .is_some_and(|start_time| context.get_elapsed(start_time) > PROBE_THRESHOLD);
+        if is_waiting || health.needs_store_probes || health.is_unhealthy(context.node_id) {
+            self.poll_probe(context, host, puts);
+        }
+        let cache = &replicas.host.cache;
+        self.free_cache_bytes = cache.get_free_bytes();
+        let error_count = cache.count_write_errors();
+        if std::mem::replace(&mut self.cache_error_count, error_count) < error_count {
+            self.cache_error_end_time = context.now + CACHE_ERROR_RETENTION;
+        }
+        Observation {
+            round_trips: context.paths.collect_round_trips(context.now),
+            puts,
+            has_cache_failure: self.free_cache_bytes < MIN_FREE_CACHE_BYTES
+                || context.now < self.cache_error_end_time,
+            link_pressure: context.congestion.write_pressure,
+        }
+    }
+
+    /// Writes to every endpoint of the store, as a WAL does, so that a failed endpoint affects all nodes alike.
+    fn poll_probe(&mut self, context: &Context, host: &Arc<CoordinatorHost>, puts: PutLatency) {
+        StoreTask::take_result(&mut self.probe);
+        if self.probe.is_some() || puts.pending.is_some() || context.now < self.next_probe_time {
+            return;
+        }
+        self.next_probe_time = context.now + PROBE_INTERVAL;
+        let directory = get_cluster_directory(context.state.incarnation, "probes");
+        let path = format!("{directory}/{:02x}", context.node_id.0 % PROBE_OBJECT_COUNT);
+        self.probe = Some(StoreTask::spawn(host, |host| async move {
+            let endpoints = host.control_store.split_endpoints();
+            let puts = endpoints
+                .iter()
+                .map(|store| store.put_object(&path, Bytes::from_static(b"probe")));
+            join_all(puts).await;
+        }));
+    }
+}

@@ -1,0 +1,212 @@
+use freshdex_wal::store::PutLatency;
+
+use super::*;
+
+const MS: Duration = Duration::from_millis(1);
+
+#[derive(Clone, Copy)]
+enum Fault {
+    DelayMs(u32),
+    PutLatencyMs(u32),
+    PutFailure,
+    FullCache,
+    ApplyLag,
+    StandbyPressure(f32),
+}
+
+const FAULTS: [(Fault, Symptom); 6] = [
+    (Fault::StandbyPressure(0.6), Symptom::DownloadLag),
+    (Fault::DelayMs(100), Symptom::SlowRoundTrips),
+    (Fault::PutLatencyMs(850), Symptom::SlowPuts),
+    (Fault::PutFailure, Symptom::PutFailure),
+    (Fault::FullCache, Symptom::CacheFailure),
+    (Fault::ApplyLag, Symptom::ApplyLag),
+];
+const DELAY: Fault = Fault::DelayMs(100);
+
+struct TestCluster {
+    model: HealthModel,
+    node_count: u64,
+    now: Time,
+}
+
+impl TestCluster {
+    fn new(node_count: u64) -> Self {
+        Self {
+            model: HealthModel::new(Time::ZERO, HealthSummary::default()),
+            node_count,
+            now: Time::ZERO,
+        }
+    }
+
+    fn create_observation(&self, node: u64, fault: Fault, faulty_nodes: &[u64]) -> Observation {
+        let get_delay = |node| match fault {
+            Fault::DelayMs(delay_ms) if faulty_nodes.contains(&node) => delay_ms * MS,
+            _ => 2 * MS,
+        };
+        let create_puts = |latency_ms: u32| PutLatency {
+            median: Some(latency_ms * MS),
+            maximum: Some((latency_ms + 30) * MS),
+            pending: Some(latency_ms * MS),
+        };
+        let peers = (0..self.node_count).filter(|peer| *peer != node);
+        let own_fault = faulty_nodes.contains(&node).then_some(fault);
+        Observation {
+            round_trips: peers
+                .map(|peer| (NodeId(peer), get_delay(node) + get_delay(peer)))
+                .collect(),
+            puts: match own_fault {
+                Some(Fault::PutLatencyMs(latency_ms)) => create_puts(latency_ms),
+                Some(Fault::PutFailure) => PutLatency {
+                    pending: Some(3000 * MS),
+                    ..PutLatency::default()
+                },
+                _ => create_puts(50),
+            },
+            has_cache_failure: matches!(own_fault, Some(Fault::FullCache)),
+            link_pressure: 0.0,
+        }
+    }
+
+    /// Returns the unhealthy nodes after `seconds` in which `faulty_nodes` have `fault`.
+    fn run_fault(&mut self, fault: Fault, faulty_nodes: &[u64], seconds: u32) -> Vec<u64> {
+        let observations: Vec<_> = (0..self.node_count)
+            .map(|node| self.create_observation(node, fault, faulty_nodes))
+            .collect();
+        let lagging_nodes = faulty_nodes
+            .iter()
+            .filter(|_| matches!(fault, Fault::ApplyLag));
+        let input = HealthInput {
+            members: (0..self.node_count).map(NodeId).collect(),
+            observations: (0..).map(NodeId).zip(&observations).collect(),
+            lagging_owners: lagging_nodes.copied().map(NodeId).collect(),
+            lagging_standbys: BTreeSet::new(),
+            standby_pressures: match fault {
+                Fault::StandbyPressure(pressure) => faulty_nodes
+                    .iter()
+                    .map(|node| (NodeId(*node), pressure))
+                    .collect(),
+                _ => BTreeMap::new(),
+            },
+        };
+        for _ in 0..seconds * 10 {
+            self.now += 100 * MS;
+            self.model.update_verdicts(self.now, &input);
+        }
+        (0..self.node_count)
+            .filter(|node| self.get_severity(*node).is_unhealthy())
+            .collect()
+    }
+
+    fn get_severity(&self, node: u64) -> Severity {
+        self.model.get_summary().get_severity(NodeId(node))
+    }
+}
+
+#[test]
+fn lasting_fault_on_one_node_gets_a_verdict_with_its_symptom() {
+    for node_count in [3, 4, 8, 32] {
+        for (fault, symptom) in FAULTS {
+            let mut cluster = TestCluster::new(node_count);
+            assert_eq!(cluster.run_fault(fault, &[1], 4), [1], "{symptom:?}");
+            let verdict = cluster.model.get_summary().verdicts[&NodeId(1)];
+            assert_eq!(verdict.symptom, symptom);
+            assert_eq!(verdict.refuses_writes, symptom == Symptom::SlowRoundTrips);
+        }
+    }
+}
+
+#[test]
+fn fault_on_most_nodes_gets_no_verdict() {
+    for faulty_nodes in [&[0, 1, 2][..], &[0, 1, 2, 3]] {
+        for (fault, symptom) in FAULTS {
+            assert!(
+                TestCluster::new(4)
+                    .run_fault(fault, faulty_nodes, 60)
+                    .is_empty(),
+                "{symptom:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn small_or_interrupted_slowness_gets_no_verdict() {
+    let mut cluster = TestCluster::new(8);
+    assert!(cluster.run_fault(Fault::DelayMs(50), &[1], 60).is_empty());
+    assert!(
+        cluster
+            .run_fault(Fault::PutLatencyMs(400), &[1], 60)
+            .is_empty()
+    );
+    for node in [1, 2, 1, 2, 1] {
+        assert!(cluster.run_fault(DELAY, &[node], 2).is_empty());
+    }
+}
+
+#[test]
+fn low_standby_pressure_prolongs_a_verdict_but_causes_none() {
+    let mut cluster = TestCluster::new(8);
+    assert!(
+        cluster
+            .run_fault(Fault::StandbyPressure(0.2), &[1], 60)
+            .is_empty()
+    );
+    cluster.run_fault(Fault::StandbyPressure(1.0), &[1], 4);
+    assert_eq!(
+        cluster.run_fault(Fault::StandbyPressure(0.2), &[1], 60),
+        [1]
+    );
+}
+
+#[test]
+fn slow_link_between_two_nodes_blames_neither() {
+    assert!(TestCluster::new(2).run_fault(DELAY, &[1], 60).is_empty());
+}
+
+#[test]
+fn verdicts_for_slowness_are_limited_in_rate_and_number() {
+    assert_eq!(TestCluster::new(4).run_fault(DELAY, &[1, 2], 3), [1, 2]);
+    let mut cluster = TestCluster::new(8);
+    assert_eq!(cluster.run_fault(DELAY, &[1], 3), [1]);
+    assert_eq!(cluster.run_fault(DELAY, &[1, 2], 3), [1]);
+    assert_eq!(cluster.run_fault(DELAY, &[1, 2, 3], 60), [1, 2]);
+    assert_eq!(cluster.run_fault(Fault::PutFailure, &[4], 1), [1, 2, 4]);
+}
+
+#[test]
+fn relapse_doubles_recovery_and_probation() {
+    let mut cluster = TestCluster::new(4);
+    cluster.run_fault(DELAY, &[1], 3);
+    cluster.run_fault(DELAY, &[], 4);
+    assert_eq!(cluster.get_severity(1), Severity::Probation);
+    cluster.run_fault(DELAY, &[1], 3);
+    assert_eq!(cluster.run_fault(DELAY, &[], 5), [1]);
+    cluster.run_fault(DELAY, &[], 54);
+    assert_eq!(cluster.get_severity(1), Severity::Probation);
+    cluster.run_fault(DELAY, &[], 2);
+    assert_eq!(cluster.get_severity(1), Severity::Healthy);
+}
+
+#[test]
+fn next_coordinator_continues_the_verdicts() {
+    let mut cluster = TestCluster::new(4);
+    cluster.run_fault(DELAY, &[1], 3);
+    cluster.model = HealthModel::new(cluster.now, cluster.model.get_summary().clone());
+    assert_eq!(cluster.run_fault(DELAY, &[], 1), [1]);
+}
+
+#[test]
+fn link_pressure_needs_most_owners_or_an_owner_with_extra_shards() {
+    let get_pressure = |owners: [u64; 4], congested_nodes: &[u64]| {
+        let get_node_pressure = |node_id: NodeId| f32::from(congested_nodes.contains(&node_id.0));
+        HealthSummary::default().get_link_pressure(
+            owners.into_iter().map(NodeId),
+            4,
+            get_node_pressure,
+        )
+    };
+    assert_eq!(get_pressure([0, 1, 2, 3], &[1, 2]), 0.0);
+    assert_eq!(get_pressure([0, 1, 2, 3], &[1, 2, 3]), 1.0);
+    assert_eq!(get_pressure([1, 1, 2, 3], &[1]), 1.0);
+}

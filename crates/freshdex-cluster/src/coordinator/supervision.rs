@@ -1,0 +1,84 @@
+//! Feeds the health model from the members' reports, and logs its verdicts.
+
+use freshdex_runtime::Time;
+
+use super::Coordinator;
+use super::health::{HealthInput, HealthSummary};
+use crate::metrics::Counter;
+use crate::rpc::Context;
+
+impl Coordinator {
+    pub(super) fn update_health(&mut self, context: &Context) {
+        let mut input = HealthInput::default();
+        for &node_id in self.state.members.keys() {
+            input.members.insert(node_id);
+            if let Some(observation) = self.membership.find_observation(context.now, node_id) {
+                input.observations.insert(node_id, observation);
+            }
+        }
+        for (key, placement) in self.state.list_placements() {
+            let shard = &self.progress[&key.index_id].shards[key.shard_id as usize];
+            let active_owner = placement.owner.filter(|_| shard.is_owner_active(placement));
+            input
+                .lagging_owners
+                .extend(active_owner.filter(|owner| shard.is_behind(*owner)));
+            let standbys = placement.standbys.iter();
+            input
+                .lagging_standbys
+                .extend(standbys.filter(|standby| shard.is_behind(**standby)));
+            if active_owner.and_then(|owner| shard.find_pressure(owner)) != Some(0.0) {
+                continue;
+            }
+            for &standby in &placement.standbys {
+                if let Some(pressure) = shard
+                    .find_pressure(standby)
+                    .filter(|pressure| *pressure > 0.0)
+                {
+                    let highest = input.standby_pressures.entry(standby).or_default();
+                    *highest = pressure.max(*highest);
+                }
+            }
+        }
+        let previous = self.health.get_summary().clone();
+        self.health.update_verdicts(context.now, &input);
+        for (index_id, progress) in &mut self.progress {
+            let placements = self.state.indexes[index_id].shards.iter();
+            progress.link_pressure = self.health.get_summary().get_link_pressure(
+                placements.filter_map(|placement| placement.owner),
+                self.membership.get_cluster_size(),
+                |owner| {
+                    input
+                        .observations
+                        .get(&owner)
+                        .map_or(0.0, |observation| observation.link_pressure)
+                },
+            );
+        }
+        self.log_verdicts(context, &previous);
+    }
+
+    fn log_verdicts(&self, context: &Context, previous: &HealthSummary) {
+        for member in self.state.members.values() {
+            let verdict = self.health.get_summary().find_current_verdict(member.id);
+            match (previous.is_unhealthy(member.id), verdict) {
+                (false, Some(verdict)) => {
+                    context.metrics.add_count(Counter::Stragglers, 1);
+                    tracing::warn!(
+                        node = member.name,
+                        reason = verdict.symptom.get_description(),
+                        "node is unhealthy; moving its roles to other nodes"
+                    );
+                }
+                (true, None) => tracing::info!(node = member.name, "node has recovered"),
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn has_healthy_member(&self, now: Time) -> bool {
+        self.state.members.keys().any(|&node_id| {
+            self.membership.is_reporting(now, node_id)
+                && !self.health.get_summary().is_unhealthy(node_id)
+        })
+    }
+}

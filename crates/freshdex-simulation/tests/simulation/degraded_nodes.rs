@@ -1,0 +1,286 @@
+//! The latency through the other nodes while one or two nodes are slow or half broken, and after their return.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use freshdex_core::service::{ClusterStatus, NodeState};
+use freshdex_simulation::degradation::Degradation;
+use freshdex_simulation::store::{Method, StoreFault};
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::{Fixture, SECOND, Topology, run_directed};
+
+/// Leaves a node that is neither a replica nor the coordinator.
+const SPARSE_TOPOLOGY: Topology = Topology {
+    node_count: 6,
+    shard_count: 2,
+    standby_count: 1,
+};
+const DENSE_TOPOLOGY: Topology = Topology {
+    node_count: 5,
+    shard_count: 5,
+    standby_count: 1,
+};
+const SEED_COUNT: u64 = 8;
+const FAULT_DURATION: Duration = Duration::from_secs(10);
+const REQUEST_INTERVAL: Duration = Duration::from_millis(80);
+
+/// A write waits for at most two PUTs of 80 ms. Any message of a degraded node would add 100 ms to a search.
+const WRITE_LATENCY_LIMIT: Duration = Duration::from_millis(200);
+const SEARCH_LATENCY_LIMIT: Duration = Duration::from_millis(80);
+
+impl Fixture {
+    /// Returns the coordinator, an owner, a standby or a mere gateway, depending on the seed.
+    async fn choose_role(&self) -> Result<usize> {
+        let status = self.workload.cluster.wait_until_green().await?;
+        let get_role = |name: &String| {
+            let mut shards = status.shards.iter();
+            if *name == status.coordinator {
+                0
+            } else if shards
+                .clone()
+                .any(|shard| shard.owner.as_ref() == Some(name))
+            {
+                1
+            } else if shards.any(|shard| shard.standbys.contains(name)) {
+                2
+            } else {
+                3
+            }
+        };
+        let name = status
+            .nodes
+            .iter()
+            .find(|name| get_role(name) == self.seed % 4);
+        Ok(name.context("no node has that role")?.parse()?)
+    }
+
+    /// Sends open-loop writes and searches through every node.
+    async fn send_requests(&self, duration: Duration) {
+        let cluster = &self.workload.cluster;
+        let gateways = cluster.list_gateways();
+        let start_time = Instant::now();
+        while start_time.elapsed() < duration {
+            drop(
+                self.workload
+                    .send_write(&cluster.random.choose_element(&gateways)),
+            );
+            drop(
+                self.workload
+                    .send_read(&cluster.random.choose_element(&gateways)),
+            );
+            sleep(REQUEST_INTERVAL).await;
+        }
+    }
+
+    async fn fetch_status(&self, machine: usize) -> Result<(ClusterStatus, bool)> {
+        let node = self
+            .workload
+            .cluster
+            .find_node(machine)
+            .context("the node has stopped")?;
+        let request = node.call_node(|node| async move {
+            anyhow::Ok((
+                node.get_cluster_status().await?,
+                node.check_readiness().is_ok(),
+            ))
+        });
+        request.await.context("the node has stopped")?
+    }
+
+    /// Checks that only victims are named and fail their readiness check, and that those have no role.
+    async fn check_verdicts(&self, victims: &[usize], degradation: Degradation) -> Result<()> {
+        let expected_state = match degradation {
+            Degradation::FailingPuts => NodeState::StoreUnreachable,
+            Degradation::FullDisk => NodeState::CacheFailed,
+            _ => NodeState::Slow,
+        };
+        for machine in self.workload.cluster.list_machines() {
+            let (status, is_ready) = self.fetch_status(machine).await?;
+            let name = machine.to_string();
+            let state = status
+                .node_states
+                .get(&name)
+                .context("the node is not a member")?
+                .state;
+            let is_owner = status
+                .shards
+                .iter()
+                .any(|shard| shard.owner.as_ref() == Some(&name));
+            let is_standby = status
+                .shards
+                .iter()
+                .any(|shard| shard.standbys.contains(&name));
+            let is_coordinator = status.coordinator == name;
+            // A fault does no harm, and cannot be seen, on a node that does not use the resource.
+            let is_affected = victims.contains(&machine)
+                && match degradation {
+                    Degradation::SlowPuts | Degradation::FailingPuts => is_owner || is_coordinator,
+                    Degradation::FullDisk => is_owner || is_standby,
+                    _ => true,
+                };
+            let is_expected = if state == NodeState::Healthy {
+                is_ready && !is_affected
+            } else {
+                victims.contains(&machine)
+                    && state == expected_state
+                    && !(is_ready || is_owner || is_standby || is_coordinator)
+            };
+            ensure!(
+                is_expected,
+                "node {machine} with is_ready {is_ready} in {status:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks every request through the other nodes, from `reaction_time` until after the victims serve again.
+    async fn check_degradation(
+        &self,
+        victims: &[usize],
+        degradation: Degradation,
+        reaction_time: Duration,
+    ) -> Result<()> {
+        let cluster = &self.workload.cluster;
+        self.send_requests(2 * SECOND).await;
+        let start_time = Instant::now();
+        let faults = victims
+            .iter()
+            .map(|&machine| cluster.degrade_machine(machine, degradation, FAULT_DURATION));
+        let check_verdicts = async {
+            sleep(FAULT_DURATION - 2 * SECOND).await;
+            self.check_verdicts(victims, degradation).await
+        };
+        // The clients ignore the readiness check.
+        let requests = self.send_requests(FAULT_DURATION + 8 * SECOND);
+        futures::join!(check_verdicts, join_all(faults), requests).0?;
+        sleep(SECOND).await;
+        for &machine in victims {
+            ensure!(
+                self.fetch_status(machine).await?.1,
+                "node {machine} is not ready again"
+            );
+        }
+        let history = self.workload.history.lock();
+        for (calls, limit) in [
+            (history.summarize_writes(), WRITE_LATENCY_LIMIT),
+            (history.summarize_reads(), SEARCH_LATENCY_LIMIT),
+        ] {
+            let slow_calls = calls.iter().filter(|call| {
+                !victims.contains(&call.machine) && (!call.is_success || call.latency > limit)
+            });
+            if let Some(call) = slow_calls.max_by_key(|call| call.start_time) {
+                let offset = call.start_time.saturating_duration_since(start_time);
+                println!(
+                    "seed {}: {degradation:?}: last call above {limit:?} at {offset:?}",
+                    self.seed
+                );
+                ensure!(
+                    offset < reaction_time,
+                    "a call failed or exceeded {limit:?} after {offset:?}: {call:?}"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn check_each_role(degradation: Degradation) {
+    run_directed(SEED_COUNT, SPARSE_TOPOLOGY, async |fixture| {
+        let victim = fixture.choose_role().await?;
+        fixture
+            .check_degradation(&[victim], degradation, 5 * SECOND)
+            .await
+    });
+}
+
+#[test]
+fn delayed_node_stops_delaying_the_others() {
+    check_each_role(Degradation::Delay);
+}
+
+#[test]
+fn node_with_packet_loss_stops_delaying_the_others() {
+    check_each_role(Degradation::PacketLoss);
+}
+
+#[test]
+fn node_with_bandwidth_limit_stops_delaying_the_others() {
+    check_each_role(Degradation::BandwidthLimit);
+}
+
+#[test]
+fn node_with_slow_puts_stops_delaying_the_others() {
+    check_each_role(Degradation::SlowPuts);
+}
+
+#[test]
+fn node_with_failing_puts_stops_delaying_the_others() {
+    check_each_role(Degradation::FailingPuts);
+}
+
+#[test]
+fn node_with_full_disk_stops_delaying_the_others() {
+    check_each_role(Degradation::FullDisk);
+}
+
+#[test]
+fn starved_node_stops_delaying_the_others() {
+    check_each_role(Degradation::CpuStarvation);
+}
+
+#[test]
+fn shard_with_two_slow_replicas_moves_to_a_third_node() {
+    run_directed(SEED_COUNT, DENSE_TOPOLOGY, async |fixture| {
+        let status = fixture.workload.cluster.wait_until_green().await?;
+        let victims = [
+            fixture.owner.process.machine,
+            status.shards[0].standbys[0].parse()?,
+        ];
+        // The third node has to download the shard.
+        fixture
+            .check_degradation(&victims, Degradation::Delay, 7 * SECOND)
+            .await
+    });
+}
+
+#[test]
+fn slow_or_failing_store_and_short_stalls_move_nothing() {
+    run_directed(SEED_COUNT, DENSE_TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let list_owners = async || {
+            let shards = cluster.wait_until_green().await?.shards;
+            anyhow::Ok(
+                shards
+                    .into_iter()
+                    .map(|shard| (shard.owner, shard.epoch))
+                    .collect::<Vec<_>>(),
+            )
+        };
+        let owners = list_owners().await?;
+        for fault in [
+            StoreFault::DelayRequest(SECOND * 4 / 5),
+            StoreFault::DelayRequest(SECOND * 3 / 2),
+            StoreFault::Fail,
+        ] {
+            cluster.store.add_rule(3 * SECOND, move |request| {
+                (request.method == Method::Put).then_some(fault)
+            });
+            fixture.send_requests(6 * SECOND).await;
+        }
+        for _ in 0..6 {
+            fixture
+                .owner
+                .process
+                .pause_process(Duration::from_millis(400));
+            fixture.send_requests(SECOND).await;
+        }
+        ensure!(
+            fixture.sum_counters("stragglers").await == 0,
+            "a node was found unhealthy"
+        );
+        ensure!(list_owners().await? == owners, "a shard changed its owner");
+        Ok(())
+    });
+}

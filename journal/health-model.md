@@ -1,0 +1,48 @@
+# The health model
+
+## Problem
+
+One half-broken node stopped or throttled the whole cluster, beside a healthy standby, and health stayed green:
+
+| Fault on one node | Result | Why it was missed |
+|---|---|---|
+| 100 ms added to its packets, at the full peak | 250,000 writes/s fell to 14,000-20,000 | Only queueing delay above 120 ms counted, and its link pressure shrank every gateway's window |
+| Its PUTs fail or take 0.8 s longer | No writes, or 0.9 s each | The store probe was a GET, and any answer counted |
+| Its cache disk is full | Every write got 429 | Nothing looked |
+| A standby lost 5 of 8 cores | Its memtables refused all writes for minutes | It applied batches in time; only its downloads lagged |
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Which round trip? | The median of 2 s of pings, with unanswered ones at their age; then the median over observers | A mean or a high percentile: healthy machines stall for 400 ms in consecutive seconds. The minimum over observers: in the simulation it picked an idle link, and missed a gateway with packet loss |
+| Who observes an idle node? | Every node pings its three successors by id | Only peers that send it messages: a node that refuses writes would look recovered |
+| What is a PUT compared with? | The other nodes' slowest PUT of 2 s | Their median: when a store outage begins or ends, nodes notice at different times |
+| What do nodes without PUTs measure? | Probe PUTs to every endpoint, only while some node's PUTs exceed 250 ms | Constant probes, which cost PUTs on an idle cluster |
+| What is a full disk? | A failed write in the last 3 s, or under 1 MiB free | A fraction: a healthy node runs with 2 GiB of 24 free |
+| How do verdicts survive a resignation? | They are part of each publication | The stored state: a coordinator with slow PUTs would need two more of them |
+| Whose link shrinks the write window? | Most owners' links, or that of an owner with more than its share of shards | Any owner's, which was the fault. None: [congestion](congestion.md) shows the collapse of a neighbor with two shards |
+
+Unless a row names the simulation, its alternative was rejected by reasoning and not built.
+
+## Results
+
+Simulation, six nodes, two seeds per role: the start of the last request through another node that took over 200 ms (writes) or 80 ms (searches).
+
+| Fault | Coordinator | Owner | Standby |
+|---|---|---|---|
+| 100 ms of delay | 3.5 s | 3.3 s | 3.0 s |
+| 20% packet loss | 3.8 s | 3.4 s | 1.0 s |
+| Bandwidth limit | 3.8 s | 3.4 s | 3.0 s |
+| Stopped 90% of the time | 4.5 s | 3.1 s | 3.0 s |
+| PUTs 0.8 s slower | 3.3 s | 2.7 s | No effect |
+| Failing PUTs | 1.9 s | 1.4 s | No effect |
+| Full disk | 1.0 s | 1.1 s | No effect |
+
+With 100 ms on both replicas of a shard, a third node owned it after 4.2-6.0 s.
+
+## Open
+
+- Nothing here was run on separate machines.
+- **A loss of 5% does not move a median round trip.** It gets a verdict only if it slows PUTs or replication. TCP's retransmission counters would show it.
+- A node that is slow only under load looks healthy without it, and relapses. Each relapse costs about 3 s, and doubles the time until the next.
