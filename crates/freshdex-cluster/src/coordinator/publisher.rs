@@ -47,6 +47,7 @@ pub(crate) struct Publisher {
     catalog_visible_time: Option<Time>,
     receivers: BTreeMap<NodeId, Receiver>,
     median_round_trip: Duration,
+    has_slow_round_trips: bool,
     has_waiting_receiver: bool,
     has_queries: bool,
     next_broadcast_time: Time,
@@ -79,6 +80,7 @@ impl Publisher {
             catalog_visible_time: None,
             receivers: BTreeMap::new(),
             median_round_trip: MIN_ROUND_TRIP_FOR_EXTENSIONS / 2,
+            has_slow_round_trips: false,
             has_waiting_receiver: false,
             has_queries: false,
             next_broadcast_time: Time::ZERO,
@@ -143,6 +145,10 @@ impl Publisher {
             self.median_round_trip - step
         };
         self.median_round_trip = median.max(MIN_ROUND_TRIP_FOR_EXTENSIONS / 8);
+        // The estimate varies by several steps around a constant median, which must not switch the mode.
+        let threshold =
+            MIN_ROUND_TRIP_FOR_EXTENSIONS / if self.has_slow_round_trips { 2 } else { 1 };
+        self.has_slow_round_trips = self.median_round_trip >= threshold;
     }
 
     /// `catalog_version` must be durable, and `routing` must hold for the read timestamps of `indexes`.
@@ -186,8 +192,7 @@ impl Publisher {
         let has_lease = context.lease_now < lease_end;
         let is_broadcast =
             context.now >= self.next_broadcast_time || (has_lease && !self.is_scheduled);
-        let sends_extensions =
-            self.has_queries && self.median_round_trip >= MIN_ROUND_TRIP_FOR_EXTENSIONS;
+        let sends_extensions = self.has_queries && self.has_slow_round_trips;
         let is_extension =
             has_lease && sends_extensions && context.poll_deadline(self.next_extension_time);
         if !is_broadcast && !is_extension && !self.has_waiting_receiver {
