@@ -16,6 +16,7 @@ One half-broken node stopped or throttled the whole cluster, beside a healthy st
 | Question | Chosen | Rejected |
 |---|---|---|
 | Which round trip? | The median of 2 s of pings, with unanswered ones at their age; then the median over observers | A mean or a high percentile: healthy machines stall for 400 ms in consecutive seconds. The minimum over observers: in the simulation it picked an idle link, and missed a gateway with packet loss |
+| What shows packet loss? | Late pings that pings on other connections overtake, on most of a node's connections | The median round trip alone: in the simulation it missed a gateway that lost 20% |
 | Who observes an idle node? | Every node pings its three successors by id | Only peers that send it messages: a node that refuses writes would look recovered |
 | What is a PUT compared with? | The other nodes' slowest PUT of 2 s | Their median: when a store outage begins or ends, nodes notice at different times |
 | What do nodes without PUTs measure? | Probe PUTs to every endpoint, only while some node's PUTs exceed 250 ms | Constant probes, which cost PUTs on an idle cluster |
@@ -44,5 +45,5 @@ With 100 ms on both replicas of a shard, a third node owned it after 4.2-6.0 s.
 ## Open
 
 - Nothing here was run on separate machines.
-- **A loss of 5% does not move a median round trip.** It gets a verdict only if it slows PUTs or replication. TCP's retransmission counters would show it.
+- **A loss of 5% is near the threshold**: by calculation it is found in both directions, and rarely in one. TCP's retransmission counters would be more sensitive.
 - A node that is slow only under load looks healthy without it, and relapses. Each relapse costs about 3 s, and doubles the time until the next.

@@ -22,6 +22,12 @@ const BASE_DRIFT: Duration = Duration::from_micros(20);
 const ROUND_TRIP_WINDOW: Duration = Duration::from_secs(2);
 const MIN_SAMPLE_COUNT: usize = 4;
 
+/// A path loses packets if this many of its pings in the window were retransmitted.
+const MIN_LOSS_COUNT: usize = 3;
+const LOSS_WINDOW: Duration = Duration::from_secs(4);
+/// TCP notices the loss of a ping with the next packet, or after its timeout of 200 ms.
+const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(70);
+
 #[derive(Debug, IntoStaticStr, Serialize, Deserialize)]
 pub(crate) enum PathMessage {
     /// With the sender's time, which the pong returns.
@@ -50,6 +56,17 @@ struct Path {
     pings: VecDeque<(Time, Option<Duration>)>,
 }
 
+impl Path {
+    /// Returns the send time and round trip of the answered pings in [`LOSS_WINDOW`].
+    fn list_answered_pings(&self, now: Time) -> impl Iterator<Item = (Time, Duration)> + Clone {
+        let pings = self
+            .pings
+            .iter()
+            .filter(move |(send_time, _)| now < *send_time + LOSS_WINDOW);
+        pings.filter_map(|(send_time, round_trip)| Some((*send_time, (*round_trip)?)))
+    }
+}
+
 impl PeerPaths {
     /// Returns whether `to` is due for a ping, which the caller must then send.
     pub(crate) fn start_ping(&mut self, now: Time, to: NodeId) -> bool {
@@ -59,7 +76,7 @@ impl PeerPaths {
             path.last_ping_time = now;
             path.unanswered_since.get_or_insert(now);
             path.pings
-                .retain(|(send_time, _)| now < *send_time + ROUND_TRIP_WINDOW);
+                .retain(|(send_time, _)| now < *send_time + LOSS_WINDOW);
             path.pings.push_back((now, None));
         }
         is_due
@@ -117,6 +134,36 @@ impl PeerPaths {
             .iter()
             .filter_map(|(node_id, path)| Some((*node_id, find_median(path)?)))
             .collect()
+    }
+
+    /// Returns whether most paths lose packets, which means that this node's link does.
+    ///
+    /// TCP turns a loss into a delay on one connection. A stall of this node delays all of them, so a late ping counts
+    /// only if one that was sent no earlier was answered well before it.
+    pub(crate) fn has_packet_loss(&self, now: Time) -> bool {
+        let is_overtaken = |(send_time, round_trip): (Time, Duration)| {
+            let mut pings = self
+                .paths
+                .values()
+                .flat_map(|path| path.list_answered_pings(now));
+            pings.any(|(time, other)| {
+                time >= send_time
+                    && time + other + MIN_RETRANSMISSION_DELAY < send_time + round_trip
+            })
+        };
+        let is_lossy = |path: &&Path| {
+            let pings = path.list_answered_pings(now);
+            let pairs = pings.clone().zip(pings.skip(1));
+            let losses = pairs.filter(|(previous, ping)| {
+                ping.1 > previous.1 + MIN_RETRANSMISSION_DELAY && is_overtaken(*ping)
+            });
+            losses.take(MIN_LOSS_COUNT).count() == MIN_LOSS_COUNT
+        };
+        let paths = self
+            .paths
+            .values()
+            .filter(|path| now < path.last_ping_time + LOSS_WINDOW);
+        paths.clone().filter(is_lossy).count() > paths.count() / 2
     }
 
     pub(crate) fn retain_peers(&mut self, is_member: impl Fn(&NodeId) -> bool) {
@@ -179,6 +226,31 @@ mod tests {
     fn delay_to_unhealthy_peers_is_not_attributed_to_this_node() {
         let (mut paths, _) = measure_paths(1, &[0, 300, 200]);
         assert_eq!(paths.take_median_delay(|peer| peer.0 == 0), Duration::ZERO);
+    }
+
+    #[test]
+    fn independent_delays_on_most_paths_are_packet_loss_and_stalls_are_not() {
+        let has_packet_loss = |get_delay_ms: fn(u64, u64) -> u64| {
+            let mut paths = PeerPaths::default();
+            for round in 1..40 {
+                let send_time = PING_INTERVAL * round as u32;
+                for peer in 0..3 {
+                    let round_trip = Duration::from_millis(5 + get_delay_ms(round, peer));
+                    paths.start_ping(send_time, NodeId(peer));
+                    paths.record_pong(send_time + round_trip, NodeId(peer), send_time);
+                }
+            }
+            paths.has_packet_loss(LOSS_WINDOW)
+        };
+        assert!(has_packet_loss(
+            |round, peer| 100 * u64::from(round % 10 == peer * 3)
+        ));
+        assert!(!has_packet_loss(
+            |round, _| 400_u64.saturating_sub(round % 10 * 100)
+        ));
+        assert!(!has_packet_loss(
+            |round, peer| 100 * u64::from(round % 5 == 0 && peer == 1)
+        ));
     }
 
     #[test]

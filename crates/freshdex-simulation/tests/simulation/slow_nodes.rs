@@ -308,7 +308,7 @@ fn straggler_that_cannot_download_files_releases_its_memtables() {
 #[test]
 fn standby_that_applies_in_time_but_cannot_download_stops_refusing_writes() {
     let config = NodeConfig {
-        freeze_bytes: 16 << 10,
+        freeze_bytes: 48 << 10,
         ..create_node_config()
     };
     let topology = Topology {

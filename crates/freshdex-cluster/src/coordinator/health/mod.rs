@@ -129,7 +129,9 @@ impl Suspicion {
             Symptom::PutFailure | Symptom::CacheFailure => {
                 (self.failure_start_time.unwrap_or(now), 250)
             }
-            Symptom::SlowRoundTrips | Symptom::SlowPuts => (self.start_time, 2000),
+            Symptom::SlowRoundTrips | Symptom::PacketLoss | Symptom::SlowPuts => {
+                (self.start_time, 2000)
+            }
             // Longer than a new owner needs to catch up.
             Symptom::DownloadLag | Symptom::ApplyLag => (self.start_time, 3000),
         };
@@ -233,7 +235,8 @@ impl HealthModel {
                 _ => Severity::Degraded,
             },
             symptom,
-            refuses_writes: symptoms.contains(&Symptom::SlowRoundTrips),
+            refuses_writes: symptoms.contains(&Symptom::SlowRoundTrips)
+                || symptoms.contains(&Symptom::PacketLoss),
             relapse_count: 0,
         };
         match self.summary.verdicts.get(&node_id) {

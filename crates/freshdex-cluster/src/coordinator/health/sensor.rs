@@ -61,6 +61,7 @@ impl HealthSensor {
         }
         Observation {
             round_trips: context.paths.collect_round_trips(context.now),
+            has_packet_loss: context.paths.has_packet_loss(context.now),
             puts,
             has_cache_failure: self.free_cache_bytes < MIN_FREE_CACHE_BYTES
                 || context.now < self.cache_error_end_time,

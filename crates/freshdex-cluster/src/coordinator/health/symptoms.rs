@@ -28,6 +28,7 @@ const MIN_OBSERVER_COUNT: usize = 2;
 pub(crate) struct Observation {
     /// The median round trip to each peer that it pings.
     pub round_trips: BTreeMap<NodeId, Duration>,
+    pub has_packet_loss: bool,
     pub puts: PutLatency,
     pub has_cache_failure: bool,
     /// The admission pressure that would drain the queue on its link.
@@ -54,6 +55,7 @@ pub(crate) enum Symptom {
     PutFailure,
     CacheFailure,
     SlowRoundTrips,
+    PacketLoss,
     SlowPuts,
     DownloadLag,
     ApplyLag,
@@ -65,6 +67,7 @@ impl Symptom {
             Self::PutFailure => "the object store accepts the other nodes' PUTs, and not its own",
             Self::CacheFailure => "its cache disk is full or fails writes",
             Self::SlowRoundTrips => "it answered pings far more slowly than the other nodes",
+            Self::PacketLoss => "it lost packets, and so answered more slowly than the other nodes",
             Self::SlowPuts => "it wrote to the object store far more slowly than the other nodes",
             Self::DownloadLag => "it downloaded flushed files far more slowly than the other nodes",
             Self::ApplyLag => "it applied writes far more slowly than the other nodes",
@@ -162,6 +165,11 @@ impl HealthInput<'_> {
                 .get(node_id)
                 .is_some_and(|observation| observation.has_cache_failure)
         });
+        let lossy_nodes = self.list_minority(4, |node_id| {
+            self.observations
+                .get(node_id)
+                .is_some_and(|observation| observation.has_packet_loss)
+        });
         // Under a uniform overload, about half of the replicas are behind their counterparts.
         let lagging_owners = self.list_minority(4, |node_id| self.lagging_owners.contains(node_id));
         let pressured_standbys = self.list_minority(4, |node_id| {
@@ -182,6 +190,7 @@ impl HealthInput<'_> {
                 Symptom::SlowPuts,
                 list_outliers(&put_latencies, &put_bounds, PUT_MARGIN),
             ),
+            (Symptom::PacketLoss, lossy_nodes),
             (Symptom::DownloadLag, pressured_standbys),
             (Symptom::ApplyLag, lagging_owners),
         ] {

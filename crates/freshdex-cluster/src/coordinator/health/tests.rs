@@ -10,11 +10,13 @@ enum Fault {
     PutLatencyMs(u32),
     PutFailure,
     FullCache,
+    PacketLoss,
     ApplyLag,
     StandbyPressure(f32),
 }
 
-const FAULTS: [(Fault, Symptom); 6] = [
+const FAULTS: [(Fault, Symptom); 7] = [
+    (Fault::PacketLoss, Symptom::PacketLoss),
     (Fault::StandbyPressure(0.6), Symptom::DownloadLag),
     (Fault::DelayMs(100), Symptom::SlowRoundTrips),
     (Fault::PutLatencyMs(850), Symptom::SlowPuts),
@@ -64,6 +66,7 @@ impl TestCluster {
                 _ => create_puts(50),
             },
             has_cache_failure: matches!(own_fault, Some(Fault::FullCache)),
+            has_packet_loss: matches!(own_fault, Some(Fault::PacketLoss)),
             link_pressure: 0.0,
         }
     }
@@ -111,7 +114,10 @@ fn lasting_fault_on_one_node_gets_a_verdict_with_its_symptom() {
             assert_eq!(cluster.run_fault(fault, &[1], 4), [1], "{symptom:?}");
             let verdict = cluster.model.get_summary().verdicts[&NodeId(1)];
             assert_eq!(verdict.symptom, symptom);
-            assert_eq!(verdict.refuses_writes, symptom == Symptom::SlowRoundTrips);
+            assert_eq!(
+                verdict.refuses_writes,
+                matches!(fault, Fault::DelayMs(_) | Fault::PacketLoss)
+            );
         }
     }
 }
