@@ -35,7 +35,7 @@ no more than before them. The costs, in the setup of [keyword-cpu](keyword-cpu.m
 | Reference query, the sample | 7 µs of 131 in a profile: 41 postings a term, and 1,024 after a chance failure | 3.1-3.6 µs of 56 with about 32 postings, and four times as many after a failure |
 | Reference query, dropping dead candidates by their marks | 10 µs of 131 | Only in dense batches and after a failed first pass |
 | Count up to 10,000 | 389 µs against 269 | Marks are read only where a sample is often dead |
-| Marking, per reference write | 0.65 µs, of which 0.51 was a binary search | A table from version to ordinal |
+| Marking, per reference write | 0.65 µs, of which 0.51 was a binary search | Below 0.1 µs, with a table from version to ordinal |
 
 The wrong guess was that a 2 MB bitmap would stay in the cache. It does not: each mark is a miss like any other.
 

@@ -22,8 +22,9 @@ changes up to then, such as the merge policy. The last row grew the shard to 15M
 | 7.5M, 23 | 39 / 29 | 94 / 73 | 76 / 60 | 111 / 80 | 154 / 125 | **79 / 61** | 636 / 415 |
 | 15M, 5 | 52 / 42 | 148 / 123 | 124 / 104 | 165 / 133 | 242 / 215 | **122 / 101** | 1,088 / 799 |
 
-In single pairs, `multi_match` and searches within a category or a seller took 14-44% less. Counts and sorts by price took 3-10% more
-before the last change to the sampling of marks in scans, and were not measured after it.
+In single pairs, `multi_match` and searches within a category or a seller took 14-44% less. Counts and sorts by price are unchanged
+within the noise: four pairs of counts up to 10,000 took 351-450 µs before and 337-435 after, though a shorter pair took 292 and 400. One
+pair of exact counts took 5% more, and one of sorts by price 10% less.
 
 ## Changes, each by itself
 Mean µs of the reference mix. Rows are from different runs.
