@@ -188,9 +188,12 @@ impl Authenticator {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tokio::net::TcpListener;
 
     use super::*;
+    use crate::rpc::transport::split_stream;
 
     const SERVER_ID: NodeId = NodeId(2);
 
@@ -235,6 +238,21 @@ mod tests {
             let results = run_handshake(client, to).await;
             assert_eq!(results.map(|result| result.is_ok()), [is_accepted; 2]);
         }
+    }
+
+    #[tokio::test]
+    async fn end_of_one_reader_fails_the_writers_of_both_nodes() -> io::Result<()> {
+        let [client, server] = run_handshake(create_authenticator(NodeId(1), 7), SERVER_ID).await;
+        let (mut client_reader, client_writer) = split_stream(client?)?;
+        let (server_reader, server_writer) = split_stream(server?)?;
+        drop(server_reader);
+        let read = tokio::time::timeout(Duration::from_secs(60), client_reader.stream.read_u8());
+        assert!(read.await?.is_err());
+        drop(client_reader);
+        for mut writer in [client_writer, server_writer] {
+            assert!(writer.write_u8(1).await.is_err());
+        }
+        Ok(())
     }
 
     #[tokio::test]

@@ -13,6 +13,7 @@ mod link;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::Shutdown;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -20,7 +21,7 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use freshdex_runtime::Threads;
 use parking_lot::RwLock;
-use tokio::io::{AsyncReadExt, ReadHalf};
+use tokio::io::{AsyncReadExt, ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
@@ -127,7 +128,7 @@ impl TcpNetwork {
                 .authenticate_incoming(TcpStream::from_std(socket)?, link_index);
             let (from, stream) = timeout(CONNECT_TIMEOUT * 4, handshake).await??;
             let peer = Self::insert_peer(&mut self.peers.write(), &from);
-            let (reader, writer) = tokio::io::split(stream);
+            let (reader, writer) = split_stream(stream)?;
             self.get_link(&peer, link_index.into()).offer_stream(writer);
             let counters = &self.received[usize::from(link_index)];
             read_frames(reader, peer, self.node.clone(), counters).await
@@ -168,7 +169,7 @@ impl TcpNetwork {
                 configure_socket(&socket)?;
                 let handshake = authenticator.authenticate_outgoing(socket, to, link_index as u8);
                 let stream = timeout(CONNECT_TIMEOUT * 2, handshake).await??;
-                let (reader, writer) = tokio::io::split(stream);
+                let (reader, writer) = split_stream(stream)?;
                 let peer = peer
                     .upgrade()
                     .ok_or_else(|| io::Error::other("the peer has left"))?;
@@ -237,8 +238,27 @@ fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)
 }
 
+/// Dropping it ends the connection. The write half alone would keep the socket open, and after a corrupt record both
+/// nodes would send messages that nobody reads until the socket buffers are full.
+struct PeerReader {
+    stream: ReadHalf<PeerStream>,
+    socket: socket2::Socket,
+}
+
+impl Drop for PeerReader {
+    fn drop(&mut self) {
+        _ = self.socket.shutdown(Shutdown::Both);
+    }
+}
+
+fn split_stream(stream: PeerStream) -> io::Result<(PeerReader, WriteHalf<PeerStream>)> {
+    let socket = socket2::SockRef::from(stream.get_ref().0.get_ref()).try_clone()?;
+    let (stream, writer) = tokio::io::split(stream);
+    Ok((PeerReader { stream, socket }, writer))
+}
+
 async fn read_frames(
-    mut stream: ReadHalf<PeerStream>,
+    mut reader: PeerReader,
     peer: Arc<Peer>,
     node: Arc<OnceLock<Weak<dyn MessageReceiver>>>,
     counters: &LaneCounters,
@@ -267,7 +287,7 @@ async fn read_frames(
         if buffer.capacity() - buffer.len() < missing_bytes {
             buffer.reserve(missing_bytes.max(READ_BUFFER_BYTES));
         }
-        if stream.read_buf(&mut buffer).await? == 0 {
+        if reader.stream.read_buf(&mut buffer).await? == 0 {
             return Ok(());
         }
     }
