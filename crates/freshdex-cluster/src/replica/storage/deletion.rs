@@ -40,10 +40,16 @@ pub(super) struct DeletionQueue {
 pub(super) type ContentGuard = Arc<()>;
 
 struct DeletedFile {
-    file: File,
+    file: Arc<File>,
     size_bytes: u64,
     guard: Weak<()>,
     age_ticks: u64,
+}
+
+struct TruncationStep {
+    file: Arc<File>,
+    length: u64,
+    released_bytes: u64,
 }
 
 impl DeletionQueue {
@@ -92,7 +98,7 @@ impl DeletionQueue {
         let mut files = self.files.lock();
         if files.len() < MAX_QUEUED_FILE_COUNT {
             files.push_back(DeletedFile {
-                file,
+                file: Arc::new(file),
                 size_bytes: metadata.len(),
                 guard,
                 age_ticks: 0,
@@ -126,25 +132,33 @@ impl DeletionQueue {
 
     fn truncate_files(&self, mut remaining_bytes: u64, min_age_ticks: u64) {
         while remaining_bytes > 0
-            && let Some(mut deleted) = self.take_file(min_age_ticks)
+            && let Some(step) = self.plan_truncation(remaining_bytes, min_age_ticks)
         {
-            let step_bytes = remaining_bytes.min(deleted.size_bytes);
-            remaining_bytes -= step_bytes;
-            deleted.size_bytes -= step_bytes;
-            let length = deleted.size_bytes - deleted.size_bytes % HUGE_PAGE_BYTES;
-            // If truncation fails, closing the file frees all of it.
-            if deleted.file.set_len(length).is_ok() && deleted.size_bytes > 0 {
-                self.files.lock().push_front(deleted);
-            }
+            remaining_bytes -= step.released_bytes;
+            // Concurrent steps may run in any order, since a longer length allocates nothing. If one fails, a later
+            // step or closing the file frees its bytes.
+            _ = step.file.set_len(step.length);
         }
     }
 
-    fn take_file(&self, min_age_ticks: u64) -> Option<DeletedFile> {
+    /// A file stays in the queue until its last step, so that concurrent writers release and count its bytes too.
+    fn plan_truncation(&self, max_bytes: u64, min_age_ticks: u64) -> Option<TruncationStep> {
         let mut files = self.files.lock();
         let index = files
             .iter()
             .position(|file| file.guard.strong_count() == 0 && file.age_ticks >= min_age_ticks)?;
-        files.remove(index)
+        let deleted = &mut files[index];
+        let released_bytes = max_bytes.min(deleted.size_bytes);
+        deleted.size_bytes -= released_bytes;
+        let step = TruncationStep {
+            file: deleted.file.clone(),
+            length: deleted.size_bytes - deleted.size_bytes % HUGE_PAGE_BYTES,
+            released_bytes,
+        };
+        if deleted.size_bytes == 0 {
+            files.remove(index);
+        }
+        Some(step)
     }
 }
 
@@ -181,6 +195,27 @@ mod tests {
         );
         queue.release_bytes(FILE_BYTES);
         assert!(queue.files.lock().is_empty());
+        Ok(())
+    }
+
+    #[test]
+    fn concurrent_writers_each_release_their_bytes_of_one_file() -> io::Result<()> {
+        const WRITER_COUNT: u64 = 4;
+        const WRITE_COUNT: u64 = 1000;
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("file");
+        File::create(&path)?.set_len(FILE_BYTES)?;
+        let queue = DeletionQueue::default();
+        queue.remove_file(&path)?;
+        thread::scope(|scope| {
+            for _ in 0..WRITER_COUNT {
+                scope.spawn(|| (0..WRITE_COUNT).for_each(|_| queue.release_bytes(1)));
+            }
+        });
+        assert_eq!(
+            queue.count_releasable_bytes(),
+            FILE_BYTES - WRITER_COUNT * WRITE_COUNT
+        );
         Ok(())
     }
 
