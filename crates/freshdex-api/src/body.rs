@@ -67,11 +67,14 @@ impl BodyReader {
     }
 
     /// Returns the decompressed body. The caller keeps the reservation until it has the response.
+    ///
+    /// `check_prefix` gets the start of a large compressed body, and can refuse it before the rest is decompressed.
     pub async fn read_body(
         &self,
         head: &RequestHead<'_>,
         connection: &mut Connection,
         size_limit_bytes: u64,
+        check_prefix: impl AsyncFnOnce(&[u8]) -> Result<(), ApiError>,
     ) -> Result<(Bytes, Option<BodyReservation>), ApiError> {
         if connection.is_body_finished() {
             return Ok((Bytes::new(), None));
@@ -96,16 +99,21 @@ impl BodyReader {
         let Some(create_decoder) = create_decoder else {
             return Ok((bytes, Some(reservation)));
         };
-        // The size after decompression is unknown, so a small body takes its first step here and the rest on a worker.
-        let is_small = bytes.len() <= MAX_INLINE_BYTES;
+        // The size after decompression is unknown, so only the first step of a small body runs on this thread.
+        let compressed_bytes = bytes.len();
         let mut inflater = Inflater {
             decoder: create_decoder(bytes),
             inflated: Vec::new(),
             reservation,
         };
-        if is_small && !inflater.inflate_step()? {
+        let inflate_prefix = move || Ok((inflater.inflate_step()?, inflater));
+        let (has_remainder, mut inflater) = self
+            .run_sized_work(compressed_bytes, inflate_prefix)
+            .await?;
+        if !has_remainder {
             return Ok(inflater.into_body());
         }
+        check_prefix(&inflater.inflated).await?;
         let inflate_remainder = move || {
             while inflater.inflate_step()? {}
             Ok(inflater.into_body())

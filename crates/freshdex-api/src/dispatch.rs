@@ -19,7 +19,7 @@ use crate::budget::MemoryBudget;
 use crate::credentials::Credentials;
 use crate::error::ApiError;
 use crate::filter_path::FilterPath;
-use crate::handlers::{Request, run_handler};
+use crate::handlers::{Request, check_write_prefix, run_handler};
 use crate::limits::MAX_SMALL_BODY_BYTES;
 use crate::metrics::{Metrics, Report, RequestClass, RequestLog, RequestTrace};
 use crate::parameters::Parameters;
@@ -134,9 +134,10 @@ impl Api {
             .is_read()
             .then(|| ReadPermit::acquire_permit(admission))
             .transpose()?;
+        let check_prefix = async |prefix: &[u8]| check_write_prefix(self, &route, prefix).await;
         let (body, _reservation) = self
             .body_reader
-            .read_body(head, connection, size_limit_bytes)
+            .read_body(head, connection, size_limit_bytes, check_prefix)
             .await?;
         trace.read_body = endpoint.is_read().then(|| body.clone());
 

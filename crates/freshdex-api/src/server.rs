@@ -88,11 +88,11 @@ pub async fn serve(
         }
     };
     tokio::select! {
-            biased;
-            () = accept_connections => {}
-            () = start_shutdown => {}
-    () = adjust_thread_count(&server) => {}
-        }
+        biased;
+        () = accept_connections => {}
+        () = start_shutdown => {}
+        () = adjust_thread_count(&server) => {}
+    }
     drop(listener);
 
     // Each response ends one connection, so a client uses up its pool before it finds that the node has stopped.

@@ -19,6 +19,7 @@ use freshdex_core::service::Index;
 use freshdex_core::source_filter::matches_wildcard;
 use http::StatusCode;
 
+pub use self::write::check_write_prefix;
 use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::filter_path::FilterPath;

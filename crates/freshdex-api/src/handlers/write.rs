@@ -12,13 +12,38 @@ use http::StatusCode;
 
 use super::active_shards::{ActiveShards, wait_for_each_shard};
 use super::{Request, parse_index_name};
+use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::response::{JSON_CONTENT_TYPE, Response, create_response};
+use crate::route::{Endpoint, Route};
 use crate::scheduler::defer_completion;
 use crate::write::{Action, ActionMetadata, Batch, BatchResult, Bulk, ResponseFormat, Target};
 
 /// Writing one item of a response takes as long as parsing about this many bytes.
 const RESPONSE_ITEM_COST_BYTES: usize = 32;
+
+/// Fails if `prefix` starts the body of a write whose first index admits no large request now. An invalid request
+/// passes, because its handler reports that.
+pub async fn check_write_prefix(
+    api: &Api,
+    route: &Route<'_>,
+    prefix: &[u8],
+) -> Result<(), ApiError> {
+    let path_name = route.index_name.as_deref();
+    let index_name = match route.endpoint {
+        Endpoint::Bulk => Bulk::default()
+            .parse_items(prefix, path_name)
+            .unwrap_or_default(),
+        Endpoint::WriteDocument(_) => path_name.map(str::to_owned),
+        _ => return Ok(()),
+    };
+    if let Ok(name) = parse_index_name(index_name.as_deref())
+        && let Ok(index) = api.service.find_cached_index(name).await
+    {
+        api.service.check_write_admission(&index, prefix.len())?;
+    }
+    Ok(())
+}
 
 pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let (api, start_time) = (request.api, request.start_time);

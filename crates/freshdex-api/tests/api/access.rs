@@ -1,12 +1,8 @@
 //! API keys, TLS and the checks against web pages.
 
-use std::sync::Arc;
-
 use base64::Engine;
 use bytes::Bytes;
 use freshdex_api::ApiArgs;
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
 use crate::harness::{TestServer, send_on_stream};
 
@@ -218,30 +214,7 @@ async fn request_of_another_origin_is_refused_on_open_loopback_node() {
 
 #[tokio::test]
 async fn tls_listener_serves_client_that_trusts_its_certificate() {
-    let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
-    let pem_file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(
-        &pem_file,
-        certified.cert.pem() + &certified.signing_key.serialize_pem(),
-    )
-    .unwrap();
-    let path = Some(pem_file.path().to_owned());
-    let server = TestServer::start_with(ApiArgs {
-        tls_certificate: path.clone(),
-        tls_private_key: path,
-        ..ApiArgs::default()
-    })
-    .await;
-    let mut roots = RootCertStore::empty();
-    roots.add(certified.cert.der().clone()).unwrap();
-    let builder =
-        ClientConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()));
-    let config = builder
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    let connector = TlsConnector::from(Arc::new(config));
+    let (server, connector, _pem_file) = TestServer::start_with_tls().await;
     let stream = connector
         .connect("localhost".try_into().unwrap(), server.open_socket().await)
         .await

@@ -95,6 +95,25 @@ async fn body_above_limit_is_refused_in_every_encoding() {
 }
 
 #[tokio::test]
+async fn refused_bulk_is_not_decompressed_to_its_end() {
+    let server = TestServer::start().await;
+    let action = r#"{"delete":{"_index":"shop","_id":"a"}}"#;
+    let mut truncated_body = compress_text(&format!("{action}\n{}", " ".repeat(MIB)));
+    truncated_body.pop();
+    for (index_name, status, cause) in [("shop", 429, "pending writes"), ("other", 400, "gzip")] {
+        server.lock_state().overloaded_index_name = Some(index_name);
+        server
+            .send_with_headers(
+                "POST /_bulk",
+                &[("content-encoding", "gzip")],
+                &truncated_body,
+            )
+            .await
+            .assert_error(status, cause);
+    }
+}
+
+#[tokio::test]
 async fn large_body_beyond_budget_gets_429_while_small_one_is_admitted() {
     let server = TestServer::start_with(ApiArgs {
         max_body_mib: 2,

@@ -14,10 +14,13 @@ use http_body_util::{BodyExt, Full};
 use hyper_util::rt::TokioIo;
 use parking_lot::MutexGuard;
 use serde_json::Value;
+use tempfile::NamedTempFile;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
 use crate::mock_service::{MockService, State};
 
@@ -76,6 +79,34 @@ impl TestResponse {
 impl TestServer {
     pub async fn start() -> Self {
         Self::start_with(ApiArgs::default()).await
+    }
+
+    /// Returns a connector that trusts the server's certificate for `localhost`, and the file that the server reads it from.
+    pub async fn start_with_tls() -> (Self, TlsConnector, NamedTempFile) {
+        let certified = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        let pem_file = NamedTempFile::new().unwrap();
+        std::fs::write(
+            &pem_file,
+            certified.cert.pem() + &certified.signing_key.serialize_pem(),
+        )
+        .unwrap();
+        let path = Some(pem_file.path().to_owned());
+        let server = Self::start_with(ApiArgs {
+            tls_certificate: path.clone(),
+            tls_private_key: path,
+            ..ApiArgs::default()
+        })
+        .await;
+        let mut roots = RootCertStore::empty();
+        roots.add(certified.cert.der().clone()).unwrap();
+        let builder =
+            ClientConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()));
+        let config = builder
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        (server, TlsConnector::from(Arc::new(config)), pem_file)
     }
 
     pub async fn start_with(args: ApiArgs) -> Self {

@@ -6,6 +6,7 @@ mod connection;
 mod fuzz;
 mod get;
 mod harness;
+mod migration;
 mod mock_service;
 mod options;
 mod outdated_definition;

@@ -23,9 +23,13 @@ use tokio::sync::{Notify, RwLock};
 pub struct State {
     /// What the cached lookup returns instead of the current index.
     pub outdated_index: Option<Index>,
+    /// The index whose writes fail the admission check.
+    pub overloaded_index_name: Option<&'static str>,
     pub indexes: BTreeMap<String, Index>,
     /// The sorted result of [`describe_operations`] for each batch.
     pub batches: Vec<Vec<String>>,
+    /// The thread that submitted each batch.
+    pub write_threads: Vec<std::thread::ThreadId>,
     pub searches: Vec<SearchRequest>,
     pub get_filters: Vec<SourceFilter>,
     pub admin_calls: Vec<String>,
@@ -160,6 +164,13 @@ impl Service for MockService {
         Ok(self.state.lock().indexes.values().cloned().collect())
     }
 
+    fn check_write_admission(&self, index: &Index, _size_bytes: usize) -> Result<()> {
+        if self.state.lock().overloaded_index_name == Some(&index.definition.name) {
+            return Err(Error::overloaded("pending writes exceed the limit"));
+        }
+        Ok(())
+    }
+
     async fn write_batch(
         &self,
         index: &Index,
@@ -169,6 +180,7 @@ impl Service for MockService {
         drop(self.pause_lock.read().await);
         self.check_error()?;
         let mut state = self.state.lock();
+        state.write_threads.push(std::thread::current().id());
         let mut batch: Vec<_> = shards
             .iter()
             .flat_map(|shard| describe_operations(&index.definition, shard))
