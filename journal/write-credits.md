@@ -14,7 +14,14 @@ A gateway refused every write once 64 MiB were unanswered. Seven bulks of 10 MB 
 | Above the limit, admit only an account below its equal share | Chosen. Each index has an account for requests of up to 16 KiB and one for larger ones |
 
 Only the last was built. The early check needs the index, so it moved from before the body is read to before it is parsed. A refused body
-was already read in order to be discarded; now it is also collected and decompressed. That cost was not measured.
+was already read in order to be discarded; now it is also collected. At first it was decompressed too, so a compressed body is
+now checked after its first 128 KiB, which name the index and show that the request is large.
+
+| Node CPU time per refused bulk of 10 MB, two runs of 25 | Plain | gzip |
+|---|---|---|
+| One limit, checked before the body (release build) | 5.6, 9.6 ms | 3.6, 5.6 ms |
+| Checked after decompression (development build) | 4.0, 6.8 ms | 48, 50 ms |
+| Checked after 128 KiB (development build) | 4.8, 4.4 ms | 4.4, 6.4 ms |
 
 ## Measurements
 
