@@ -147,8 +147,8 @@ async fn unchanged_patch_keeps_the_sequence_number() -> Result<()> {
 async fn health_times_out_without_the_requested_active_shards() -> Result<()> {
     let node = TestNode::start(json!({})).await?;
     let path = "/_cluster/health?wait_for_active_shards=5&timeout=100ms";
-    let response = reqwest::get(format!("{}{path}", node.client.get_url())).await?;
-    assert_eq!(response.status(), 408);
+    let error = node.client.get_json(path).await.unwrap_err();
+    assert!(error.to_string().contains("408"), "{error}");
     Ok(())
 }
 
@@ -177,15 +177,31 @@ async fn match_finds_a_symbol() -> Result<()> {
 }
 
 #[tokio::test]
-async fn unpaired_surrogate_and_deep_nesting_do_not_fail_a_bulk() -> Result<()> {
+async fn undecodable_source_fails_only_its_item() -> Result<()> {
     let node = TestNode::start(json!({})).await?;
     let nested = format!("{}1{}", r#"{"a":"#.repeat(70), "}".repeat(70));
-    let lines = ["{}", r#"{"a":"\ud83d"}"#, &nested]
-        .map(|source| format!("{{\"index\":{{}}}}\n{source}\n"));
-    let response = node
-        .client
-        .post_json("/items/_bulk", lines.concat())
+    let cases: [(&[u8], u16); 4] = [
+        (b"{\"a\":\"caf\xE9\"}", 400),
+        (br#"{"a":"\ud83d"}"#, 201),
+        (nested.as_bytes(), 201),
+        (b"{}", 201),
+    ];
+    let lines = cases.map(|(source, _)| [b"{\"index\":{}}\n", source, b"\n"].concat());
+    let response = reqwest::Client::builder()
+        .no_proxy()
+        .build()?
+        .post(format!("{}/items/_bulk", node.client.get_url()))
+        .header("content-type", "application/x-ndjson")
+        .body(lines.concat())
+        .send()
         .await?;
-    assert_eq!(response["errors"], false, "{response}");
+    assert_eq!(response.status(), 200);
+    let response: Value = serde_json::from_str(&response.text().await?)?;
+    for (index, (_, status)) in cases.into_iter().enumerate() {
+        assert_eq!(
+            response["items"][index]["index"]["status"], status,
+            "{response}"
+        );
+    }
     Ok(())
 }

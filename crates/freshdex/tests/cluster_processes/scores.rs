@@ -45,9 +45,9 @@ async fn dfs_query_then_fetch_gives_the_scores_of_a_single_shard() -> Result<()>
     load_index(client, "sharded", 4).await?;
     let phrase = json!({"match_phrase": {"title": {"query": "red shoe", "boost": 2}}});
     let queries = [
-        json!({"match": {"title": "★"}}),
         json!({"multi_match": {"query": "red lamp", "fields": ["title^3"]}}),
         json!({"bool": {"should": phrase, "must": {"term": {"title": "red"}}, "filter": {"match": {"title": "shoe"}}}}),
+        json!({"match": {"title": "★"}}),
     ];
     for query in queries {
         let body = json!({"query": query, "size": 20});
