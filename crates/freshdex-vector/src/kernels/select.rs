@@ -179,6 +179,17 @@ mod tests {
     use crate::kernels::flatten_lanes_mut;
     use crate::kernels::testing::{generate_values, run_on_all_instruction_sets};
 
+    fn sort_keys_up_to(values: &[f32], limit: f32) -> Vec<(f32, u32)> {
+        let mut entries: Vec<(f32, u32)> = values
+            .iter()
+            .copied()
+            .zip(0..)
+            .filter(|(key, _)| *key <= limit)
+            .collect();
+        entries.sort_by(|left, right| left.0.total_cmp(&right.0));
+        entries
+    }
+
     #[test]
     fn repeated_selection_returns_each_key_below_the_limit_once_in_order() {
         let mut values = generate_values(1, 20 * LANE_COUNT);
@@ -197,14 +208,7 @@ mod tests {
                 selected.extend_from_slice(&taken);
             }
         });
-        let mut expected: Vec<(f32, u32)> = values
-            .iter()
-            .copied()
-            .zip(0..)
-            .filter(|(key, _)| *key <= 0.5)
-            .collect();
-        expected.sort_by(|left, right| left.0.total_cmp(&right.0));
-        assert_eq!(selected, expected);
+        assert_eq!(selected, sort_keys_up_to(&values, 0.5));
     }
 
     #[test]
@@ -219,13 +223,6 @@ mod tests {
             taken.sort_by(|left, right| left.0.total_cmp(&right.0));
             selected.extend_from_slice(&taken);
         }
-        let mut expected: Vec<(f32, u32)> = values
-            .iter()
-            .copied()
-            .zip(0..)
-            .filter(|(key, _)| *key <= 0.5)
-            .collect();
-        expected.sort_by(|left, right| left.0.total_cmp(&right.0));
-        assert_eq!(selected, expected);
+        assert_eq!(selected, sort_keys_up_to(&values, 0.5));
     }
 }
