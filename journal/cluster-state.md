@@ -47,5 +47,6 @@ would survive a voter's failure during a stall, but would wait for the grace aft
   timestamps by 15 s at every election, past the 5 s age limit of prepares. Snapshot retention uses the node's own clock regardless.
 - **A holder that did not answer the claimant's pings is removed at once**, not after the member timeout. A killed coordinator then delays searches by at most 1.5 s in 32 seeds.
 - **Restarted processes find each other through their registrations.** The state names only their predecessors, so they would otherwise wait 3 s for the lack of a quorum.
+  The winner invites them at once. Before that they joined 200-400 ms after the election, and 4 of 720 restarts without caches, with a grace of 12 s, took over 15 s; now none does.
 - **A slow PUT is resolved by GETs.** Otherwise two voters whose replies take 1.5 s could replace each other's claims forever.
 - The simulation's clock jumps used to fail the node's lease PUTs. Publications make every node's clock rate matter, so the lease clock is now separate and does not jump.

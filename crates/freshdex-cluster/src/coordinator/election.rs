@@ -218,11 +218,14 @@ impl Candidate {
         tracing::info!(term, "elected coordinator");
         context.metrics.add_count(Counter::Elections, 1);
         context.observe_clock(election.start_micros);
-        let coordinator =
+        let supporters = election.supporters.clone();
+        let mut coordinator =
             Coordinator::new(self.host.clone(), context, election, self.losses.clone());
-        self.coordinator
-            .insert(coordinator)
-            .announce_durable_state(context);
+        coordinator.announce_durable_state(context);
+        for node_id in supporters {
+            coordinator.invite_node(context, node_id);
+        }
+        self.coordinator = Some(coordinator);
     }
 
     fn poll_term(&mut self, context: &mut Context) {
@@ -328,15 +331,19 @@ impl Candidate {
         let reachable_count = self.pong_times.len() + 1;
         let mut cluster_size = reachable_count;
         if let Some(record) = stored.as_ref().map(|durable| &durable.record.value) {
+            let has_quorum = is_quorum(reachable_count, record.cluster_size);
+            if !has_quorum && self.observer.is_renewal_overdue(context.lease_now) {
+                self.registry.discover_peers(context);
+            }
             if !record.is_released
                 && !context.poll_lease_deadline(self.observer.get_expiry_time(&record.into()))
             {
                 return;
             }
-            if is_quorum(reachable_count, record.cluster_size) {
+            if has_quorum {
                 cluster_size = record.cluster_size;
             } else if self.observer.get_probe_count() < MINORITY_PROBE_COUNT {
-                return self.registry.discover_peers(context);
+                return;
             }
         }
         let is_unsuitable = is_draining || context.unhealthy_nodes.contains(&context.node_id);

@@ -80,6 +80,15 @@ impl Membership {
         }
     }
 
+    /// Lets a new process replace each member that has not answered the pings before the election, without a wait.
+    pub(super) fn record_unanswered_pings(&mut self, supporters: &[NodeId]) {
+        for (node_id, tracker) in &mut self.nodes {
+            if !supporters.contains(node_id) {
+                tracker.last_heard_time = tracker.last_heard_time.saturating_sub(RESTART_TIMEOUT);
+            }
+        }
+    }
+
     pub(super) fn restart_timers(&mut self, now: Time) {
         self.nodes
             .values_mut()

@@ -44,7 +44,7 @@ use self::progress::IndexProgress;
 use self::publisher::Publisher;
 use self::renewal::LeaseRenewal;
 use self::view::Routing;
-use crate::catalog::{ClusterState, Placement, ShardKey};
+use crate::catalog::{ClusterState, NodeId, Placement, ShardKey};
 use crate::flow::pacer::Pacer;
 use crate::replica::{OwnerReport, ReplicaState};
 use crate::rpc::Context;
@@ -106,6 +106,12 @@ impl Coordinator {
             .filter(|holder| !supporters.contains(holder));
         let cluster_size = durable.record.value.cluster_size;
         let last_publication = host.publication.read().clone().unwrap_or_default();
+        let mut membership =
+            Membership::new(context.now, &state, cluster_size, failed_holder, losses);
+        // A released lease is claimed as soon as a quorum has answered.
+        if !was_released {
+            membership.record_unanswered_pings(&[&supporters[..], &[context.node_id]].concat());
+        }
         Self {
             collector: Collector::new(context.now, &durable),
             renewal: LeaseRenewal::new(host.clone(), context, durable, send_time, supporters),
@@ -117,8 +123,8 @@ impl Coordinator {
                 } else {
                     Duration::ZERO
                 },
-            membership: Membership::new(context.now, &state, cluster_size, failed_holder, losses),
             health: HealthModel::new(context.now, last_publication.health.clone()),
+            membership,
             progress: state
                 .indexes
                 .iter()
@@ -190,6 +196,15 @@ impl Coordinator {
             .release_lease(state, self.membership.get_cluster_size(), delay)
     }
 
+    /// Lets a process that is not a member join before the first placement, so that it keeps its predecessor's shards.
+    fn invite_node(&mut self, context: &mut Context, node_id: NodeId) {
+        let state = &self.renewal.get_durable().state;
+        if !state.members.contains_key(&node_id) {
+            context.send_directly(node_id, CoordinationMessage::State(state.clone()));
+            self.publisher.request_publication(node_id);
+        }
+    }
+
     fn announce_durable_state(&mut self, context: &mut Context) {
         let state = &self.renewal.get_durable().state;
         if state.revision > context.state.revision {
@@ -215,8 +230,10 @@ impl Coordinator {
             context.send_directly(from, CoordinationMessage::State(durable_state.clone()));
         }
         // A node joins only after it has heard the coordinator, which proves that both directions work.
-        let needs_answer = !is_accepted && !report.has_only_progress;
-        self.publisher.receive_report(&report, needs_answer);
+        if !is_accepted && !report.has_only_progress {
+            self.publisher.request_publication(from);
+        }
+        self.publisher.receive_report(&report);
         if !is_accepted {
             return;
         }

@@ -105,13 +105,17 @@ impl Publisher {
                 .is_some_and(|time| time <= context.lease_now)
     }
 
-    /// With `needs_answer`, the node is sent a publication whether or not it has queries.
-    pub(super) fn receive_report(&mut self, report: &Report, needs_answer: bool) {
+    pub(super) fn receive_report(&mut self, report: &Report) {
         let receiver = self.receivers.entry(report.member.id).or_default();
         receiver.routing_revision = report.routing_revision;
-        receiver.is_waiting |= needs_answer;
-        receiver.needs_publication |= needs_answer;
-        self.has_waiting_receiver |= needs_answer;
+    }
+
+    /// Sends the node a publication in the next poll, whether or not it is a member.
+    pub(super) fn request_publication(&mut self, node_id: NodeId) {
+        let receiver = self.receivers.entry(node_id).or_default();
+        receiver.is_waiting = true;
+        receiver.needs_publication = true;
+        self.has_waiting_receiver = true;
     }
 
     pub(crate) fn receive_request(
