@@ -24,7 +24,8 @@ A standby applies the same patches, so it finds a corrupt payload as the owner d
   It includes the version and the length, so a flipped offset or version is noticed too, except once in 65,521.
 - A patch of a large row needs only the *length* of its large group, and the length selects the code path. Verifying the whole group would
   again make a patch cost the row's size, so a long payload has a second checksum of its header.
-- A file of version 1 gets its checksums when it is opened, in 4 bytes of heap per entry.
+- A file of version 1 gets its checksums when it is opened, in 4 bytes of heap per entry. The first patch of a row of that version
+  measures all of its groups, which now reads them whole. So the same scan finds the longest payload, and files of small groups skip the lookup.
 
 ## Cost
 `write_mix --scale-down 4 --rows 4000000 --seconds 100 --skip-training`, alternately, with seeds 1-3 on a busy machine:

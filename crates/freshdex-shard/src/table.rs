@@ -176,7 +176,7 @@ impl TableFamily {
                     .chain(previous.list_symbol_tables());
                 let mut segment = StoredSegment::open(content)?.share_symbol_table(tables);
                 if !matches!(family.kind, FamilyKind::Rows) {
-                    segment = segment.complete_checksums();
+                    segment = segment.scan_version_1_payloads();
                 }
                 Source::Stored(StoredSource::Segment(Arc::new(segment)))
             }

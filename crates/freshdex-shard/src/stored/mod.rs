@@ -183,10 +183,15 @@ impl StoredSources {
     pub fn measure_payload(&self, version: Version) -> Option<usize> {
         let source = self.find_source(version)?;
         let payload = source.find_verified_payload(version, VerifiedPart::Length)?;
-        Some(match source.get_symbol_table() {
-            Some(_) => SymbolTable::measure_payload(payload),
-            None => payload.len(),
+        Some(match source {
+            StoredSource::Memtable(_) => payload.len(),
+            StoredSource::Segment(segment) => segment.measure_payload(payload),
         })
+    }
+
+    /// Returns whether the payload is known, without a lookup, to have at most `limit_bytes` when it is decoded.
+    pub fn is_payload_bounded(&self, version: Version, limit_bytes: usize) -> bool {
+        matches!(self.find_source(version), Some(StoredSource::Segment(segment)) if segment.get_max_payload_bytes() <= limit_bytes)
     }
 
     /// Returns whether any source has an entry, live or dead.

@@ -51,6 +51,8 @@ pub struct StoredSegment {
     symbol_table: Option<Arc<SymbolTable>>,
     entries: PackedTable<4>,
     checksums: Checksums,
+    /// No decoded payload is longer. It is only tight for a file of version 1.
+    max_payload_bytes: usize,
     /// The first ordinal of each bucket, then the entry count.
     buckets: Bytes,
     first_version: Version,
@@ -94,6 +96,7 @@ impl StoredSegment {
             symbol_table,
             entries,
             checksums,
+            max_payload_bytes: usize::MAX,
             buckets,
             first_version,
             bucket_shift,
@@ -103,15 +106,30 @@ impl StoredSegment {
         (bucket_shift < Version::BITS).then_some(segment)
     }
 
-    /// Computes the checksums that a file of version 1 lacks. Call it right after the file has been verified.
-    pub fn complete_checksums(mut self) -> Self {
+    /// Computes the checksums and the longest payload of a file of version 1. Call it right after the file has been verified.
+    pub fn scan_version_1_payloads(mut self) -> Self {
         if matches!(self.checksums, Checksums::Absent) {
             let checksums = (0..self.get_entry_count()).map(|ordinal| {
                 compute_checksum(self.get_version(ordinal), self.get_payload(ordinal))
             });
             self.checksums = Checksums::Computed(checksums.collect());
+            let lengths = (0..self.get_entry_count())
+                .map(|ordinal| self.measure_payload(self.get_payload(ordinal)));
+            self.max_payload_bytes = lengths.max().unwrap_or(0);
         }
         self
+    }
+
+    pub fn get_max_payload_bytes(&self) -> usize {
+        self.max_payload_bytes
+    }
+
+    /// Returns the length of the result of [`Self::decode_payload`].
+    pub fn measure_payload(&self, payload: &[u8]) -> usize {
+        match self.symbol_table {
+            Some(_) => SymbolTable::measure_payload(payload),
+            None => payload.len(),
+        }
     }
 
     /// Like [`Self::get_payload`], but returns `None` unless `part` of the payload matches its checksum.

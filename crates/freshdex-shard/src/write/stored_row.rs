@@ -3,7 +3,7 @@
 use bumpalo::Bump;
 use freshdex_core::operation::{MemberDecoder, MemberName, SourceValue};
 use freshdex_core::schema::MemberId;
-use freshdex_core::{Result, RowId};
+use freshdex_core::{EntryId, Result, RowId};
 use smallvec::SmallVec;
 
 use super::BatchContext;
@@ -48,12 +48,13 @@ impl<'a, 'view> StoredRow<'a, 'view> {
 
     #[inline]
     pub fn has_entry(&self, family_id: FamilyId) -> bool {
-        self.row_id.is_some_and(|row_id| {
-            self.view
-                .get_liveness(family_id)
-                .get_entry(row_id)
-                .is_some()
-        })
+        self.find_entry(family_id).is_some()
+    }
+
+    #[inline]
+    fn find_entry(&self, family_id: FamilyId) -> Option<EntryId> {
+        let row_id = self.row_id?;
+        self.view.get_liveness(family_id).get_entry(row_id)
     }
 
     /// Returns the payload in a stored family, which is empty if the row has none.
@@ -73,10 +74,7 @@ impl<'a, 'view> StoredRow<'a, 'view> {
 
     /// Returns the length of [`Self::read_payload`] without decompressing it.
     pub fn measure_payload(&self, family_id: FamilyId) -> Result<usize> {
-        let entry = self
-            .row_id
-            .and_then(|row_id| self.view.get_liveness(family_id).get_entry(row_id));
-        let Some(entry) = entry else {
+        let Some(entry) = self.find_entry(family_id) else {
             return Ok(0);
         };
         let sources = &self.context.sources.get_family(family_id).stored;
@@ -85,7 +83,10 @@ impl<'a, 'view> StoredRow<'a, 'view> {
     }
 
     pub fn has_small_payload(&self, family_id: FamilyId) -> Result<bool> {
-        Ok(self.measure_payload(family_id)? <= MAX_SMALL_GROUP_BYTES)
+        let sources = &self.context.sources.get_family(family_id).stored;
+        let is_bounded = (self.find_entry(family_id))
+            .is_none_or(|entry| sources.is_payload_bounded(entry.version, MAX_SMALL_GROUP_BYTES));
+        Ok(is_bounded || self.measure_payload(family_id)? <= MAX_SMALL_GROUP_BYTES)
     }
 
     pub fn read_group(&mut self, family_id: FamilyId) -> Result<Group<'a>> {
