@@ -217,3 +217,45 @@ impl HttpClient {
         &self.nodes[node % self.nodes.len()]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    /// Returns the URL of a server that answers the requests of one connection with `status`.
+    async fn start_server(status: u16) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = listener.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            let response = format!("HTTP/1.1 {status} \r\ncontent-length: 0\r\n\r\n");
+            let mut lines = BufReader::new(listener.accept().await?.0).lines();
+            while let Some(line) = lines.next_line().await? {
+                if line.is_empty() {
+                    lines.get_mut().write_all(response.as_bytes()).await?;
+                }
+            }
+            anyhow::Ok(())
+        });
+        url
+    }
+
+    #[tokio::test]
+    async fn requests_of_a_node_that_is_not_ready_are_spread_over_the_others() {
+        let urls = futures::future::join_all([200, 503, 200].map(start_server)).await;
+        let client = Arc::new(HttpClient::new(&BenchArgs::new(urls)).unwrap());
+        client.start_readiness_checks();
+        let wait_for_check = async {
+            while client.nodes[1].is_ready.load(Relaxed) {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), wait_for_check)
+            .await
+            .unwrap();
+        let nodes = [0, 1, 1, 2].map(|node| client.choose_node(node) % 3);
+        assert_eq!(nodes, [0, 2, 0, 2]);
+    }
+}
