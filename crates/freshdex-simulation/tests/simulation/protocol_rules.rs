@@ -290,3 +290,37 @@ fn idle_shard_flushes_and_truncates_batches_that_were_pending_at_its_freeze() {
         },
     );
 }
+
+/// The clocks pass the limit of a lease record that cannot be renewed, and the standby then falls behind. The next
+/// coordinator hears only from that standby, whose watermark is above the limit.
+#[test]
+fn no_write_is_acknowledged_above_the_stored_clock_limit() {
+    let topology = Topology {
+        node_count: 5,
+        shard_count: 1,
+        standby_count: 2,
+    };
+    run_directed(2 * SEED_COUNT, topology, async |fixture| {
+        let Some(&(owner, _)) = fixture.list_other_owners().await?.first() else {
+            return Ok(());
+        };
+        let cluster = &fixture.workload.cluster;
+        let machines = cluster.list_machines();
+        let coordinator = fixture.find_coordinator().process.machine;
+        cluster.store.add_rule(4 * SECOND, move |request| {
+            (request.machine == coordinator).then_some(StoreFault::Discard)
+        });
+        fixture.owner.process.advance_clock(60 * SECOND);
+        sleep(SECOND / 4).await;
+        fixture.block_messages(&[owner], &machines, "Replication", 8 * SECOND);
+        let _clients = fixture.workload.start_clients(4, 50);
+        fixture.send_writes(&fixture.owner, SECOND).await;
+        fixture.block_messages(&[owner], &machines, "Report", 6 * SECOND);
+        cluster.kill_node(coordinator);
+        for _ in 0..120 {
+            drop(fixture.workload.send_read(&cluster.choose_gateway().await));
+            sleep(SECOND / 20).await;
+        }
+        Ok(())
+    });
+}
