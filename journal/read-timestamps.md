@@ -23,14 +23,19 @@ times of messages and a 5% bound on clock rates. A query that arrives before the
 
 The reference workload at 20,000 writes/s and 4,000 searches/s, on 4 nodes over loopback, 12 s per run, on a machine that was busy with other work.
 
-| Mean | Ask | Always extend |
-|---|---|---|
-| Wait for the read timestamp | 0.88 and 0.64 ms | 0.14 and 0.15 ms |
-| From commit to acknowledgement | 3.4 and 3.0 ms | 8.3 and 7.6 ms |
-| Coordination messages per second | 7,100 and 7,500 | 3,200 and 3,100 |
+| Three alternating runs | Ask | Always extend | Extend only on slow links |
+|---|---|---|---|
+| Mean wait for the read timestamp | 0.43-0.54 ms | 0.13-0.75 ms | 0.27-0.41 ms |
+| Mean time from commit to acknowledgement | 2.3-2.8 ms | 8.7-13.1 ms | 2.8-3.6 ms |
+| Write p99 | 93-100 ms | 118-253 ms | 95-98 ms |
+| Filter p99 | 4.7-8.8 ms | 19-118 ms | 4.7-12.8 ms |
+| Coordination messages per second | 7,700-7,900 | 3,100 | 6,100-6,600 |
 
-The expected cost was 2 ms per acknowledgement, and it was nearly 5, with a write p99 that is close to its service level already. That led to the third option.
-Two further pairs of runs were dominated by other processes, with search p99s of 20 ms to seconds. Separate machines were not measured for this change alone.
+Always extending was expected to cost 2 ms per acknowledgement. In its quietest run that stage took 7.4 ms, nearly 5 ms more, for a wait of 0.07 ms per query. The write p99 is
+close to its service level already, which led to the third option.
+
+This was the quietest of four series, and the load generator itself was delayed most in the second column's runs. In the other series every option had search p99s of
+hundreds of milliseconds, so the tails show little. Separate machines, where publications are extended, were not measured for this change alone.
 
 ## Samples that outlive a clock fault
 A gateway kept its tightest clock samples for a whole term. After its clock had stopped for a second, the old sample stayed the tightest, so
