@@ -178,7 +178,7 @@ impl ShardWriter {
         let mut window = Window::new();
         let mut results = Vec::new();
         while window.decode_operations(&mut decoder, context.layout)? {
-            window.prefetch_rows(&self.rows, context);
+            window.prefetch_rows(&self.rows, context, self.unmeasured_version);
             results.reserve(window.list_operations().len());
             for item in window.list_operations() {
                 self.expire_deletes(context.layout);

@@ -10,7 +10,7 @@ use freshdex_core::operation::{
     MemberDecoder, MemberName, Operation, OperationDecoder, OperationKind,
 };
 use freshdex_core::value::is_object;
-use freshdex_core::{Error, Result, RowId};
+use freshdex_core::{Error, Result, RowId, Version};
 use smallvec::SmallVec;
 
 use super::BatchContext;
@@ -106,7 +106,13 @@ impl<'a> Window<'a> {
             })
     }
 
-    pub fn prefetch_rows(&self, rows: &RowWriter, context: BatchContext<'_>) {
+    /// A row whose last change is not after `unmeasured_version` has all its groups measured by a patch.
+    pub fn prefetch_rows(
+        &self,
+        rows: &RowWriter,
+        context: BatchContext<'_>,
+        unmeasured_version: Version,
+    ) {
         let view = rows.directory.get_view();
         self.list_operations()
             .for_each(|item| view.prefetch_key_slot(item.key_hash));
@@ -140,6 +146,14 @@ impl<'a> Window<'a> {
         cells.prefetch_cells();
         for &(row_id, members, patches_unmapped) in &found_items {
             view.prefetch_key(row_id);
+            if unmeasured_version > 0
+                && view.read_stamp(STATE_COLUMN, row_id).get_version() <= unmeasured_version
+            {
+                for group in context.layout.list_groups() {
+                    view.get_liveness(group).prefetch_row(row_id);
+                    reads.push((group, row_id));
+                }
+            }
             if patches_unmapped && !rows.unmapped_names.has_same_names(row_id, members) {
                 reads.push((UNMAPPED_FAMILY, row_id));
             }
