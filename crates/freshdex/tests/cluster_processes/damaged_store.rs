@@ -28,6 +28,7 @@ const NODE_FLAGS: [&str; 2] = ["--flush-interval=1h", "--query-timeout=2s"];
 /// Starts node 0 behind a proxy. `intercept` may change a request's body, or return the code of a 404.
 async fn start_proxied_node(
     cluster: &Cluster,
+    file_delay: Duration,
     intercept: impl Fn(&Parts, &mut [u8]) -> Option<&'static str> + Clone + Send + 'static,
 ) -> Result<Process> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
@@ -40,6 +41,9 @@ async fn start_proxied_node(
         let intercept = intercept.clone();
         async move {
             let mut body = body.collect().await?.to_bytes().to_vec();
+            if head.uri.path().contains("/files/") {
+                tokio::time::sleep(file_delay).await;
+            }
             if let Some(code) = intercept(&head, &mut body) {
                 let document = format!("<Error><Code>{code}</Code></Error>");
                 return anyhow::Ok(
@@ -215,11 +219,14 @@ async fn burst_of_404s_during_a_download_loses_no_row() -> Result<()> {
     let client = &cluster.get_clients()[0].clone();
     create_index(client).await?;
     let expected_documents = write_rounds(client).await?;
-    for code in ["NoSuchBucket", "NoSuchKey"] {
+    // With the delay, the burst begins after the log has been read and the claim confirmed.
+    let cases = [Duration::from_secs(1), Duration::ZERO]
+        .map(|delay| [("NoSuchBucket", delay), ("NoSuchKey", delay)]);
+    for (code, file_delay) in cases.concat() {
         cluster.kill_nodes(&[0], CacheFault::Lost).await?;
         let burst_start = Arc::new(OnceLock::new());
         let start_time = burst_start.clone();
-        let node = start_proxied_node(&cluster, move |request, _| {
+        let node = start_proxied_node(&cluster, file_delay, move |request, _| {
             if request.uri.path().contains("/files/") {
                 start_time.get_or_init(Instant::now);
             }
@@ -242,7 +249,7 @@ async fn upload_that_is_altered_in_transit_is_sent_again() -> Result<()> {
     let mut cluster = Cluster::start_without_nodes(options).await?;
     let client = &cluster.get_clients()[0].clone();
     let upload_count = Arc::new(AtomicUsize::new(0));
-    let node = start_proxied_node(&cluster, move |request, body| {
+    let node = start_proxied_node(&cluster, Duration::ZERO, move |request, body| {
         let is_upload = request.method == Method::PUT && request.uri.path().contains("/indexes/");
         if is_upload && upload_count.fetch_add(1, Relaxed).is_multiple_of(2) {
             body[body.len() / 2] ^= 1;

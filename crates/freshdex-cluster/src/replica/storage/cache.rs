@@ -22,7 +22,7 @@ const WRITE_BUFFER_BYTES: usize = 2 << 20;
 const MAX_PREDECESSOR_COUNT: usize = 64;
 const TEMPORARY_PREFIX: &str = ".partial-";
 
-/// Per shard, a directory of table files and an entry of [`PersistentWords`].
+/// Per shard, a directory of table files and an entry of `PersistentWords`.
 pub trait Cache: Send + Sync + 'static {
     fn open_directory(&self, name: &str) -> io::Result<Arc<dyn CacheDirectory>>;
     fn list_directories(&self) -> Vec<String>;
