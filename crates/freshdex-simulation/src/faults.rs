@@ -145,6 +145,10 @@ impl Injector {
             }
             (FaultKind::MonotonicClockJump, Some(process)) => {
                 process.advance_clock(random.draw_duration(100..4000));
+                // A coordinator then cannot raise the stored clock limit above its own timestamps.
+                cluster
+                    .store
+                    .fail_lease_puts(machine, Duration::from_millis(1500));
                 self.effect.record_effect();
                 if random.draw_bool(0.7) {
                     self.cut_links(&[machine], &[self.choose_machine()]);

@@ -31,6 +31,8 @@ pub struct Process {
     delayed_job_count: Mutex<u64>,
     /// The sum of the monotonic clock's jumps.
     clock_jump: Mutex<Duration>,
+    /// The part of `clock_jump` that has also moved the lease clock.
+    lease_clock_jump: Mutex<Duration>,
 }
 
 impl Process {
@@ -49,6 +51,7 @@ impl Process {
             job_start_time: Instant::now().into(),
             delayed_job_count: Mutex::new(0),
             clock_jump: Mutex::default(),
+            lease_clock_jump: Mutex::default(),
         };
         process.randomize_wall_clock(random);
         Arc::new(process)
@@ -66,6 +69,12 @@ impl Process {
     /// The lease clock, whose rate the protocol assumes to be bounded, does not jump.
     pub fn advance_clock(&self, amount: Duration) {
         *self.clock_jump.lock() += amount;
+    }
+
+    /// Like [`Self::advance_clock`], and also moves the lease clock, as on a real machine. Reads may then be stale.
+    pub fn advance_clock_and_lease_clock(&self, amount: Duration) {
+        self.advance_clock(amount);
+        *self.lease_clock_jump.lock() += amount;
     }
 
     pub fn panic_in_next_query(&self) {
@@ -128,7 +137,7 @@ impl Environment for Process {
     }
 
     fn get_lease_time(&self) -> Time {
-        self.environment.get_time()
+        self.environment.get_time() + *self.lease_clock_jump.lock()
     }
 
     fn get_wall_clock_micros(&self) -> u64 {

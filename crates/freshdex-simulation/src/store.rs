@@ -151,6 +151,15 @@ impl SimulatedStore {
             .push((Instant::now() + duration, Box::new(select_fault)));
     }
 
+    /// Fails the PUTs of the lease record that `machine` sends during the next `duration`.
+    pub fn fail_lease_puts(&self, machine: usize, duration: Duration) {
+        self.add_rule(duration, move |request| {
+            let is_lease_put =
+                request.method == Method::Put && request.object_kind == ObjectKind::Lease;
+            (is_lease_put && request.machine == machine).then_some(StoreFault::Fail)
+        });
+    }
+
     pub(crate) fn clear_rules(&self) {
         self.rules.lock().clear();
     }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::{Condition, OperationKind, OperationStatus, encode_operation};
 use freshdex_core::service::ShardOperations;
+use freshdex_runtime::Environment;
 use freshdex_simulation::cluster::{Cluster, create_node_config};
 use freshdex_simulation::runner::run_simulation;
 use tokio::time::{Instant, sleep};
@@ -89,9 +90,12 @@ fn delete_outlives_elections_and_takeovers_with_wrong_wall_clocks_and_then_expir
                 );
             }
 
-            cluster.wait_until_green().await?;
-            // The owner's clock can be 2.3% slow.
-            sleep(RETENTION.div_f64(0.977)).await;
+            let status = cluster.wait_until_green().await?;
+            let owner_name = status.shards[0].owner.as_ref();
+            let machine = owner_name.context("a green shard has an owner")?.parse()?;
+            let owner = cluster.find_node(machine).context("the owner is running")?;
+            // The owner measures the retention, and its clock rate is wrong by up to 2.3%.
+            owner.process.sleep(RETENTION).await;
             let status = write_version(&cluster, OperationKind::Index, 5).await?;
             ensure!(
                 status == OperationStatus::Created,

@@ -246,6 +246,64 @@ fn coordinator_whose_puts_fail_is_replaced_before_the_grace_ends() {
     });
 }
 
+/// The health model ignores a failure that most nodes share, so only the voter's probes make the coordinator resign.
+#[test]
+fn only_voter_whose_puts_succeed_becomes_coordinator_before_the_grace_ends() {
+    let topology = Topology {
+        node_count: 5,
+        ..THREE_NODES
+    };
+    run_directed(SEED_COUNT, topology, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let coordinator = fixture.find_coordinator();
+        let mut voters = fixture.list_voters()?;
+        voters.retain(|voter| *voter != coordinator.process.machine);
+        let machine = *voters
+            .first()
+            .context("incomplete schedule: the coordinator is the only voter")?;
+        let voter = cluster.find_node(machine).context("the voter is running")?;
+        cluster.store.add_rule(3 * SECOND, move |request| {
+            (request.machine != machine && request.method == Method::Put)
+                .then_some(StoreFault::Fail)
+        });
+        sleep(SECOND * 5 / 2).await;
+        ensure!(voter.is_coordinator(), "voter {machine} was not elected");
+        Ok(())
+    });
+}
+
+/// A jump violates the lease's clock assumption, so reads are checked only once the nodes have exchanged messages again.
+#[test]
+fn lease_clock_jumps_lose_no_write_and_reads_recover() {
+    run_directed(2 * SEED_COUNT, THREE_NODES, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let machines = cluster.list_machines();
+        for gateway in cluster.list_gateways() {
+            tokio::spawn(fixture.send_writes(&gateway, 3 * SECOND));
+        }
+        for node in cluster.list_gateways() {
+            let amount = cluster.random.draw_duration(100..4000);
+            node.process.advance_clock_and_lease_clock(amount);
+            if cluster.random.draw_bool(0.7) {
+                cluster
+                    .network
+                    .add_partition(&[node.process.machine], &machines, LOSS, SECOND);
+            }
+            sleep(SECOND).await;
+        }
+        sleep(SECOND).await;
+        cluster.wait_until_green().await?;
+        for gateway in cluster.list_gateways() {
+            let machine = gateway.process.machine;
+            ensure!(
+                fixture.workload.send_write(&gateway).await,
+                "a write through node {machine} failed"
+            );
+        }
+        fixture.check_searches_continue(2 * SECOND).await
+    });
+}
+
 #[test]
 fn nodes_that_restart_with_their_caches_do_not_wait_for_the_grace() {
     run_directed(SEED_COUNT, THREE_NODES, async |fixture| {

@@ -67,6 +67,8 @@ impl Fixture {
             .expect("the node is running")
             .process
             .advance_clock(3 * SECOND);
+        let store = &self.workload.cluster.store;
+        store.fail_lease_puts(machine, SECOND * 3 / 2);
     }
 }
 
