@@ -38,3 +38,8 @@ Five phases each in a later run. The p99 is the mean of the seconds' p99s.
 The last row should have the second one's latency, so the gain is probable and not established. A fixed replica was expected to combine more frames, and saved no packet. Huge
 pages for code save about 1% and need `unsafe` remapping, so they were dropped. Purging only whole huge pages (`MIMALLOC_ALLOW_THP=2`, on half of the nodes) raised their share of the heap from 89% to 99%,
 for 0.2 GB a node and no visible gain. Hedging per node is not built.
+
+## On three nodes
+With TLS, publications and the write path's new checks included, two alternating series against `9180795` at 100,000 writes/s gave 5.14, 4.70 and 4.26 cores against 4.86, 4.72 and 4.90, and later
+4.48, 4.69 and 5.39 against 4.98, 5.33 and 4.78. In the first, the `request` threads fell from 23% to 17% of the CPU time, while `apply` rose from 15% to 19% and `control` from 15% to 20%.
+The write p99 rose by 2-8 ms, and once by 26 ms on a busy host.
