@@ -134,3 +134,17 @@ freshdex check --url "$URLS" --shards 16 --clients 1 --duration 65s    # both ra
 | Operations checked; violations | 284,583; 0 | 64,187; 0 |
 | Longest delay through the other nodes | writes **3.7 s**, searches **5.4 s**; 2.6 s and 3.1 s with version 0.1.0 on 18 cores | writes about 5 s; searches were overloaded before the failure |
 | CPU of the coordinator's process | 0.42 cores | 0.10 cores, but its machine is **saturated** by the tunnel and stolen time |
+
+## Other earlier runs
+
+### One node at 150,000 and 250,000 writes/s
+
+Two series on nearly the same code were worse, and no later change is known to remove their cause. `7074239` missed one window in one run of three
+at each rate (184 and 299 ms). On a busier host, `560c075` held 150,000 writes/s in two runs of three and 250,000 in none, one with 16,462 refusals.
+
+### The history checker
+
+In a local run at `7074239`, searches were delayed for over 3 s while only one node was isolated, at the start of a series of faults. The cause is unknown.
+
+In one 30-minute run on commit `9bfc6b5`, one background request was rejected as invalid. Its status was not recorded,
+its cause is unknown, and it has not recurred.
