@@ -19,7 +19,7 @@ use crate::budget::MemoryBudget;
 use crate::credentials::Credentials;
 use crate::error::ApiError;
 use crate::filter_path::FilterPath;
-use crate::handlers::{Request, check_write_prefix, run_handler};
+use crate::handlers::{IndexLookup, Request, check_write_prefix, run_handler};
 use crate::limits::MAX_SMALL_BODY_BYTES;
 use crate::metrics::{Metrics, Report, RequestClass, RequestLog, RequestTrace};
 use crate::parameters::Parameters;
@@ -150,6 +150,7 @@ impl Api {
             start_time,
             class: &mut trace.class,
             unconfirmed_index: None,
+            lookup: IndexLookup::default(),
         };
         let mut response = match (&read_permit, pin!(run_handler(&mut request))) {
             (Some(permit), handler) => permit.run_read(handler).await?,

@@ -7,6 +7,8 @@ use http::StatusCode;
 
 use crate::response::{JsonBuffer, Response};
 
+const OUTDATED_DEFINITION_TYPE: &str = "outdated_definition_exception";
+
 /// A failed request or item.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ApiError {
@@ -77,6 +79,11 @@ impl ApiError {
         self.status.is_client_error() && self.status != StatusCode::TOO_MANY_REQUESTS
     }
 
+    /// Returns whether this is an [`ErrorKind::OutdatedDefinition`].
+    pub(crate) fn is_outdated_definition(&self) -> bool {
+        self.error_type == OUTDATED_DEFINITION_TYPE
+    }
+
     /// Appends `"type":...,"reason":...`.
     pub(crate) fn write_cause(&self, output: &mut JsonBuffer) {
         output
@@ -137,6 +144,9 @@ impl From<Error> for ApiError {
                 StatusCode::SERVICE_UNAVAILABLE,
                 "unavailable_shards_exception",
             ),
+            ErrorKind::OutdatedDefinition => {
+                (StatusCode::SERVICE_UNAVAILABLE, OUTDATED_DEFINITION_TYPE)
+            }
             ErrorKind::DeadlineExceeded => (StatusCode::GATEWAY_TIMEOUT, "timeout_exception"),
             ErrorKind::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown_exception"),
             ErrorKind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, "internal_error"),

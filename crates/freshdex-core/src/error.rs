@@ -25,6 +25,9 @@ pub enum ErrorKind {
     Internal,
     /// A read exceeded its [`SourceFilter::limit_bytes`](crate::search::SourceFilter). A retry needs a higher limit.
     SourceLimitExceeded,
+    /// The request was parsed with a definition that has been replaced. It is never applied; look the index up and
+    /// parse it again.
+    OutdatedDefinition,
 }
 
 /// A failed request.
@@ -52,6 +55,13 @@ impl Error {
         Self::new(
             ErrorKind::IndexNotFound,
             format!("no such index [{index_name}]"),
+        )
+    }
+
+    pub fn outdated_definition(index_name: &str) -> Self {
+        Self::new(
+            ErrorKind::OutdatedDefinition,
+            format!("the definition of index [{index_name}] has changed; repeat the request"),
         )
     }
 

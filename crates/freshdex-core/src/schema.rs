@@ -1,4 +1,4 @@
-//! Index definitions and their fields. A definition is immutable once its index exists.
+//! Index definitions and their fields. A change replaces the whole definition, under a higher version.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -17,11 +17,14 @@ pub type FieldId = u16;
 /// A top-level source member's position in [`Schema::members`].
 pub type MemberId = u16;
 
-/// Everything that `PUT /{index}` fixes.
+/// The settings and the mapping of an index.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct IndexDefinition {
     pub name: String,
+    /// The catalog version of the last change. Reads and writes are valid only for the version that they were parsed with.
+    #[serde(default)]
+    pub version: u64,
     /// `None` until the cluster chooses a count at creation; see [`Self::get_shard_count`].
     pub shard_count: Option<u32>,
     /// Standbys per shard. `None` means one, where the cluster has a second node.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::export::{Export, ExportCursor, ExportId, ExportPage};
 use crate::operation::OperationResult;
 use crate::search::{Document, SearchRequest, SearchResponse, SourceFilter};
-use crate::{Error, IndexDefinition, Result, ShardId, Timestamp};
+use crate::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
 
 /// Identifies one incarnation of an index name. Never reused.
 pub type IndexId = u64;
@@ -42,21 +42,22 @@ pub trait Service: Send + Sync + 'static {
     /// Returns the index that has the name at some moment during the call.
     async fn find_index(&self, index_name: &str) -> Result<Index>;
 
-    /// Like [`Self::find_index`], but may return an index that has since been deleted or replaced, and so need not
+    /// Like [`Self::find_index`], but may return an index that has since been deleted or changed, and so need not
     /// wait. Only a successful read or write, or [`Self::confirm_index`], shows that its definition applies.
     async fn find_cached_index(&self, index_name: &str) -> Result<Index> {
         self.find_index(index_name).await
     }
 
-    /// Fails unless `index` has its name at some moment during the call.
+    /// Fails with [`ErrorKind::OutdatedDefinition`] unless `index` is current at some moment during the call.
     async fn confirm_index(&self, index: &Index) -> Result<()> {
-        let name = &index.definition.name;
-        if self.find_index(name).await?.id != index.id {
-            return Err(Error::unavailable(format!(
-                "index [{name}] was re-created; repeat the request"
-            )));
+        let IndexDefinition { name, version, .. } = &*index.definition;
+        match self.find_index(name).await {
+            Ok(current) if current.id == index.id && current.definition.version == *version => {
+                Ok(())
+            }
+            Err(error) if error.kind != ErrorKind::IndexNotFound => Err(error),
+            _ => Err(Error::outdated_definition(name)),
         }
-        Ok(())
     }
 
     async fn list_indexes(&self) -> Result<Vec<Index>>;

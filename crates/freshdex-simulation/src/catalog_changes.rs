@@ -86,7 +86,10 @@ pub async fn check_catalog_changes(cluster: &Cluster, hide_changes: impl Fn()) -
 fn is_retryable(error: &Error) -> bool {
     matches!(
         error.kind,
-        ErrorKind::Unavailable | ErrorKind::Overloaded | ErrorKind::OutcomeUnknown
+        ErrorKind::Unavailable
+            | ErrorKind::Overloaded
+            | ErrorKind::OutcomeUnknown
+            | ErrorKind::OutdatedDefinition
     )
 }
 

@@ -10,7 +10,7 @@ use freshdex_core::search::{Document, SourceFilter};
 use freshdex_core::service::Index;
 use http::StatusCode;
 
-use super::Request;
+use super::{IndexLookup, Request};
 use crate::budget::SourceQuota;
 use crate::dispatch::Api;
 use crate::error::ApiError;
@@ -181,29 +181,23 @@ async fn fetch_entries(
     }
     let mut used_bytes = 0;
     for (index_name, positions) in positions_by_index {
-        match api.find_index(Some(index_name)).await {
-            Err(error)
-                if matches!(
-                    error.status,
-                    StatusCode::NOT_FOUND | StatusCode::BAD_REQUEST
-                ) =>
-            {
-                positions
-                    .into_iter()
-                    .for_each(|position| results[position] = Err(error.clone()));
+        let keys: Vec<_> = positions
+            .iter()
+            .map(|&position| entries[position].key.as_str())
+            .collect();
+        let mut lookup = IndexLookup::default();
+        let index_results: Vec<EntryResult> = loop {
+            let index = match lookup.find_index(api, Some(index_name)).await {
+                Err(error) if error.is_permanent() => break vec![Err(error); keys.len()],
+                result => result?,
+            };
+            match fetch_documents(api, &index, &keys, filter, quota, &mut used_bytes).await {
+                Ok(documents) => break documents.into_iter().map(Ok).collect(),
+                Err(error) => lookup.check_failure(api, &index, error).await?,
             }
-            index => {
-                let keys: Vec<_> = positions
-                    .iter()
-                    .map(|&position| entries[position].key.as_str())
-                    .collect();
-                let documents =
-                    fetch_documents(api, &index?, &keys, filter, quota, &mut used_bytes).await?;
-                positions
-                    .into_iter()
-                    .zip(documents)
-                    .for_each(|(position, document)| results[position] = Ok(document));
-            }
+        };
+        for (position, result) in positions.into_iter().zip(index_results) {
+            results[position] = result;
         }
     }
     Ok(results)

@@ -5,8 +5,8 @@ mod cat;
 mod cluster;
 mod export;
 mod get;
-
 mod index;
+mod lookup;
 mod search;
 mod write;
 
@@ -19,6 +19,7 @@ use freshdex_core::service::Index;
 use freshdex_core::source_filter::matches_wildcard;
 use http::StatusCode;
 
+pub use self::lookup::IndexLookup;
 pub use self::write::check_write_prefix;
 use crate::dispatch::Api;
 use crate::error::ApiError;
@@ -41,18 +42,20 @@ pub struct Request<'a> {
     pub class: &'a mut RequestClass,
     /// A cached index that a read has used.
     pub unconfirmed_index: Option<Index>,
+    pub lookup: IndexLookup,
 }
 
-/// Runs the endpoint's handler. A read's error that rests only on a cached index definition, such as a validation
-/// error, is returned only once that definition is known to be current.
+/// Runs the endpoint's handler, and repeats a read whose cached index definition is outdated.
 pub async fn run_handler(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    let result = run_endpoint(request).await;
-    if result.as_ref().is_err_and(ApiError::is_permanent)
-        && let Some(index) = &request.unconfirmed_index
-    {
-        request.api.service.confirm_index(index).await?;
+    loop {
+        let result = run_endpoint(request).await;
+        match (result, request.unconfirmed_index.take()) {
+            (Err(error), Some(index)) => {
+                Box::pin(request.lookup.check_failure(request.api, &index, error)).await?
+            }
+            (result, _) => return result,
+        }
     }
-    result
 }
 
 async fn run_endpoint(request: &mut Request<'_>) -> Result<Response, ApiError> {
@@ -116,15 +119,11 @@ impl Api {
 }
 
 impl Request<'_> {
-    /// Finds the one index that the path names.
-    async fn find_index(&self) -> Result<Index, ApiError> {
-        self.api.find_index(self.route.index_name.as_deref()).await
-    }
-
-    /// Finds the index that the path names, without waiting for the cluster. See [`run_handler`].
+    /// Finds the index that the path names, without waiting for the cluster. [`run_handler`] may repeat the caller, which
+    /// must therefore leave the body and the parameters in the request.
     async fn find_cached_index(&mut self) -> Result<Index, ApiError> {
-        let name = parse_index_name(self.route.index_name.as_deref())?;
-        let index = self.api.service.find_cached_index(name).await?;
+        let name = self.route.index_name.as_deref();
+        let index = self.lookup.find_index(self.api, name).await?;
         self.unconfirmed_index = Some(index.clone());
         Ok(index)
     }

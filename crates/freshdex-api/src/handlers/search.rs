@@ -13,6 +13,7 @@ use futures::StreamExt;
 use http::StatusCode;
 
 use super::Request;
+use super::lookup::run_with_index;
 use crate::budget::SourceQuota;
 use crate::dispatch::Api;
 use crate::error::ApiError;
@@ -38,15 +39,11 @@ struct SearchHeader {
 
 pub async fn search_index(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let index = request.find_cached_index().await?;
-    let (body, parameters) = (
-        std::mem::take(&mut request.body),
-        std::mem::take(&mut request.parameters),
-    );
     let mut output = run_search(
         request.api,
         index,
-        body,
-        parameters,
+        request.body.clone(),
+        request.parameters.clone(),
         None,
         request.start_time,
         request.class,
@@ -58,13 +55,7 @@ pub async fn search_index(request: &mut Request<'_>) -> Result<Response, ApiErro
 
 pub async fn count_documents(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let index = request.find_cached_index().await?;
-    let search = parse_body(
-        request.api,
-        &index,
-        std::mem::take(&mut request.body),
-        parse_count_body,
-    )
-    .await?;
+    let search = parse_body(request.api, &index, request.body.clone(), parse_count_body).await?;
     *request.class = search.class;
     let response = request.api.service.search(&index, search.request).await?;
     let mut output = JsonBuffer::with_capacity(128);
@@ -88,19 +79,21 @@ pub async fn run_many_searches(request: &mut Request<'_>) -> Result<Response, Ap
     let default_name = request.route.index_name.as_deref();
     let run_entry = |(header, body): (Header, Bytes)| async move {
         let header = header?;
-        let index = api
-            .find_index(header.index_name.as_deref().or(default_name))
-            .await?;
-        run_search(
-            api,
-            index,
-            body,
-            parameters.clone(),
-            header.statistics,
-            start_time,
-            &mut RequestClass::Other,
-        )
-        .await
+        let index_name = header.index_name.as_deref().or(default_name);
+        let attempt = |index| async {
+            let class = &mut RequestClass::Other;
+            run_search(
+                api,
+                index,
+                body.clone(),
+                parameters.clone(),
+                header.statistics.clone(),
+                start_time,
+                class,
+            )
+            .await
+        };
+        run_with_index(api, index_name, attempt).await
     };
     let mut results = futures::stream::iter(searches)
         .map(run_entry)

@@ -11,7 +11,8 @@ use futures::future::join_all;
 use http::StatusCode;
 
 use super::active_shards::{ActiveShards, wait_for_each_shard};
-use super::{Request, parse_index_name};
+use super::lookup::confirm_error;
+use super::{IndexLookup, Request};
 use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::response::{JSON_CONTENT_TYPE, Response, create_response};
@@ -37,9 +38,8 @@ pub async fn check_write_prefix(
         Endpoint::WriteDocument(_) => path_name.map(str::to_owned),
         _ => return Ok(()),
     };
-    if let Ok(name) = parse_index_name(index_name.as_deref())
-        && let Ok(index) = api.service.find_cached_index(name).await
-    {
+    let lookup = IndexLookup::default();
+    if let Ok(index) = lookup.find_index(api, index_name.as_deref()).await {
         api.service.check_write_admission(&index, prefix.len())?;
     }
     Ok(())
@@ -52,20 +52,31 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
         request.filter_path.as_ref(),
     );
     let body = std::mem::take(&mut request.body);
-    let body_bytes = body.len();
     let request = &*request;
-    let (mut bulk, indexes) = parse_bulk(request, body).await?;
-    let item_count = bulk.get_item_count();
-    let mut commits = Vec::with_capacity(indexes.len());
-    for (batch, index) in bulk.batches.iter_mut().zip(indexes) {
-        let batch_bytes = body_bytes * batch.get_item_count() / item_count;
-        commits.push(async move { commit_batch(request, &index?, batch, batch_bytes).await });
+    let mut lookup = IndexLookup::default();
+    let mut bulk = Bulk::default();
+    let mut results = Vec::new();
+    loop {
+        let indexes;
+        (bulk, indexes) = parse_bulk(request, lookup, bulk, &body).await?;
+        let item_count = bulk.get_item_count();
+        let mut commits = Vec::with_capacity(indexes.len());
+        for (batch, index) in bulk.batches[results.len()..].iter_mut().zip(indexes) {
+            let batch_bytes = body.len() * batch.get_item_count() / item_count;
+            commits.push(async move { commit_batch(request, &index?, batch, batch_bytes).await });
+        }
+        results.extend(join_all(commits).await);
+        if !results.iter().any(is_outdated) || !lookup.start_repetition() {
+            break;
+        }
+        bulk.restart_parse(|batch_index| !is_outdated(&results[batch_index]));
+        results.retain(|result| !is_outdated(result));
     }
-    let results = join_all(commits).await;
+    drop(body);
     if let Some(error) = find_common_error(&results) {
         return Err(error.clone());
     }
-    let cost_bytes = item_count * RESPONSE_ITEM_COST_BYTES;
+    let cost_bytes = bulk.get_item_count() * RESPONSE_ITEM_COST_BYTES;
     let write = move || Ok(bulk.write_response(&results, format, start_time.elapsed()));
     Ok(create_response(
         StatusCode::OK,
@@ -74,14 +85,21 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
     ))
 }
 
-/// Returns the parsed `body`, and the index of each of its batches.
+fn is_outdated(result: &BatchResult) -> bool {
+    result.as_ref().is_err_and(ApiError::is_outdated_definition)
+}
+
+/// Parses `body` into `bulk`. Returns that, and the index of each added batch.
 async fn parse_bulk(
     request: &Request<'_>,
-    body: Bytes,
+    lookup: IndexLookup,
+    mut bulk: Bulk,
+    body: &Bytes,
 ) -> Result<(Bulk, Vec<Result<Index, ApiError>>), ApiError> {
     let api = request.api;
     let default_name: Option<Arc<str>> = request.route.index_name.as_deref().map(Arc::from);
-    let mut bulk = Bulk::default();
+    // A refusal of the whole request means that none of it is applied.
+    let may_refuse_request = bulk.batches.is_empty();
     let mut indexes = Vec::new();
     loop {
         // The first step ends at the first action line.
@@ -93,26 +111,21 @@ async fn parse_bulk(
         let next_name;
         (next_name, bulk) = api.body_reader.run_sized_work(size_bytes, parse).await?;
         let Some(name) = next_name else { break };
-        let index = match parse_index_name(Some(&name)) {
-            Ok(name) => api
-                .service
-                .find_cached_index(name)
-                .await
-                .map_err(ApiError::from),
-            Err(error) => Err(error),
-        };
-        if let (Ok(index), true) = (&index, indexes.is_empty()) {
+        let index = lookup.find_index(api, Some(&name)).await;
+        if let Ok(index) = &index
+            && bulk.batches.is_empty()
+        {
             api.service.check_write_admission(index, body.len())?;
         }
         let target = match &index {
             Ok(index) => Target::Index(index.definition.clone()),
-            Err(error) if error.is_permanent() => Target::Unresolved {
-                name,
+            Err(error) if may_refuse_request && !error.is_permanent() => return Err(error.clone()),
+            Err(error) => Target::Unresolved {
+                name: name.clone(),
                 error: Box::new(error.clone()),
             },
-            Err(error) => return Err(error.clone()),
         };
-        bulk.add_target(target, body.len());
+        bulk.add_target(name, target, body.len());
         indexes.push(index);
     }
     if indexes.is_empty() {
@@ -156,21 +169,27 @@ pub async fn write_document(
     if action != Action::Delete && body_bytes == 0 {
         return Err(ApiError::missing_body());
     }
-    let index_name = parse_index_name(request.route.index_name.as_deref())?;
-    let index = api.service.find_cached_index(index_name).await?;
-    api.service.check_write_admission(&index, body_bytes)?;
-    let mut batch = Batch::new(Target::Index(index.definition.clone()), body_bytes, 1);
-    let parse = move || {
-        batch
-            .push_item(&metadata, decode_text(&body))
-            .map(|()| batch)
-    };
-    let mut batch = api.body_reader.run_sized_work(body_bytes, parse).await?;
-    let results = commit_batch(request, &index, &mut batch, body_bytes).await?;
-    batch.write_single_response(&Ok(results), format)
+    let mut lookup = IndexLookup::default();
+    loop {
+        let index = lookup
+            .find_index(api, request.route.index_name.as_deref())
+            .await?;
+        api.service.check_write_admission(&index, body_bytes)?;
+        let mut batch = Batch::new(Target::Index(index.definition.clone()), body_bytes, 1);
+        let body = body.clone();
+        let parse = move || {
+            batch.push_item(&metadata, decode_text(&body))?;
+            Ok((batch, metadata))
+        };
+        (batch, metadata) = api.body_reader.run_sized_work(body_bytes, parse).await?;
+        let result = commit_batch(request, &index, &mut batch, body_bytes).await;
+        if !is_outdated(&result) || !lookup.start_repetition() {
+            return batch.write_single_response(&result, format);
+        }
+    }
 }
 
-/// `index` is a cached one. Unless a commit shows that it is current, that is confirmed before an item is refused.
+/// `index` may be a cached one. If it has made an item invalid, it is confirmed before the others are committed.
 async fn commit_batch(
     request: &Request<'_>,
     index: &Index,
@@ -183,8 +202,10 @@ async fn commit_batch(
         .iter()
         .map(|shard| u64::from(shard.operation_count))
         .sum();
-    if operation_count == 0 {
+    if batch.has_invalid_items() {
         api.service.confirm_index(index).await?;
+    }
+    if operation_count == 0 {
         return Ok(Vec::new());
     }
     match ActiveShards::from_parameters(&request.parameters)? {
@@ -198,15 +219,13 @@ async fn commit_batch(
             .await?
         }
     }
-    let result = defer_completion(Pin::new(&mut api.service.write_batch(index, shards)))
-        .await
-        .map_err(ApiError::from);
-    match &result {
-        Ok(_) => api.metrics.record_batch(operation_count, body_bytes as u64),
-        Err(error) if error.is_permanent() => api.service.confirm_index(index).await?,
-        Err(_) => {}
+    match defer_completion(Pin::new(&mut api.service.write_batch(index, shards))).await {
+        Ok(results) => {
+            api.metrics.record_batch(operation_count, body_bytes as u64);
+            Ok(results)
+        }
+        Err(error) => Err(confirm_error(api, index, error.into()).await),
     }
-    result
 }
 
 fn parse_is_refresh_forced(request: &Request<'_>) -> Result<bool, ApiError> {

@@ -119,6 +119,10 @@ impl Batch {
         self.items.len()
     }
 
+    pub fn has_invalid_items(&self) -> bool {
+        self.items.iter().any(|item| item.error.is_some())
+    }
+
     /// Adds an item. `source` is the document or the update body, or why it is not text; a delete ignores it.
     #[inline]
     pub(crate) fn push_item(

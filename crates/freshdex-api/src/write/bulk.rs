@@ -28,8 +28,10 @@ pub struct Bulk {
     pub batches: Vec<Batch>,
     /// The order of the items in the request.
     pub(super) runs: Vec<ItemRun>,
-    /// The position of each batch but the first, by the name of its index.
-    later_batch_indexes: BTreeMap<String, usize>,
+    /// The position in `batches` for each index name of the request.
+    batch_indexes: BTreeMap<String, usize>,
+    /// The number of first batches that [`Self::restart_parse`] has kept. They have their items already.
+    kept_batch_count: usize,
     item_count: usize,
     position: LinePosition,
 }
@@ -37,7 +39,11 @@ pub struct Bulk {
 /// Parses a body whose actions all name the index of `definition`, or none.
 pub fn parse_bulk(definition: &Arc<IndexDefinition>, body: &[u8]) -> Result<Bulk, ApiError> {
     let mut bulk = Bulk::default();
-    bulk.add_target(Target::Index(definition.clone()), body.len());
+    bulk.add_target(
+        definition.name.clone(),
+        Target::Index(definition.clone()),
+        body.len(),
+    );
     match bulk.parse_items(body, Some(&definition.name))? {
         Some(name) => Err(ApiError::illegal_argument(format!(
             "unexpected index [{name}]"
@@ -51,8 +57,8 @@ impl Bulk {
         self.item_count
     }
 
-    /// Adds the batch for the index that [`Self::parse_items`] returned.
-    pub fn add_target(&mut self, target: Target, body_bytes: usize) {
+    /// Adds the batch for the `index_name` that [`Self::parse_items`] returned.
+    pub fn add_target(&mut self, index_name: String, target: Target, body_bytes: usize) {
         // Most bulks have one index.
         let expected_bytes = if self.batches.is_empty() {
             body_bytes
@@ -62,11 +68,26 @@ impl Bulk {
         let expected_item_count =
             (expected_bytes / TYPICAL_ITEM_BYTES + 1).min(MAX_BULK_ITEM_COUNT);
         let batch = Batch::new(target, expected_bytes, expected_item_count);
-        if !self.batches.is_empty() {
-            self.later_batch_indexes
-                .insert(batch.get_index_name().to_owned(), self.batches.len());
-        }
+        self.batch_indexes.insert(index_name, self.batches.len());
         self.batches.push(batch);
+    }
+
+    /// Drops the batches whose position fails `is_kept`, so that their items are parsed again.
+    pub fn restart_parse(&mut self, is_kept: impl Fn(usize) -> bool) {
+        let previous = std::mem::take(self);
+        for (batch_index, batch) in previous.batches.into_iter().enumerate() {
+            if is_kept(batch_index) {
+                for (name, _) in previous
+                    .batch_indexes
+                    .iter()
+                    .filter(|(_, index)| **index == batch_index)
+                {
+                    self.batch_indexes.insert(name.clone(), self.batches.len());
+                }
+                self.batches.push(batch);
+            }
+        }
+        self.kept_batch_count = self.batches.len();
     }
 
     /// Continues to validate and encode `body`, up to its end or to an item whose index has no batch. Returns the name
@@ -110,7 +131,7 @@ impl Bulk {
             };
             let index_name = (metadata.index_name.as_deref().or(default_name))
                 .ok_or_else(|| ApiError::failed_validation("[_index] is missing"))?;
-            let Some(batch_index) = self.find_batch(index_name) else {
+            let Some(&batch_index) = self.batch_indexes.get(index_name) else {
                 check_limit(
                     "indexes in one bulk",
                     self.batches.len() + 1,
@@ -129,7 +150,9 @@ impl Bulk {
                 }
                 _ => self.position.read_source(body),
             };
-            self.batches[batch_index].push_item(&metadata, source)?;
+            if batch_index >= self.kept_batch_count {
+                self.batches[batch_index].push_item(&metadata, source)?;
+            }
             match self.runs.last_mut() {
                 Some(run) if run.batch_index == batch_index => run.item_count += 1,
                 _ => self.runs.push(ItemRun {
@@ -138,14 +161,6 @@ impl Bulk {
                 }),
             }
         }
-    }
-
-    #[inline]
-    fn find_batch(&self, index_name: &str) -> Option<usize> {
-        if self.batches.first()?.get_index_name() == index_name {
-            return Some(0);
-        }
-        self.later_batch_indexes.get(index_name).copied()
     }
 }
 

@@ -160,7 +160,7 @@ impl Bulk {
         let batches = self.batches.iter().zip(results);
         let has_errors = batches.clone().any(|(batch, result)| match result {
             Ok(results) => {
-                batch.items.iter().any(|item| item.error.is_some())
+                batch.has_invalid_items()
                     || results
                         .iter()
                         .flatten()

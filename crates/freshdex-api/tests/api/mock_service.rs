@@ -113,6 +113,16 @@ impl MockService {
         self.state.lock().error.clone().map_or(Ok(()), Err)
     }
 
+    /// Fails like a cluster for an index that has been deleted or changed.
+    fn check_definition(&self, index: &Index) -> Result<()> {
+        let name = &index.definition.name;
+        match self.state.lock().indexes.get(name) {
+            Some(current) if current == index => Ok(()),
+            Some(current) if current.id == index.id => Err(Error::outdated_definition(name)),
+            _ => Err(Error::index_not_found(name)),
+        }
+    }
+
     fn record_admin_call(&self, description: String) -> Result<()> {
         self.state.lock().admin_calls.push(description);
         Ok(())
@@ -154,7 +164,7 @@ impl Service for MockService {
 
     async fn find_cached_index(&self, index_name: &str) -> Result<Index> {
         let outdated_index = self.state.lock().outdated_index.clone();
-        match outdated_index {
+        match outdated_index.filter(|index| index.definition.name == index_name) {
             Some(index) => Ok(index),
             None => self.find_index(index_name).await,
         }
@@ -178,6 +188,7 @@ impl Service for MockService {
     ) -> Result<Vec<Vec<OperationResult>>> {
         self.write_started.notify_one();
         drop(self.pause_lock.read().await);
+        self.check_definition(index)?;
         self.check_error()?;
         let mut state = self.state.lock();
         state.write_threads.push(std::thread::current().id());
@@ -208,10 +219,11 @@ impl Service for MockService {
 
     async fn get_documents(
         &self,
-        _: &Index,
+        index: &Index,
         keys: Vec<String>,
         filter: SourceFilter,
     ) -> Result<Vec<Option<Document>>> {
+        self.check_definition(index)?;
         assert!(keys != ["panic"], "injected fault");
         self.check_error()?;
         let documents: Vec<_> = keys
@@ -229,7 +241,8 @@ impl Service for MockService {
         Ok(documents)
     }
 
-    async fn search(&self, _: &Index, request: SearchRequest) -> Result<SearchResponse> {
+    async fn search(&self, index: &Index, request: SearchRequest) -> Result<SearchResponse> {
+        self.check_definition(index)?;
         drop(self.pause_lock.read().await);
         self.check_error()?;
         let mut state = self.state.lock();

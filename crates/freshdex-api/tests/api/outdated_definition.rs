@@ -1,6 +1,5 @@
 //! Requests to a node whose cached index has been deleted or re-created.
 
-use freshdex_core::Error;
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::service::{Index, Service};
 
@@ -26,7 +25,7 @@ async fn start_with_deleted_index() -> TestServer {
     let index = server.service.find_index("shop").await.unwrap();
     server.service.delete_index("shop").await.unwrap();
     server.lock_state().outdated_index = Some(Index { id: 99, ..index });
-    server.lock_state().error = Some(Error::index_not_found("shop"));
+
     server
 }
 
@@ -41,18 +40,55 @@ async fn request_to_deleted_index_is_not_validated_against_its_mapping() {
 }
 
 #[tokio::test]
-async fn request_to_re_created_index_gets_current_answer_or_503() {
+async fn request_to_re_created_index_is_parsed_with_its_mapping() {
     let server = start_with_deleted_index().await;
     let body = br#"{"mappings":{"properties":{"price":{"type":"keyword"}}}}"#;
     let definition = parse_index_definition("shop", body).unwrap();
     server.service.create_index(definition).await.unwrap();
     for (request_line, body) in DATA_REQUESTS {
         let response = server.send_request(request_line, body).await;
-        response.assert_error(503, "re-created");
+        let answer = response.expect_json(200);
+        assert_ne!(answer["errors"], true, "{request_line}: {answer}");
     }
     let response = server.send_request("GET /shop/_mapping", "").await;
     let properties = &response.expect_json(200)["shop"]["mappings"]["properties"];
     assert_eq!(properties["price"]["type"], "keyword");
+}
+
+#[tokio::test]
+async fn bulk_repeats_only_the_batch_whose_definition_has_changed() {
+    let server = TestServer::start().await;
+    let outdated_index = server.service.find_index("shop").await.unwrap();
+    let body = br#"{"settings":{"number_of_shards":7},"mappings":{"properties":{"price":{"type":"keyword"}}}}"#;
+    let other_definition = parse_index_definition("other", body).unwrap();
+    server.service.create_index(other_definition).await.unwrap();
+    let mut definition = parse_index_definition("shop", body).unwrap();
+    definition.version = 9;
+    server
+        .lock_state()
+        .indexes
+        .get_mut("shop")
+        .unwrap()
+        .definition = definition.into();
+    server.lock_state().outdated_index = Some(outdated_index);
+
+    let create_item = |(index_name, key)| {
+        format!(
+            "{{\"index\":{{\"_index\":\"{index_name}\",\"_id\":\"{key}\"}}}}\n{{\"price\":1}}\n"
+        )
+    };
+    let body = [("shop", "a"), ("other", "b"), ("shop", "c")]
+        .map(create_item)
+        .concat();
+    let response = server
+        .send_request("POST /_bulk", &body)
+        .await
+        .expect_json(200);
+    assert_eq!(response["errors"], false);
+    let keys = [0, 1, 2].map(|position| &response["items"][position]["index"]["_id"]);
+    assert_eq!(keys, ["a", "b", "c"]);
+    let batch_lengths: Vec<_> = server.lock_state().batches.iter().map(Vec::len).collect();
+    assert_eq!(batch_lengths, [1, 2]);
 }
 
 #[tokio::test]

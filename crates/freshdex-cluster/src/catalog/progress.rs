@@ -24,4 +24,6 @@ pub(crate) struct IndexPublication {
     pub pressure: f32,
     /// Every shard has an owner that accepts prepares.
     pub is_writable: bool,
+    /// The durable version of the index's definition.
+    pub definition_version: u64,
 }

@@ -168,6 +168,10 @@ impl ClusterState {
             .find(|state| state.index.definition.name == name)
     }
 
+    pub(crate) fn find_definition_version(&self, index_id: IndexId) -> Option<u64> {
+        Some(self.indexes.get(&index_id)?.index.definition.version)
+    }
+
     pub(crate) fn find_placement(&self, key: ShardKey) -> Option<&Placement> {
         self.indexes
             .get(&key.index_id)?

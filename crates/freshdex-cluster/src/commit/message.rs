@@ -19,6 +19,8 @@ pub(crate) enum ParticipantMessage {
     Prepare {
         key: ShardKey,
         not_before: Timestamp,
+        /// An owner that has another version of the index's definition refuses the batch.
+        definition_version: u64,
         batch: Batch,
     },
     /// From a gateway, for an abort or for a batch whose participants do not share their votes.

@@ -132,6 +132,21 @@ impl Coordinator {
         }
     }
 
+    /// Makes `definition` the next version of an existing index. Requests that were parsed with an earlier one are
+    /// parsed again.
+    #[expect(dead_code, reason = "no request changes a definition yet")]
+    pub(super) fn replace_definition(
+        &mut self,
+        index_id: IndexId,
+        mut definition: IndexDefinition,
+    ) {
+        if let Some(state) = self.state.indexes.get_mut(&index_id) {
+            self.state.catalog_version += 1;
+            definition.version = self.state.catalog_version;
+            state.index.definition = Arc::new(definition);
+        }
+    }
+
     /// Returns whether the index existed.
     fn delete_index(&mut self, index_id: IndexId) -> bool {
         let Some(index) = self.state.indexes.remove(&index_id) else {
@@ -171,6 +186,7 @@ impl Coordinator {
         let shard_count = definition.shard_count.unwrap_or(default_shard_count);
         let definition = Arc::new(IndexDefinition {
             shard_count: Some(shard_count),
+            version: self.state.catalog_version + 1,
             ..definition.clone()
         });
         let index = Index {

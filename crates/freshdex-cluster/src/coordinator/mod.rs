@@ -390,6 +390,10 @@ impl Coordinator {
                 health,
                 limit,
             );
+            progress.publication.definition_version = durable
+                .state
+                .find_definition_version(*index_id)
+                .unwrap_or(0);
             let read_timestamp = progress.publication.read_timestamp;
             is_routing_current &= self.routing.replicas.get(index_id).is_some_and(|routes| {
                 let mut shards = progress.shards.iter().zip(routes);

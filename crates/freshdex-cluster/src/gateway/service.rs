@@ -78,6 +78,7 @@ impl Gateway {
         let arrival_time = self.runtime.get_time();
         self.write_inbox.post_write_request(WriteRequest {
             index_id: index.id,
+            definition_version: index.definition.version,
             operations,
             size_bytes,
             arrival_time,

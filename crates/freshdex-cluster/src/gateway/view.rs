@@ -4,6 +4,7 @@
 //! 1. The view has not expired when the request arrives, so it covers every acknowledged write and everything that an
 //!    earlier request has seen.
 //! 2. No answer, errors included, leaves before the view is visible, so every later request sees at least as much.
+//! 3. A read runs only on a view with the version of the definition that it was parsed with.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,11 +33,18 @@ impl Gateway {
     where
         F: Future<Output = Result<T>>,
     {
-        let view = self
-            .choose_view(|publication| publication.find_read_timestamp(index.id))
-            .await?;
-        if !view.publication.indexes.contains_key(&index.id) {
-            return Err(Box::pin(self.explain_missing_index(index)).await?);
+        let find_version = |publication: &Publication| {
+            Some(publication.indexes.get(&index.id)?.definition_version)
+        };
+        let get_part = |publication: &Publication| {
+            (
+                publication.find_read_timestamp(index.id),
+                find_version(publication),
+            )
+        };
+        let view = self.choose_view(get_part).await?;
+        if find_version(&view.publication) != Some(index.definition.version) {
+            return Err(Box::pin(self.explain_other_definition(index)).await?);
         }
         let visible_time = view.validity.visible_time;
         let start_timer = |stage| self.metrics.start_timer(stage, &self.runtime);
@@ -48,20 +56,17 @@ impl Gateway {
         result
     }
 
-    /// A publication also lacks an index whose deletion is not durable, or whose creation it precedes.
-    async fn explain_missing_index(&self, index: &Index) -> Result<Error> {
+    /// A publication also lacks an index whose deletion is not durable, and a definition that it precedes.
+    async fn explain_other_definition(&self, index: &Index) -> Result<Error> {
         let name = &index.definition.name;
-        if self
-            .attempt_current_state()
-            .await?
-            .indexes
-            .contains_key(&index.id)
-        {
-            return Ok(Error::unavailable(format!(
-                "index [{name}] is being created or deleted"
-            )));
-        }
-        Ok(Error::index_not_found(name))
+        let state = self.attempt_current_state().await?;
+        Ok(match state.find_definition_version(index.id) {
+            None => Error::index_not_found(name),
+            Some(version) if version > index.definition.version => Error::outdated_definition(name),
+            Some(_) => Error::unavailable(format!(
+                "index [{name}] is being created, changed or deleted"
+            )),
+        })
     }
 
     /// Returns a state whose catalog is the current one at some moment during the call.

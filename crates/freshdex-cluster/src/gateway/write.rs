@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::service::{IndexId, ShardOperations};
-use freshdex_core::{Error, ErrorKind, Result, ShardId, Timestamp};
+use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
 use freshdex_runtime::Time;
 use tokio::sync::oneshot;
 
@@ -57,6 +57,8 @@ const PAUSE_REFUSAL_PERIOD: Duration = Duration::from_millis(300);
 
 pub(crate) struct WriteRequest {
     pub index_id: IndexId,
+    /// The version that `operations` were validated and routed with.
+    pub definition_version: u64,
     /// `None` freezes every shard.
     pub operations: Option<Vec<ShardOperations>>,
     pub size_bytes: usize,
@@ -71,6 +73,10 @@ pub(crate) struct WriteReply {
 }
 
 impl WriteRequest {
+    fn is_outdated(&self, definition: &IndexDefinition) -> bool {
+        self.operations.is_some() && self.definition_version != definition.version
+    }
+
     fn fail_request(self, error: Error) {
         drop(self.reply.send(Err(error)));
     }
@@ -239,9 +245,11 @@ impl WriteDispatcher {
             if is_timeout_check_due {
                 index.check_timeouts(context, *index_id);
             }
+            index.refuse_outdated_requests(&index_state.index.definition);
             while index.can_dispatch(context, *index_id) {
                 self.batch_count += 1;
                 index.dispatch_batch(context, index_state, self.batch_count);
+                index.refuse_outdated_requests(&index_state.index.definition);
             }
             !is_timeout_check_due || !index.queue.is_empty() || !index.batches.is_empty()
         });
@@ -273,6 +281,16 @@ impl IndexDispatcher {
         ((MAX_BYTES_IN_FLIGHT * headroom.powi(3)) as usize).saturating_sub(self.bytes_in_flight)
     }
 
+    /// Requests further back in the queue are refused when they reach its front.
+    fn refuse_outdated_requests(&mut self, definition: &IndexDefinition) {
+        while let Some(request) = self
+            .queue
+            .pop_front_if(|request| request.is_outdated(definition))
+        {
+            request.fail_request(Error::outdated_definition(&definition.name));
+        }
+    }
+
     fn can_dispatch(&self, context: &mut Context, index_id: IndexId) -> bool {
         let Some(first) = self.queue.front() else {
             return false;
@@ -294,9 +312,9 @@ impl IndexDispatcher {
             TARGET_BATCH_BYTES.min(self.get_free_window_bytes(context, index.index.id));
         while !is_freeze
             && size_bytes < target_bytes
-            && let Some(request) = self
-                .queue
-                .pop_front_if(|request| request.operations.is_some())
+            && let Some(request) = self.queue.pop_front_if(|request| {
+                request.operations.is_some() && !request.is_outdated(&index.index.definition)
+            })
         {
             size_bytes += request.size_bytes;
             requests.push(request);
@@ -336,6 +354,7 @@ impl IndexDispatcher {
                 ParticipantMessage::Prepare {
                     key,
                     not_before,
+                    definition_version: index.index.definition.version,
                     batch,
                 },
             );

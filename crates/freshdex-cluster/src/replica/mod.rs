@@ -220,15 +220,19 @@ impl ReplicaSet {
             ParticipantMessage::Prepare {
                 key,
                 not_before,
+                definition_version,
                 batch,
             } => {
                 let batch_id = batch.id;
-                let is_logged = self.find_owner(key).is_some_and(|(owner, _)| {
-                    if matches!(batch.payload, Payload::Operations(_)) {
-                        owner.schedule_freeze(context);
-                    }
-                    owner.participant.log_prepare(context, not_before, batch)
-                });
+                let is_current =
+                    context.state.find_definition_version(key.index_id) == Some(definition_version);
+                let is_logged = is_current
+                    && self.find_owner(key).is_some_and(|(owner, _)| {
+                        if matches!(batch.payload, Payload::Operations(_)) {
+                            owner.schedule_freeze(context);
+                        }
+                        owner.participant.log_prepare(context, not_before, batch)
+                    });
                 if !is_logged {
                     let statuses = vec![(batch_id, BatchStatus::Decided(Outcome::Aborted))];
                     context.send_message(batch_id.gateway, GatewayStatuses { key, statuses });

@@ -64,6 +64,7 @@ pub fn parse_index_definition(name: &str, body: &[u8]) -> Result<IndexDefinition
     }
     let mut definition = IndexDefinition {
         name: name.to_owned(),
+        version: 0,
         shard_count: None,
         replica_count: None,
         delete_retention: DEFAULT_DELETE_RETENTION,

@@ -1,0 +1,81 @@
+//! Resolves the index of a data request, and repeats the request if the definition changes meanwhile.
+//!
+//! Invariant: no answer, errors included, rests on a definition that may have been replaced before the request
+//! arrived. A successful read or commit proves that a definition is current, and anything else needs a confirmation.
+
+use std::time::{Duration, Instant};
+
+use freshdex_core::service::Index;
+
+use super::parse_index_name;
+use crate::dispatch::Api;
+use crate::error::ApiError;
+
+/// How long a request is repeated while the definition keeps changing.
+const REPETITION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The attempts of one request. The first uses the node's cached definition.
+#[derive(Clone, Copy, Default)]
+pub struct IndexLookup {
+    first_failure_time: Option<Instant>,
+}
+
+impl IndexLookup {
+    /// Finds the one index that a data request addresses.
+    pub async fn find_index(self, api: &Api, name: Option<&str>) -> Result<Index, ApiError> {
+        let name = parse_index_name(name)?;
+        Ok(match self.first_failure_time {
+            None => api.service.find_cached_index(name).await?,
+            Some(_) => api.service.find_index(name).await?,
+        })
+    }
+
+    /// Records that an attempt has used an outdated definition. Returns whether there is time for another.
+    pub fn start_repetition(&mut self) -> bool {
+        self.first_failure_time
+            .get_or_insert_with(Instant::now)
+            .elapsed()
+            < REPETITION_TIMEOUT
+    }
+
+    /// Succeeds if the attempt that has failed with `error` on `index` is to be repeated.
+    pub async fn check_failure(
+        &mut self,
+        api: &Api,
+        index: &Index,
+        error: ApiError,
+    ) -> Result<(), ApiError> {
+        match confirm_error(api, index, error).await {
+            error if error.is_outdated_definition() && self.start_repetition() => Ok(()),
+            error => Err(error),
+        }
+    }
+}
+
+/// Returns `error`, unless it may rest on the definition of `index` and that cannot be confirmed.
+pub async fn confirm_error(api: &Api, index: &Index, error: ApiError) -> ApiError {
+    if !error.is_permanent() {
+        return error;
+    }
+    let confirmation = api.service.confirm_index(index).await;
+    confirmation.map_or_else(ApiError::from, |()| error)
+}
+
+/// Runs `attempt` on the index `name` until its result holds for a current definition.
+pub async fn run_with_index<T, F>(
+    api: &Api,
+    name: Option<&str>,
+    attempt: impl Fn(Index) -> F,
+) -> Result<T, ApiError>
+where
+    F: Future<Output = Result<T, ApiError>>,
+{
+    let mut lookup = IndexLookup::default();
+    loop {
+        let index = lookup.find_index(api, name).await?;
+        match attempt(index.clone()).await {
+            Ok(value) => return Ok(value),
+            Err(error) => lookup.check_failure(api, &index, error).await?,
+        }
+    }
+}
