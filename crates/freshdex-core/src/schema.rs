@@ -1,6 +1,5 @@
 //! Index definitions and their fields. A change replaces the whole definition, under a higher version.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -58,21 +57,47 @@ impl IndexDefinition {
         self.shard_count.unwrap_or(1)
     }
 
-    /// Returns, for each shard, the upper 32 bits of the key hashes that [`Self::route_key`] assigns to it.
-    pub fn list_hash_ranges(&self) -> impl Iterator<Item = (ShardId, RangeInclusive<u32>)> + use<> {
+    /// Returns, for each shard, the hashes that [`Self::route_key`] assigns to it.
+    pub fn list_hash_ranges(&self) -> impl Iterator<Item = (ShardId, HashRange)> + use<> {
         let shard_count = self.get_shard_count();
         let get_start =
             move |shard_id: ShardId| (u64::from(shard_id) << 32).div_ceil(shard_count.into());
         (0..shard_count).map(move |shard_id| {
             let last_hash = get_start(shard_id + 1) - 1;
-            (shard_id, get_start(shard_id) as u32..=last_hash as u32)
+            (
+                shard_id,
+                HashRange {
+                    start: get_start(shard_id) as u32,
+                    end: last_hash as u32,
+                },
+            )
         })
     }
 
-    /// Returns the shard whose hash range contains `key`. The hash function is part of the stored format.
+    /// Returns the shard whose hash range contains `key`.
     pub fn route_key(&self, key: &str) -> ShardId {
-        let hash = xxhash_rust::xxh3::xxh3_64(key.as_bytes());
-        (((hash >> 32) * u64::from(self.get_shard_count())) >> 32) as ShardId
+        let hash = compute_routing_hash(key.as_bytes());
+        ((u64::from(hash) * u64::from(self.get_shard_count())) >> 32) as ShardId
+    }
+}
+
+/// The function is part of the stored format.
+#[inline]
+fn compute_routing_hash(key: &[u8]) -> u32 {
+    (xxhash_rust::xxh3::xxh3_64(key) >> 32) as u32
+}
+
+/// The routing hashes of one shard's keys. Both bounds are inclusive.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HashRange {
+    pub start: u32,
+    pub end: u32,
+}
+
+impl HashRange {
+    #[inline]
+    pub fn contains_key(self, key: &[u8]) -> bool {
+        (self.start..=self.end).contains(&compute_routing_hash(key))
     }
 }
 
@@ -225,15 +250,18 @@ mod tests {
             assert!(
                 ranges
                     .windows(2)
-                    .all(|pair| pair[0].end() + 1 == *pair[1].start())
+                    .all(|pair| pair[0].end + 1 == pair[1].start)
             );
             assert_eq!(
-                (*ranges[0].start(), *ranges[ranges.len() - 1].end()),
+                (ranges[0].start, ranges[ranges.len() - 1].end),
                 (0, u32::MAX)
             );
             for key in (0..2000).map(|number| number.to_string()) {
                 let hash = (xxhash_rust::xxh3::xxh3_64(key.as_bytes()) >> 32) as u32;
-                assert!(ranges[definition.route_key(&key) as usize].contains(&hash));
+                let range = ranges[definition.route_key(&key) as usize];
+                assert!(
+                    (range.start..=range.end).contains(&hash) && range.contains_key(key.as_bytes())
+                );
             }
         }
     }

@@ -13,6 +13,7 @@
 mod directory;
 mod file_store;
 mod layout;
+mod loaded_table;
 #[cfg(all(test, feature = "loom"))]
 mod loom_tests;
 mod manifest;
@@ -43,5 +44,5 @@ pub use ordered::{IndexEntry, IndexKey};
 pub use read::{
     AttributeIndex, IndexRanges, IndexScan, Row, RowReader, Snapshot, TextIndex, VectorIndex,
 };
-pub use shard::{Shard, ShardOpener, ShardStatistics};
+pub use shard::{PreloadedShard, Shard, ShardOpener, ShardStatistics};
 pub use write::{BatchTime, ShardWriter};

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use freshdex_core::schema::HashRange;
 use freshdex_core::{Error, Result, Timestamp, Version};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,9 @@ pub struct TableManifest {
     /// See [`Self::get_unmeasured_version`].
     #[serde(default)]
     unmeasured_version: Version,
+    /// Set by a split. The files may have rows of other keys, which do not exist in this table.
+    #[serde(default)]
+    pub(crate) hash_range: Option<HashRange>,
     pub(crate) families: BTreeMap<String, FamilyManifest>,
 }
 
@@ -52,6 +56,9 @@ pub(crate) struct SourceFile {
     pub tier: Tier,
     /// The quantizer that a vector index file is encoded with.
     pub quantizer: Option<FileReference>,
+    /// The file precedes a split, so other shards share it.
+    #[serde(default)]
+    pub is_inherited: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -171,6 +178,7 @@ impl Default for TableManifest {
             format_version: TABLE_FORMAT_VERSION,
             flushed: FlushPoint::default(),
             unmeasured_version: 0,
+            hash_range: None,
             families: BTreeMap::new(),
         }
     }
@@ -186,6 +194,23 @@ impl TableManifest {
                 .map(|file| &file.file)
                 .chain(family.list_quantizers())
         })
+    }
+
+    /// Returns the table of the rows in `hash_range`, which lies within this table's. It has the same files.
+    pub fn create_child(&self, hash_range: HashRange) -> Self {
+        let mut child = self.clone();
+        child.hash_range = Some(hash_range);
+        let families = child.families.values_mut();
+        for file in families.flat_map(|family| &mut family.files) {
+            file.is_inherited = true;
+        }
+        child
+    }
+
+    /// Returns whether a file that precedes a split has yet to be rewritten. Quantizers never are.
+    pub fn has_inherited_files(&self) -> bool {
+        let mut files = self.families.values().flat_map(|family| &family.files);
+        files.any(|file| file.is_inherited)
     }
 
     /// Returns the timestamp up to which all writes are in files.

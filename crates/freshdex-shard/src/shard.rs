@@ -12,14 +12,17 @@ use parking_lot::Mutex;
 
 use crate::directory::{CommitPoint, Directory, DirectoryLoader, StoredRecords};
 use crate::layout::{Layout, ROWS_FAMILY};
+use crate::loaded_table::LoadedTable;
 use crate::manifest::{FlushPoint, Tier};
 use crate::merge::JobPlanner;
 use crate::sources::{Source, SourceLists};
 use crate::table::Table;
-use crate::text_removals::{TextRemovals, mark_opened_files};
+use crate::text_removals::TextRemovals;
 use crate::timeline::Timeline;
 use crate::write::{Amplification, Memtables};
-use crate::{FileStore, Job, MergeGoal, ShardOptions, ShardWriter, Snapshot, TableManifest};
+use crate::{
+    FileReference, FileStore, Job, MergeGoal, ShardOptions, ShardWriter, Snapshot, TableManifest,
+};
 
 /// The sizes that drive freezes, backpressure and status reports.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -114,7 +117,8 @@ impl ShardOpener {
             .files
             .iter()
             .map(|file| file.open_row_records(&*store));
-        let records = StoredRecords::locate_newest_records(row_segments.collect())?;
+        let records =
+            StoredRecords::locate_newest_records(row_segments.collect(), manifest.hash_range)?;
         let loader = DirectoryLoader::new(layout, records);
         Ok(Self {
             definition,
@@ -137,17 +141,53 @@ impl ShardOpener {
 
     /// Loads the remaining rows and returns the shard. Fails if any row record was malformed.
     pub fn finish_open(self) -> Result<(Arc<Shard>, ShardWriter)> {
+        Ok(self.finish_load()?.start_shard())
+    }
+
+    /// Like [`Self::finish_open`], but the result can advance to later manifests before the shard starts.
+    pub fn finish_load(self) -> Result<PreloadedShard> {
+        Ok(PreloadedShard {
+            loaded: LoadedTable::new(self.table, self.loader)?,
+            definition: self.definition,
+            options: self.options,
+            store: self.store,
+        })
+    }
+}
+
+/// A shard whose rows are loaded, and that has neither a writer nor snapshots yet.
+pub struct PreloadedShard {
+    definition: Arc<IndexDefinition>,
+    options: ShardOptions,
+    store: Arc<dyn FileStore>,
+    loaded: LoadedTable,
+}
+
+impl PreloadedShard {
+    pub fn get_manifest(&self) -> &TableManifest {
+        &self.loaded.table.manifest
+    }
+
+    /// Moves to a later manifest of the same table, in a time proportional to the rows that have changed.
+    pub fn advance_to_manifest(mut self, manifest: &TableManifest) -> Result<Self> {
+        self.loaded.advance_to_manifest(&*self.store, manifest)?;
+        Ok(self)
+    }
+
+    pub fn start_shard(self) -> (Arc<Shard>, ShardWriter) {
         let Self {
             definition,
             options,
             store,
-            table,
-            loader,
+            loaded,
         } = self;
+        let LoadedTable {
+            table,
+            mut directory_writer,
+            remembered_deletes,
+            ..
+        } = loaded;
         let flushed = table.manifest.flushed;
-        let (mut directory_writer, remembered_deletes) = loader.finish_load(flushed.version)?;
-        let loaded_point = directory_writer.finish_batch(flushed.timestamp, flushed.version);
-        directory_writer.text_totals = mark_opened_files(&table, &loaded_point);
         let point = directory_writer.finish_batch(flushed.timestamp, flushed.version);
         let directory = directory_writer.get_directory().clone();
 
@@ -181,7 +221,7 @@ impl ShardOpener {
             memtables,
             remembered_deletes,
         );
-        Ok((shard, writer))
+        (shard, writer)
     }
 }
 
@@ -218,6 +258,12 @@ impl Shard {
     /// Plans the most urgent merge whose inputs no live [`Job`] or [`crate::TableEdit`] reserves.
     pub fn plan_merge(&self, name_prefix: &str, goal: MergeGoal) -> Option<Job> {
         self.planner.plan_merge(name_prefix, self.get_table(), goal)
+    }
+
+    /// Plans the rewrite of the next file that the shard shares since a split, and returns that file too.
+    pub fn plan_inherited_rewrite(&self, name_prefix: &str) -> Option<(FileReference, Job)> {
+        self.planner
+            .plan_inherited_rewrite(name_prefix, self.get_table())
     }
 
     /// Atomically replaces the files and the flushed memtables by the files of `manifest`.

@@ -69,7 +69,7 @@ impl TextRemovals {
         table: &Table,
         previous_table: &Table,
     ) -> Option<MutexGuard<'_, PendingChanges>> {
-        let files = list_text_files(table, Some(previous_table));
+        let files = list_text_files(table, previous_table);
         if files.is_empty() {
             return None;
         }
@@ -102,23 +102,54 @@ impl TextRemovals {
     }
 }
 
-/// Marks all files of a shard that is being opened at `point`.
-pub fn mark_opened_files(table: &Table, point: &CommitPoint) -> TextTotals {
-    let mut totals = vec![EntryTotals::default(); table.families.len()];
-    for (family_id, source) in list_text_files(table, None) {
-        totals[family_id] += scan_file(point, family_id, source);
+/// The totals of the live entries of each text file of a shard that is being opened, by family and name.
+#[derive(Default)]
+pub struct OpenedFileTotals(BTreeMap<(FamilyId, String), EntryTotals>);
+
+impl OpenedFileTotals {
+    /// Marks all files of `table` up to `point`. `changes` has the removals since the previous call.
+    pub fn mark_files(
+        &mut self,
+        table: &Table,
+        point: &CommitPoint,
+        changes: &TextChanges,
+    ) -> TextTotals {
+        let previous = std::mem::take(&mut self.0);
+        let mut totals = vec![EntryTotals::default(); table.families.len()];
+        for (family_id, family) in table.families.iter().enumerate() {
+            let removed_versions = changes
+                .get(&family_id)
+                .map_or(&[][..], |change| &change.removed_versions);
+            for file in &family.files {
+                let Source::Text(source) = &file.source else {
+                    continue;
+                };
+                let key = (family_id, file.description.file.name.clone());
+                let file_totals = match previous.get(&key).copied() {
+                    Some(mut file_totals) => {
+                        let sources = std::slice::from_ref(source);
+                        file_totals -=
+                            mark_removed_entries(sources, removed_versions, point.version);
+                        file_totals
+                    }
+                    None => scan_file(point, family_id, source),
+                };
+                totals[family_id] += file_totals;
+                self.0.insert(key, file_totals);
+            }
+        }
+        totals.into()
     }
-    totals.into()
 }
 
 /// Lists the files of the text indexes of `table`, except for those in `excluded_table`.
 fn list_text_files<'a>(
     table: &'a Table,
-    excluded_table: Option<&Table>,
+    excluded_table: &Table,
 ) -> Vec<(FamilyId, &'a TextSource)> {
     let mut files = Vec::new();
     for (family_id, family) in table.families.iter().enumerate() {
-        let excluded_family = excluded_table.and_then(|table| table.families.get(family_id));
+        let excluded_family = excluded_table.families.get(family_id);
         let excluded_files = excluded_family.map_or(&[][..], |family| &family.files);
         for file in &family.files {
             if let Source::Text(source) = &file.source

@@ -4,9 +4,9 @@
 //! members and placements, and the catalog, with index definitions. Messages use none of these types.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use freshdex_core::schema::HashRange;
 use freshdex_core::service::{Index, IndexId};
 use freshdex_core::{Error, IndexDefinition, Result, ShardId};
 use freshdex_wal::Epoch;
@@ -192,8 +192,7 @@ struct StoredIndex {
     id: IndexId,
     creation_token: u64,
     definition: Arc<IndexDefinition>,
-    /// The upper 32 bits of the key hashes that each shard holds.
-    hash_ranges: BTreeMap<ShardId, RangeInclusive<u32>>,
+    hash_ranges: BTreeMap<ShardId, HashRange>,
 }
 
 impl From<&ClusterState> for StoredCatalog {

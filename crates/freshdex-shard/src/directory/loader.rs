@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bumpalo::Bump;
+use freshdex_core::schema::HashRange;
 use freshdex_core::{EntryId, Error, Result, RowId, Version};
 use parking_lot::Mutex;
 
-use super::record::{RecordPart, RowKind, decode_record, write_row_record};
+use super::record::{RecordPart, RowKind, decode_record, filter_record, write_row_record};
 use super::writer::encode_inline_cell;
 use super::{
     BLOCK_ROW_COUNT, Directory, DirectoryView, DirectoryWriter, KeywordDictionary, KeywordId,
@@ -42,11 +43,15 @@ pub struct StoredRecords {
     segments: Vec<Arc<StoredSegment>>,
     /// Per row id: the index of the segment and the ordinal.
     locations: Vec<(u32, u32)>,
+    hash_range: Option<HashRange>,
 }
 
 impl StoredRecords {
     /// `segments` are in ascending version order.
-    pub fn locate_newest_records(segments: Vec<Arc<StoredSegment>>) -> Result<Self> {
+    pub fn locate_newest_records(
+        segments: Vec<Arc<StoredSegment>>,
+        hash_range: Option<HashRange>,
+    ) -> Result<Self> {
         const NO_RECORD: (u32, u32) = (u32::MAX, 0);
         // Row ids are dense, and each has a record.
         let record_count: usize = segments
@@ -77,6 +82,7 @@ impl StoredRecords {
             None => Ok(Self {
                 segments,
                 locations,
+                hash_range,
             }),
         }
     }
@@ -105,7 +111,7 @@ impl RowRecords for StoredRecords {
         };
         let mut records: Vec<_> = locations.clone().map(read_record).collect();
         for ((_, record), (segment, _)) in records.iter_mut().zip(locations) {
-            *record = segment.decode_payload(record, arena);
+            *record = filter_record(segment.decode_payload(record, arena), self.hash_range);
         }
         records
     }

@@ -20,6 +20,7 @@ mod loader;
 mod prefetch;
 mod record;
 mod undo;
+mod updater;
 mod view;
 mod writer;
 
@@ -38,7 +39,8 @@ pub use dictionary::{KeywordDictionary, KeywordId, hash_keyword};
 pub use key_range::KeyRange;
 pub use loader::{DirectoryLoader, StoredRecords};
 pub use prefetch::CellPrefetches;
-pub use record::write_row_record;
+pub use record::{filter_record, write_row_record};
+pub use updater::DirectoryUpdater;
 pub use view::{DirectoryView, Liveness};
 pub use writer::DirectoryWriter;
 

@@ -4,6 +4,7 @@
 //! any other family. The record of a freed row id is empty; it shadows the older ones until the id is reused.
 //! Records are written by the flush from a commit point, not by the apply path. See `docs/formats/table.md`.
 
+use freshdex_core::schema::HashRange;
 use freshdex_core::{RowId, Version};
 use smallvec::{SmallVec, smallvec};
 
@@ -147,6 +148,21 @@ pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec
         suffix
             .into_iter()
             .for_each(|value| write_varint(output, value));
+    }
+}
+
+/// Returns `record`, or that of a free row id if its key is outside `hash_range`.
+#[inline]
+pub fn filter_record(record: &[u8], hash_range: Option<HashRange>) -> &[u8] {
+    let is_foreign = || {
+        let hash_range = hash_range?;
+        let mut input = record.strip_prefix(&[COMPACT_MARKER]).unwrap_or(record);
+        let key_length = read_varint(&mut input)? as usize;
+        Some(!hash_range.contains_key(input.get(..key_length)?))
+    };
+    match is_foreign() {
+        Some(true) => &[],
+        _ => record,
     }
 }
 

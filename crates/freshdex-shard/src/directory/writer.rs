@@ -111,6 +111,25 @@ impl DirectoryWriter {
         self.free_rows.push(Reverse(row_id));
     }
 
+    /// Removes the ids from the free list that have got a key without [`Self::allocate_row`].
+    pub(super) fn remove_used_ids(&mut self) {
+        let mut row_ids = std::mem::take(&mut self.free_rows).into_vec();
+        let keys = &self.directory.columns[KEY_COLUMN];
+        // An id that was used and freed again is listed twice.
+        let mut is_listed = vec![false; self.row_id_bound as usize];
+        row_ids.retain(|&Reverse(row_id)| {
+            keys.load_bits(row_id) == 0 && !std::mem::replace(&mut is_listed[row_id as usize], true)
+        });
+        self.free_rows = row_ids.into();
+    }
+
+    /// Raises the row id bound above `row_id`. The new ids are free.
+    pub(super) fn extend_row_ids(&mut self, row_id: RowId) {
+        self.free_rows
+            .extend((self.row_id_bound..=row_id).map(Reverse));
+        self.row_id_bound = self.row_id_bound.max(row_id + 1);
+    }
+
     /// Stages one cell that is neither a state nor an address. Each column is staged at most once per change.
     #[inline]
     pub fn stage_bits(&mut self, column_id: ColumnId, bits: u64) {

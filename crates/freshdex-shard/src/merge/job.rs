@@ -9,6 +9,7 @@ use freshdex_vector::Quantizer;
 use itertools::Itertools;
 
 use super::Reservation;
+use super::inherited::copy_own_records;
 use super::payloads::{choose_encoder, choose_record_encoder, copy_payloads};
 use super::selection::{Selection, select_flushed_entries, select_live_entries};
 use crate::directory::{CommitPoint, Directory, DirectoryView, write_row_record};
@@ -305,6 +306,7 @@ impl JobContext {
             file: write_file(&*self.store, name, write_content)?,
             tier,
             quantizer,
+            is_inherited: false,
         }))
     }
 
@@ -323,6 +325,9 @@ impl JobContext {
         let bitmaps = selections.iter().map(|selection| &selection.bitmap[..]);
         match self.directory.layout.families[family_id].kind {
             FamilyKind::Vectors => copy_payloads(family_id, selections, None, output),
+            FamilyKind::Rows if self.table.manifest.has_inherited_files() => {
+                copy_own_records(&self.table, selections, output)
+            }
             FamilyKind::Rows | FamilyKind::Members { .. } => copy_payloads(
                 family_id,
                 selections,

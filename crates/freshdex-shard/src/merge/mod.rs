@@ -1,5 +1,6 @@
 //! Flushes, merges and quantizer training: what to run next, and running it.
 
+mod inherited;
 mod inputs;
 mod job;
 mod payloads;
@@ -231,8 +232,12 @@ impl JobPlanner {
         let family = &table.families[family_id];
         let summarize_file = |file: &TableFile| {
             let size_bytes = file.description.file.size_bytes;
-            let live_bytes =
-                (size_bytes as f64 * self.estimate_live_fraction(table, family_id, file)) as u64;
+            // Rewriting a shared file frees no space, so only `plan_inherited_rewrite` does it for its dead entries.
+            let live_fraction = match file.description.is_inherited {
+                true => 1.0,
+                false => self.estimate_live_fraction(table, family_id, file),
+            };
+            let live_bytes = (size_bytes as f64 * live_fraction) as u64;
             FileSummary {
                 oldest_write: file.description.tier.get_oldest_write(),
                 live_bytes,

@@ -17,7 +17,7 @@ const SAMPLE_BYTES: usize = 128 << 10;
 /// Longer payloads are sampled in pieces, so that one of them suffices both to train and to test a table.
 const SAMPLE_PIECE_BYTES: usize = 1 << 10;
 
-fn list_inputs(selections: &[Selection]) -> impl Iterator<Item = (&StoredSource, &Selection)> {
+pub fn list_inputs(selections: &[Selection]) -> impl Iterator<Item = (&StoredSource, &Selection)> {
     selections
         .iter()
         .filter_map(|selection| match &selection.source {

@@ -10,3 +10,4 @@ mod indexes;
 mod large_rows;
 mod memory;
 mod opening;
+mod splits;

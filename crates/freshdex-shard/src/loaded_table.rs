@@ -1,0 +1,137 @@
+//! The files of a manifest together with their row directory, before a shard starts on them.
+//!
+//! Invariant: after it has advanced to a manifest, it equals a table that was loaded from that manifest.
+
+use std::sync::Arc;
+
+use bumpalo::Bump;
+use freshdex_core::{EntryId, Error, Result};
+
+use crate::directory::{
+    DirectoryLoader, DirectoryUpdater, DirectoryWriter, StoredRecords, filter_record,
+};
+use crate::layout::{FamilyKind, Layout, ROWS_FAMILY, STATE_COLUMN};
+use crate::table::Table;
+use crate::text_removals::{OpenedFileTotals, TextChanges};
+use crate::{FileStore, TableManifest};
+
+/// The number of rows whose cache misses overlap.
+const WINDOW_ROW_COUNT: usize = 32;
+
+pub struct LoadedTable {
+    pub table: Arc<Table>,
+    pub directory_writer: DirectoryWriter,
+    pub remembered_deletes: Vec<EntryId>,
+    file_totals: OpenedFileTotals,
+}
+
+impl LoadedTable {
+    pub fn new(table: Arc<Table>, loader: DirectoryLoader<StoredRecords>) -> Result<Self> {
+        let (directory_writer, remembered_deletes) =
+            loader.finish_load(table.manifest.flushed.version)?;
+        let mut loaded = Self {
+            table,
+            directory_writer,
+            remembered_deletes,
+            file_totals: OpenedFileTotals::default(),
+        };
+        loaded.mark_text_files(&TextChanges::new());
+        Ok(loaded)
+    }
+
+    fn mark_text_files(&mut self, changes: &TextChanges) {
+        let flushed = self.table.manifest.flushed;
+        let writer = &mut self.directory_writer;
+        let point = writer.finish_batch(flushed.timestamp, flushed.version);
+        writer.text_totals = self.file_totals.mark_files(&self.table, &point, changes);
+    }
+
+    /// After an error, the table must be dropped.
+    pub fn advance_to_manifest(
+        &mut self,
+        store: &dyn FileStore,
+        manifest: &TableManifest,
+    ) -> Result<()> {
+        let loaded = &self.table.manifest;
+        if manifest.hash_range != loaded.hash_range
+            || manifest.flushed.version < loaded.flushed.version
+        {
+            return Err(Error::internal(format!(
+                "the manifest at {:?} does not continue the loaded one at {:?}",
+                manifest.flushed, loaded.flushed
+            )));
+        }
+        let layout = self.directory_writer.get_directory().layout.clone();
+        let table = Table::open(&layout, manifest, store, Some(&self.table))?;
+        let previous = std::mem::replace(&mut self.table, Arc::new(table));
+        let changes = self.apply_new_records(&layout, store, &previous)?;
+        self.mark_text_files(&changes);
+        while self.directory_writer.reclaim_garbage() > 0 {}
+        let view = self.directory_writer.get_view();
+        self.remembered_deletes.retain(|entry| {
+            view.read_stamp(STATE_COLUMN, entry.row_id).get_version() == entry.version
+        });
+        Ok(())
+    }
+
+    /// Applies the row records that were flushed after `previous`, and returns the text entries that they have ended.
+    fn apply_new_records(
+        &mut self,
+        layout: &Layout,
+        store: &dyn FileStore,
+        previous: &Table,
+    ) -> Result<TextChanges> {
+        let manifest = &self.table.manifest;
+        let new_versions = previous.manifest.flushed.version + 1..=manifest.flushed.version;
+        let text_families: Vec<_> = (0..layout.families.len())
+            .filter(|&id| matches!(layout.families[id].kind, FamilyKind::TextIndex { .. }))
+            .collect();
+        let mut old_text_entries = Vec::new();
+        let mut updater = DirectoryUpdater::new(&mut self.directory_writer, layout);
+        let mut arena = Bump::new();
+        for file in &self.table.families[ROWS_FAMILY].files {
+            let mut previous_files = previous.families[ROWS_FAMILY].files.iter();
+            if previous_files.any(|other| other.description.file == file.description.file) {
+                continue;
+            }
+            let segment = file.open_row_records(store);
+            let entries: Vec<_> = (0..segment.get_entry_count())
+                .map(|ordinal| (ordinal, segment.get_entry(ordinal)))
+                .filter(|(_, entry)| new_versions.contains(&entry.version))
+                .collect();
+            for window in entries.chunks(WINDOW_ROW_COUNT) {
+                arena.reset();
+                let row_ids = window.iter().map(|(_, entry)| entry.row_id);
+                updater.writer.get_view().prefetch_rows(row_ids);
+                for &(ordinal, entry) in window {
+                    for &family_id in &text_families {
+                        let liveness = updater.writer.get_view().get_liveness(family_id);
+                        let old_entry = liveness.get_entry(entry.row_id);
+                        old_text_entries.extend(old_entry.map(|old_entry| (family_id, old_entry)));
+                    }
+                    let record = segment.decode_payload(segment.get_payload(ordinal), &arena);
+                    if updater.replace_row(entry, filter_record(record, manifest.hash_range))? {
+                        self.remembered_deletes.push(entry);
+                    }
+                }
+            }
+        }
+        updater.finish_update();
+
+        // A row with several new records has listed the same entry for each.
+        old_text_entries.sort_unstable_by_key(|(family_id, entry)| (*family_id, entry.version));
+        old_text_entries.dedup();
+        let view = self.directory_writer.get_view();
+        let mut changes = TextChanges::new();
+        for (family_id, entry) in old_text_entries {
+            if !view.get_liveness(family_id).is_live(entry) {
+                changes
+                    .entry(family_id)
+                    .or_default()
+                    .removed_versions
+                    .push(entry.version);
+            }
+        }
+        Ok(changes)
+    }
+}

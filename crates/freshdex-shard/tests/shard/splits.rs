@@ -1,0 +1,161 @@
+//! A child of a split has its parent's rows of one hash range, whether it is opened or has advanced to its manifest.
+
+use std::collections::BTreeMap;
+
+use freshdex_core::schema::HashRange;
+use freshdex_core::{EntryId, Timestamp};
+use freshdex_shard::{MergeGoal, PreloadedShard, ShardOpener, ShardOptions, Snapshot};
+use rand::prelude::*;
+
+use crate::harness::{DELETE_RETENTION_MILLIS, TestShard, Write, encode_writes, read_rows};
+use crate::histories::generate_write;
+use crate::indexes::verify_indexes;
+
+/// The second lies within the first.
+const HASH_RANGES: [HashRange; 2] = [
+    HashRange {
+        start: 0,
+        end: u32::MAX / 3 * 2,
+    },
+    HashRange {
+        start: u32::MAX / 3,
+        end: u32::MAX / 3 * 2,
+    },
+];
+
+fn generate_writes(random: &mut StdRng, hash_range: Option<HashRange>) -> Vec<Write> {
+    let mut writes = Vec::new();
+    for _ in 0..60 {
+        let key = format!("key-{}", random.random_range(0..80));
+        if hash_range.is_none_or(|range| range.contains_key(key.as_bytes())) {
+            writes.push(generate_write(random, &key));
+        }
+    }
+    writes
+}
+
+fn list_deletes(snapshot: &Snapshot) -> BTreeMap<String, u64> {
+    let row_ids = 0..snapshot.get_row_id_bound();
+    let deletes = row_ids.filter_map(|row_id| snapshot.find_remembered_delete(row_id));
+    deletes
+        .map(|delete| (delete.key, delete.document_version))
+        .collect()
+}
+
+/// The scores depend on the number and the length of the live entries.
+fn list_scores(snapshot: &Snapshot) -> Vec<f32> {
+    let field_id = snapshot.get_schema().find_field("content").unwrap();
+    let index = snapshot.get_text_index(field_id).unwrap();
+    let mut is_live = |entry: EntryId, _: f32| index.get_liveness().is_live(entry);
+    let hits = index
+        .create_searcher(|| false)
+        .prepare_match(&["word0"], 1)
+        .unwrap()
+        .search_top(1000, &mut is_live)
+        .unwrap();
+    hits.iter().map(|hit| hit.score).collect()
+}
+
+/// Changes `parent` while the result follows some of its manifests.
+fn preload_child(
+    random: &mut StdRng,
+    parent: &mut TestShard,
+    parent_range: Option<HashRange>,
+    hash_range: HashRange,
+) -> PreloadedShard {
+    let manifest = parent.manifest.create_child(hash_range);
+    let opener = ShardOpener::new(
+        parent.definition.clone(),
+        ShardOptions::for_tests(),
+        parent.store.clone(),
+        &manifest,
+    );
+    let mut child = opener.unwrap().finish_load().unwrap();
+    for _ in 0..5 {
+        for _ in 0..random.random_range(0..4) {
+            // Row ids of expired deletes pass from one hash range to another.
+            parent.clock_millis += random.random_range(0..DELETE_RETENTION_MILLIS);
+            parent.apply_writes(&generate_writes(random, parent_range));
+            parent.flush_memtables();
+            if random.random_bool(0.5) {
+                parent.finish_merges(MergeGoal::Background {
+                    now: parent.get_timestamp(),
+                });
+            }
+        }
+        let manifest = parent.manifest.create_child(hash_range);
+        child = child.advance_to_manifest(&manifest).unwrap();
+    }
+    child
+}
+
+/// Makes `table` its own child, and compares that with the parent and with a child that is opened from the files.
+fn split_table(
+    random: &mut StdRng,
+    table: &mut TestShard,
+    parent_range: Option<HashRange>,
+    hash_range: HashRange,
+) {
+    let child = preload_child(random, table, parent_range, hash_range);
+    let mut expected_rows = read_rows(&table.get_snapshot());
+    expected_rows.retain(|key, _| hash_range.contains_key(key.as_bytes()));
+    let mut expected_deletes = list_deletes(&table.get_snapshot());
+    expected_deletes.retain(|key, _| hash_range.contains_key(key.as_bytes()));
+    table.manifest = child.get_manifest().clone();
+    (table.shard, table.writer) = child.start_shard();
+    let (opened, mut opened_writer) = table.open_replica();
+    for _ in 0..3 {
+        let snapshots = [
+            table.get_snapshot(),
+            opened.get_snapshot(Timestamp::MAX).unwrap(),
+        ];
+        let [preloaded_scores, opened_scores] = snapshots.map(|snapshot| {
+            assert_eq!(read_rows(&snapshot), expected_rows);
+            assert_eq!(list_deletes(&snapshot), expected_deletes);
+            verify_indexes(&snapshot, &expected_rows);
+            list_scores(&snapshot)
+        });
+        assert_eq!(preloaded_scores, opened_scores);
+
+        let writes = generate_writes(random, Some(hash_range));
+        let expected_results = table.apply_writes(&writes);
+        let encoded = encode_writes(&table.definition, &writes);
+        let results = opened_writer.apply_batch(table.get_timestamp(), &encoded);
+        assert_eq!(results.unwrap(), expected_results);
+        expected_rows = read_rows(&table.get_snapshot());
+        expected_deletes = list_deletes(&table.get_snapshot());
+    }
+    table.flush_memtables();
+}
+
+#[test]
+fn repeated_splits_keep_rows_versions_deletes_and_indexes() {
+    for seed in 0..24 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut table = TestShard::new();
+        let [first_range, second_range] = HASH_RANGES;
+        split_table(random, &mut table, None, first_range);
+        split_table(random, &mut table, Some(first_range), second_range);
+
+        let expected_rows = read_rows(&table.get_snapshot());
+        assert!(table.manifest.has_inherited_files());
+        let mut job_count = 0;
+        while let Some((_, job)) = table
+            .shard
+            .plan_inherited_rewrite(&format!("rewrite-{job_count}"))
+        {
+            job_count += 1;
+            table.commit_edit(job.run().unwrap());
+        }
+        assert!(!table.manifest.has_inherited_files());
+
+        // No row of another shard is left in the files, so the widest range adds none.
+        table.manifest = table.manifest.create_child(HashRange {
+            start: 0,
+            end: u32::MAX,
+        });
+        let snapshot = table.open_replica().0.get_snapshot(Timestamp::MAX).unwrap();
+        assert_eq!(read_rows(&snapshot), expected_rows, "seed {seed}");
+        verify_indexes(&snapshot, &expected_rows);
+    }
+}
