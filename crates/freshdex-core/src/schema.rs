@@ -28,6 +28,9 @@ pub struct IndexDefinition {
     pub shard_count: Option<u32>,
     /// Standbys per shard. `None` means one, where the cluster has a second node.
     pub replica_count: Option<u32>,
+    /// Has no effect. Bulk loaders read it, change it and restore it.
+    #[serde(default)]
+    pub refresh_interval: Option<String>,
     /// How long a delete with an external version is remembered (`index.gc_deletes`).
     pub delete_retention: Duration,
     /// The same for any other delete. Its default is shorter, because a remembered delete occupies a row.

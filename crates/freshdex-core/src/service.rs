@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::export::{Export, ExportCursor, ExportId, ExportPage};
+use crate::mapping::SettingsUpdate;
 use crate::operation::OperationResult;
 use crate::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use crate::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
@@ -92,6 +93,9 @@ pub trait Service: Send + Sync + 'static {
 
     /// Releases the snapshots of an export. An unknown id has no effect.
     async fn close_export(&self, export_id: ExportId);
+
+    /// Returns the updated index once every node uses its settings. Standbys are added and removed afterward.
+    async fn update_settings(&self, index_name: &str, update: &SettingsUpdate) -> Result<Index>;
 
     /// Returns when all earlier writes are in runs.
     async fn flush_index(&self, index: &Index) -> Result<()>;

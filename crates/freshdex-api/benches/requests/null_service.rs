@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
+use freshdex_core::mapping::SettingsUpdate;
 use freshdex_core::operation::{OperationResult, OperationStatus};
 use freshdex_core::search::{Document, Hit, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::{ClusterStatus, Index, NodeStatistics, Service, ShardOperations};
@@ -100,6 +101,10 @@ impl Service for NullService {
     }
 
     async fn close_export(&self, _: ExportId) {}
+
+    async fn update_settings(&self, _: &str, _: &SettingsUpdate) -> Result<Index> {
+        refuse_request()
+    }
 
     async fn flush_index(&self, _: &Index) -> Result<()> {
         refuse_request()

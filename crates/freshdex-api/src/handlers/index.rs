@@ -1,7 +1,8 @@
 //! Creates, describes, maintains and deletes indexes.
 
-use freshdex_core::json::{JsonValue, decode_text};
-use freshdex_core::mapping::{check_settings_update, parse_index_definition, validate_index_name};
+use freshdex_core::mapping::{
+    SettingsError, SettingsUpdate, parse_index_definition, validate_index_name,
+};
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind};
 use http::StatusCode;
@@ -115,6 +116,9 @@ pub(super) fn describe_settings(Index { id, definition }: &Index) -> Value {
         "number_of_replicas": definition.replica_count.unwrap_or(1).to_string(),
         "gc_deletes": format!("{}ms", definition.delete_retention.as_millis()),
     });
+    if let Some(interval) = &definition.refresh_interval {
+        settings["refresh_interval"] = json!(interval);
+    }
     let schema = &definition.schema;
     if !schema.sort_fields.is_empty() {
         let names: Vec<&str> = schema
@@ -127,21 +131,38 @@ pub(super) fn describe_settings(Index { id, definition }: &Index) -> Value {
     json!({"index": settings})
 }
 
+/// Changes no index unless the update is valid for all.
 pub async fn update_settings(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    request.list_indexes().await?;
-    let body = std::mem::take(&mut request.body);
-    let size_bytes = body.len();
-    let check = move || {
-        Ok(check_settings_update(&JsonValue::parse_request(
-            decode_text(&body)?,
-        )?)?)
-    };
-    request
-        .api
-        .body_reader
-        .run_sized_work(size_bytes, check)
-        .await?;
+    if request.body.is_empty() {
+        return Err(ApiError::missing_body());
+    }
+    let update = SettingsUpdate::parse_body(&request.body).map_err(convert_settings_error)?;
+    let indexes = request.list_indexes().await?;
+    for index in &indexes {
+        update
+            .apply_update(&index.definition)
+            .map_err(convert_settings_error)?;
+    }
+    for index in &indexes {
+        let service = &request.api.service;
+        service
+            .update_settings(&index.definition.name, &update)
+            .await?;
+    }
     Ok(create_json_response(&json!({"acknowledged": true})))
+}
+
+fn convert_settings_error(error: SettingsError) -> ApiError {
+    let reason = error.to_string();
+    match error {
+        SettingsError::Empty => ApiError::failed_validation(reason),
+        SettingsError::Unknown(_) => {
+            ApiError::new(StatusCode::BAD_REQUEST, "settings_exception", reason)
+        }
+        SettingsError::Static { .. } | SettingsError::Invalid(_) => {
+            ApiError::illegal_argument(reason)
+        }
+    }
 }
 
 /// `_flush`, `_forcemerge`, and `_refresh`, which has nothing to do.

@@ -74,7 +74,7 @@ async fn invalid_admin_request_is_refused_and_changes_nothing() {
         ),
         (
             "PUT /shop/_settings",
-            r#"{"number_of_replicas":2}"#,
+            r#"{"number_of_replicas":-1}"#,
             400,
             "[number_of_replicas]",
         ),

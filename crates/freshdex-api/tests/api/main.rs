@@ -14,4 +14,5 @@ mod protocol;
 mod query;
 mod response_budget;
 mod search;
+mod settings;
 mod write;

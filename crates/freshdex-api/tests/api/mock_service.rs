@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
+use freshdex_core::mapping::SettingsUpdate;
 use freshdex_core::operation::{
     MemberDecoder, MemberName, OperationDecoder, OperationKind, OperationResult, OperationStatus,
     SemanticsVersion,
@@ -263,6 +264,14 @@ impl Service for MockService {
     }
 
     async fn close_export(&self, _: ExportId) {}
+
+    async fn update_settings(&self, index_name: &str, update: &SettingsUpdate) -> Result<Index> {
+        let mut index = self.find_index(index_name).await?;
+        index.definition = Arc::new(update.apply_update(&index.definition)?);
+        let indexes = &mut self.state.lock().indexes;
+        indexes.insert(index_name.to_owned(), index.clone());
+        Ok(index)
+    }
 
     async fn flush_index(&self, index: &Index) -> Result<()> {
         self.record_admin_call(format!("flush {}", index.definition.name))

@@ -31,6 +31,11 @@ pub(crate) enum Administration {
         /// An earlier attempt may have deleted the index.
         is_repeated: bool,
     },
+    /// Changes nothing unless the index still equals `expected`.
+    ReplaceDefinition {
+        expected: Index,
+        definition: Arc<IndexDefinition>,
+    },
     SetMergesPaused(bool),
     GetStatus,
 }
@@ -40,6 +45,8 @@ pub(crate) enum AdministrationReply {
     Index(Index),
     /// A `ClusterStatus` as JSON, because postcard cannot encode its flattened field.
     Status(String),
+    /// The index has changed since the request was prepared.
+    Conflict,
     Done,
 }
 
@@ -101,6 +108,10 @@ impl Coordinator {
                         )
                     })
             }
+            Administration::ReplaceDefinition {
+                expected,
+                definition,
+            } => self.change_definition(&expected, &definition),
             Administration::SetMergesPaused(is_paused) => {
                 self.state.merges_paused = is_paused;
                 Ok(AdministrationReply::Done)
@@ -132,9 +143,22 @@ impl Coordinator {
         }
     }
 
+    fn change_definition(
+        &mut self,
+        expected: &Index,
+        definition: &IndexDefinition,
+    ) -> Result<AdministrationReply> {
+        if self.state.find_definition_version(expected.id) != Some(expected.definition.version) {
+            return Ok(AdministrationReply::Conflict);
+        }
+        self.replace_definition(expected.id, definition.clone());
+        Ok(AdministrationReply::Index(
+            self.state.indexes[&expected.id].index.clone(),
+        ))
+    }
+
     /// Makes `definition` the next version of an existing index. Requests that were parsed with an earlier one are
     /// parsed again.
-    #[expect(dead_code, reason = "no request changes a definition yet")]
     pub(super) fn replace_definition(
         &mut self,
         index_id: IndexId,

@@ -3,6 +3,7 @@
 //! A query chooses a view among the coordinator's publications, and reads every shard at the view's timestamp on a
 //! replica that has applied that far. It therefore never waits for a write, and sees each batch whole or not at all.
 
+mod definition;
 mod export;
 mod inbox;
 pub(crate) mod monitoring;

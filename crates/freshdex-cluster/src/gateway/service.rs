@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
+use freshdex_core::mapping::SettingsUpdate;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::{
@@ -41,7 +42,10 @@ impl Gateway {
     }
 
     /// Each change can be repeated safely. One that was sent and not answered may have been made.
-    async fn change_cluster(&self, mut request: Administration) -> Result<AdministrationReply> {
+    pub(super) async fn change_cluster(
+        &self,
+        mut request: Administration,
+    ) -> Result<AdministrationReply> {
         self.load_current_state().await?;
         let attempt = || {
             let call = self.call_coordinator(request.clone());
@@ -243,6 +247,14 @@ impl Service for Gateway {
 
     async fn close_export(&self, export_id: ExportId) {
         self.unpin_export(export_id).await;
+    }
+
+    async fn update_settings(&self, index_name: &str, update: &SettingsUpdate) -> Result<Index> {
+        self.change_definition(
+            index_name,
+            |definition| Ok(update.apply_update(definition)?),
+        )
+        .await
     }
 
     async fn flush_index(&self, index: &Index) -> Result<()> {
