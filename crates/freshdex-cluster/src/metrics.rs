@@ -33,6 +33,8 @@ pub(crate) enum Counter {
     SearchesWithSecondPhase,
     /// Restarts of a query at a lower priority, after it exceeded a time slice.
     QueriesDeprioritized,
+    /// Queries that ran on the disk-read pool.
+    QueriesPaged,
     QueryCpuNanosecondsGet,
     QueryCpuNanosecondsFilter,
     QueryCpuNanosecondsKeyword,

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use freshdex_core::operation::MemberName;
 use freshdex_core::prefetch::{CACHE_LINE_BYTES, prefetch_line};
+use freshdex_core::schema::FieldKind;
 use freshdex_core::search::{Document, SourceFilter};
 use freshdex_core::source_filter::MemberSelection;
 use freshdex_core::{Result, RowId};
@@ -45,6 +46,14 @@ pub fn get_documents(
         .iter()
         .map(|row_id| row_id.and_then(|_| documents.next()))
         .collect())
+}
+
+/// Returns whether documents with `source_filter` contain a full vector.
+pub fn selects_vectors(snapshot: &Snapshot, source_filter: &SourceFilter) -> bool {
+    snapshot.get_schema().fields.iter().any(|field| {
+        matches!(field.kind, FieldKind::Vector { .. })
+            && source_filter.select_member(&field.name) != MemberSelection::Excluded
+    })
 }
 
 struct DocumentReader<'a> {

@@ -33,7 +33,7 @@ mod vector_scan;
 pub use aggregation::MAX_BUCKET_COUNT;
 pub use budget::Budget;
 pub use context::PlanHint;
-pub use fetch::{fetch_documents, get_documents};
+pub use fetch::{fetch_documents, get_documents, selects_vectors};
 pub use hit_limit::choose_hit_limit;
 pub use neighbors::{bind_neighbors, list_neighbor_requests};
 pub use results::{

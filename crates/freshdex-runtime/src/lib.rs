@@ -43,6 +43,8 @@ pub enum Executor {
 pub enum Pool {
     /// Applies committed batches, which acknowledgements wait for.
     Apply,
+    /// Runs the short queries that may wait for the disk. Its thread count is the disk's queue depth, not the core count.
+    DiskRead,
     /// Runs the queries that are too long for an executor, within a time slice.
     Query,
     /// Flushes that have fallen behind, and the opening of replicas. Unlike the pools below, it never runs in the idle scheduling class.

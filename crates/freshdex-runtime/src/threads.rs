@@ -46,6 +46,7 @@ impl Threads {
         ];
         let pools = [
             ("apply", core_count, 0),
+            ("disk-read", core_count.max(8) * 4, REQUEST_NICENESS),
             ("query", half_count, 4),
             ("urgent-flush", half_count, 4),
             ("deallocation", 1, 4),

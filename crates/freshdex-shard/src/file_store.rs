@@ -9,6 +9,8 @@ use freshdex_core::{Error, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::PageCache;
+
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 /// A file that a manifest names.
@@ -43,7 +45,7 @@ impl FileReference {
 pub(crate) enum Residency {
     /// At once, so that no reader takes a page fault.
     Resident,
-    /// At their first read, so that the others do not count toward the resident memory.
+    /// At their first read, or when the [`PageCache`] loads them.
     OnDemand,
 }
 
@@ -55,9 +57,14 @@ pub trait FileStore: Send + Sync {
     /// Returns the content of a complete file. The content stays valid after the file is deleted.
     fn open_file(&self, name: &str) -> io::Result<Bytes>;
 
-    /// Like [`Self::open_file`], for a file of which little is read. A store of mapped files maps no page in advance.
+    /// Like [`Self::open_file`], but a store of mapped files maps no page in advance.
     fn open_file_on_demand(&self, name: &str) -> io::Result<Bytes> {
         self.open_file(name)
+    }
+
+    /// Returns what keeps the mapped files within the node's memory, or `None` if the files are not mapped.
+    fn get_page_cache(&self) -> Option<&PageCache> {
+        None
     }
 
     /// Returns how many more bytes fit. Merges reclaim dead bytes sooner if that is little.

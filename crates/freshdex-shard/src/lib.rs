@@ -22,6 +22,7 @@ mod merge;
 mod options;
 mod ordered;
 mod packed_table;
+mod paging;
 mod read;
 mod shard;
 mod sources;
@@ -41,6 +42,7 @@ pub use manifest::{TableEdit, TableManifest};
 pub use merge::{Job, JobInputs, MergeGoal};
 pub use options::{IndexLimits, ShardOptions, StoredLimits};
 pub use ordered::{IndexEntry, IndexKey};
+pub use paging::{FileContent, PAGE_CACHE_TICK_INTERVAL, PageCache, PageCacheStatistics, Priority};
 pub use read::{
     AttributeIndex, IndexRanges, IndexScan, Row, RowReader, Snapshot, TextIndex, VectorIndex,
 };

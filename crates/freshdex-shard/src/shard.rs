@@ -365,7 +365,7 @@ impl Shard {
     }
 
     /// Returns the bytes that queries read for the file `name`. Files of row records and replaced files have none.
-    pub fn find_queried_file(&self, name: &str) -> Option<bytes::Bytes> {
+    pub fn find_queried_file(&self, name: &str) -> Option<crate::FileContent> {
         let table = self.get_table();
         let families = (table.families.iter().enumerate()).filter(|(id, _)| *id != ROWS_FAMILY);
         let mut files = families.flat_map(|(_, family)| &family.files);

@@ -1,6 +1,6 @@
 //! The opened files of one manifest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -9,18 +9,18 @@ use freshdex_text::{TextSegment, TextSource};
 use freshdex_vector::{Quantizer, VectorSegment, VectorSource};
 
 use crate::file_store::{Residency, read_file};
-use crate::layout::{Family, FamilyId, FamilyKind, Layout};
+use crate::layout::{Family, FamilyId, FamilyKind, Layout, TEXT_FAMILY};
 use crate::manifest::{FamilyManifest, SourceFile};
 use crate::ordered::{OrderedSegment, OrderedSource};
 use crate::sources::Source;
 use crate::stored::{StoredSegment, StoredSource, SymbolTable};
-use crate::{FileReference, FileStore, TableManifest};
+use crate::{FileContent, FileReference, FileStore, Priority, TableManifest};
 
 #[derive(Clone)]
 pub struct TableFile {
     pub description: SourceFile,
     /// The bytes that `source` reads.
-    pub content: Bytes,
+    pub content: FileContent,
     pub source: Source,
     /// The flushed version when this replica opened the file.
     pub opened_version: Version,
@@ -62,8 +62,31 @@ fn get_quantizer_name(file: &Option<FileReference>) -> &str {
     file.as_ref().map_or("", |file| &file.name)
 }
 
+/// Returns the regions of a file of `family`.
+fn divide_content(
+    family_id: FamilyId,
+    family: &Family,
+    content: Bytes,
+    source: &Source,
+) -> FileContent {
+    let segment = match source {
+        Source::Stored(StoredSource::Segment(segment)) => segment,
+        Source::Text(_) => return FileContent::for_index(content, Priority::TextIndex),
+        _ => return FileContent::for_index(content, Priority::Index),
+    };
+    let priority = match family.kind {
+        // Of row records, only the merge planner reads the entries through this mapping.
+        FamilyKind::Rows => None,
+        FamilyKind::Vectors => Some(Priority::Vectors),
+        _ if family_id == TEXT_FAMILY => Some(Priority::Text),
+        _ => Some(Priority::Members),
+    };
+    FileContent::for_stored_segment(content, segment.get_payload_region().clone(), priority)
+}
+
 impl TableFamily {
     fn open(
+        family_id: FamilyId,
         family: &Family,
         manifest: &FamilyManifest,
         store: &dyn FileStore,
@@ -103,12 +126,6 @@ impl TableFamily {
                 opened.quantizers.insert(name.to_owned(), quantizer);
             }
         }
-        // Only the merge planner reads row records through these mappings, and only a sample of their entries.
-        let residency = if matches!(family.kind, FamilyKind::Rows) {
-            Residency::OnDemand
-        } else {
-            Residency::Resident
-        };
         for description in &manifest.files {
             let file = match previous
                 .files
@@ -121,7 +138,7 @@ impl TableFamily {
                 },
                 None => {
                     let (content, source) =
-                        read_file(store, &description.file, residency, |content| {
+                        read_file(store, &description.file, Residency::OnDemand, |content| {
                             Ok((
                                 content.clone(),
                                 opened.open_source(family, description, content, previous)?,
@@ -129,7 +146,7 @@ impl TableFamily {
                         })?;
                     TableFile {
                         description: description.clone(),
-                        content,
+                        content: divide_content(family_id, family, content, &source),
                         source,
                         opened_version: flushed_version,
                         estimate_version: flushed_version,
@@ -242,6 +259,7 @@ impl Table {
             .map(|(family_id, family)| {
                 let previous = previous.map_or(&empty_family, |table| &table.families[family_id]);
                 TableFamily::open(
+                    family_id,
                     family,
                     manifest
                         .families
@@ -252,10 +270,30 @@ impl Table {
                     manifest.flushed.version,
                 )
             });
-        Ok(Self {
+        let table = Self {
             manifest: manifest.clone(),
             families: families.collect::<Result<_>>()?,
-        })
+        };
+        if let Some(page_cache) = store.get_page_cache() {
+            page_cache.add_files(&table.list_new_contents(previous));
+        }
+        Ok(table)
+    }
+
+    fn list_files(&self) -> impl Iterator<Item = &TableFile> {
+        self.families.iter().flat_map(|family| &family.files)
+    }
+
+    /// Returns the contents of the files that `previous` has not opened.
+    fn list_new_contents(&self, previous: Option<&Self>) -> Vec<&FileContent> {
+        let previous_files = previous.into_iter().flat_map(Self::list_files);
+        let previous_names: BTreeSet<_> = previous_files
+            .map(|file| &file.description.file.name)
+            .collect();
+        self.list_files()
+            .filter(|file| !previous_names.contains(&file.description.file.name))
+            .map(|file| &file.content)
+            .collect()
     }
 
     /// Returns a table with only the files that a job of one family reads. A long job would otherwise keep the disk

@@ -312,6 +312,8 @@ impl Service for Gateway {
             .map(|index| index.pressure);
         let store_answer_time = self.replicas.control_store.get_last_answer_time();
         let store_silence = self.runtime.get_elapsed(store_answer_time);
+        let page_cache = self.replicas.cache.get_page_cache();
+        let paging = page_cache.map_or_else(Default::default, |cache| cache.get_statistics());
         let gauges = [
             ("store_silence_seconds", store_silence.as_secs_f64()),
             (
@@ -332,6 +334,9 @@ impl Service for Gateway {
                 "running_merges",
                 self.metrics.running_merges.get_count() as f64,
             ),
+            ("resident_file_bytes", paging.resident_bytes as f64),
+            ("paged_file_bytes", paging.paged_bytes as f64),
+            ("paged_index_bytes", paging.paged_index_bytes as f64),
             ("write_pressure", f64::from(pressures.fold(0.0, f32::max))),
             (
                 "transfer_chunk_limit",

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use freshdex_core::operation::OperationResult;
 use freshdex_core::{Result, Timestamp};
-use freshdex_runtime::{Executor, Pool, TaskHandle, Time};
-use freshdex_shard::{ShardStatistics, ShardWriter};
+use freshdex_runtime::{Executor, Pool, TaskHandle, Time, contain_panic};
+use freshdex_shard::{Priority, ShardStatistics, ShardWriter};
 
 use super::retention::SnapshotRetention;
 use super::storage::ReplicaStorage;
@@ -216,6 +216,23 @@ impl Engine {
     }
 }
 
+/// Starts the disk reads of the first of `batches`, and returns how many those are.
+fn prefetch_pages(writer: &ShardWriter, batches: &[Arc<CommittedBatch>]) -> usize {
+    const MAX_PREFETCHED_BYTES: usize = 256 << 10;
+    let mut prefetched_bytes = 0;
+    for (index, batch) in batches.iter().enumerate() {
+        if prefetched_bytes >= MAX_PREFETCHED_BYTES {
+            return index;
+        }
+        if let Payload::Operations(encoded) = &batch.payload {
+            // Applying the batch would panic too, and only that is attributed to it.
+            _ = contain_panic(|| writer.prefetch_pages(encoded));
+            prefetched_bytes += encoded.len();
+        }
+    }
+    batches.len()
+}
+
 fn apply_batches(
     storage: &ReplicaStorage,
     mut writer: Box<ShardWriter>,
@@ -224,7 +241,11 @@ fn apply_batches(
     events: &EventSender,
 ) -> Result<()> {
     let (mut results, mut remaining_count) = (Vec::new(), OPERATIONS_BEFORE_FIRST_PROGRESS_EVENT);
+    let mut prefetched_count = 0;
     for (index, batch) in batches.iter().enumerate() {
+        if index >= prefetched_count && events.host.is_paged(Priority::Vectors) {
+            prefetched_count = index + prefetch_pages(&writer, &batches[index..]);
+        }
         let batch_results = match &batch.payload {
             Payload::Operations(encoded) => storage.apply_marker.run_batch(
                 batch.timestamp,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use freshdex_core::{Error, Result};
 use freshdex_runtime::Runtime;
+use freshdex_shard::Priority;
 use freshdex_wal::Store;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -76,6 +77,12 @@ impl ReplicaHost {
             scrub_lock: tokio::sync::Mutex::default(),
             event_sink,
         }
+    }
+
+    /// Returns whether a reader of table files up to `priority` may have to wait for the disk.
+    pub(super) fn is_paged(&self, priority: Priority) -> bool {
+        let page_cache = self.cache.get_page_cache();
+        page_cache.is_some_and(|page_cache| page_cache.is_paged(priority))
     }
 
     /// Returns the index of a shard as the newest known cluster state has it.

@@ -144,7 +144,7 @@ mod tests {
     use crate::replica::storage::cache::{Cache, DiskCache};
 
     fn restart_process(directory: &Path, release: &str) -> ApplyMarker {
-        let cache = DiskCache::open(directory, 1).unwrap();
+        let cache = DiskCache::open(directory, 1, None).unwrap();
         ApplyMarker::load(cache.open_words("marker").unwrap(), release)
     }
 

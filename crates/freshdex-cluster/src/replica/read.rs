@@ -3,6 +3,7 @@
 //! A read starts on the thread that received it, because most take less time than a switch to another thread. One
 //! that exceeds its time slice restarts on the query pool, and then on the scan pool, each at a lower priority. So
 //! expensive queries wait for each other and not in front of cheap ones, and no cost estimate is needed.
+//! A read of paged files spends its first slice on the disk-read pool, so that no connection waits for the disk with it.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -15,10 +16,10 @@ use freshdex_core::{Error, ErrorKind, Result, RowId, ShardId, Timestamp};
 use freshdex_query::{
     Budget, MergedResult, PlanHint, QueryClass, ShardResult, choose_hit_limit, classify_request,
     collect_text_statistics, fetch_documents, get_documents, list_incomplete_shards, merge_hits,
-    merge_results, search_shard, search_shard_with_limit,
+    merge_results, search_shard, search_shard_with_limit, selects_vectors,
 };
 use freshdex_runtime::{Pool, contain_panic, get_thread_cpu_time};
-use freshdex_shard::Snapshot;
+use freshdex_shard::{Priority, Snapshot};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
@@ -77,9 +78,12 @@ impl ReplicaHost {
             snapshots,
             finished_results: Mutex::default(),
         };
-        if pinned.count_rows() <= MAX_INLINE_ROWS
+        let is_short = pinned.count_rows() <= MAX_INLINE_ROWS
             && !pinned.has_aggregations()
-            && !pinned.expects_large_sources()
+            && !pinned.expects_large_sources();
+        let reads_disk = pinned.may_read_disk();
+        if is_short
+            && !reads_disk
             && let Some(reply) = pinned.run_read(INLINE_TIME_SLICE, &|| false)
         {
             return reply;
@@ -91,8 +95,14 @@ impl ReplicaHost {
         })?;
         let (pinned, query_timeout) = (Arc::new(pinned), self.config.query_timeout);
         let deadline = self.runtime.get_time() + query_timeout;
-        for (pool, time_slice) in [(Pool::Query, POOL_TIME_SLICE), (Pool::Scan, query_timeout)] {
-            self.metrics.add_count(Counter::QueriesDeprioritized, 1);
+        let attempts = [
+            (Pool::DiskRead, INLINE_TIME_SLICE, Counter::QueriesPaged),
+            (Pool::Query, POOL_TIME_SLICE, Counter::QueriesDeprioritized),
+            (Pool::Scan, query_timeout, Counter::QueriesDeprioritized),
+        ];
+        let skipped_count = usize::from(!is_short || !reads_disk);
+        for (pool, time_slice, counter) in attempts.into_iter().skip(skipped_count) {
+            self.metrics.add_count(counter, 1);
             let job_read = pinned.clone();
             let job = move || {
                 // Once the caller is cancelled, the job holds the only reference.
@@ -131,14 +141,30 @@ impl PinnedRead {
 
     /// A read's source limit is high only if it has many rows, or if an earlier attempt exceeded a lower one.
     fn expects_large_sources(&self) -> bool {
-        let filter = match &self.read {
-            ShardRead::Get { filter, .. } | ShardRead::Fetch { filter, .. } => filter,
+        let filter = self.get_source_filter();
+        filter.and_then(|filter| filter.limit_bytes) > Some(MAX_INLINE_SOURCE_BYTES)
+    }
+
+    fn get_source_filter(&self) -> Option<&SourceFilter> {
+        match &self.read {
+            ShardRead::Get { filter, .. } | ShardRead::Fetch { filter, .. } => Some(filter),
             ShardRead::Rank { request, .. } | ShardRead::Search { request, .. } => {
-                &request.source_filter
+                Some(&request.source_filter)
             }
-            ShardRead::Statistics { .. } => return false,
-        };
-        filter.limit_bytes > Some(MAX_INLINE_SOURCE_BYTES)
+            ShardRead::Statistics { .. } => None,
+        }
+    }
+
+    fn may_read_disk(&self) -> bool {
+        self.host.is_paged(Priority::Vectors)
+            && (self.host.is_paged(Priority::Members) || self.reads_vectors())
+    }
+
+    fn reads_vectors(&self) -> bool {
+        let ranks_vectors = matches!(&self.read, ShardRead::Rank { request, .. } | ShardRead::Search { request, .. }
+            if classify_request(request) >= QueryClass::Vector);
+        let source = self.snapshots.first().zip(self.get_source_filter());
+        ranks_vectors || source.is_some_and(|(snapshot, filter)| selects_vectors(snapshot, filter))
     }
 
     /// An aggregation reads every match, so it would often lose its inline slice to a restart.

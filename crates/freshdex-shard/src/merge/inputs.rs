@@ -22,7 +22,14 @@ impl JobInputs {
             let reference = &file.description.file;
             let reopened =
                 (self.store.as_ref()).and_then(|store| store.open_file(&reference.name).ok());
-            reference.verify_content(reopened.as_ref().unwrap_or(&file.content))?;
+            let range = 0..reference.size_bytes as usize;
+            match reopened {
+                Some(content) => reference.verify_content(&content)?,
+                None => reference.verify_checksum(
+                    reference.size_bytes,
+                    file.content.extend_checksum(0, range),
+                )?,
+            }
         }
         Ok(())
     }

@@ -83,8 +83,8 @@ pub fn copy_payloads(
     );
     for (source, selection) in list_inputs(selections) {
         let needs_transcoding = source.get_symbol_table() != table.as_ref();
-        selection.list_ordinals().try_for_each(|ordinal| {
-            let mut payload = source.get_payload(ordinal);
+        let mut entries = source.scan_entries(selection.list_ordinals());
+        entries.try_for_each(|(entry, mut payload)| {
             if needs_transcoding {
                 arena.reset();
                 payload = source.decode_payload(payload, &arena);
@@ -92,7 +92,7 @@ pub fn copy_payloads(
                     .as_mut()
                     .map_or(payload, |encoder| encoder.encode_payload(payload));
             }
-            writer.append_entry(source.get_entry(ordinal), payload)
+            writer.append_entry(entry, payload)
         })?;
     }
     writer.finish_segment(table.as_deref())

@@ -128,8 +128,10 @@ impl<'a> RowReader<'a> {
             )
         };
         StoredSources::locate_in_families(&payloads, get_lookup, |location| {
+            location.inspect(|(source, payload)| source.prefetch_pages(payload));
             locations.push(location)
         });
+        self.prefetch_vectors(row_ids);
         payloads
             .iter_mut()
             .zip(locations)
@@ -274,6 +276,19 @@ impl<'a> RowReader<'a> {
             row_ids
                 .iter()
                 .for_each(|&row_id| column.prefetch_cell(row_id));
+        }
+    }
+
+    /// Starts the disk reads of the selected vectors, and loads the entries that locate them.
+    fn prefetch_vectors(&self, row_ids: &[RowId]) {
+        for (_, mirror) in &self.members {
+            if let Some(Mirror::Vector(family_id)) = *mirror {
+                let liveness = self.snapshot.get_liveness(family_id);
+                let entries = row_ids.iter().filter_map(|&id| liveness.get_entry(id));
+                let entries: SmallVec<[_; BATCH_ROW_COUNT]> = entries.collect();
+                let vectors = &self.snapshot.sources.get_family(family_id).stored;
+                vectors.locate_payloads(&entries, |_| {});
+            }
         }
     }
 

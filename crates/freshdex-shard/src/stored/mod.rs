@@ -24,6 +24,9 @@ pub use segment::{StoredSegment, StoredSegmentWriter};
 /// The number of lookups whose cache misses overlap.
 const LOOKUP_WINDOW_COUNT: usize = 32;
 
+/// A patch may need only the length of a longer payload, so the remainder is read from the disk when it is used.
+pub const MAX_SPECULATIVE_READ_BYTES: usize = 8 << 10;
+
 #[derive(Clone)]
 pub enum StoredSource {
     Memtable(Arc<StoredMemtable>),
@@ -71,6 +74,32 @@ impl StoredSource {
         match self {
             Self::Memtable(memtable) => memtable.get_payload(ordinal),
             Self::Segment(segment) => segment.get_payload(ordinal),
+        }
+    }
+
+    /// Iterates over the entries of the ascending `ordinals` with their payloads as stored, and reads ahead on the disk.
+    pub fn scan_entries(
+        &self,
+        ordinals: impl Iterator<Item = u32>,
+    ) -> impl Iterator<Item = (EntryId, &[u8])> {
+        let mut readahead = match self {
+            Self::Memtable(_) => None,
+            Self::Segment(segment) => Some(segment.start_readahead()),
+        };
+        ordinals.map(move |ordinal| {
+            let payload = self.get_payload(ordinal);
+            if let Some(readahead) = &mut readahead {
+                readahead.announce_read(payload);
+            }
+            (self.get_entry(ordinal), payload)
+        })
+    }
+
+    /// Starts reading `payload` from the disk if it may not be in memory.
+    #[inline]
+    pub fn prefetch_pages(&self, payload: &[u8]) {
+        if let Self::Segment(segment) = self {
+            segment.get_payload_region().prefetch_pages(payload);
         }
     }
 
@@ -201,7 +230,8 @@ impl StoredSources {
             .any(|source| source.get_entry_count() > 0)
     }
 
-    /// Calls `visit` with the result of [`Self::find_payload`] for each entry, in order. Reads no payload.
+    /// Calls `visit` with the result of [`Self::find_payload`] for each entry, in order. Reads no payload, but
+    /// starts the disk reads of all.
     pub fn locate_payloads<'a>(
         &'a self,
         entries: &[EntryId],
@@ -210,12 +240,15 @@ impl StoredSources {
         Self::locate_in_families(
             entries,
             |entry| (self, entry.version),
-            |location| visit(location.map(|(_, payload)| payload)),
+            |location| {
+                location.inspect(|(source, payload)| source.prefetch_pages(payload));
+                visit(location.map(|(_, payload)| payload))
+            },
         );
     }
 
     /// Like [`Self::locate_payloads`], with `get_lookup` naming the family and the version of each item. `visit` also
-    /// gets the source that decodes the payload.
+    /// gets the source, which decodes the payload and starts its disk read.
     pub fn locate_in_families<'a, T>(
         items: &[T],
         get_lookup: impl Fn(&T) -> (&'a Self, Version),
@@ -244,10 +277,8 @@ impl StoredSources {
 
     /// Iterates over all entries, dead ones included, in version order.
     pub fn scan_entries(&self) -> impl Iterator<Item = (EntryId, &[u8])> {
-        self.sources.iter().flat_map(|source| {
-            (0..source.get_entry_count())
-                .map(|ordinal| (source.get_entry(ordinal), source.get_payload(ordinal)))
-        })
+        let sources = self.sources.iter();
+        sources.flat_map(|source| source.scan_entries(0..source.get_entry_count()))
     }
 }
 

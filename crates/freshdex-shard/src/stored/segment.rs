@@ -10,12 +10,13 @@ use bumpalo::Bump;
 use bytes::{Buf, Bytes};
 use freshdex_core::{EntryId, Error, Result, RowId, Version};
 
-use super::SymbolTable;
 use super::checksum::{VerifiedPart, compute_checksum};
+use super::{MAX_SPECULATIVE_READ_BYTES, SymbolTable};
 use crate::file_store::FileTrailer;
 use crate::layout::{FamilyId, ROWS_FAMILY};
 use crate::memory::prefetch_line;
 use crate::packed_table::{PackedTable, split_suffix, write_packed_table};
+use crate::paging::{Readahead, Region};
 
 const TRAILER: FileTrailer = FileTrailer {
     format_version: 2,
@@ -28,6 +29,8 @@ const VERSION_1_TRAILER: FileTrailer = FileTrailer {
 };
 const FOOTER_BYTES: usize = 28;
 const ENTRIES_PER_BUCKET: u64 = 4;
+/// A multiple of every page size.
+const REGION_ALIGNMENT_BYTES: usize = 64 << 10;
 
 const ROW_ID_COLUMN: usize = 0;
 const VERSION_COLUMN: usize = 1;
@@ -47,6 +50,8 @@ enum Checksums {
 
 pub struct StoredSegment {
     payloads: Bytes,
+    /// The payloads that share no page with the entries.
+    payload_region: Arc<Region>,
     /// `None` if the payloads are not compressed.
     symbol_table: Option<Arc<SymbolTable>>,
     entries: PackedTable<4>,
@@ -91,7 +96,9 @@ impl StoredSegment {
             Checksums::Column => PackedTable::split_from(&mut payloads)?,
             _ => PackedTable::<CHECKSUM_COLUMN>::split_from(&mut payloads)?.extend_columns(),
         };
+        let region_bytes = payloads.len() - payloads.len() % REGION_ALIGNMENT_BYTES;
         let segment = Self {
+            payload_region: Arc::new(Region::new(payloads.slice(..region_bytes))),
             payloads,
             symbol_table,
             entries,
@@ -120,6 +127,16 @@ impl StoredSegment {
         self
     }
 
+    #[inline]
+    pub fn get_payload_region(&self) -> &Arc<Region> {
+        &self.payload_region
+    }
+
+    pub fn start_readahead(&self) -> Readahead<'_> {
+        let region = &self.payload_region;
+        Readahead::new(region, 0..region.get_size_bytes())
+    }
+
     pub fn get_max_payload_bytes(&self) -> usize {
         self.max_payload_bytes
     }
@@ -141,6 +158,9 @@ impl StoredSegment {
             Checksums::Absent => NO_CHECKSUM,
         };
         let payload = self.get_payload(ordinal);
+        if matches!(part, VerifiedPart::Content) && payload.len() > MAX_SPECULATIVE_READ_BYTES {
+            self.payload_region.prefetch_pages(payload);
+        }
         part.matches_checksum(self.get_version(ordinal), payload, checksum)
             .then_some(payload)
     }

@@ -9,6 +9,7 @@ mod condition;
 mod large_patch;
 mod lookahead;
 mod memtables;
+mod page_prefetch;
 mod patch;
 mod row;
 mod source;
@@ -178,7 +179,7 @@ impl ShardWriter {
         let mut window = Window::new();
         let mut results = Vec::new();
         while window.decode_operations(&mut decoder, context.layout)? {
-            window.prefetch_rows(&self.rows, context, self.unmeasured_version);
+            window.prefetch_rows(&self.rows, context, self.unmeasured_version, |_, _| {});
             results.reserve(window.list_operations().len());
             for item in window.list_operations() {
                 self.expire_deletes(context.layout);

@@ -21,7 +21,7 @@ use crate::layout::{
 };
 use crate::memory::prefetch_slices;
 use crate::read::SourceMember;
-use crate::stored::StoredSources;
+use crate::stored::{StoredSource, StoredSources};
 
 const WINDOW_OPERATION_COUNT: usize = 32;
 
@@ -107,11 +107,13 @@ impl<'a> Window<'a> {
     }
 
     /// A row whose last change is not after `unmeasured_version` has all its groups measured by a patch.
+    /// `visit_payload` gets each payload that the operations may read.
     pub fn prefetch_rows(
         &self,
         rows: &RowWriter,
         context: BatchContext<'_>,
         unmeasured_version: Version,
+        visit_payload: impl Fn(&StoredSource, &[u8]),
     ) {
         let view = rows.directory.get_view();
         self.list_operations()
@@ -169,7 +171,10 @@ impl<'a> Window<'a> {
         StoredSources::locate_in_families(
             &lookups,
             |lookup| *lookup,
-            |location| payloads.push(location.map_or(&[], |(_, payload)| payload)),
+            |location| {
+                location.inspect(|(source, payload)| visit_payload(source, payload));
+                payloads.push(location.map_or(&[], |(_, payload)| payload))
+            },
         );
         prefetch_slices(payloads.iter().copied());
     }

@@ -60,6 +60,10 @@ pub struct NodeArgs {
     #[arg(long, env = "FRESHDEX_CORES", value_name = "COUNT")]
     cores: Option<NonZeroUsize>,
 
+    /// The memory for the heap and for table files together, if nodes share a machine [default: the memory available]
+    #[arg(long, env = "FRESHDEX_MEMORY_MIB", value_name = "MIB", value_parser = value_parser!(u32).range(1..))]
+    memory_mib: Option<u32>,
+
     /// The time between a busy shard's WAL PUTs: longer costs less and delays acknowledgements [default: 5ms up to
     /// 4 shards, rising to 10ms at 8]
     #[arg(long, env = "FRESHDEX_WAL_INTERVAL", value_name = "DURATION", value_parser = humantime::parse_duration)]
@@ -204,7 +208,8 @@ async fn run_node(
         identity = load_identity => identity??,
         () = &mut stop_signal => return Ok(()),
     };
-    let cache = DiskCache::open(&args.cache_dir, identity.cluster_id)
+    let memory_limit_bytes = args.memory_mib.map(|mib| u64::from(mib) << 20);
+    let cache = DiskCache::open(&args.cache_dir, identity.cluster_id, memory_limit_bytes)
         .with_context(|| format!("cannot use --cache-dir {}", args.cache_dir.display()))?;
     let address = args
         .advertise

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use freshdex_shard::{FileStore, MemoryFileStore};
+use freshdex_shard::{FileStore, MemoryFileStore, PageCache};
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
 use super::deletion::{ContentGuard, DeletionQueue};
+use super::memory::start_page_cache;
 
 use crate::catalog::NodeId;
 
@@ -31,6 +32,10 @@ pub trait Cache: Send + Sync + 'static {
     fn get_free_bytes(&self) -> u64;
     /// Returns how often creating or writing a table file has failed.
     fn count_write_errors(&self) -> u64;
+    /// Returns `None` if the files are not mapped.
+    fn get_page_cache(&self) -> Option<&PageCache> {
+        None
+    }
     /// Opens an entry that is created with zeros.
     fn open_words(&self, name: &str) -> io::Result<Arc<dyn PersistentWords>>;
 }
@@ -74,13 +79,19 @@ impl ErrorCounter {
 pub struct DiskCache {
     root: PathBuf,
     _lock: File,
+    page_cache: Arc<PageCache>,
     deletions: Arc<DeletionQueue>,
     errors: ErrorCounter,
 }
 
 impl DiskCache {
     /// Opens the part of `directory` that belongs to `cluster_id`, and locks it against other processes.
-    pub fn open(directory: &Path, cluster_id: u64) -> io::Result<Self> {
+    /// `memory_limit_bytes` is the process's share of the memory, if that is less than the machine and its cgroup allow.
+    pub fn open(
+        directory: &Path,
+        cluster_id: u64,
+        memory_limit_bytes: Option<u64>,
+    ) -> io::Result<Self> {
         let root = directory.join(format!("cluster-{cluster_id:016x}"));
         fs::create_dir_all(&root)?;
         let lock = File::open(&root)?;
@@ -96,6 +107,7 @@ impl DiskCache {
             }
         }
         Ok(Self {
+            page_cache: start_page_cache(&root, memory_limit_bytes)?,
             root,
             _lock: lock,
             deletions: DeletionQueue::start()?,
@@ -146,6 +158,10 @@ fn warn_if_not_removed(path: &Path, result: io::Result<()>) {
 }
 
 impl Cache for DiskCache {
+    fn get_page_cache(&self) -> Option<&PageCache> {
+        Some(&self.page_cache)
+    }
+
     fn count_write_errors(&self) -> u64 {
         self.errors.0.load(Relaxed)
     }
@@ -168,6 +184,7 @@ impl Cache for DiskCache {
     fn open_directory(&self, name: &str) -> io::Result<Arc<dyn CacheDirectory>> {
         Ok(Arc::new(DiskDirectory {
             path: self.root.join(name),
+            page_cache: self.page_cache.clone(),
             deletions: self.deletions.clone(),
             errors: self.errors.clone(),
         }))
@@ -198,6 +215,7 @@ fn read_free_bytes(path: &Path) -> u64 {
 
 struct DiskDirectory {
     path: PathBuf,
+    page_cache: Arc<PageCache>,
     deletions: Arc<DeletionQueue>,
     errors: ErrorCounter,
 }
@@ -227,6 +245,10 @@ impl FileStore for DiskDirectory {
 
     fn open_file(&self, name: &str) -> io::Result<Bytes> {
         self.map_file(name, memmap2::MmapOptions::new().populate())
+    }
+
+    fn get_page_cache(&self) -> Option<&PageCache> {
+        Some(&self.page_cache)
     }
 
     fn open_file_on_demand(&self, name: &str) -> io::Result<Bytes> {
@@ -461,7 +483,7 @@ mod tests {
     fn process_inherits_ids_from_its_own_directory_but_not_from_a_copy() {
         let [original, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let start_process = |directory: &Path, id| {
-            DiskCache::open(directory, 1)
+            DiskCache::open(directory, 1, None)
                 .unwrap()
                 .register_process(NodeId(id))
                 .unwrap()
@@ -477,8 +499,8 @@ mod tests {
     #[test]
     fn mapping_keeps_its_content_when_file_is_replaced_and_removed() {
         let root = tempfile::tempdir().unwrap();
-        let cache = DiskCache::open(root.path(), 1).unwrap();
-        assert!(DiskCache::open(root.path(), 1).is_err());
+        let cache = DiskCache::open(root.path(), 1, None).unwrap();
+        assert!(DiskCache::open(root.path(), 1, None).is_err());
         let directory = cache.open_directory("shard").unwrap();
         write_file(&*directory, b"unfinished", false);
         assert!(directory.list_cached_files().is_empty());

@@ -6,6 +6,7 @@ mod deletion;
 pub(crate) mod files;
 pub(crate) mod maintenance;
 pub(crate) mod manifest;
+mod memory;
 mod prefetch;
 pub(super) mod scrubber;
 

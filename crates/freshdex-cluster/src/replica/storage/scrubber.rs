@@ -48,9 +48,7 @@ async fn scrub_file(
         let name = file.name.clone();
         let extend_checksum = move || {
             let content = storage.upgrade()?.shard.find_queried_file(&name)?;
-            let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
-            hasher.update(&content[range]);
-            Some(hasher.finalize())
+            Some(content.extend_checksum(checksum, range))
         };
         let _guard = host.scrub_lock.lock().await;
         match host.runtime.run_job(Pool::Flush, extend_checksum).await {

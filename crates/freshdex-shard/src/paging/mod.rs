@@ -1,0 +1,207 @@
+//! Decides which parts of the mapped table files stay in memory when not all of them fit.
+//!
+//! A *region* is the payloads of a stored file, or any other part of a file. In order of [`Priority`], and newest first,
+//! regions are *resident* until the budget is spent, and the others are *paged*. A resident region is read like memory,
+//! without a system call. Readers of a paged one announce their reads, so that the disk serves them together.
+//!
+//! All of this is advice to the kernel, and no answer depends on it. See `journal/paging.md`.
+
+mod content;
+mod readahead;
+mod region;
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+pub use content::FileContent;
+pub(crate) use readahead::Readahead;
+pub(crate) use region::Region;
+
+/// The interval at which the owner of a [`PageCache`] calls [`PageCache::run_tick`].
+pub const PAGE_CACHE_TICK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// This part of the capacity is left for recently read pages of paged regions, and for files that are being written.
+const RESERVE_DIVISOR: u64 = 6;
+const MAX_RESERVE_BYTES: u64 = 2 << 30;
+
+/// A paged region is loaded once it has fitted for this long, so that merges and memtables do not move it in and out.
+const PROMOTION_DELAY_TICKS: u64 = 80;
+const PROMOTION_BYTES_PER_TICK: usize = 16 << 20;
+
+const NOTHING_PAGED: u8 = u8::MAX;
+
+/// The content of a region, in descending order of reads per byte.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// Attribute and vector indexes, and the tables that locate payloads.
+    Index,
+    TextIndex,
+    /// The members that feed a text index, which patches read too.
+    Text,
+    Members,
+    Vectors,
+}
+
+/// The sizes of a node's regions.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct PageCacheStatistics {
+    pub resident_bytes: u64,
+    pub paged_bytes: u64,
+    /// The part of `paged_bytes` that belongs to indexes.
+    pub paged_index_bytes: u64,
+}
+
+struct Entry {
+    region: Weak<Region>,
+    /// The length of the prefix that is kept in memory. It is the whole region unless that is paged.
+    resident_bytes: usize,
+    /// The last tick at which the region did not fit.
+    excluded_tick: u64,
+}
+
+#[derive(Default)]
+struct State {
+    entries: BTreeMap<(Priority, Reverse<u64>), Entry>,
+    added_count: u64,
+    tick: u64,
+    statistics: PageCacheStatistics,
+}
+
+/// The regions of all shards of a node, and the memory that they share.
+pub struct PageCache {
+    state: Mutex<State>,
+    capacity_bytes: AtomicU64,
+    first_paged_priority: AtomicU8,
+}
+
+impl PageCache {
+    /// `capacity_bytes` is the memory that the kernel can use for this node's files.
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self {
+            state: Mutex::default(),
+            capacity_bytes: AtomicU64::new(capacity_bytes),
+            first_paged_priority: AtomicU8::new(NOTHING_PAGED),
+        }
+    }
+
+    /// Returns whether a reader of regions up to `priority` may have to wait for the disk.
+    #[inline]
+    pub fn is_paged(&self, priority: Priority) -> bool {
+        self.first_paged_priority.load(Relaxed) <= priority as u8
+    }
+
+    pub fn get_statistics(&self) -> PageCacheStatistics {
+        self.state.lock().statistics
+    }
+
+    /// Tracks the regions of newly opened `files`, and loads those that fit.
+    pub(crate) fn add_files(&self, files: &[&FileContent]) {
+        let list_regions = || files.iter().flat_map(|file| file.list_queried_regions());
+        let mut state = self.state.lock();
+        for (priority, region) in list_regions() {
+            state.added_count += 1;
+            let key = (priority, Reverse(state.added_count));
+            let entry = Entry {
+                region: Arc::downgrade(region),
+                resident_bytes: region.get_size_bytes(),
+                excluded_tick: 0,
+            };
+            state.entries.insert(key, entry);
+        }
+        self.enforce_budget(&mut state);
+        drop(state);
+        for (_, region) in list_regions().filter(|(_, region)| !region.is_paged()) {
+            region.load_pages(0..region.get_size_bytes());
+        }
+    }
+
+    /// Adapts to `capacity_bytes`, and keeps the kernel from evicting resident regions. It may wait for the disk.
+    pub fn run_tick(&self, capacity_bytes: u64) {
+        self.capacity_bytes.store(capacity_bytes, Relaxed);
+        let mut state = self.state.lock();
+        state.tick += 1;
+        self.enforce_budget(&mut state);
+        if state.statistics.paged_bytes == 0 {
+            return;
+        }
+        let tick = state.tick;
+        let mut promotion_bytes = PROMOTION_BYTES_PER_TICK;
+        let mut extensions = Vec::new();
+        for entry in state.entries.values_mut() {
+            let Some(region) = entry.region.upgrade() else {
+                continue;
+            };
+            let loaded_bytes = entry.resident_bytes;
+            if region.is_paged() && tick >= entry.excluded_tick + PROMOTION_DELAY_TICKS {
+                promotion_bytes -= entry.continue_promotion(&region, promotion_bytes);
+            }
+            if entry.resident_bytes > 0 {
+                extensions.push((entry.region.clone(), loaded_bytes..entry.resident_bytes));
+            }
+        }
+        drop(state);
+        for (region, extension) in extensions {
+            if let Some(region) = region.upgrade() {
+                region.reference_pages(extension.start, tick);
+                region.load_pages(extension);
+            }
+        }
+    }
+
+    /// Forgets closed regions, and makes those beyond the budget paged.
+    fn enforce_budget(&self, state: &mut State) {
+        let capacity_bytes = self.capacity_bytes.load(Relaxed);
+        let budget_bytes =
+            capacity_bytes - (capacity_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
+        let mut statistics = PageCacheStatistics::default();
+        let mut first_paged_priority = NOTHING_PAGED;
+        state.entries.retain(|&(priority, _), entry| {
+            let Some(region) = entry.region.upgrade() else {
+                return false;
+            };
+            let size_bytes = region.get_size_bytes() as u64;
+            if statistics.resident_bytes + statistics.paged_bytes + size_bytes > budget_bytes {
+                entry.excluded_tick = state.tick;
+                if std::mem::take(&mut entry.resident_bytes) > 0 {
+                    region.start_paging();
+                }
+            }
+            if !region.is_paged() {
+                statistics.resident_bytes += size_bytes;
+                return true;
+            }
+            first_paged_priority = first_paged_priority.min(priority as u8);
+            statistics.paged_bytes += size_bytes;
+            if priority <= Priority::TextIndex {
+                statistics.paged_index_bytes += size_bytes;
+            }
+            true
+        });
+        state.statistics = statistics;
+        self.first_paged_priority
+            .store(first_paged_priority, Relaxed);
+    }
+}
+
+impl Entry {
+    /// Extends the resident prefix of the paged `region` by up to `max_bytes`, and returns by how much. The region is
+    /// resident from the call after its last extension, by which that has been loaded.
+    fn continue_promotion(&mut self, region: &Region, max_bytes: usize) -> usize {
+        let missing_bytes = region.get_size_bytes() - self.resident_bytes;
+        let added_bytes = missing_bytes.min(max_bytes);
+        if missing_bytes == 0 {
+            region.stop_paging();
+        } else if self.resident_bytes == 0 && added_bytes > 0 {
+            region.allow_readahead();
+        }
+        self.resident_bytes += added_bytes;
+        added_bytes
+    }
+}
