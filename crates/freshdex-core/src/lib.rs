@@ -2,6 +2,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+pub mod batch_header;
 pub mod bitmap;
 pub mod date;
 pub mod document;
@@ -15,6 +16,7 @@ pub mod operation;
 pub mod prefetch;
 pub mod query;
 pub mod schema;
+pub mod schema_history;
 pub mod scoring;
 pub mod search;
 pub mod service;

@@ -11,6 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::batch_header::BatchHeader;
 use crate::schema::MemberId;
 use crate::{Error, Result, Version};
 
@@ -244,8 +245,9 @@ impl<'a> Reader<'a> {
 pub struct OperationDecoder<'a>(Reader<'a>);
 
 impl<'a> OperationDecoder<'a> {
+    /// Skips the [`BatchHeader`] of `encoded`, if it has one.
     pub fn new(encoded: &'a [u8]) -> Self {
-        Self(Reader(encoded))
+        Self(Reader(BatchHeader::split_batch(encoded).1))
     }
 
     fn read_operation(&mut self) -> Option<Operation<'a>> {

@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::date::DateFormat;
 use crate::mapping::restore_date_formats;
+use crate::schema_history::SchemaChange;
 
 /// A shard's number within its index.
 pub type ShardId = u32;
@@ -115,6 +116,9 @@ pub struct Schema {
     pub sort_fields: Vec<FieldId>,
     /// `dynamic: strict` refuses unmapped members; otherwise they are stored and not indexed.
     pub is_strict: bool,
+    /// Oldest first.
+    #[serde(default)]
+    pub changes: Vec<SchemaChange>,
 }
 
 impl Schema {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::date::{Rounding, parse_date};
-use crate::json::{JsonValue, write_float, write_integer, write_string};
+use crate::json::{JsonValue, decode_text, write_float, write_integer, write_string};
 use crate::number::{Decimal, parse_integer_through_float, round_half_up, truncate_float};
 use crate::operation::{SemanticsVersion, SourceValue};
 use crate::schema::{Field, FieldInput, FieldKind, MemberId, VectorSpace};
@@ -116,6 +116,69 @@ pub fn extract_field_values<'a>(
         }
     }
     Ok(())
+}
+
+/// Like [`extract_field_values`], for a value that was accepted before its fields were mapped. It skips what does not
+/// fit a field, and also follows dotted keys.
+#[cold]
+pub fn extract_fitting_values(
+    schema: &Schema,
+    member_id: MemberId,
+    value: SourceValue<'_>,
+) -> Result<Vec<(FieldId, FieldValue<'static>)>> {
+    let mut json = Vec::new();
+    write_source_json(&mut json, value);
+    let root = JsonValue::parse_text(decode_text(&json)?)?;
+    let mut values = Vec::new();
+    let mut sink = |field_id, value: FieldValue<'_>| values.push((field_id, value.into_owned()));
+    for input in &schema.members[usize::from(member_id)].inputs {
+        let field = schema.get_field(input.field_id);
+        if matches!(field.kind, FieldKind::Vector { .. }) {
+            if let Some(vector) = convert_to_vector(field, &root) {
+                sink(input.field_id, FieldValue::Vector(vector.into()));
+            }
+            continue;
+        }
+        visit_leaves(&root, &input.path, &mut |leaf| {
+            let depth = input.path.len();
+            let semantics = SemanticsVersion::CURRENT;
+            extract_json_values(schema, "", &[input], depth, leaf, semantics, &mut sink).ok();
+        });
+    }
+    Ok(values)
+}
+
+fn convert_to_vector(field: &Field, value: &JsonValue<'_>) -> Option<Vec<u8>> {
+    let parse_component = |element: &JsonValue<'_>| element.get_scalar_text()?.parse().ok();
+    let components: Vec<f32> = value
+        .list_elements()
+        .iter()
+        .map(parse_component)
+        .collect::<Option<_>>()?;
+    validate_vector(field, components.iter().copied()).ok()?;
+    Some(components.into_iter().flat_map(f32::to_le_bytes).collect())
+}
+
+/// Visits each value at `path` below `value`.
+fn visit_leaves<'a>(value: &JsonValue<'a>, path: &[String], visit: &mut dyn FnMut(&JsonValue<'a>)) {
+    match value {
+        JsonValue::Array(elements) => {
+            for element in elements {
+                visit_leaves(element, path, visit);
+            }
+        }
+        JsonValue::Object(members) => {
+            for (key, child) in members {
+                if let Some((prefix, remainder)) = path.split_at_checked(key.split('.').count())
+                    && key.split('.').eq(prefix)
+                {
+                    visit_leaves(child, remainder, visit);
+                }
+            }
+        }
+        _ if path.is_empty() => visit(value),
+        _ => {}
+    }
 }
 
 /// Extracts from `value`, which is at the first `depth` keys of the path of each of `inputs`.

@@ -1,12 +1,14 @@
 //! Assigns the fields and members of a schema to directory columns and file families.
 //!
-//! The assignment is a pure function of the schema and is part of the stored format. It decides what a patch pays
-//! for: only the families of the members that the patch names.
+//! The assignment is a pure function of the schema's stored history, and is part of the stored format. Each version
+//! of the schema only appends to it. It decides what a patch pays for: only the families of the members that it names.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use freshdex_core::operation::{MemberName, SourceValue};
-use freshdex_core::schema::{Analyzer, Field, FieldKind, MemberId, VectorSpace};
+use freshdex_core::schema::{Analyzer, Field, FieldInput, FieldKind, MemberId, VectorSpace};
 use freshdex_core::{FieldId, Schema};
 use itertools::Itertools;
 
@@ -126,6 +128,8 @@ pub struct FieldLayout {
     pub target: FieldTarget,
     /// The members that the field takes values from.
     pub members: Vec<MemberId>,
+    /// Whether this is a text field whose members are all in [`TEXT_FAMILY`], so that comparing that group shows whether it changes.
+    pub is_in_text_group: bool,
 }
 
 /// A member whose patch can bypass the coercion of values and the rewriting of groups.
@@ -162,10 +166,26 @@ pub struct Layout {
     pub members: Vec<MemberLayout>,
     /// The distinct stamp columns, without [`STATE_COLUMN`] and that of `delta_family`.
     pub stamp_columns: Vec<ColumnId>,
+    /// How many of `stamp_columns` the first version of the schema has.
+    pub initial_stamp_count: usize,
+    /// How many of `attributes` the first version of the schema has.
+    pub initial_attribute_count: usize,
+    /// The members whose indexing has changed after they were mapped.
+    pub changed_members: Vec<MemberId>,
+    /// The fields that those members have gained.
+    pub changed_fields: Vec<FieldId>,
     /// The deltas of large rows. It is stored like a group, but no member is assigned to it.
     pub delta_family: FamilyId,
     /// An upper bound of the JSON text of a row without a delta.
     pub max_small_source_bytes: usize,
+}
+
+/// What the versions of a schema so far have used of the limited families.
+#[derive(Default)]
+struct Counters {
+    single_field_indexes: usize,
+    stored_members: usize,
+    fallback_members: usize,
 }
 
 impl Layout {
@@ -187,12 +207,46 @@ impl Layout {
                 member_count: usize::MAX,
             },
         );
-        (0..schema.fields.len()).for_each(|field_id| layout.add_field(schema, field_id as FieldId));
-        layout.add_attribute_indexes(schema);
-        layout.add_members(schema);
-        layout.delta_family =
-            layout.add_family("deltas".into(), FamilyKind::Members { member_count: 0 });
-        layout.stamp_columns.pop();
+        let mut field_members = list_field_members(schema).into_iter();
+        let changed_inputs = schema
+            .changes
+            .iter()
+            .rev()
+            .flat_map(|change| &change.input_counts);
+        let first_input_counts: BTreeMap<_, _> = changed_inputs.collect();
+        let mut counters = Counters::default();
+        let current_size = schema.create_empty_change();
+        for (version, size) in schema.changes.iter().chain([&current_size]).enumerate() {
+            let field_ids = layout.fields.len() as FieldId..size.field_count as FieldId;
+            for (field_id, members) in field_ids.clone().zip(&mut field_members) {
+                layout.add_field(schema, field_id, members);
+            }
+            layout.add_attribute_indexes(schema, field_ids, &mut counters);
+            for member_index in layout.members.len()..size.member_count {
+                let inputs = &schema.members[member_index].inputs;
+                let first_count = first_input_counts.get(&(member_index as MemberId));
+                layout.add_member(
+                    schema,
+                    first_count.map_or(inputs, |&&count| &inputs[..count]),
+                    &mut counters,
+                );
+            }
+            if version == 0 {
+                layout.delta_family =
+                    layout.add_family("deltas".into(), FamilyKind::Members { member_count: 0 });
+                layout.stamp_columns.pop();
+                layout.initial_stamp_count = layout.stamp_columns.len();
+                layout.initial_attribute_count = layout.attributes.len();
+            }
+        }
+        for (&member_id, &first_count) in first_input_counts {
+            let added_inputs = &schema.members[usize::from(member_id)].inputs[first_count..];
+            layout.changed_members.push(member_id);
+            layout
+                .changed_fields
+                .extend(added_inputs.iter().map(|input| input.field_id));
+        }
+        layout.connect_members(schema);
         layout.max_small_source_bytes = layout.bound_small_source(schema);
         layout
     }
@@ -237,7 +291,11 @@ impl Layout {
         self.get_field(field_id).target != FieldTarget::None
     }
 
-    pub fn is_text_field(&self, field_id: FieldId) -> bool {
+    pub fn is_in_text_group(&self, field_id: FieldId) -> bool {
+        self.get_field(field_id).is_in_text_group
+    }
+
+    fn is_text_field(&self, field_id: FieldId) -> bool {
         matches!(self.get_field(field_id).target, FieldTarget::Text { .. })
     }
 
@@ -291,7 +349,7 @@ impl Layout {
         self.families.len() - 1
     }
 
-    fn add_field(&mut self, schema: &Schema, field_id: FieldId) {
+    fn add_field(&mut self, schema: &Schema, field_id: FieldId, members: Vec<MemberId>) {
         let field = schema.get_field(field_id);
         let target = match field.kind {
             FieldKind::Text { analyzer } if field.is_indexed => FieldTarget::Text {
@@ -334,13 +392,19 @@ impl Layout {
         };
         self.fields.push(FieldLayout {
             target,
-            members: Vec::new(),
+            members,
+            is_in_text_group: false,
         });
     }
 
     /// Adds the index on `index.sort.field` and one index per other keyword. Numbers change far more often, so they get
     /// indexes of their own only if the mapping names no sort fields; see `journal/attribute-indexes.md`.
-    fn add_attribute_indexes(&mut self, schema: &Schema) {
+    fn add_attribute_indexes(
+        &mut self,
+        schema: &Schema,
+        field_ids: Range<FieldId>,
+        counters: &mut Counters,
+    ) {
         let resolve_attribute = |field_id: FieldId| match self.get_field(field_id).target {
             FieldTarget::Attribute(attribute_id) => Some((field_id, attribute_id)),
             _ => None,
@@ -357,14 +421,18 @@ impl Layout {
             FieldKind::Boolean => false,
             _ => field.is_indexed && sort_key.is_empty(),
         };
-        let single_keys = (0..schema.fields.len() as FieldId)
+        let adds_sort_key = sort_key
+            .first()
+            .is_some_and(|key| field_ids.contains(&key.0));
+        let single_keys = field_ids
             .filter_map(resolve_attribute)
             .filter(|key| needs_index(schema.get_field(key.0)))
             .filter(|key| sort_key.first() != Some(key))
-            .take(MAX_SINGLE_FIELD_INDEX_COUNT)
+            .take(MAX_SINGLE_FIELD_INDEX_COUNT - counters.single_field_indexes)
+            .inspect(|_| counters.single_field_indexes += 1)
             .map(|key| vec![key]);
         let keys: Vec<_> = single_keys
-            .chain((!sort_key.is_empty()).then(|| sort_key.clone()))
+            .chain(adds_sort_key.then(|| sort_key.clone()))
             .collect();
         for key in keys {
             let (fields, attributes): (Vec<_>, Vec<_>) = key.into_iter().unzip();
@@ -378,60 +446,64 @@ impl Layout {
         }
     }
 
-    fn add_members(&mut self, schema: &Schema) {
-        for (member_id, member) in schema.members.iter().enumerate() {
-            for field_id in member.inputs.iter().map(|input| input.field_id).unique() {
-                self.fields[usize::from(field_id)]
-                    .members
-                    .push(member_id as MemberId);
-            }
+    /// Chooses where a member is stored from its first `inputs`. Later ones do not move it.
+    fn add_member(&mut self, schema: &Schema, inputs: &[FieldInput], counters: &mut Counters) {
+        let has_text = inputs
+            .iter()
+            .any(|input| self.is_text_field(input.field_id));
+        let mirror_field = (inputs.iter())
+            .filter(|input| !has_text && input.path.is_empty() && self.has_target(input.field_id))
+            .map(|input| input.field_id)
+            .filter(|&field_id| !schema.get_field(field_id).converts_integers())
+            .find(|&field_id| self.get_field(field_id).members.len() == 1);
+        let group = match mirror_field {
+            _ if has_text => TEXT_FAMILY,
+            Some(_) => self.choose_group("fallback", &mut counters.fallback_members),
+            None => self.choose_group("stored", &mut counters.stored_members),
+        };
+        if let FamilyKind::Members { member_count } = &mut self.families[group].kind {
+            *member_count += 1;
         }
-        let mut class_counters = [("stored", 0), ("fallback", 0)];
-        for member in &schema.members {
+        let compared_family = match mirror_field.map(|field_id| self.get_field(field_id).target) {
+            Some(FieldTarget::Vector { vectors, .. }) => Some(vectors),
+            _ => has_text.then_some(TEXT_FAMILY),
+        };
+        self.members.push(MemberLayout {
+            group,
+            fields: Vec::new(),
+            mirror_field,
+            patch_columns: Vec::new(),
+            compared_family,
+            direct_target: None,
+        });
+    }
+
+    fn choose_group(&mut self, class: &str, member_count: &mut usize) -> FamilyId {
+        let name = format!("{class}-{}", *member_count % MAX_GROUPS_PER_CLASS);
+        *member_count += 1;
+        let existing_group = self.families.iter().position(|family| family.name == name);
+        existing_group
+            .unwrap_or_else(|| self.add_family(name, FamilyKind::Members { member_count: 0 }))
+    }
+
+    /// Sets what depends on the schema's current version, and not on where anything is stored.
+    fn connect_members(&mut self, schema: &Schema) {
+        for (member_index, member) in schema.members.iter().enumerate() {
             let all_fields = member.inputs.iter().map(|input| input.field_id).unique();
             let fields: Vec<_> = all_fields.filter(|&id| self.has_target(id)).collect();
-            let has_text = fields.iter().any(|&id| self.is_text_field(id));
-            let mirror_field = (member.inputs.iter())
-                .filter(|input| {
-                    !has_text && input.path.is_empty() && fields.contains(&input.field_id)
-                })
-                .map(|input| input.field_id)
-                .filter(|&field_id| !schema.get_field(field_id).converts_integers())
-                .find(|&field_id| self.get_field(field_id).members.len() == 1);
-            let group = if has_text {
-                TEXT_FAMILY
-            } else {
-                let (class, counter) = &mut class_counters[usize::from(mirror_field.is_some())];
-                let name = format!("{class}-{}", *counter % MAX_GROUPS_PER_CLASS);
-                *counter += 1;
-                let existing_group = self.families.iter().position(|family| family.name == name);
-                existing_group.unwrap_or_else(|| {
-                    self.add_family(name, FamilyKind::Members { member_count: 0 })
-                })
-            };
-            if let FamilyKind::Members { member_count } = &mut self.families[group].kind {
-                *member_count += 1;
-            }
-            let compared_family = match mirror_field.map(|field_id| self.get_field(field_id).target)
-            {
-                Some(FieldTarget::Vector { vectors, .. }) => Some(vectors),
-                _ => has_text.then_some(TEXT_FAMILY),
-            };
-            let patch_columns = self.list_patch_columns(group, &fields);
-            let direct_target = None;
-            self.members.push(MemberLayout {
-                group,
-                fields,
-                mirror_field,
-                patch_columns,
-                compared_family,
-                direct_target,
-            });
-        }
-        // The member counts of the groups are final only now.
-        for member_index in 0..self.members.len() {
+            let group = self.members[member_index].group;
+            self.members[member_index].patch_columns = self.list_patch_columns(group, &fields);
+            self.members[member_index].fields = fields;
             self.members[member_index].direct_target =
                 self.find_direct_target(schema, member_index);
+        }
+        for field in &mut self.fields {
+            let mut groups = field
+                .members
+                .iter()
+                .map(|&id| self.members[usize::from(id)].group);
+            field.is_in_text_group = matches!(field.target, FieldTarget::Text { .. })
+                && groups.all(|group| group == TEXT_FAMILY);
         }
     }
 
@@ -484,4 +556,15 @@ impl Layout {
         }
         columns.into_iter().unique().collect()
     }
+}
+
+/// Returns, for each field, the members that it takes values from.
+fn list_field_members(schema: &Schema) -> Vec<Vec<MemberId>> {
+    let mut field_members = vec![Vec::new(); schema.fields.len()];
+    for (member_id, member) in (0..).zip(&schema.members) {
+        for field_id in member.inputs.iter().map(|input| input.field_id).unique() {
+            field_members[usize::from(field_id)].push(member_id);
+        }
+    }
+    field_members
 }

@@ -10,6 +10,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+mod context;
 mod directory;
 mod file_store;
 mod layout;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use freshdex_core::schema::HashRange;
+use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::{Error, Result, Timestamp, Version};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,18 @@ pub(crate) struct FlushPoint {
     /// `None` in format version 1, where it is `timestamp`.
     #[serde(default)]
     pub steady_time: Option<Timestamp>,
+    #[serde(default)]
+    pub schema: SchemaPoint,
+}
+
+/// The schema at a point in the log, and which rows were last written with an earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SchemaPoint {
+    pub version: SchemaVersion,
+    /// A row that has not changed after this version may store a mapped member as an unmapped one.
+    pub unmapped_through: Version,
+    /// A row that has not changed after this version may lack values of the layout's changed members in their fields.
+    pub unindexed_through: Version,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -10,7 +10,8 @@ use freshdex_core::service::TierStatistics;
 use freshdex_core::{Error, IndexDefinition, Result, Timestamp};
 use parking_lot::Mutex;
 
-use crate::directory::{CommitPoint, Directory, DirectoryLoader, StoredRecords};
+use crate::context::{ShardContext, replace_schema};
+use crate::directory::{CommitPoint, DirectoryLoader, StoredRecords};
 use crate::layout::{Layout, ROWS_FAMILY};
 use crate::loaded_table::LoadedTable;
 use crate::manifest::{FlushPoint, Tier};
@@ -40,7 +41,7 @@ pub struct ShardStatistics {
 /// The memtables of all families between two freezes.
 #[derive(Clone)]
 pub(crate) struct Generation {
-    /// Indexed by family id.
+    /// Indexed by family id. Families that were added after the freeze have none.
     pub memtables: Arc<[Source]>,
     pub oldest_write: Option<Timestamp>,
 }
@@ -48,6 +49,8 @@ pub(crate) struct Generation {
 #[derive(Clone)]
 pub(crate) struct Tiers {
     pub table: Arc<Table>,
+    /// It has the directory with the layout of `table`.
+    planner: Arc<JobPlanner>,
     /// Oldest first, each with the point at which it was frozen.
     pub frozen: VecDeque<(Generation, FlushPoint)>,
     /// The directory at the last freeze, from which a flush writes row records. `None` if nothing is frozen.
@@ -66,7 +69,7 @@ impl Tiers {
                 let frozen = self
                     .frozen
                     .iter()
-                    .map(|(generation, _)| &generation.memtables[family_id]);
+                    .filter_map(|(generation, _)| generation.memtables.get(family_id));
                 let memtables = frozen
                     .filter(|source| source.get_entry_count() > 0)
                     .chain([&self.active.memtables[family_id]]);
@@ -76,17 +79,9 @@ impl Tiers {
     }
 }
 
-/// What every snapshot of a shard refers to.
-pub(crate) struct ShardContext {
-    pub definition: Arc<IndexDefinition>,
-    pub directory: Arc<Directory>,
-}
-
 /// One replica of a shard.
 pub struct Shard {
-    pub(crate) context: Arc<ShardContext>,
     store: Arc<dyn FileStore>,
-    planner: JobPlanner,
     installation: Mutex<()>,
     pub(crate) text_removals: TextRemovals,
     tiers: Mutex<Tiers>,
@@ -96,7 +91,9 @@ pub struct Shard {
 
 /// Opens a shard in three steps, of which the longest, [`Self::load_rows`], can run on several threads.
 pub struct ShardOpener {
+    /// With the schema of the manifest.
     definition: Arc<IndexDefinition>,
+    newest_definition: Arc<IndexDefinition>,
     options: ShardOptions,
     store: Arc<dyn FileStore>,
     table: Arc<Table>,
@@ -111,6 +108,12 @@ impl ShardOpener {
         store: Arc<dyn FileStore>,
         manifest: &TableManifest,
     ) -> Result<Self> {
+        let newest_definition = definition.clone();
+        let definition = replace_schema(
+            &definition,
+            &definition.schema,
+            manifest.flushed.schema.version,
+        )?;
         let layout = Arc::new(Layout::new(&definition.schema));
         let table = Arc::new(Table::open(&layout, manifest, &*store, None)?);
         let row_segments = table.families[ROWS_FAMILY]
@@ -122,6 +125,7 @@ impl ShardOpener {
         let loader = DirectoryLoader::new(layout, records);
         Ok(Self {
             definition,
+            newest_definition,
             options,
             store,
             table,
@@ -149,6 +153,7 @@ impl ShardOpener {
         Ok(PreloadedShard {
             loaded: LoadedTable::new(self.table, self.loader)?,
             definition: self.definition,
+            newest_definition: self.newest_definition,
             options: self.options,
             store: self.store,
         })
@@ -158,6 +163,7 @@ impl ShardOpener {
 /// A shard whose rows are loaded, and that has neither a writer nor snapshots yet.
 pub struct PreloadedShard {
     definition: Arc<IndexDefinition>,
+    newest_definition: Arc<IndexDefinition>,
     options: ShardOptions,
     store: Arc<dyn FileStore>,
     loaded: LoadedTable,
@@ -177,6 +183,7 @@ impl PreloadedShard {
     pub fn start_shard(self) -> (Arc<Shard>, ShardWriter) {
         let Self {
             definition,
+            newest_definition,
             options,
             store,
             loaded,
@@ -198,25 +205,24 @@ impl PreloadedShard {
         };
         let tiers = Tiers {
             table,
+            planner: Arc::new(JobPlanner::new(options, directory.clone(), store.clone())),
             frozen: VecDeque::new(),
             frozen_point: None,
             active,
         };
+        let context = ShardContext::new(definition, directory);
         let shard = Arc::new(Shard {
-            planner: JobPlanner::new(options, directory.clone(), store.clone()),
-            context: Arc::new(ShardContext {
-                definition,
-                directory,
-            }),
             store,
             installation: Mutex::new(()),
             text_removals: TextRemovals::default(),
-            timeline: Mutex::new(Timeline::new(point, tiers.list_sources())),
+            timeline: Mutex::new(Timeline::new(context.clone(), point, tiers.list_sources())),
             tiers: Mutex::new(tiers),
             amplification: Amplification::default(),
         });
         let writer = ShardWriter::new(
             shard.clone(),
+            context,
+            newest_definition,
             directory_writer,
             memtables,
             remembered_deletes,
@@ -238,8 +244,7 @@ impl Shard {
 
     /// Returns the state after the last applied batch up to `timestamp`, or `Unavailable` if that is released.
     pub fn get_snapshot(&self, timestamp: Timestamp) -> Result<Snapshot> {
-        let (point, sources) = self.timeline.lock().get_state(timestamp)?;
-        Ok(Snapshot::new(self.context.clone(), point, sources))
+        self.timeline.lock().get_snapshot(timestamp)
     }
 
     /// Lets the shard forget its states before `timestamp`. Existing snapshots stay valid.
@@ -252,18 +257,19 @@ impl Shard {
     /// Plans the flush of all frozen memtables. Returns `None` if there are none, or while another flush is alive.
     pub fn plan_flush(&self, name_prefix: &str) -> Option<Job> {
         let tiers = self.tiers.lock().clone();
-        self.planner.plan_flush(name_prefix, tiers)
+        tiers.planner.clone().plan_flush(name_prefix, tiers)
     }
 
     /// Plans the most urgent merge whose inputs no live [`Job`] or [`crate::TableEdit`] reserves.
     pub fn plan_merge(&self, name_prefix: &str, goal: MergeGoal) -> Option<Job> {
-        self.planner.plan_merge(name_prefix, self.get_table(), goal)
+        let (planner, table) = self.get_planner_and_table();
+        planner.plan_merge(name_prefix, table, goal)
     }
 
     /// Plans the rewrite of the next file that the shard shares since a split, and returns that file too.
     pub fn plan_inherited_rewrite(&self, name_prefix: &str) -> Option<(FileReference, Job)> {
-        self.planner
-            .plan_inherited_rewrite(name_prefix, self.get_table())
+        let (planner, table) = self.get_planner_and_table();
+        planner.plan_inherited_rewrite(name_prefix, table)
     }
 
     /// Atomically replaces the files and the flushed memtables by the files of `manifest`.
@@ -271,9 +277,9 @@ impl Shard {
     /// The files are in the store, and the writer has frozen its memtables at the manifest's flushed timestamp.
     pub fn install_manifest(&self, manifest: &TableManifest) -> Result<()> {
         let _installation = self.installation.lock();
-        let previous_table = self.get_table();
-        let table = Table::open(
-            &self.context.directory.layout,
+        let (planner, previous_table) = self.get_planner_and_table();
+        let mut table = Table::open(
+            planner.get_layout(),
             manifest,
             &*self.store,
             Some(&previous_table),
@@ -301,6 +307,8 @@ impl Shard {
         if tiers.frozen.is_empty() {
             tiers.frozen_point = None;
         }
+        // The schema may have grown since the table was opened.
+        table.add_families(tiers.planner.get_layout(), &*self.store)?;
         tiers.table = Arc::new(table);
         self.publish_sources(&tiers);
         Ok(())
@@ -310,6 +318,7 @@ impl Shard {
         let Tiers {
             table,
             frozen,
+            planner,
             active,
             ..
         } = self.tiers.lock().clone();
@@ -325,7 +334,7 @@ impl Shard {
                 .chain([&active])
         };
         let mut source_count = 0;
-        for (family_id, family) in self.context.directory.layout.families.iter().enumerate() {
+        for (family_id, family) in planner.get_layout().families.iter().enumerate() {
             let files = &table.families[family_id].files;
             for file in files {
                 let (entries, bytes) = match file.description.tier {
@@ -336,7 +345,9 @@ impl Shard {
                 *bytes += file.description.file.size_bytes;
             }
             let mut memtable_count = 0;
-            for memtable in generations().map(|generation| &generation.memtables[family_id]) {
+            for memtable in
+                generations().filter_map(|generation| generation.memtables.get(family_id))
+            {
                 memtable_count += usize::from(memtable.get_entry_count() > 0);
                 tiers.memtable_entries += u64::from(memtable.get_entry_count());
                 tiers.memtable_bytes += get_memtable_bytes(memtable);
@@ -362,6 +373,28 @@ impl Shard {
 
     pub(crate) fn get_table(&self) -> Arc<Table> {
         self.tiers.lock().table.clone()
+    }
+
+    fn get_planner_and_table(&self) -> (Arc<JobPlanner>, Arc<Table>) {
+        let tiers = self.tiers.lock();
+        (tiers.planner.clone(), tiers.table.clone())
+    }
+
+    /// Adds the families of a later schema to the table and to `memtables`, the active ones. Nothing is frozen.
+    pub(crate) fn add_families(
+        &self,
+        context: &Arc<ShardContext>,
+        memtables: &mut Memtables,
+    ) -> Result<()> {
+        let layout = &context.directory.layout;
+        let mut tiers = self.tiers.lock();
+        Arc::make_mut(&mut tiers.table).add_families(layout, &*self.store)?;
+        memtables.add_families(layout, &tiers.table);
+        tiers.active.memtables = memtables.list_readers();
+        tiers.planner = Arc::new(tiers.planner.with_directory(context.directory.clone()));
+        self.publish_sources(&tiers);
+        self.timeline.lock().context = context.clone();
+        Ok(())
     }
 
     /// Returns the bytes that queries read for the file `name`. Files of row records and replaced files have none.

@@ -1,5 +1,7 @@
 //! The sources of all families behind one type, so that flushes, merges and handovers are written once.
 
+use std::sync::LazyLock;
+
 use freshdex_core::EntryId;
 use freshdex_text::TextSource;
 use freshdex_vector::VectorSource;
@@ -94,8 +96,10 @@ impl FromIterator<Source> for FamilySources {
 pub struct SourceLists(pub Vec<FamilySources>);
 
 impl SourceLists {
+    /// A family that is newer than the list has no sources.
     #[inline]
     pub fn get_family(&self, family_id: FamilyId) -> &FamilySources {
-        &self.0[family_id]
+        static EMPTY_FAMILY: LazyLock<FamilySources> = LazyLock::new(FamilySources::default);
+        self.0.get(family_id).unwrap_or_else(|| &EMPTY_FAMILY)
     }
 }

@@ -230,6 +230,7 @@ impl TableFamily {
     }
 }
 
+#[derive(Clone)]
 pub struct Table {
     pub manifest: TableManifest,
     /// Indexed by family id.
@@ -294,6 +295,22 @@ impl Table {
             .filter(|file| !previous_names.contains(&file.description.file.name))
             .map(|file| &file.content)
             .collect()
+    }
+
+    /// Appends the families that `layout` has beyond those of the table. They have no files.
+    pub fn add_families(&mut self, layout: &Layout, store: &dyn FileStore) -> Result<()> {
+        for family in &layout.families[self.families.len()..] {
+            let family = TableFamily::open(
+                self.families.len(),
+                family,
+                &FamilyManifest::default(),
+                store,
+                &TableFamily::default(),
+                self.manifest.flushed.version,
+            )?;
+            self.families.push(family);
+        }
+        Ok(())
     }
 
     /// Returns a table with only the files that a job of one family reads. A long job would otherwise keep the disk

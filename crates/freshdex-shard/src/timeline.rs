@@ -8,10 +8,14 @@ use std::sync::Arc;
 
 use freshdex_core::{Error, Result, Timestamp};
 
+use crate::Snapshot;
+use crate::context::ShardContext;
 use crate::directory::CommitPoint;
 use crate::sources::SourceLists;
 
 pub struct Timeline {
+    /// That of the newest state. It serves earlier ones too, in which its added fields are empty.
+    pub context: Arc<ShardContext>,
     /// Ascending and never empty.
     points: VecDeque<(Timestamp, CommitPoint)>,
     /// Each list with the first timestamp that it serves. Ascending and never empty.
@@ -25,23 +29,25 @@ fn find_element<T>(elements: &VecDeque<(Timestamp, T)>, timestamp: Timestamp) ->
 }
 
 impl Timeline {
-    pub fn new(point: CommitPoint, sources: SourceLists) -> Self {
+    pub fn new(context: Arc<ShardContext>, point: CommitPoint, sources: SourceLists) -> Self {
         let oldest_timestamp = point.timestamp;
         Self {
+            context,
             points: [(oldest_timestamp, point)].into(),
             source_lists: [(oldest_timestamp, Arc::new(sources))].into(),
             oldest_timestamp,
         }
     }
 
-    pub fn get_state(&self, timestamp: Timestamp) -> Result<(CommitPoint, Arc<SourceLists>)> {
+    pub fn get_snapshot(&self, timestamp: Timestamp) -> Result<Snapshot> {
         if timestamp < self.oldest_timestamp {
             return Err(Error::unavailable(format!(
                 "timestamp {timestamp:?} precedes the oldest snapshot {:?}",
                 self.oldest_timestamp
             )));
         }
-        Ok((
+        Ok(Snapshot::new(
+            self.context.clone(),
             find_element(&self.points, timestamp).clone(),
             find_element(&self.source_lists, timestamp).clone(),
         ))

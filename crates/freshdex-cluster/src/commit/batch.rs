@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use freshdex_core::batch_header::BatchHeader;
+use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::{ShardId, Timestamp};
 use freshdex_shard::BatchTime;
 use freshdex_wal::{Epoch, LogPosition};
@@ -40,6 +42,13 @@ pub(crate) enum Payload {
 }
 
 impl Payload {
+    pub(crate) fn get_schema_version(&self) -> SchemaVersion {
+        let Self::Operations(encoded) = self else {
+            return 0;
+        };
+        BatchHeader::split_batch(encoded).0.schema_version
+    }
+
     pub(crate) fn get_size_bytes(&self) -> usize {
         match self {
             Self::Operations(encoded) => encoded.len(),

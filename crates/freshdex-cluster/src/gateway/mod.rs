@@ -8,6 +8,7 @@ mod export;
 mod inbox;
 pub(crate) mod monitoring;
 mod scatter;
+mod schema_versions;
 mod scoring;
 mod search;
 mod service;
@@ -40,6 +41,7 @@ pub(crate) struct Gateway {
     write_inbox: Arc<WriteInbox>,
     write_credits: WriteCredits,
     read_window: ReadWindow,
+    adopted_versions: schema_versions::AdoptedVersions,
     pub report_source: Arc<OnceLock<ReportSource>>,
 }
 
@@ -63,6 +65,7 @@ impl Gateway {
             write_inbox: Arc::new(WriteInbox::new(write_signal)),
             write_credits: WriteCredits::new(context.config.max_pending_write_bytes),
             read_window: ReadWindow::new(),
+            adopted_versions: Default::default(),
             report_source: Arc::default(),
         }
     }

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Result, ShardId, Timestamp};
@@ -29,6 +30,7 @@ const REPLICA_SWITCH_PERIOD: Duration = Duration::from_millis(100);
 /// The timestamp and the replicas of one attempt.
 pub(super) struct ReadPlan {
     index_id: u64,
+    schema_version: SchemaVersion,
     pub timestamp: Timestamp,
     /// One element per node, with the shards that it reads.
     pub assignments: Vec<Assignment>,
@@ -172,6 +174,7 @@ impl Gateway {
         assignments.sort_by_key(|assignment| assignment.node_id == self.endpoint.member.id);
         Ok(ReadPlan {
             index_id: index.id,
+            schema_version: index.definition.schema.get_version(),
             timestamp,
             assignments,
         })
@@ -185,6 +188,7 @@ impl Gateway {
     ) -> Result<ReadReply> {
         let request = ReadRequest {
             index_id: plan.index_id,
+            schema_version: plan.schema_version,
             timestamp: plan.timestamp,
             read,
         };

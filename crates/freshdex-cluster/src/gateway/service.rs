@@ -61,7 +61,7 @@ impl Gateway {
         })
     }
 
-    async fn submit_write(
+    pub(super) async fn submit_write(
         &self,
         index: &Index,
         operations: Option<Vec<ShardOperations>>,
@@ -216,6 +216,9 @@ impl Service for Gateway {
     ) -> Result<Vec<Vec<OperationResult>>> {
         if shards.is_empty() {
             return Ok(Vec::new());
+        }
+        if !self.is_schema_adopted(index) {
+            return Box::pin(self.write_to_all_shards(index, shards)).await;
         }
         Ok(self.submit_write(index, Some(shards)).await?.results)
     }

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshdex_core::batch_header::BatchHeader;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::service::{IndexId, ShardOperations};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
@@ -324,7 +325,7 @@ impl IndexDispatcher {
                 .list_placements()
                 .map(|(key, _)| (key.shard_id, Payload::Freeze))
                 .collect(),
-            false => concatenate_operations(&requests),
+            false => concatenate_operations(BatchHeader::new(&index.index.definition), &requests),
         };
         let participants: Arc<[_]> = (payloads.iter())
             .map(|&(shard_id, _)| Participant {
@@ -505,7 +506,10 @@ impl IndexDispatcher {
 }
 
 /// Returns each shard's operations in request order, in ascending shard order.
-fn concatenate_operations(requests: &[WriteRequest]) -> Vec<(ShardId, Payload)> {
+fn concatenate_operations(
+    header: BatchHeader,
+    requests: &[WriteRequest],
+) -> Vec<(ShardId, Payload)> {
     let mut parts: BTreeMap<_, Vec<&Bytes>> = BTreeMap::new();
     for shard in requests
         .iter()
@@ -516,18 +520,9 @@ fn concatenate_operations(requests: &[WriteRequest]) -> Vec<(ShardId, Payload)> 
             .or_default()
             .push(&shard.encoded);
     }
-    let concatenate = |parts: Vec<&Bytes>| match parts[..] {
-        [only] => only.clone(),
-        _ => parts
-            .iter()
-            .map(|part| &part[..])
-            .collect::<Vec<_>>()
-            .concat()
-            .into(),
-    };
     parts
         .into_iter()
-        .map(|(shard_id, parts)| (shard_id, Payload::Operations(concatenate(parts))))
+        .map(|(shard_id, parts)| (shard_id, Payload::Operations(header.encode_batch(&parts))))
         .collect()
 }
 

@@ -103,7 +103,7 @@ impl Engine {
             if self.writer.is_some() {
                 self.record_watermark(context, self.queued_watermark);
             }
-        } else if let Some(writer) = self.writer.take() {
+        } else if let Some(writer) = self.take_ready_writer(context) {
             let (batches, watermark) = (std::mem::take(&mut self.queue), self.queued_watermark);
             let (storage, events) = (self.storage.clone(), self.events.clone());
             let job = move || {
@@ -113,6 +113,19 @@ impl Engine {
             };
             context.runtime.spawn_job(Pool::Apply, Box::new(job));
         }
+    }
+
+    /// Returns `None` while a job runs, and while the queue has a batch whose schema this node has not received yet.
+    fn take_ready_writer(&mut self, context: &Context) -> Option<Box<ShardWriter>> {
+        self.writer.take_if(|writer| {
+            if let Some(state) = context.state.indexes.get(&self.events.key.index_id) {
+                writer.learn_definition(&state.index.definition);
+            }
+            let known_version = writer.get_known_schema_version();
+            self.queue
+                .iter()
+                .all(|batch| batch.payload.get_schema_version() <= known_version)
+        })
     }
 
     pub(super) fn record_progress(&mut self, context: &mut Context, progress: &mut ApplyProgress) {

@@ -9,6 +9,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::scoring::TextStatistics;
 use freshdex_core::search::{Document, Hit, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::IndexId;
@@ -49,6 +50,7 @@ impl ReplicaHost {
     pub(crate) async fn execute_read(
         self: &Arc<Self>,
         index_id: IndexId,
+        schema_version: SchemaVersion,
         timestamp: Timestamp,
         read: ShardRead,
     ) -> Result<ReadReply> {
@@ -63,6 +65,7 @@ impl ReplicaHost {
         let get_snapshot = |shard_id| {
             let key = ShardKey { index_id, shard_id };
             let snapshot = self.find_snapshot(key, timestamp)?;
+            let snapshot = self.extend_schema(key, snapshot, schema_version)?;
             if matches!(&read, ShardRead::Rank { options, .. } if options.retains_snapshots) {
                 self.retain_snapshot(key, timestamp, &snapshot);
             }

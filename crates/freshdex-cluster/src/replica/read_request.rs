@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::scoring::TextStatistics;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::IndexId;
@@ -15,6 +16,8 @@ use crate::rpc::{Request, RequestKind};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadRequest {
     pub index_id: IndexId,
+    /// The version that the fields of `read` were resolved with.
+    pub schema_version: SchemaVersion,
     pub timestamp: Timestamp,
     pub read: ShardRead,
 }
@@ -52,8 +55,13 @@ impl Request for ReadRequest {
     }
 
     async fn handle_request(self, host: &Arc<ReplicaHost>) -> Result<ReadReply> {
-        host.execute_read(self.index_id, self.timestamp, self.read)
-            .await
+        host.execute_read(
+            self.index_id,
+            self.schema_version,
+            self.timestamp,
+            self.read,
+        )
+        .await
     }
 }
 

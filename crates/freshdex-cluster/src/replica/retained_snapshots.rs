@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshdex_core::{Result, Timestamp};
+use freshdex_core::schema_history::SchemaVersion;
+use freshdex_core::{Error, Result, Timestamp};
 use freshdex_runtime::Executor;
 use freshdex_shard::Snapshot;
 use futures::FutureExt;
@@ -24,6 +25,30 @@ impl ReplicaHost {
                 let snapshots = self.retained_snapshots.0.lock();
                 snapshots.get(&(key, timestamp)).cloned().ok_or(error)
             })
+    }
+
+    /// Returns `snapshot` with at least `version` of the schema, which its shard has only from the next write on.
+    #[inline]
+    pub(super) fn extend_schema(
+        &self,
+        key: ShardKey,
+        snapshot: Snapshot,
+        version: SchemaVersion,
+    ) -> Result<Snapshot> {
+        if snapshot.get_schema().get_version() >= version {
+            return Ok(snapshot);
+        }
+        let state = self.endpoint.state.load();
+        let schema = state
+            .indexes
+            .get(&key.index_id)
+            .map(|state| &state.index.definition.schema);
+        match schema.filter(|schema| schema.get_version() >= version) {
+            Some(schema) => snapshot.extend_schema(schema),
+            None => Err(Error::unavailable(format!(
+                "the node does not have schema version {version} of shard {key:?}"
+            ))),
+        }
     }
 
     /// Keeps `snapshot` for the query timeout.

@@ -24,6 +24,7 @@ mod updater;
 mod view;
 mod writer;
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use freshdex_core::{RowId, Version};
@@ -45,7 +46,7 @@ pub use view::{DirectoryView, Liveness};
 pub use writer::DirectoryWriter;
 
 use crate::layout::{ColumnId, ColumnKind, KEY_COLUMN, Layout, STATE_COLUMN};
-use crate::memory::{AtomicArray, HashIndex, ThinBytes};
+use crate::memory::{AtomicArray, GrowingList, HashIndex, ThinBytes};
 use bounds::BlockBounds;
 use column::Column;
 use dictionary::Dictionary;
@@ -55,7 +56,21 @@ use list_blocks::ListBlocks;
 #[repr(align(64))]
 pub struct Directory {
     pub layout: Arc<Layout>,
-    columns: Box<[Column]>,
+    cells: Arc<DirectoryCells>,
+}
+
+impl Deref for Directory {
+    type Target = DirectoryCells;
+
+    #[inline(always)]
+    fn deref(&self) -> &DirectoryCells {
+        &self.cells
+    }
+}
+
+/// What the directories of all versions of a schema share.
+pub struct DirectoryCells {
+    columns: GrowingList<Column>,
     /// Per row: the address of its newest undo record.
     undo_heads: AtomicArray,
     /// Per block: the version of its last change, times 64, plus the offset of the changed row.
@@ -65,12 +80,12 @@ pub struct Directory {
     /// Key hash to row. An entry outlives its key until no commit point can see the key.
     keys: HashIndex,
     /// Per attribute; empty unless it is a keyword.
-    dictionaries: Box<[Dictionary]>,
+    dictionaries: GrowingList<Dictionary>,
     /// Per attribute.
-    attribute_bounds: Box<[BlockBounds]>,
+    attribute_bounds: GrowingList<BlockBounds>,
     key_bounds: BlockBounds,
     /// Per attribute.
-    list_blocks: Box<[ListBlocks]>,
+    list_blocks: GrowingList<ListBlocks>,
     /// What a dropped writer had not freed yet, and the row id bound that it reached.
     remains: Mutex<(Vec<writer::Garbage>, RowId)>,
 }
@@ -123,37 +138,55 @@ fn assert_column_kinds(layout: &Layout) {
 impl Directory {
     fn new(layout: Arc<Layout>, key_count: usize) -> Self {
         assert_column_kinds(&layout);
-        Self {
-            columns: layout
-                .columns
-                .iter()
-                .map(|&kind| Column::new(kind))
-                .collect(),
+        let attribute_count = layout.attributes.len();
+        let cells = Arc::new(DirectoryCells {
+            columns: GrowingList::new(layout.columns.len(), |id| Column::new(layout.columns[id])),
             undo_heads: AtomicArray::default(),
             block_changes: AtomicArray::default(),
             existing_rows: AtomicArray::default(),
             keys: HashIndex::with_capacity(key_count),
-            dictionaries: layout
-                .attributes
-                .iter()
-                .map(|_| Dictionary::default())
-                .collect(),
-            attribute_bounds: layout
-                .attributes
-                .iter()
-                .map(|_| BlockBounds::default())
-                .collect(),
+            dictionaries: GrowingList::new(attribute_count, |_| Dictionary::default()),
+            attribute_bounds: GrowingList::new(attribute_count, |_| BlockBounds::default()),
             key_bounds: BlockBounds::default(),
-            list_blocks: layout
-                .attributes
-                .iter()
-                .map(|_| ListBlocks::default())
-                .collect(),
+            list_blocks: GrowingList::new(attribute_count, |_| ListBlocks::default()),
             remains: Mutex::default(),
+        });
+        Self { layout, cells }
+    }
+
+    /// Returns the same rows with the `layout` of a later schema. Its new columns are empty until they are written.
+    ///
+    /// # Panics
+    /// If `layout` gives an existing column another kind.
+    pub fn extend_layout(&self, layout: Arc<Layout>) -> Self {
+        assert_column_kinds(&layout);
+        let attribute_count = layout.attributes.len();
+        self.columns
+            .grow_to(layout.columns.len(), |id| Column::new(layout.columns[id]));
+        assert!(
+            self.columns
+                .iter()
+                .zip(&layout.columns)
+                .all(|(column, kind)| column.kind == *kind)
+        );
+        self.dictionaries
+            .grow_to(attribute_count, |_| Dictionary::default());
+        self.attribute_bounds
+            .grow_to(attribute_count, |_| BlockBounds::default());
+        self.list_blocks
+            .grow_to(attribute_count, |_| ListBlocks::default());
+        Self {
             layout,
+            cells: self.cells.clone(),
         }
     }
 
+    pub fn has_same_rows(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.cells, &other.cells)
+    }
+}
+
+impl DirectoryCells {
     /// Returns the newest stamp of a row, which may belong to a batch that is still being applied.
     #[inline]
     pub fn load_stamp(&self, column_id: ColumnId, row_id: RowId) -> Stamp {
@@ -188,7 +221,7 @@ impl Directory {
     }
 }
 
-impl Drop for Directory {
+impl Drop for DirectoryCells {
     fn drop(&mut self) {
         let row_id_bound = self.remains.get_mut().1;
         for column in self

@@ -3,7 +3,7 @@
 
 use freshdex_core::RowId;
 
-use super::{Directory, DirectoryView, get_block};
+use super::{DirectoryCells, DirectoryView, get_block};
 use crate::layout::ColumnId;
 use crate::memory::prefetch_line;
 use crate::memory::sync::{AtomicU64, get_zero_words};
@@ -11,7 +11,7 @@ use crate::memory::sync::{AtomicU64, get_zero_words};
 const MAX_PENDING_WORD_COUNT: usize = 96;
 
 pub struct CellPrefetches<'a> {
-    directory: &'a Directory,
+    directory: &'a DirectoryCells,
     words: [&'a AtomicU64; MAX_PENDING_WORD_COUNT],
     word_count: usize,
 }

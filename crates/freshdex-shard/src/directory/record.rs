@@ -8,7 +8,7 @@ use freshdex_core::schema::HashRange;
 use freshdex_core::{RowId, Version};
 use smallvec::{SmallVec, smallvec};
 
-use super::{DirectoryView, KeywordId, Stamp};
+use super::{AttributeColumn, DirectoryView, KeywordId, MISSING_CELL, Stamp};
 use crate::layout::{
     AttributeId, ColumnId, DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, STATE_COLUMN,
 };
@@ -118,25 +118,16 @@ pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec
         return write_varint(output, view.read_bits(DELETE_EXPIRY_COLUMN, row_id));
     }
     let mut coder = VersionCoder::new(state.get_version());
-    for &column_id in &layout.stamp_columns {
+    let (initial_columns, added_columns) =
+        layout.stamp_columns.split_at(layout.initial_stamp_count);
+    for &column_id in initial_columns {
         write_varint(
             output,
             coder.encode_stamp(view.read_stamp(column_id, row_id)),
         );
     }
-    for column in (0..layout.attributes.len()).map(|attribute_id| view.get_attribute(attribute_id))
-    {
-        let values = column.get_values(row_id);
-        write_varint(output, values.len() as u64 + 1);
-        for &value in values.iter() {
-            match column.get_dictionary() {
-                Some(dictionary) => write_string(
-                    output,
-                    dictionary.get_value(value as KeywordId).unwrap_or_default(),
-                ),
-                None => write_varint(output, ((value << 1) ^ (value >> 63)) as u64),
-            }
-        }
+    for attribute_id in 0..layout.initial_attribute_count {
+        write_values(view.get_attribute(attribute_id), row_id, output);
     }
     let delta_stamp = view.read_stamp(layout.get_delta_column(), row_id);
     let delta_distance = match delta_stamp.is_present() {
@@ -144,10 +135,49 @@ pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec
         false => 0,
     };
     let suffix = [delta_distance, view.read_bits(DELETE_EXPIRY_COLUMN, row_id)];
-    if suffix != [0; 2] {
-        suffix
-            .into_iter()
-            .for_each(|value| write_varint(output, value));
+    if suffix == [0; 2]
+        && added_columns.is_empty()
+        && layout.attributes.len() == layout.initial_attribute_count
+    {
+        return;
+    }
+    let suffix_start = output.len();
+    suffix
+        .into_iter()
+        .for_each(|value| write_varint(output, value));
+    let suffix_end = output.len();
+    for (offset, &column_id) in (0..).zip(added_columns) {
+        let stamp = view.read_stamp(column_id, row_id);
+        if stamp.is_present() {
+            write_varint(output, 2 * offset + 1);
+            write_varint(output, coder.encode_stamp(stamp));
+        }
+    }
+    for (offset, attribute_id) in (0..).zip(layout.initial_attribute_count..layout.attributes.len())
+    {
+        let column = view.get_attribute(attribute_id);
+        if column.get_cell(row_id) != MISSING_CELL {
+            write_varint(output, 2 * offset + 2);
+            write_values(column, row_id, output);
+        }
+    }
+    if suffix == [0; 2] && output.len() == suffix_end {
+        output.truncate(suffix_start);
+    }
+}
+
+#[inline(always)]
+fn write_values(column: AttributeColumn<'_>, row_id: RowId, output: &mut Vec<u8>) {
+    let values = column.get_values(row_id);
+    write_varint(output, values.len() as u64 + 1);
+    for &value in values.iter() {
+        match column.get_dictionary() {
+            Some(dictionary) => write_string(
+                output,
+                dictionary.get_value(value as KeywordId).unwrap_or_default(),
+            ),
+            None => write_varint(output, ((value << 1) ^ (value >> 63)) as u64),
+        }
     }
 }
 
@@ -211,7 +241,9 @@ pub(super) fn decode_record<'a>(
         return record.is_empty().then_some(RowKind::RememberedDelete);
     }
     let mut coder = VersionCoder::new(version);
-    for &column_id in &layout.stamp_columns {
+    let (initial_columns, added_columns) =
+        layout.stamp_columns.split_at(layout.initial_stamp_count);
+    for &column_id in initial_columns {
         if !is_compact {
             read_stamp(&mut record, version, column_id, &mut visit)?;
             continue;
@@ -222,19 +254,8 @@ pub(super) fn decode_record<'a>(
             visit(RecordPart::Cell(column_id, stamp.0));
         }
     }
-    for (attribute_id, attribute) in layout.attributes.iter().enumerate() {
-        let value_count = read_varint(&mut record)?.checked_sub(is_compact.into())? as usize;
-        if value_count > 0 {
-            visit(RecordPart::ValueCount(attribute_id, value_count));
-        }
-        for _ in 0..value_count {
-            visit(match attribute.is_keyword {
-                true => RecordPart::Keyword(attribute_id, read_string(&mut record)?),
-                false => RecordPart::Number(
-                    read_varint(&mut record).map(|bits| (bits >> 1) as i64 ^ -(bits as i64 & 1))?,
-                ),
-            });
-        }
+    for attribute_id in 0..layout.initial_attribute_count {
+        read_values(&mut record, layout, attribute_id, is_compact, &mut visit)?;
     }
     if !record.is_empty() {
         read_stamp(&mut record, version, layout.get_delta_column(), &mut visit)?;
@@ -243,7 +264,41 @@ pub(super) fn decode_record<'a>(
             read_varint(&mut record)?,
         ));
     }
-    record.is_empty().then_some(RowKind::Existing)
+    while !record.is_empty() {
+        let tag = read_varint(&mut record)?.checked_sub(1)? as usize;
+        if tag.is_multiple_of(2) {
+            let stamp = Stamp::new(coder.decode_version(read_varint(&mut record)?)?, true);
+            visit(RecordPart::Cell(*added_columns.get(tag / 2)?, stamp.0));
+        } else {
+            let attribute_id = layout.initial_attribute_count + tag / 2;
+            read_values(&mut record, layout, attribute_id, true, &mut visit)?;
+        }
+    }
+    Some(RowKind::Existing)
+}
+
+#[inline(always)]
+fn read_values<'a>(
+    record: &mut &'a [u8],
+    layout: &Layout,
+    attribute_id: AttributeId,
+    is_compact: bool,
+    visit: &mut impl FnMut(RecordPart<'a>),
+) -> Option<()> {
+    let is_keyword = layout.attributes.get(attribute_id)?.is_keyword;
+    let value_count = read_varint(record)?.checked_sub(is_compact.into())? as usize;
+    if value_count > 0 {
+        visit(RecordPart::ValueCount(attribute_id, value_count));
+    }
+    for _ in 0..value_count {
+        visit(match is_keyword {
+            true => RecordPart::Keyword(attribute_id, read_string(record)?),
+            false => RecordPart::Number(
+                read_varint(record).map(|bits| (bits >> 1) as i64 ^ -(bits as i64 & 1))?,
+            ),
+        });
+    }
+    Some(())
 }
 
 /// Calls `visit` with the next stamp of the record that was written at `version`, if it is present.

@@ -5,8 +5,9 @@ use freshdex_core::{EntryId, RowId, Version};
 use super::commit_point::CommitState;
 use super::undo::UndoRecord;
 use super::{
-    AttributeColumn, BLOCK_ROW_COUNT, CommitPoint, Directory, KeywordDictionary, KeywordId,
-    SPAN_BLOCK_COUNT, Stamp, get_block, get_first_change_after, hash_key, list_candidate_blocks,
+    AttributeColumn, BLOCK_ROW_COUNT, CommitPoint, Directory, DirectoryCells, KeywordDictionary,
+    KeywordId, SPAN_BLOCK_COUNT, Stamp, get_block, get_first_change_after, hash_key,
+    list_candidate_blocks,
 };
 use crate::layout::{AttributeId, ColumnId, FamilyId, KEY_COLUMN, Layout, STATE_COLUMN};
 use crate::memory::{ThinBytes, list_bits};
@@ -22,7 +23,8 @@ const PREFETCH_BLOCK_COUNT: u32 = 16;
 
 #[derive(Clone, Copy)]
 pub struct DirectoryView<'a> {
-    pub(super) directory: &'a Directory,
+    pub(super) directory: &'a DirectoryCells,
+    layout: &'a Layout,
     /// `None` in the writer's own view, which sees every change and during which nothing is freed.
     point: Option<&'a CommitState>,
     pub(super) version: Version,
@@ -31,8 +33,19 @@ pub struct DirectoryView<'a> {
 impl CommitPoint {
     #[inline]
     pub fn get_view(&self) -> DirectoryView<'_> {
+        // SAFETY: a directory has the same rows as itself.
+        unsafe { self.get_view_through(&self.directory) }
+    }
+
+    /// Like [`Self::get_view`], with the layout of `directory`.
+    ///
+    /// # Safety
+    /// [`Directory::has_same_rows`] holds for `directory` and that of this commit point.
+    #[inline]
+    pub unsafe fn get_view_through<'a>(&'a self, directory: &'a Directory) -> DirectoryView<'a> {
         DirectoryView {
-            directory: &self.directory,
+            directory,
+            layout: &directory.layout,
             point: Some(self),
             version: self.version,
         }
@@ -46,13 +59,14 @@ impl<'a> DirectoryView<'a> {
     pub(super) unsafe fn for_writer(directory: &'a Directory) -> Self {
         Self {
             directory,
+            layout: &directory.layout,
             point: None,
             version: Version::MAX,
         }
     }
 
     pub fn get_layout(&self) -> &'a Layout {
-        &self.directory.layout
+        self.layout
     }
 
     #[inline]

@@ -85,6 +85,19 @@ impl DirectoryWriter {
         &self.directory
     }
 
+    /// Continues with a result of [`Directory::extend_layout`].
+    pub fn replace_directory(&mut self, directory: Arc<Directory>) {
+        let attribute_count = directory.layout.attributes.len();
+        assert!(
+            directory.has_same_rows(&self.directory) && attribute_count >= self.list_counts.len()
+        );
+        self.keyword_references
+            .resize_with(attribute_count, KeywordReferences::default);
+        self.list_counts
+            .resize_with(attribute_count, ListCounts::default);
+        self.directory = directory;
+    }
+
     /// Returns a view of all committed rows. Staged cells are not in it.
     #[inline]
     pub fn get_view(&self) -> DirectoryView<'_> {

@@ -1,6 +1,7 @@
 //! Memory primitives for one writer and any number of readers that never block it.
 
 mod atomic_array;
+mod growing_list;
 mod hash_index;
 pub mod sync;
 mod thin_bytes;
@@ -8,6 +9,7 @@ mod thin_bytes;
 pub use atomic_array::AtomicArray;
 use freshdex_core::prefetch::CACHE_LINE_BYTES;
 pub use freshdex_core::prefetch::prefetch_line;
+pub use growing_list::GrowingList;
 pub use hash_index::{HashIndex, HashTable};
 pub use thin_bytes::ThinBytes;
 

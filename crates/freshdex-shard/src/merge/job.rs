@@ -163,10 +163,10 @@ impl JobContext {
         let list_memtables = |family_id: FamilyId| {
             generations
                 .iter()
-                .map(move |item| &item.memtables[family_id])
+                .filter_map(move |item| item.memtables.get(family_id))
         };
         let mut runs = Vec::new();
-        for family_id in 0..self.table.families.len() {
+        for family_id in 0..view.get_layout().families.len() {
             let selections =
                 select_live_entries(list_memtables(family_id), view.get_liveness(family_id));
             let run =

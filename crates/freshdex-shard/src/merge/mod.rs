@@ -17,7 +17,7 @@ pub use job::Job;
 pub(crate) use reservation::Reservation;
 
 use crate::directory::Directory;
-use crate::layout::{FamilyId, FamilyKind};
+use crate::layout::{FamilyId, FamilyKind, Layout};
 use crate::shard::Tiers;
 use crate::sources::FamilySources;
 use crate::table::{Table, TableFile};
@@ -42,6 +42,7 @@ pub enum MergeGoal {
 /// The resource that a flush reserves. File names have a dot, and family names differ from it.
 const FLUSH_RESOURCE: &str = "flush";
 
+#[derive(Clone)]
 pub(crate) struct JobPlanner {
     options: ShardOptions,
     directory: Arc<Directory>,
@@ -61,6 +62,18 @@ impl JobPlanner {
             store,
             reservations: Reservations::default(),
         }
+    }
+
+    /// Returns a planner with the same reservations.
+    pub fn with_directory(&self, directory: Arc<Directory>) -> Self {
+        Self {
+            directory,
+            ..self.clone()
+        }
+    }
+
+    pub fn get_layout(&self) -> &Layout {
+        &self.directory.layout
     }
 
     fn create_job(

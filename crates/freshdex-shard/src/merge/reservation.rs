@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 /// The names of the files and other resources that live jobs and edits use.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Reservations(Arc<Mutex<BTreeSet<String>>>);
 
 impl Reservations {

@@ -1,12 +1,10 @@
 //! Snapshots for long reads. See `journal/export-snapshot.md`.
 
-use std::sync::Arc;
-
 use freshdex_core::Result;
 
 use super::Snapshot;
+use crate::context::ShardContext;
 use crate::directory::DirectoryLoader;
-use crate::shard::ShardContext;
 
 impl Snapshot {
     /// Returns an equal snapshot with a private copy of the row directory.
@@ -20,17 +18,10 @@ impl Snapshot {
             .finish_load(self.point.version)?;
         writer.text_totals = self.point.text_totals.clone();
         let point = writer.finish_batch(self.point.timestamp, self.point.version);
-        let (definition, directory) = (
+        let context = ShardContext::new(
             self.context.definition.clone(),
             writer.get_directory().clone(),
         );
-        Ok(Self::new(
-            Arc::new(ShardContext {
-                definition,
-                directory,
-            }),
-            point,
-            self.sources.clone(),
-        ))
+        Ok(Self::new(context, point, self.sources.clone()))
     }
 }

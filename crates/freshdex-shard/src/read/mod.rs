@@ -8,7 +8,7 @@ mod row_reader;
 
 use std::sync::Arc;
 
-use freshdex_core::{EntryId, FieldId, IndexDefinition, RowId, Schema, Version};
+use freshdex_core::{EntryId, FieldId, IndexDefinition, Result, RowId, Schema, Version};
 use freshdex_text::{FieldSnapshot, TextSearcher, TextSource};
 use freshdex_vector::{VectorSource, VectorStore};
 
@@ -16,10 +16,10 @@ pub use attribute_index::{AttributeIndex, IndexRanges, IndexScan};
 pub(crate) use row::{SourceMember, is_mirrored, read_group, read_mirror, report_missing_entry};
 pub use row_reader::{Row, RowReader};
 
+use crate::context::ShardContext;
 use crate::directory::{CommitPoint, DirectoryView, hash_key};
 use crate::layout::{FamilyId, FamilyKind, FieldTarget, Layout};
 use crate::memory::prefetch_bytes;
-use crate::shard::ShardContext;
 use crate::sources::SourceLists;
 use crate::stored::StoredSources;
 use crate::{AttributeColumn, BLOCK_ROW_COUNT, KeyRange, Liveness};
@@ -39,6 +39,7 @@ impl Snapshot {
         point: CommitPoint,
         sources: Arc<SourceLists>,
     ) -> Self {
+        assert!(context.directory.has_same_rows(&point.directory));
         Self {
             context,
             point,
@@ -46,9 +47,24 @@ impl Snapshot {
         }
     }
 
+    /// Returns the same rows with `schema`, unless the snapshot has that version or a later one. No row has a value in the
+    /// added fields.
+    pub fn extend_schema(self, schema: &Schema) -> Result<Self> {
+        let version = schema.get_version();
+        if self.get_schema().get_version() >= version {
+            return Ok(self);
+        }
+        Ok(Self::new(
+            self.context.extend_schema(schema, version)?,
+            self.point,
+            self.sources,
+        ))
+    }
+
     #[inline]
     fn get_view(&self) -> DirectoryView<'_> {
-        self.point.get_view()
+        // SAFETY: `Self::new` has checked that the directories have the same rows.
+        unsafe { self.point.get_view_through(&self.context.directory) }
     }
 
     fn get_layout(&self) -> &Layout {
@@ -172,7 +188,12 @@ impl Snapshot {
             field: FieldSnapshot {
                 sources: &self.sources.get_family(index).text,
                 version: self.point.version,
-                live_totals: self.point.text_totals[index],
+                live_totals: self
+                    .point
+                    .text_totals
+                    .get(index)
+                    .copied()
+                    .unwrap_or_default(),
             },
             liveness: self.get_liveness(index),
         })

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use freshdex_core::operation::{MemberName, MembersEncoder, SemanticsVersion, SourceValue};
 use freshdex_core::schema::MemberId;
-use freshdex_core::value::{FieldValue, extract_field_values};
+use freshdex_core::value::{FieldValue, extract_field_values, extract_fitting_values};
 use freshdex_core::{FieldId, Result};
 use itertools::{EitherOrBoth, Itertools};
 use smallvec::SmallVec;
@@ -92,7 +92,7 @@ impl<'a> RowChange<'a> {
                 .any(|(name, _)| layout.get_group(*name) == TEXT_FAMILY);
             let field_ids = 0..layout.fields.len() as FieldId;
             self.fields
-                .extend(field_ids.filter(|&id| !(keeps_text && layout.is_text_field(id))));
+                .extend(field_ids.filter(|&id| !(keeps_text && layout.is_in_text_group(id))));
         }
         self.sort_fields();
         self.finish_values(row)?;
@@ -169,7 +169,7 @@ impl<'a> RowChange<'a> {
                 if let MemberName::Mapped(member_id) = name {
                     let field_ids = layout.get_member(member_id).fields.iter().copied();
                     field_ids
-                        .filter(|&id| !layout.is_text_field(id))
+                        .filter(|&id| !layout.is_in_text_group(id))
                         .for_each(|id| self.fields.push(id));
                     is_mirrored = self.add_values(row, member_id, value)?;
                 }
@@ -199,20 +199,27 @@ impl<'a> RowChange<'a> {
         if member.fields.is_empty() {
             return Ok(false);
         }
-        let mut is_reproduced = false;
-        extract_field_values(
-            schema,
-            member_id,
-            value,
-            self.semantics,
-            |field_id, field_value| {
-                if layout.has_target(field_id) {
-                    is_reproduced |= member.mirror_field == Some(field_id)
-                        && is_mirrored(schema.get_field(field_id).kind, value);
-                    self.values.push((field_id, field_value));
-                }
-            },
-        )?;
+        let first_index = self.values.len();
+        let sink = |field_id, field_value| {
+            if layout.has_target(field_id) {
+                self.values.push((field_id, field_value));
+            }
+        };
+        if let Err(error) = extract_field_values(schema, member_id, value, self.semantics, sink) {
+            if schema.changes.is_empty() {
+                return Err(error);
+            }
+            self.values.truncate(first_index);
+            let values = extract_fitting_values(schema, member_id, value)?.into_iter();
+            self.values
+                .extend(values.filter(|(field_id, _)| layout.has_target(*field_id)));
+        }
+        let is_reproduced = member.mirror_field.is_some_and(|mirror_id| {
+            is_mirrored(schema.get_field(mirror_id).kind, value)
+                && self.values[first_index..]
+                    .iter()
+                    .any(|(field_id, _)| *field_id == mirror_id)
+        });
         self.is_large |= is_reproduced && !is_small_mirror(value);
         Ok(is_reproduced)
     }
@@ -258,7 +265,7 @@ impl<'a> RowChange<'a> {
                 {
                     let field_ids = layout.get_member(member_id).fields.iter().copied();
                     field_ids
-                        .filter(|&id| layout.is_text_field(id))
+                        .filter(|&id| layout.is_in_text_group(id))
                         .for_each(|id| text_fields.push(id));
                 }
             }

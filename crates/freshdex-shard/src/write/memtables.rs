@@ -24,6 +24,7 @@ enum MemtableWriter {
 pub struct Memtables {
     writers: Vec<MemtableWriter>,
     text_changes: TextChanges,
+    first_version: u64,
 }
 
 macro_rules! define_accessor {
@@ -41,29 +42,38 @@ macro_rules! define_accessor {
 impl Memtables {
     /// Creates memtables for entries from `first_version` on, with the current quantizers of `table`.
     pub fn new(layout: &Layout, table: &Table, first_version: u64) -> Self {
-        let writers =
-            layout
-                .families
-                .iter()
-                .zip(&table.families)
-                .map(|(family, files)| match family.kind {
-                    FamilyKind::Rows | FamilyKind::Members { .. } | FamilyKind::Vectors => {
-                        MemtableWriter::Stored(StoredMemtableWriter::new(first_version))
-                    }
-                    FamilyKind::AttributeIndex { .. } => {
-                        MemtableWriter::Ordered(OrderedMemtableWriter::default())
-                    }
-                    FamilyKind::TextIndex { analyzer } => {
-                        MemtableWriter::Text(Box::new(TextMemtableWriter::new(analyzer)))
-                    }
-                    FamilyKind::VectorIndex { .. } => MemtableWriter::Vector(Box::new(
-                        VectorMemtableWriter::new(files.get_quantizer().clone()),
-                    )),
-                });
-        Self {
-            writers: writers.collect(),
+        let mut memtables = Self {
+            writers: Vec::new(),
             text_changes: TextChanges::new(),
-        }
+            first_version,
+        };
+        memtables.add_families(layout, table);
+        memtables
+    }
+
+    /// Creates the memtables of the families of `layout` that have none.
+    pub fn add_families(&mut self, layout: &Layout, table: &Table) {
+        let first_version = self.first_version;
+        let writers = layout
+            .families
+            .iter()
+            .zip(&table.families)
+            .skip(self.writers.len())
+            .map(|(family, files)| match family.kind {
+                FamilyKind::Rows | FamilyKind::Members { .. } | FamilyKind::Vectors => {
+                    MemtableWriter::Stored(StoredMemtableWriter::new(first_version))
+                }
+                FamilyKind::AttributeIndex { .. } => {
+                    MemtableWriter::Ordered(OrderedMemtableWriter::default())
+                }
+                FamilyKind::TextIndex { analyzer } => {
+                    MemtableWriter::Text(Box::new(TextMemtableWriter::new(analyzer)))
+                }
+                FamilyKind::VectorIndex { .. } => MemtableWriter::Vector(Box::new(
+                    VectorMemtableWriter::new(files.get_quantizer().clone()),
+                )),
+            });
+        self.writers.extend(writers);
     }
 
     pub fn list_readers(&self) -> Arc<[Source]> {

@@ -15,12 +15,14 @@ mod row;
 mod source;
 mod stored_row;
 mod unmapped_names;
+mod upgrade;
 mod window;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bumpalo::Bump;
+use freshdex_core::batch_header::BatchHeader;
 use freshdex_core::operation::{
     Operation, OperationDecoder, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
 };
@@ -30,11 +32,12 @@ pub(crate) use amplification::Amplification;
 pub(crate) use memtables::Memtables;
 
 use crate::Shard;
+use crate::context::ShardContext;
 use crate::directory::DirectoryWriter;
 use crate::layout::{
     DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, MAX_SMALL_GROUP_BYTES, STATE_COLUMN,
 };
-use crate::manifest::FlushPoint;
+use crate::manifest::{FlushPoint, SchemaPoint};
 use crate::sources::SourceLists;
 use change::{Outcome, RowChange};
 use condition::{KeyState, decide_operation, detects_noop, is_external};
@@ -80,6 +83,8 @@ struct BatchContext<'a> {
 struct Batch<'a> {
     context: BatchContext<'a>,
     lookahead: Lookahead<'a>,
+    /// Whether the batch was encoded with an earlier schema than the shard has.
+    is_outdated: bool,
     /// The buffers of the current operation.
     arena: Bump,
     payloads: Vec<u8>,
@@ -88,6 +93,10 @@ struct Batch<'a> {
 /// The only writer of a shard.
 pub struct ShardWriter {
     shard: Arc<Shard>,
+    /// With the schema of `schema.version`.
+    context: Arc<ShardContext>,
+    schema: SchemaPoint,
+    newest_definition: Arc<IndexDefinition>,
     rows: RowWriter,
     /// The last assigned version.
     version: Version,
@@ -105,6 +114,8 @@ pub struct ShardWriter {
 impl ShardWriter {
     pub(crate) fn new(
         shard: Arc<Shard>,
+        context: Arc<ShardContext>,
+        newest_definition: Arc<IndexDefinition>,
         directory: DirectoryWriter,
         memtables: Memtables,
         remembered_deletes: Vec<EntryId>,
@@ -121,6 +132,9 @@ impl ShardWriter {
         let flushed = manifest.flushed;
         Self {
             shard,
+            context,
+            schema: flushed.schema,
+            newest_definition,
             rows: RowWriter::new(directory, memtables),
             version: flushed.version,
             timestamp: flushed.timestamp,
@@ -157,6 +171,10 @@ impl ShardWriter {
         if self.timestamp == self.frozen_timestamp {
             self.shard.record_first_write(commit_timestamp);
         }
+        let (header, _) = BatchHeader::split_batch(encoded_operations);
+        if header.schema_version > self.schema.version {
+            self.raise_schema_version(header.schema_version)?;
+        }
         let sources = self.shard.timeline.lock().get_newest_sources().clone();
         self.rows.directory.reclaim_garbage();
         // No timestamp follows this one, so after an early return no batch can publish the partial changes.
@@ -164,14 +182,16 @@ impl ShardWriter {
         self.steady_time = self.steady_time.max(time.steady_time);
 
         let shard = self.shard.clone();
+        let shard_context = self.context.clone();
         let context = BatchContext {
-            definition: &shard.context.definition,
-            layout: &shard.context.directory.layout,
+            definition: &shard_context.definition,
+            layout: &shard_context.directory.layout,
             sources: &sources,
         };
         let mut batch = Batch {
             context,
             lookahead: Lookahead::new(encoded_operations),
+            is_outdated: header.schema_version < self.schema.version,
             arena: Bump::new(),
             payloads: Vec::with_capacity(MAX_SMALL_GROUP_BYTES),
         };
@@ -217,12 +237,13 @@ impl ShardWriter {
         self.frozen_timestamp = commit_timestamp;
         self.steady_time = self.steady_time.max(steady_time);
         self.shard.amplification.reset_excess();
-        let layout = &self.shard.context.directory.layout;
+        let layout = &self.context.directory.layout;
         self.rows.memtables = Memtables::new(layout, &self.shard.get_table(), self.version + 1);
         let end = FlushPoint {
             timestamp: commit_timestamp,
             version: self.version,
             steady_time: Some(self.steady_time),
+            schema: self.schema,
         };
         self.shard
             .rotate_memtables(end, self.rows.memtables.list_readers());
@@ -302,10 +323,22 @@ impl ShardWriter {
             operation.kind,
             OperationKind::Update | OperationKind::Upsert
         );
-        let is_measured = matches!(key_state, KeyState::Exists { sequence_number, .. } if sequence_number > self.unmeasured_version);
+        let row_version = match key_state {
+            KeyState::Exists {
+                sequence_number, ..
+            } => sequence_number,
+            _ => Version::MAX,
+        };
+        let is_measured = row_version > self.unmeasured_version;
+        if !is_patch && row_version <= self.schema.unindexed_through {
+            change.add_changed_fields(&row);
+        }
         let outcome = match (finding, existing_row_id) {
             (Some(Finding::Evaluated(outcome)), _) => outcome,
             _ if is_delete => change.evaluate_replacement(&mut row, &[])?,
+            _ if !is_patch && batch.is_outdated => {
+                change.evaluate_outdated_document(&mut row, item.members)?
+            }
             _ if !is_patch => change.evaluate_replacement(&mut row, item.members)?,
             (_, None) => {
                 let mut document = Vec::new();
@@ -314,7 +347,20 @@ impl ShardWriter {
                     context.layout,
                     &mut document,
                 )?;
-                change.evaluate_replacement(&mut row, &document)?
+                match batch.is_outdated {
+                    true => change.evaluate_outdated_document(&mut row, &document)?,
+                    false => change.evaluate_replacement(&mut row, &document)?,
+                }
+            }
+            _ if batch.is_outdated || self.schema.is_row_outdated(&mut row, row_version)? => {
+                let outcome =
+                    change.evaluate_upgrade(&mut row, item.members, detects_noop(operation))?;
+                if outcome != Outcome::Changed {
+                    self.shard
+                        .amplification
+                        .record_patch(operation.members.get_encoded_bytes(), change.reread_bytes);
+                }
+                outcome
             }
             (None, Some(row_id)) if is_small_patch(&row, item, is_measured)? => {
                 change.has_all_unmapped = self

@@ -15,8 +15,8 @@ impl ShardWriter {
     pub fn prefetch_pages(&self, encoded_operations: &[u8]) {
         let sources = self.shard.timeline.lock().get_newest_sources().clone();
         let context = BatchContext {
-            definition: &self.shard.context.definition,
-            layout: &self.shard.context.directory.layout,
+            definition: &self.context.definition,
+            layout: &self.context.directory.layout,
             sources: &sources,
         };
         let request_payload = |source: &StoredSource, payload: &[u8]| {

@@ -10,6 +10,7 @@ use super::BatchContext;
 use crate::directory::DirectoryView;
 use crate::layout::{FamilyId, MAX_SMALL_GROUP_BYTES, is_small_mirror};
 use crate::read::{SourceMember, read_group, read_mirror, report_missing_entry};
+use crate::stored::Delta;
 
 /// The payload of a group and its members, in the order of their names.
 #[derive(Clone, Copy, Default)]
@@ -154,6 +155,17 @@ impl<'a, 'view> StoredRow<'a, 'view> {
             members.extend(self.read_member(name)?.map(|value| (name, value)));
         }
         members.extend(self.read_group(crate::layout::UNMAPPED_FAMILY)?.members);
+        Ok(members)
+    }
+
+    /// Returns all members with the changes of `delta`.
+    pub fn read_merged_members(&mut self, delta: &Delta<'a>) -> Result<Vec<SourceMember<'a>>> {
+        let mut members = self.read_members()?;
+        members.retain(|(name, _)| !delta.members.contains_key(name));
+        let arena = self.arena;
+        for (&name, node) in &delta.members {
+            members.push((name, node.resolve_value(|| self.read_member(name), arena)?));
+        }
         Ok(members)
     }
 

@@ -1,0 +1,70 @@
+//! One version of a shard's schema, with the directory in its layout.
+
+use std::sync::Arc;
+
+use freshdex_core::schema_history::SchemaVersion;
+use freshdex_core::{Error, IndexDefinition, Result, Schema};
+use parking_lot::Mutex;
+
+use crate::directory::Directory;
+use crate::layout::Layout;
+
+/// What every snapshot of a shard refers to.
+pub(crate) struct ShardContext {
+    pub definition: Arc<IndexDefinition>,
+    pub directory: Arc<Directory>,
+    /// The last result of [`Self::extend_schema`].
+    successor: Mutex<Option<Arc<ShardContext>>>,
+}
+
+impl ShardContext {
+    pub fn new(definition: Arc<IndexDefinition>, directory: Arc<Directory>) -> Arc<Self> {
+        Arc::new(Self {
+            definition,
+            directory,
+            successor: Mutex::default(),
+        })
+    }
+
+    /// Returns the context for a later `version` of the schema, which `newest_schema` includes.
+    pub fn extend_schema(
+        &self,
+        newest_schema: &Schema,
+        version: SchemaVersion,
+    ) -> Result<Arc<Self>> {
+        let mut successor = self.successor.lock();
+        if let Some(context) = &*successor
+            && context.definition.schema.get_version() == version
+        {
+            return Ok(context.clone());
+        }
+        let definition = replace_schema(&self.definition, newest_schema, version)?;
+        let directory = self
+            .directory
+            .extend_layout(Arc::new(Layout::new(&definition.schema)));
+        Ok(successor
+            .insert(Self::new(definition, Arc::new(directory)))
+            .clone())
+    }
+}
+
+/// Returns `definition` with `version` of `newest_schema`. Fails with `Unavailable` if that schema is older.
+pub(crate) fn replace_schema(
+    definition: &Arc<IndexDefinition>,
+    newest_schema: &Schema,
+    version: SchemaVersion,
+) -> Result<Arc<IndexDefinition>> {
+    if definition.schema.get_version() == version {
+        return Ok(definition.clone());
+    }
+    let known_version = newest_schema.get_version();
+    if known_version < version {
+        return Err(Error::unavailable(format!(
+            "the shard needs schema version {version}, and the node has version {known_version}"
+        )));
+    }
+    let mut definition = IndexDefinition::clone(definition);
+    definition.schema.clone_from(newest_schema);
+    definition.schema.revert_to_version(version);
+    Ok(Arc::new(definition))
+}
