@@ -3,6 +3,7 @@
 //! Protocol code reaches time, randomness and concurrency only through a [`Runtime`]. A node runs it on
 //! [`ThreadEnvironment`]; tests run the same code on [`SimulatedEnvironment`], where a seed fixes the schedule.
 
+mod job_pool;
 mod overflow;
 mod panic;
 mod priority;

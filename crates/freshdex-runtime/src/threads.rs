@@ -1,4 +1,4 @@
-//! The production environment: one Tokio runtime per executor and per pool, at graded scheduling priorities.
+//! The production environment: one Tokio runtime per executor and one set of threads per pool, at graded scheduling priorities.
 
 use std::io;
 use std::sync::Arc;
@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 
+use crate::job_pool::JobPool;
 use crate::overflow::OverflowExecutor;
 use crate::priority::{IdleJobs, set_thread_niceness};
 use crate::usage::register_thread;
@@ -29,7 +30,7 @@ pub struct ThreadEnvironment {
     executors: Vec<Handle>,
     request_executor: OverflowExecutor,
     /// Indexed by [`Pool`].
-    pools: Vec<Handle>,
+    pools: Vec<JobPool>,
     idle_jobs: Option<Arc<IdleJobs>>,
 }
 
@@ -63,19 +64,16 @@ impl Threads {
                 niceness,
             )?);
         }
-        for (name, thread_count, niceness) in pools {
-            let mut builder = Builder::new_current_thread();
-            runtimes.push(build_runtime(
-                builder.max_blocking_threads(thread_count),
-                name,
-                niceness,
-            )?);
-        }
+        let pools = pools.map(|(name, thread_count, niceness)| {
+            JobPool::new(name, thread_count, move || {
+                initialize_thread(name, niceness)
+            })
+        });
         let mut handles: Vec<_> = runtimes
             .iter()
             .map(|runtime| runtime.handle().clone())
             .collect();
-        let pools = handles.split_off(executors.len());
+
         let overflow = handles.pop().expect("the last executor is the overflow");
         let request_executor =
             OverflowExecutor::new(handles[Executor::Request as usize].clone(), overflow);
@@ -84,7 +82,7 @@ impl Threads {
             environment: Arc::new(ThreadEnvironment {
                 executors: handles,
                 request_executor,
-                pools,
+                pools: pools.into(),
                 idle_jobs: IdleJobs::start_monitor(),
             }),
         })
@@ -102,10 +100,16 @@ impl Threads {
 
 impl Drop for Threads {
     fn drop(&mut self) {
+        self.environment.pools.iter().for_each(JobPool::close_pool);
         self.runtimes
             .drain(..)
             .for_each(tokio::runtime::Runtime::shutdown_background);
     }
+}
+
+fn initialize_thread(name: &'static str, niceness: i32) {
+    register_thread(name);
+    set_thread_niceness(niceness);
 }
 
 fn build_runtime(
@@ -116,10 +120,7 @@ fn build_runtime(
     builder
         .thread_name(name)
         .thread_keep_alive(Duration::MAX / 4)
-        .on_thread_start(move || {
-            register_thread(name);
-            set_thread_niceness(niceness);
-        })
+        .on_thread_start(move || initialize_thread(name, niceness))
         .build()
 }
 
@@ -132,8 +133,7 @@ pub fn spawn_http_thread<F: Future<Output = ()>>(
         .thread_name("http-blocking")
         .build()?;
     let run_thread = move || {
-        register_thread("http");
-        set_thread_niceness(REQUEST_NICENESS);
+        initialize_thread("http", REQUEST_NICENESS);
         runtime.block_on(create_future());
     };
     std::thread::Builder::new()
@@ -181,12 +181,12 @@ impl Environment for ThreadEnvironment {
     }
 
     fn spawn_job(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
-        let handle = &self.pools[pool as usize];
+        let threads = &self.pools[pool as usize];
         match (pool, self.idle_jobs.clone()) {
             (Pool::Flush | Pool::Scan | Pool::Merge, Some(jobs)) => {
-                handle.spawn_blocking(move || jobs.run_idle_job(job))
+                threads.spawn_job(Box::new(move || jobs.run_idle_job(job)))
             }
-            _ => handle.spawn_blocking(job),
-        };
+            _ => threads.spawn_job(job),
+        }
     }
 }
