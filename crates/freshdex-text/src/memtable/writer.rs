@@ -146,8 +146,10 @@ impl TextMemtableWriter {
                         self.term_count += 1;
                         slot
                     });
-                arena.prefetch_list(slot.load_list());
                 *found_slot = Some(slot);
+            }
+            for slot in slots[..tokens.len()].iter().flatten() {
+                arena.prefetch_list(slot.load_list());
             }
             for (token, slot) in tokens.iter().zip(slots.iter().flatten()) {
                 let mut list = slot.load_list();

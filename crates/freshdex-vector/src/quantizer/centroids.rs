@@ -255,8 +255,15 @@ impl Centroids {
         for _ in 0..self.groups.len().min(ASSIGNMENT_GROUP_COUNT) {
             let group_index = find_minimum_index(group_distances);
             flatten_lanes_mut(group_distances)[group_index] = EXCLUDED;
-            searched_groups.push((group_index, cell_distances.len() * LANE_COUNT));
-            self.append_cell_distances(group_index, point, relative_point, cell_distances);
+            searched_groups.push((group_index, 0));
+            self.prefetch_group_header(group_index);
+        }
+        for (group_index, _) in &*searched_groups {
+            self.prefetch_group(*group_index);
+        }
+        for (group_index, start) in searched_groups {
+            *start = cell_distances.len() * LANE_COUNT;
+            self.append_cell_distances(*group_index, point, relative_point, cell_distances);
         }
         scratch.nearest_index = find_minimum_index(cell_distances);
         self.get_searched_cell(scratch, scratch.nearest_index)
