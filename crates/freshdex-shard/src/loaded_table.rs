@@ -55,6 +55,7 @@ impl LoadedTable {
         let loaded = &self.table.manifest;
         if manifest.hash_range != loaded.hash_range
             || manifest.flushed.version < loaded.flushed.version
+            || manifest.dropped_record_version > loaded.flushed.version
             || manifest.flushed.schema.version != loaded.flushed.schema.version
         {
             return Err(Error::internal(format!(

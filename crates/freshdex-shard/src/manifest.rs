@@ -29,6 +29,12 @@ pub struct TableManifest {
     /// Set by a split. The files may have rows of other keys, which do not exist in this table.
     #[serde(default)]
     pub(crate) hash_range: Option<HashRange>,
+    /// The end of the last flush that had a change.
+    #[serde(default)]
+    pub(crate) last_change: Timestamp,
+    /// The highest version of a record of a free row id that a merge has dropped.
+    #[serde(default)]
+    pub(crate) dropped_record_version: Version,
     pub(crate) families: BTreeMap<String, FamilyManifest>,
 }
 
@@ -67,6 +73,9 @@ pub(crate) struct FamilyManifest {
 pub(crate) struct SourceFile {
     pub file: FileReference,
     pub tier: Tier,
+    /// The file has no entry that was dead at this time.
+    #[serde(default)]
+    pub purged_through: Timestamp,
     /// The quantizer that a vector index file is encoded with.
     pub quantizer: Option<FileReference>,
     /// The file precedes a split, so other shards share it.
@@ -140,11 +149,12 @@ pub(crate) enum TableChange {
         end: FlushPoint,
         runs: Vec<(String, SourceFile)>,
     },
-    /// Replaces adjacent files. There is no output if all their entries are dead.
+    /// Replaces adjacent files. There is no output if all their entries are dead, and a purge keeps some inputs.
     Merge {
         family: String,
         inputs: Vec<String>,
-        output: Option<SourceFile>,
+        outputs: Vec<SourceFile>,
+        dropped_record_version: Version,
         is_base_merge: bool,
     },
     /// Moves the first runs into the base.
@@ -178,8 +188,7 @@ impl TableEdit {
         )
     }
 
-    /// Returns the time at which the entries that the edit drops were dead. It is the flushed timestamp of the
-    /// manifest that was installed when the job was planned, so an edit never waits for a flush.
+    /// Returns a time at which the entries that the edit drops were dead. Only that of a purge can be unflushed.
     pub fn get_required_flushed_timestamp(&self) -> Timestamp {
         self.required_flushed_timestamp
     }
@@ -191,6 +200,8 @@ impl Default for TableManifest {
             format_version: TABLE_FORMAT_VERSION,
             flushed: FlushPoint::default(),
             unmeasured_version: 0,
+            last_change: Timestamp::ZERO,
+            dropped_record_version: 0,
             hash_range: None,
             families: BTreeMap::new(),
         }
@@ -251,6 +262,27 @@ impl TableManifest {
             .map_or(self.flushed.timestamp, Timestamp::to_previous)
     }
 
+    /// Returns the latest timestamp such that no file has an entry that was dead by then.
+    pub fn get_purged_timestamp(&self) -> Timestamp {
+        let files = self.families.values().flat_map(|family| &family.files);
+        let oldest_purge = files.map(|file| file.purged_through).min();
+        oldest_purge
+            .filter(|&timestamp| timestamp < self.last_change)
+            .unwrap_or(self.flushed.timestamp)
+    }
+
+    /// Makes the files of format version 1 due one purge interval from now, and not all at once at the upgrade.
+    fn schedule_first_purge(&mut self) {
+        self.last_change = self.flushed.timestamp;
+        for file in self
+            .families
+            .values_mut()
+            .flat_map(|family| &mut family.files)
+        {
+            file.purged_through = self.last_change.to_previous();
+        }
+    }
+
     pub(crate) fn get_oldest_run_write(&self) -> Option<Timestamp> {
         self.families
             .values()
@@ -286,6 +318,9 @@ impl TableManifest {
             unmeasured_version: self.get_unmeasured_version(),
             ..self.clone()
         };
+        if self.format_version == 1 {
+            manifest.schedule_first_purge();
+        }
         match &edit.change {
             TableChange::Flush { start, end, runs } => {
                 if *start != self.flushed {
@@ -297,6 +332,7 @@ impl TableManifest {
                 }
                 manifest.flushed = *end;
                 for (family, run) in runs {
+                    manifest.last_change = end.timestamp;
                     let family = manifest.families.entry(family.clone()).or_default();
                     family.verify_quantizer(run)?;
                     family.files.push(run.clone());
@@ -305,16 +341,19 @@ impl TableManifest {
             TableChange::Merge {
                 family,
                 inputs,
-                output,
+                outputs,
+                dropped_record_version,
                 ..
             } => {
+                manifest.dropped_record_version =
+                    self.dropped_record_version.max(*dropped_record_version);
                 let family = manifest.families.entry(family.clone()).or_default();
-                output
+                outputs
                     .iter()
                     .try_for_each(|file| family.verify_quantizer(file))?;
                 family
                     .files
-                    .splice(family.find_inputs(inputs)?, output.clone());
+                    .splice(family.find_inputs(inputs)?, outputs.clone());
             }
             TableChange::Promotion { family, inputs } => {
                 let family = manifest.families.entry(family.clone()).or_default();

@@ -55,6 +55,9 @@ pub struct ShardOptions {
     /// A merge of base files waits while it and the running ones would write more than this. One always runs.
     /// Indexes and stored families count separately.
     pub max_concurrent_rewrite_bytes: u64,
+    /// A file keeps a dead entry for as long as rewriting all files at this rate would take, within `purge_intervals`.
+    pub purge_bytes_per_second: u64,
+    pub purge_intervals: RangeInclusive<Duration>,
     /// A vector field gets its first trained quantizer at this number of rows.
     pub min_training_row_count: u64,
 }
@@ -87,12 +90,19 @@ impl Default for ShardOptions {
             },
             vector_index_limits: index_limits,
             max_concurrent_rewrite_bytes: 512 << 20,
+            purge_bytes_per_second: 256 << 10,
+            purge_intervals: Duration::from_mins(5)..=Duration::from_hours(12),
             min_training_row_count: freshdex_vector::MIN_TRAINING_ROW_COUNT,
         }
     }
 }
 
 impl ShardOptions {
+    pub(crate) fn get_purge_interval(&self, table_bytes: u64) -> Duration {
+        let interval = Duration::from_secs(table_bytes / self.purge_bytes_per_second);
+        interval.clamp(*self.purge_intervals.start(), *self.purge_intervals.end())
+    }
+
     /// Returns limits so low that a few dozen rows reach every tier and every kind of merge.
     pub fn for_tests() -> Self {
         let index_limits = IndexLimits {
@@ -114,6 +124,8 @@ impl ShardOptions {
             text_index_limits: index_limits.clone(),
             vector_index_limits: index_limits,
             max_concurrent_rewrite_bytes: 32 << 10,
+            purge_bytes_per_second: 16 << 10,
+            purge_intervals: Duration::from_secs(4)..=Duration::from_mins(1),
             min_training_row_count: 16,
         }
     }

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshdex_core::service::TierStatistics;
 use freshdex_core::{Error, IndexDefinition, Result, Timestamp};
@@ -49,7 +50,7 @@ pub(crate) struct Generation {
 #[derive(Clone)]
 pub(crate) struct Tiers {
     pub table: Arc<Table>,
-    /// It has the directory with the layout of `table`.
+    /// It has the layout of `table`.
     planner: Arc<JobPlanner>,
     /// Oldest first, each with the point at which it was frozen.
     pub frozen: VecDeque<(Generation, FlushPoint)>,
@@ -85,7 +86,7 @@ pub struct Shard {
     installation: Mutex<()>,
     pub(crate) text_removals: TextRemovals,
     tiers: Mutex<Tiers>,
-    pub(crate) timeline: Mutex<Timeline>,
+    pub(crate) timeline: Arc<Mutex<Timeline>>,
     pub(crate) amplification: Amplification,
 }
 
@@ -120,8 +121,11 @@ impl ShardOpener {
             .files
             .iter()
             .map(|file| file.open_row_records(&*store));
-        let records =
-            StoredRecords::locate_newest_records(row_segments.collect(), manifest.hash_range)?;
+        let records = StoredRecords::locate_newest_records(
+            row_segments.collect(),
+            manifest.flushed.version,
+            manifest.hash_range,
+        )?;
         let loader = DirectoryLoader::new(layout, records);
         Ok(Self {
             definition,
@@ -203,19 +207,28 @@ impl PreloadedShard {
             memtables: memtables.list_readers(),
             oldest_write: None,
         };
+        let context = ShardContext::new(definition, directory.clone());
+        let timeline = Arc::new(Mutex::new(Timeline::new(context.clone(), point)));
         let tiers = Tiers {
             table,
-            planner: Arc::new(JobPlanner::new(options, directory.clone(), store.clone())),
+            planner: Arc::new(JobPlanner::new(
+                options,
+                directory.layout.clone(),
+                timeline.clone(),
+                store.clone(),
+            )),
             frozen: VecDeque::new(),
             frozen_point: None,
             active,
         };
-        let context = ShardContext::new(definition, directory);
+        timeline
+            .lock()
+            .push_sources(flushed.timestamp, tiers.list_sources());
         let shard = Arc::new(Shard {
             store,
             installation: Mutex::new(()),
             text_removals: TextRemovals::default(),
-            timeline: Mutex::new(Timeline::new(context.clone(), point, tiers.list_sources())),
+            timeline,
             tiers: Mutex::new(tiers),
             amplification: Amplification::default(),
         });
@@ -270,6 +283,17 @@ impl Shard {
     pub fn plan_inherited_rewrite(&self, name_prefix: &str) -> Option<(FileReference, Job)> {
         let (planner, table) = self.get_planner_and_table();
         planner.plan_inherited_rewrite(name_prefix, table)
+    }
+
+    /// Returns how long a dead entry may stay in a file. The caller plans [`MergeGoal::Purge`] accordingly.
+    pub fn get_purge_interval(&self) -> Duration {
+        let (planner, table) = self.get_planner_and_table();
+        let table_bytes = table
+            .manifest
+            .list_files()
+            .map(|file| file.size_bytes)
+            .sum();
+        planner.options.get_purge_interval(table_bytes)
     }
 
     /// Atomically replaces the files and the flushed memtables by the files of `manifest`.
@@ -391,7 +415,7 @@ impl Shard {
         Arc::make_mut(&mut tiers.table).add_families(layout, &*self.store)?;
         memtables.add_families(layout, &tiers.table);
         tiers.active.memtables = memtables.list_readers();
-        tiers.planner = Arc::new(tiers.planner.with_directory(context.directory.clone()));
+        tiers.planner = Arc::new(tiers.planner.with_layout(layout.clone()));
         self.publish_sources(&tiers);
         self.timeline.lock().context = context.clone();
         Ok(())

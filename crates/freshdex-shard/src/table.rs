@@ -11,6 +11,7 @@ use freshdex_vector::{Quantizer, VectorSegment, VectorSource};
 use crate::file_store::{Residency, read_file};
 use crate::layout::{Family, FamilyId, FamilyKind, Layout, TEXT_FAMILY};
 use crate::manifest::{FamilyManifest, SourceFile};
+use crate::merge::FileEstimator;
 use crate::ordered::{OrderedSegment, OrderedSource};
 use crate::sources::Source;
 use crate::stored::{StoredSegment, StoredSource, SymbolTable};
@@ -24,10 +25,7 @@ pub struct TableFile {
     pub source: Source,
     /// The flushed version when this replica opened the file.
     pub opened_version: Version,
-    /// The flushed version when `live_fraction` was last cleared.
-    estimate_version: Version,
-    /// Estimated by the merge planner.
-    pub live_fraction: OnceLock<f64>,
+    pub estimator: Arc<FileEstimator>,
 }
 
 impl TableFile {
@@ -149,34 +147,14 @@ impl TableFamily {
                         content: divide_content(family_id, family, content, &source),
                         source,
                         opened_version: flushed_version,
-                        estimate_version: flushed_version,
-                        live_fraction: OnceLock::new(),
+                        estimator: Arc::default(),
                     }
                 }
             };
             opened.files.push(file);
         }
-        opened.clear_outdated_estimates(family, flushed_version);
-        Ok(opened)
-    }
 
-    /// A version kills at most one entry of a stored family, so most of its many files keep their estimates.
-    fn clear_outdated_estimates(&mut self, family: &Family, flushed_version: Version) {
-        const ENTRIES_PER_IGNORED_VERSION: u64 = 16;
-        let entry_counts = self
-            .files
-            .iter()
-            .map(|file| u64::from(file.source.get_entry_count()));
-        let ignored_version_count = match family.is_index() {
-            true => 0,
-            false => entry_counts.sum::<u64>() / ENTRIES_PER_IGNORED_VERSION,
-        };
-        for file in &mut self.files {
-            if flushed_version > file.estimate_version + ignored_version_count {
-                file.estimate_version = flushed_version;
-                file.live_fraction = OnceLock::new();
-            }
-        }
+        Ok(opened)
     }
 
     fn open_source(

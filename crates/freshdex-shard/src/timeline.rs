@@ -29,12 +29,13 @@ fn find_element<T>(elements: &VecDeque<(Timestamp, T)>, timestamp: Timestamp) ->
 }
 
 impl Timeline {
-    pub fn new(context: Arc<ShardContext>, point: CommitPoint, sources: SourceLists) -> Self {
+    /// The caller pushes the first sources before any other call.
+    pub fn new(context: Arc<ShardContext>, point: CommitPoint) -> Self {
         let oldest_timestamp = point.timestamp;
         Self {
             context,
             points: [(oldest_timestamp, point)].into(),
-            source_lists: [(oldest_timestamp, Arc::new(sources))].into(),
+            source_lists: VecDeque::new(),
             oldest_timestamp,
         }
     }

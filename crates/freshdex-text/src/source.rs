@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use freshdex_core::{EntryId, Version};
 
+use crate::bm25::decode_norm;
 use crate::prefetch::PrefetchQueue;
 use crate::removal::{EntryTotals, RemovalGroup};
 use crate::{FieldStatistics, TextMemtable, TextSegment};
@@ -31,6 +32,12 @@ impl TextSource {
             Self::Memtable(memtable) => memtable.get_entry(ordinal),
             Self::Segment(segment) => segment.get_entry(ordinal),
         }
+    }
+
+    /// Returns the number of tokens of an entry, rounded down by up to an eighth.
+    #[inline]
+    pub fn estimate_token_count(&self, ordinal: u32) -> u32 {
+        decode_norm(self.get_norm(ordinal))
     }
 
     /// Appends the entry of each of `ordinals`.

@@ -38,6 +38,9 @@ pub trait RowRecords {
     ) -> Vec<(EntryId, &'a [u8])>;
 }
 
+/// The location of a free row id whose record a merge has dropped.
+const NO_RECORD: (u32, u32) = (u32::MAX, 0);
+
 /// The newest records in the files of the rows family.
 pub struct StoredRecords {
     segments: Vec<Arc<StoredSegment>>,
@@ -50,23 +53,19 @@ impl StoredRecords {
     /// `segments` are in ascending version order.
     pub fn locate_newest_records(
         segments: Vec<Arc<StoredSegment>>,
+        max_version: Version,
         hash_range: Option<HashRange>,
     ) -> Result<Self> {
-        const NO_RECORD: (u32, u32) = (u32::MAX, 0);
-        // Row ids are dense, and each has a record.
-        let record_count: usize = segments
-            .iter()
-            .map(|segment| segment.get_entry_count() as usize)
-            .sum();
         let row_id_bound = segments
             .iter()
             .flat_map(|segment| segment.list_row_ids())
             .max()
             .map_or(0, |id| id as usize + 1);
-        if row_id_bound > record_count {
+        // Each new row id takes a version.
+        if row_id_bound as u64 > max_version {
             let row_id = row_id_bound - 1;
             return Err(Error::internal(format!(
-                "row id {row_id} exceeds the row record count {record_count}"
+                "row id {row_id} exceeds the flushed version {max_version}"
             )));
         }
         let mut locations = vec![NO_RECORD; row_id_bound];
@@ -75,16 +74,16 @@ impl StoredRecords {
                 locations[row_id as usize] = (segment_index, ordinal);
             }
         }
-        match locations.iter().position(|&location| location == NO_RECORD) {
-            Some(row_id) => Err(Error::internal(format!(
-                "row id {row_id} has no row record"
-            ))),
-            None => Ok(Self {
-                segments,
-                locations,
-                hash_range,
-            }),
-        }
+        let is_free = |&mut (index, ordinal): &mut (u32, u32)| {
+            let segment = segments.get(index as usize);
+            segment.is_none_or(|segment| segment.measure_payload(segment.get_payload(ordinal)) == 0)
+        };
+        while locations.pop_if(is_free).is_some() {}
+        Ok(Self {
+            segments,
+            locations,
+            hash_range,
+        })
     }
 }
 
@@ -99,18 +98,24 @@ impl RowRecords for StoredRecords {
         arena: &'a Bump,
     ) -> Vec<(EntryId, &'a [u8])> {
         let locations = self.locations[row_ids.start as usize..row_ids.end as usize].iter();
-        let locations =
-            locations.map(|&(index, ordinal)| (&*self.segments[index as usize], ordinal));
-        locations
-            .clone()
-            .for_each(|(segment, ordinal)| segment.prefetch_entry(ordinal));
-        let read_record = |(segment, ordinal): (&'a StoredSegment, u32)| {
+        let mut records: Vec<_> = row_ids
+            .map(|row_id| (EntryId { row_id, version: 0 }, &[][..]))
+            .collect();
+        let locations = locations
+            .enumerate()
+            .filter_map(|(offset, &(index, ordinal))| {
+                Some((offset, self.segments.get(index as usize)?, ordinal))
+            });
+        for (_, segment, ordinal) in locations.clone() {
+            segment.prefetch_entry(ordinal);
+        }
+        for (offset, segment, ordinal) in locations.clone() {
             let payload = segment.get_payload(ordinal);
             prefetch_bytes(payload);
-            (segment.get_entry(ordinal), payload)
-        };
-        let mut records: Vec<_> = locations.clone().map(read_record).collect();
-        for ((_, record), (segment, _)) in records.iter_mut().zip(locations) {
+            records[offset] = (segment.get_entry(ordinal), payload);
+        }
+        for (offset, segment, _) in locations {
+            let (_, record) = &mut records[offset];
             *record = filter_record(segment.decode_payload(record, arena), self.hash_range);
         }
         records

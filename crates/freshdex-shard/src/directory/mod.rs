@@ -189,7 +189,7 @@ impl Directory {
 impl DirectoryCells {
     /// Returns the newest stamp of a row, which may belong to a batch that is still being applied.
     #[inline]
-    pub fn load_stamp(&self, column_id: ColumnId, row_id: RowId) -> Stamp {
+    fn load_stamp(&self, column_id: ColumnId, row_id: RowId) -> Stamp {
         Stamp(self.columns[column_id].load_bits(row_id))
     }
 
@@ -216,7 +216,7 @@ impl DirectoryCells {
     }
 
     #[inline]
-    pub fn prefetch_cell(&self, column_id: ColumnId, row_id: RowId) {
+    fn prefetch_cell(&self, column_id: ColumnId, row_id: RowId) {
         self.columns[column_id].prefetch_bits(row_id);
     }
 }

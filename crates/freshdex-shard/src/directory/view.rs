@@ -421,6 +421,14 @@ impl Liveness<'_> {
         live_entries
     }
 
+    /// Returns the version that last wrote or removed the row's entry. After a removal is flushed, that may be 0.
+    #[inline]
+    pub(crate) fn get_last_change(&self, row_id: RowId) -> Version {
+        self.view
+            .read_stamp(self.stamp_column, row_id)
+            .get_version()
+    }
+
     /// Returns the snapshot's highest version.
     pub(crate) fn get_version(&self) -> Version {
         self.view.version

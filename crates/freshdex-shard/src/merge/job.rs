@@ -4,28 +4,30 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use freshdex_core::{Result, RowId, Timestamp};
+use freshdex_core::{Result, Timestamp};
 use freshdex_vector::Quantizer;
 use itertools::Itertools;
+use parking_lot::Mutex;
 
 use super::Reservation;
 use super::inherited::copy_own_records;
-use super::payloads::{choose_encoder, choose_record_encoder, copy_payloads};
-use super::selection::{Selection, select_flushed_entries, select_live_entries};
-use crate::directory::{CommitPoint, Directory, DirectoryView, write_row_record};
+use super::payloads::{choose_encoder, copy_payloads};
+use super::records::write_row_records;
+use super::selection::{
+    Selection, remove_free_records, select_current_entries, select_flushed_entries,
+    select_live_entries,
+};
+use crate::directory::CommitPoint;
 use crate::file_store::{FileWriter, write_file};
-use crate::layout::{FamilyId, FamilyKind, ROWS_FAMILY};
+use crate::layout::{FamilyId, FamilyKind, Layout, ROWS_FAMILY};
 use crate::manifest::{FlushPoint, SourceFile, TableChange, Tier};
-use crate::memory::prefetch_bytes;
 use crate::ordered::{OrderedSource, write_ordered_segment};
 use crate::shard::Generation;
 use crate::sources::{FamilySources, Source};
-use crate::stored::{StoredSegmentWriter, StoredSource};
-use crate::table::{Table, TableFamily};
+use crate::stored::StoredSource;
+use crate::table::Table;
+use crate::timeline::Timeline;
 use crate::{FileStore, JobInputs, TableEdit};
-
-/// The number of row records whose cache misses overlap.
-const RECORD_WINDOW_ROW_COUNT: usize = 32;
 
 pub(super) enum JobKind {
     /// `point` is the directory at `end`.
@@ -40,6 +42,11 @@ pub(super) enum JobKind {
         inputs: Range<usize>,
         enters_base: bool,
     },
+    /// Rewrites each input that has a dead entry.
+    Purge {
+        family_id: FamilyId,
+        inputs: Range<usize>,
+    },
     /// Moves the first runs into the base without rewriting them.
     Promotion {
         family_id: FamilyId,
@@ -51,10 +58,19 @@ pub(super) enum JobKind {
 
 pub(super) struct JobContext {
     pub name_prefix: String,
-    pub directory: Arc<Directory>,
+    pub layout: Arc<Layout>,
+    pub timeline: Arc<Mutex<Timeline>>,
     pub store: Arc<dyn FileStore>,
     /// The files when the job was planned. Only a flush has those of all families.
     pub table: Arc<Table>,
+}
+
+/// The description of a file that is about to be written.
+struct Output<'a> {
+    family_id: FamilyId,
+    name_prefix: &'a str,
+    tier: Tier,
+    purged_through: Timestamp,
 }
 
 /// CPU-bound work for a background thread. It reserves its inputs until it, or its edit, is dropped.
@@ -79,6 +95,7 @@ impl Job {
             JobKind::Merge {
                 family_id, inputs, ..
             }
+            | JobKind::Purge { family_id, inputs }
             | JobKind::Promotion { family_id, inputs } => (*family_id, inputs.clone()),
             JobKind::Training { family_id, .. } => (*family_id, 0..0),
         };
@@ -88,7 +105,7 @@ impl Job {
         let reads_vectors = matches!(self.kind, JobKind::Training { .. })
             || (files.iter()).any(|file| file.description.quantizer != *quantizer_file);
         if let FamilyKind::VectorIndex { vectors, .. } =
-            self.context.directory.layout.families[family_id].kind
+            self.context.layout.families[family_id].kind
             && reads_vectors
         {
             files.extend_from_slice(&families[vectors].files);
@@ -102,6 +119,7 @@ impl Job {
     /// Writes the job's files to the file store. After an error, files with the job's name prefix may remain.
     pub fn run(self) -> Result<TableEdit> {
         let context = &self.context;
+        let mut required_flushed_timestamp = context.table.manifest.flushed.timestamp;
         let change = match self.kind {
             JobKind::Flush {
                 generations,
@@ -113,6 +131,11 @@ impl Job {
                 inputs,
                 enters_base,
             } => context.merge_files(family_id, inputs, enters_base)?,
+            JobKind::Purge { family_id, inputs } => {
+                let (change, selection_time) = context.purge_files(family_id, inputs)?;
+                required_flushed_timestamp = selection_time;
+                change
+            }
             JobKind::Promotion { family_id, inputs } => TableChange::Promotion {
                 family: context.get_family_name(family_id),
                 inputs: context.list_file_names(family_id, inputs),
@@ -126,13 +149,19 @@ impl Job {
             TableChange::Flush { runs, .. } => {
                 runs.iter().map(|(_, run)| run.file.clone()).collect()
             }
-            TableChange::Merge { output, .. } => {
-                output.iter().map(|output| output.file.clone()).collect()
+            TableChange::Merge {
+                inputs, outputs, ..
+            } => {
+                let files = outputs.iter().map(|output| &output.file);
+                files
+                    .filter(|file| !inputs.contains(&file.name))
+                    .cloned()
+                    .collect()
             }
             TableChange::Promotion { .. } => Vec::new(),
             TableChange::Training { quantizer, .. } => vec![quantizer.clone()],
         };
-        let required_flushed_timestamp = context.table.manifest.flushed.timestamp;
+
         Ok(TableEdit {
             change,
             new_files,
@@ -144,7 +173,7 @@ impl Job {
 
 impl JobContext {
     fn get_family_name(&self, family_id: FamilyId) -> String {
-        self.directory.layout.families[family_id].name.clone()
+        self.layout.families[family_id].name.clone()
     }
 
     fn flush_memtables(
@@ -167,23 +196,24 @@ impl JobContext {
         };
         let mut runs = Vec::new();
         for family_id in 0..view.get_layout().families.len() {
-            let selections =
-                select_live_entries(list_memtables(family_id), view.get_liveness(family_id));
-            let run =
-                self.write_source_file(family_id, tier, &selections, |output| match family_id {
-                    ROWS_FAMILY => write_row_records(
-                        view,
-                        &selections,
-                        &self.table.families[ROWS_FAMILY],
-                        output,
-                    ),
-                    _ => self.copy_entries(
-                        family_id,
-                        &selections,
-                        |id| list_memtables(id).cloned().collect(),
-                        output,
-                    ),
-                })?;
+            let selections = select_live_entries(list_memtables(family_id), point, family_id);
+            let output = Output {
+                family_id,
+                name_prefix: &self.name_prefix,
+                tier,
+                purged_through: end.timestamp,
+            };
+            let run = self.write_source_file(output, &selections, |output| match family_id {
+                ROWS_FAMILY => {
+                    write_row_records(view, &selections, &self.table.families[ROWS_FAMILY], output)
+                }
+                _ => self.copy_entries(
+                    family_id,
+                    &selections,
+                    |id| list_memtables(id).cloned().collect(),
+                    output,
+                ),
+            })?;
             runs.extend(run.map(|run| (self.get_family_name(family_id), run)));
         }
         Ok(TableChange::Flush {
@@ -193,19 +223,21 @@ impl JobContext {
         })
     }
 
+    fn open_input(&self, family_id: FamilyId, file_index: usize) -> Source {
+        let file = &self.table.families[family_id].files[file_index];
+        match family_id {
+            ROWS_FAMILY => {
+                Source::Stored(StoredSource::Segment(file.open_row_records(&*self.store)))
+            }
+            _ => file.source.clone(),
+        }
+    }
+
     fn select_entries(&self, family_id: FamilyId, inputs: Range<usize>) -> Vec<Selection> {
-        let sources =
-            self.table.families[family_id].files[inputs]
-                .iter()
-                .map(|file| match family_id {
-                    ROWS_FAMILY => {
-                        Source::Stored(StoredSource::Segment(file.open_row_records(&*self.store)))
-                    }
-                    _ => file.source.clone(),
-                });
+        let sources = inputs.map(|index| self.open_input(family_id, index));
         select_flushed_entries(
             sources,
-            &self.directory,
+            &self.timeline,
             family_id,
             self.table.manifest.flushed.version,
         )
@@ -234,14 +266,85 @@ impl JobContext {
         } else {
             files[0].description.tier
         };
-        let selections = self.select_entries(family_id, inputs.clone());
+        let mut selections = self.select_entries(family_id, inputs.clone());
+        let mut dropped_record_version = 0;
+        if family_id == ROWS_FAMILY && inputs.start == 0 && tier == Tier::Base {
+            dropped_record_version = remove_free_records(&mut selections);
+        }
+        let purge_times = files.iter().map(|file| file.description.purged_through);
+        let output = Output {
+            family_id,
+            name_prefix: &self.name_prefix,
+            tier,
+            purged_through: purge_times.min().unwrap_or_default(),
+        };
         Ok(TableChange::Merge {
             family: self.get_family_name(family_id),
             inputs: self.list_file_names(family_id, inputs),
-            output: self.write_source_file(family_id, tier, &selections, |output| {
-                self.copy_entries(family_id, &selections, |id| self.list_files(id), output)
-            })?,
+            outputs: Vec::from_iter(self.rewrite_files(output, &selections)?),
+            dropped_record_version,
             is_base_merge: tier == Tier::Base,
+        })
+    }
+
+    /// Returns a timestamp whose state is the newest one.
+    fn get_applied_timestamp(&self) -> Timestamp {
+        let batch_timestamp = self.timeline.lock().get_newest_point().timestamp;
+        batch_timestamp.max(self.table.manifest.flushed.timestamp)
+    }
+
+    /// Also returns a time at which all dropped entries were dead.
+    fn purge_files(
+        &self,
+        family_id: FamilyId,
+        inputs: Range<usize>,
+    ) -> Result<(TableChange, Timestamp)> {
+        let purged_through = self.get_applied_timestamp();
+        let mut selection_time = self.table.manifest.flushed.timestamp;
+        let mut outputs = Vec::new();
+        let mut dropped_record_version = 0;
+        for index in inputs.clone() {
+            let source = self.open_input(family_id, index);
+            let mut selection = select_current_entries(&source, &self.timeline, family_id);
+            if family_id == ROWS_FAMILY && index == 0 {
+                dropped_record_version = remove_free_records(std::slice::from_mut(&mut selection));
+            }
+            let description = &self.table.families[family_id].files[index].description;
+            if selection.count_entries() == source.get_entry_count() as usize {
+                outputs.push(SourceFile {
+                    purged_through,
+                    ..description.clone()
+                });
+                continue;
+            }
+            selection_time = self.get_applied_timestamp();
+            let name_prefix = &format!("{}_{index}", self.name_prefix);
+            let output = Output {
+                family_id,
+                name_prefix,
+                tier: description.tier,
+                purged_through,
+            };
+            outputs.extend(self.rewrite_files(output, &[selection])?);
+        }
+        let change = TableChange::Merge {
+            family: self.get_family_name(family_id),
+            inputs: self.list_file_names(family_id, inputs),
+            outputs,
+            dropped_record_version,
+            is_base_merge: false,
+        };
+        Ok((change, selection_time))
+    }
+
+    fn rewrite_files(
+        &self,
+        output: Output<'_>,
+        selections: &[Selection],
+    ) -> Result<Option<SourceFile>> {
+        let family_id = output.family_id;
+        self.write_source_file(output, selections, |writer| {
+            self.copy_entries(family_id, selections, |id| self.list_files(id), writer)
         })
     }
 
@@ -251,7 +354,7 @@ impl JobContext {
             dimension,
             space,
             vectors,
-        } = self.directory.layout.families[family_id].kind
+        } = self.layout.families[family_id].kind
         else {
             unreachable!("only a vector index needs training");
         };
@@ -289,8 +392,12 @@ impl JobContext {
     /// Writes no file if `selections` keep nothing.
     fn write_source_file(
         &self,
-        family_id: FamilyId,
-        tier: Tier,
+        Output {
+            family_id,
+            name_prefix,
+            tier,
+            purged_through,
+        }: Output<'_>,
         selections: &[Selection],
         write_content: impl FnOnce(&mut FileWriter) -> io::Result<()>,
     ) -> Result<Option<SourceFile>> {
@@ -300,11 +407,12 @@ impl JobContext {
         {
             return Ok(None);
         }
-        let name = format!("{}.{}", self.name_prefix, self.get_family_name(family_id));
+        let name = format!("{name_prefix}.{}", self.get_family_name(family_id));
         let quantizer = self.table.families[family_id].quantizer_file.clone();
         Ok(Some(SourceFile {
             file: write_file(&*self.store, name, write_content)?,
             tier,
+            purged_through,
             quantizer,
             is_inherited: false,
         }))
@@ -323,7 +431,7 @@ impl JobContext {
             .map(|selection| selection.source.clone())
             .collect();
         let bitmaps = selections.iter().map(|selection| &selection.bitmap[..]);
-        match self.directory.layout.families[family_id].kind {
+        match self.layout.families[family_id].kind {
             FamilyKind::Vectors => copy_payloads(family_id, selections, None, output),
             FamilyKind::Rows if self.table.manifest.has_inherited_files() => {
                 copy_own_records(&self.table, selections, output)
@@ -363,52 +471,4 @@ impl JobContext {
             }
         }
     }
-}
-
-/// Writes the record of each selected row from the directory.
-fn write_row_records(
-    view: DirectoryView<'_>,
-    selections: &[Selection],
-    family: &TableFamily,
-    output: &mut FileWriter,
-) -> io::Result<()> {
-    let entries = selections.iter().flat_map(|item| {
-        item.list_ordinals()
-            .map(|ordinal| item.source.get_entry(ordinal))
-    });
-    let entries = entries.collect_vec();
-    // In row order, neighbors share cache lines and pages of the columns. The file needs version order.
-    let mut row_order = (0u32..)
-        .zip(&entries)
-        .map(|(index, entry)| u64::from(entry.row_id) << 32 | u64::from(index))
-        .collect_vec();
-    row_order.sort_unstable();
-    let (mut records, mut ranges) = (Vec::new(), vec![0..0; entries.len()]);
-    for window in row_order.chunks(RECORD_WINDOW_ROW_COUNT) {
-        view.prefetch_rows(window.iter().map(|&item| (item >> 32) as RowId));
-        for &item in window {
-            let start_offset = records.len();
-            write_row_record(view, (item >> 32) as RowId, &mut records);
-            ranges[item as u32 as usize] = start_offset..records.len();
-        }
-    }
-    let mut encoder =
-        choose_record_encoder(ranges.iter().map(|range| &records[range.clone()]), family);
-    let mut writer = StoredSegmentWriter::new(output, ROWS_FAMILY, entries.len());
-    for (entries, ranges) in entries
-        .chunks(RECORD_WINDOW_ROW_COUNT)
-        .zip(ranges.chunks(RECORD_WINDOW_ROW_COUNT))
-    {
-        ranges
-            .iter()
-            .for_each(|range| prefetch_bytes(&records[range.clone()]));
-        for (&entry, range) in entries.iter().zip(ranges) {
-            let record = &records[range.clone()];
-            let payload = encoder
-                .as_mut()
-                .map_or(record, |encoder| encoder.encode_payload(record));
-            writer.append_entry(entry, payload)?;
-        }
-    }
-    writer.finish_segment(encoder.as_ref().map(|encoder| &**encoder.get_table()))
 }

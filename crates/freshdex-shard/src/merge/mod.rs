@@ -1,30 +1,37 @@
 //! Flushes, merges and quantizer training: what to run next, and running it.
 
+mod estimate;
 mod inherited;
 mod inputs;
 mod job;
 mod payloads;
 mod policy;
+mod records;
 mod reservation;
 mod selection;
 
 use std::sync::Arc;
 
 use freshdex_core::Timestamp;
+use parking_lot::Mutex;
 
+pub(crate) use estimate::FileEstimator;
 pub use inputs::JobInputs;
 pub use job::Job;
 pub(crate) use reservation::Reservation;
 
-use crate::directory::Directory;
-use crate::layout::{FamilyId, FamilyKind, Layout};
+use crate::directory::CommitPoint;
+use crate::layout::{FamilyId, FamilyKind, Layout, ROWS_FAMILY};
 use crate::shard::Tiers;
 use crate::sources::FamilySources;
 use crate::table::{Table, TableFile};
+use crate::timeline::Timeline;
 use crate::{FileStore, IndexLimits, ShardOptions};
+use estimate::{FamilyState, Fractions};
 use job::{JobContext, JobKind};
 use policy::{
-    Action, FileSummary, MergeChoice, choose_index_merge, choose_reclamation, choose_stored_merge,
+    Action, FileSummary, MergeChoice, choose_index_merge, choose_reclamation,
+    choose_record_compaction, choose_stored_merge,
 };
 use reservation::Reservations;
 
@@ -35,6 +42,8 @@ pub enum MergeGoal {
     Background { now: Timestamp },
     /// Only those that move flushed writes up to `through` into the base.
     Base { through: Timestamp },
+    /// Only the rewrites that remove all entries that were dead at `through`, as far as that is flushed.
+    Purge { through: Timestamp },
     /// Only those among runs, which bound the source count while merges are paused.
     RunsOnly,
 }
@@ -44,8 +53,9 @@ const FLUSH_RESOURCE: &str = "flush";
 
 #[derive(Clone)]
 pub(crate) struct JobPlanner {
-    options: ShardOptions,
-    directory: Arc<Directory>,
+    pub options: ShardOptions,
+    layout: Arc<Layout>,
+    timeline: Arc<Mutex<Timeline>>,
     store: Arc<dyn FileStore>,
     reservations: Reservations,
 }
@@ -53,27 +63,29 @@ pub(crate) struct JobPlanner {
 impl JobPlanner {
     pub fn new(
         options: ShardOptions,
-        directory: Arc<Directory>,
+        layout: Arc<Layout>,
+        timeline: Arc<Mutex<Timeline>>,
         store: Arc<dyn FileStore>,
     ) -> Self {
         Self {
             options,
-            directory,
+            layout,
+            timeline,
             store,
             reservations: Reservations::default(),
         }
     }
 
     /// Returns a planner with the same reservations.
-    pub fn with_directory(&self, directory: Arc<Directory>) -> Self {
+    pub fn with_layout(&self, layout: Arc<Layout>) -> Self {
         Self {
-            directory,
+            layout,
             ..self.clone()
         }
     }
 
     pub fn get_layout(&self) -> &Layout {
-        &self.directory.layout
+        &self.layout
     }
 
     fn create_job(
@@ -84,20 +96,22 @@ impl JobPlanner {
         resources: Vec<String>,
     ) -> Option<Job> {
         let reservation = self.reservations.reserve_resources(resources)?;
-        let (directory, store) = (self.directory.clone(), self.store.clone());
+
         let table = match kind {
             JobKind::Flush { .. } => table,
             JobKind::Merge { family_id, .. }
+            | JobKind::Purge { family_id, .. }
             | JobKind::Promotion { family_id, .. }
             | JobKind::Training { family_id, .. } => {
-                Arc::new(table.select_family(&directory.layout, family_id))
+                Arc::new(table.select_family(&self.layout, family_id))
             }
         };
         Some(Job::new(
             JobContext {
                 name_prefix: name_prefix.to_owned(),
-                directory,
-                store,
+                layout: self.layout.clone(),
+                timeline: self.timeline.clone(),
+                store: self.store.clone(),
                 table,
             },
             kind,
@@ -125,8 +139,19 @@ impl JobPlanner {
         )
     }
 
-    pub fn plan_merge(&self, name_prefix: &str, table: Arc<Table>, goal: MergeGoal) -> Option<Job> {
-        let families = &self.directory.layout.families;
+    pub fn plan_merge(
+        &self,
+        name_prefix: &str,
+        table: Arc<Table>,
+        mut goal: MergeGoal,
+    ) -> Option<Job> {
+        if let MergeGoal::Purge { through } = &mut goal {
+            *through = table.manifest.last_change.min(*through);
+            if *through <= table.manifest.get_purged_timestamp() {
+                return None;
+            }
+        }
+        let families = &self.layout.families;
         if matches!(goal, MergeGoal::Background { .. }) {
             for family_id in
                 (0..families.len()).filter(|&family_id| self.needs_training(&table, family_id))
@@ -141,8 +166,13 @@ impl JobPlanner {
                 }
             }
         }
+        let point = self.timeline.lock().get_newest_point().clone();
+        let now = match goal {
+            MergeGoal::Background { now } => now,
+            _ => Timestamp::ZERO,
+        };
         let summaries: Vec<_> = (0..families.len())
-            .map(|family_id| self.summarize_files(&table, family_id))
+            .map(|family_id| self.summarize_files(&table, family_id, &point, now))
             .collect();
         let (family_id, MergeChoice { inputs, action, .. }) =
             self.choose_merge(&summaries, goal)?;
@@ -153,6 +183,7 @@ impl JobPlanner {
             .map(|file| file.description.file.name.clone())
             .collect();
         let kind = match action {
+            Action::Purge => JobKind::Purge { family_id, inputs },
             Action::Promote => JobKind::Promotion { family_id, inputs },
             _ => JobKind::Merge {
                 family_id,
@@ -201,10 +232,15 @@ impl JobPlanner {
         let stored_families = families
             .clone()
             .filter(|&(family_id, _)| self.get_index_limits(family_id).is_none());
-        choose_reclamation(stored_families, stored_limits, || {
-            self.store.get_free_bytes()
-        })
-        .filter(may_start)
+        let compaction = choose_record_compaction(&summaries[ROWS_FAMILY], stored_limits);
+        compaction
+            .map(|choice| (ROWS_FAMILY, choice))
+            .or_else(|| {
+                choose_reclamation(stored_families, stored_limits, || {
+                    self.store.get_free_bytes()
+                })
+            })
+            .filter(may_start)
     }
 
     /// Returns false for a merge of base files that would leave flushes too little space. It waits until replaced
@@ -241,31 +277,47 @@ impl JobPlanner {
             && running_bytes + new_bytes > self.options.max_concurrent_rewrite_bytes
     }
 
-    fn summarize_files(&self, table: &Table, family_id: FamilyId) -> Vec<FileSummary> {
+    fn summarize_files(
+        &self,
+        table: &Table,
+        family_id: FamilyId,
+        point: &CommitPoint,
+        now: Timestamp,
+    ) -> Vec<FileSummary> {
         let family = &table.families[family_id];
-        let summarize_file = |file: &TableFile| {
+        let summarize_file = |(file, fractions): (&TableFile, Fractions)| {
             let size_bytes = file.description.file.size_bytes;
             // Rewriting a shared file frees no space, so only `plan_inherited_rewrite` does it for its dead entries.
-            let live_fraction = match file.description.is_inherited {
-                true => 1.0,
-                false => self.estimate_live_fraction(table, family_id, file),
+            let (fractions, purged_through) = match file.description.is_inherited {
+                true => (
+                    Fractions {
+                        live: 1.0,
+                        free: 0.0,
+                    },
+                    Timestamp::MAX,
+                ),
+                false => (fractions, file.description.purged_through),
             };
-            let live_bytes = (size_bytes as f64 * live_fraction) as u64;
+            let live_bytes = (size_bytes as f64 * fractions.live) as u64;
             FileSummary {
                 oldest_write: file.description.tier.get_oldest_write(),
                 live_bytes,
                 dead_bytes: size_bytes - live_bytes,
+                free_record_bytes: (size_bytes as f64 * fractions.free) as u64,
+                purged_through,
                 age: table.manifest.flushed.version - file.opened_version,
                 has_old_quantizer: file.description.quantizer != family.quantizer_file,
                 is_reserved: self.reservations.is_reserved(&file.description.file.name),
             }
         };
-        family.files.iter().map(summarize_file).collect()
+        self.estimate_files(table, family_id, point, now)
+            .map(summarize_file)
+            .collect()
     }
 
     /// Returns `None` for a stored family.
     fn get_index_limits(&self, family_id: FamilyId) -> Option<&IndexLimits> {
-        match self.directory.layout.families[family_id].kind {
+        match self.layout.families[family_id].kind {
             FamilyKind::AttributeIndex { .. } => Some(&self.options.attribute_index_limits),
             FamilyKind::TextIndex { .. } => Some(&self.options.text_index_limits),
             FamilyKind::VectorIndex { .. } => Some(&self.options.vector_index_limits),
@@ -273,27 +325,41 @@ impl JobPlanner {
         }
     }
 
-    fn estimate_live_fraction(&self, table: &Table, family_id: FamilyId, file: &TableFile) -> f64 {
-        let flushed_version = table.manifest.flushed.version;
-        *(file.live_fraction).get_or_init(|| {
-            selection::estimate_live_fraction(
-                &self.directory,
-                family_id,
-                flushed_version,
-                &file.source,
+    fn estimate_files<'a>(
+        &self,
+        table: &'a Table,
+        family_id: FamilyId,
+        point: &'a CommitPoint,
+        now: Timestamp,
+    ) -> impl Iterator<Item = (&'a TableFile, Fractions)> {
+        /// A version kills at most one entry of a stored family, so most of its many files keep their estimates.
+        const ENTRIES_PER_IGNORED_VERSION: u64 = 16;
+        let files = table.families[family_id].files.iter();
+        let entry_counts = files
+            .clone()
+            .map(|file| u64::from(file.source.get_entry_count()));
+        let state = FamilyState {
+            point,
+            family_id,
+            flushed_version: table.manifest.flushed.version,
+            ignored_version_count: match self.layout.families[family_id].is_index() {
+                true => 0,
+                false => entry_counts.sum::<u64>() / ENTRIES_PER_IGNORED_VERSION,
+            },
+            now,
+        };
+        files.map(move |file| {
+            (
+                file,
+                file.estimator.estimate_fractions(&file.source, &state),
             )
         })
     }
 
     fn estimate_row_count(&self, table: &Table, family_id: FamilyId) -> u64 {
-        let estimate_live_entries = |file: &TableFile| {
-            f64::from(file.source.get_entry_count())
-                * self.estimate_live_fraction(table, family_id, file)
-        };
-        table.families[family_id]
-            .files
-            .iter()
-            .map(estimate_live_entries)
+        let point = self.timeline.lock().get_newest_point().clone();
+        self.estimate_files(table, family_id, &point, Timestamp::ZERO)
+            .map(|(file, fractions)| f64::from(file.source.get_entry_count()) * fractions.live)
             .sum::<f64>()
             .round() as u64
     }
@@ -301,7 +367,7 @@ impl JobPlanner {
     fn needs_training(&self, table: &Table, family_id: FamilyId) -> bool {
         let family = &table.families[family_id];
         let is_vector_index = matches!(
-            self.directory.layout.families[family_id].kind,
+            self.layout.families[family_id].kind,
             FamilyKind::VectorIndex { .. }
         );
         is_vector_index

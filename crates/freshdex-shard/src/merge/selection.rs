@@ -1,19 +1,22 @@
 //! Decides which entries a flush or a merge keeps.
 //!
 //! A file must keep every entry that is live at the flushed version. A flush holds the commit point of that version.
-//! A merge holds none, so that it never delays the reclamation of undo records: it reads each row's newest stamp. If
-//! that is not above the flushed version, it decides exactly. Otherwise only the row's newest entry among the inputs
-//! can have been live, and it is kept.
+//! A merge reads the newest commit point, so that it never delays the reclamation of undo records. If a row's stamp is
+//! not above the flushed version, it decides exactly. Otherwise only the row's newest entry among the inputs can have
+//! been live, and it is kept. A purge drops that entry too, and its edit waits for the flush of the change.
 
 use foldhash::HashMap;
 use freshdex_core::{EntryId, RowId, Version};
+use parking_lot::Mutex;
 
 use crate::Liveness;
-use crate::directory::Directory;
-use crate::layout::FamilyId;
+use crate::directory::CommitPoint;
+use crate::layout::{FamilyId, ROWS_FAMILY};
 use crate::sources::Source;
+use crate::timeline::Timeline;
 
-const SAMPLE_ENTRY_COUNT: u32 = 256;
+/// A selection holds one commit point for this many entries.
+const ENTRIES_PER_POINT: u32 = 1 << 16;
 
 /// A source and the bitmap of the ordinals to keep.
 pub struct Selection {
@@ -23,25 +26,33 @@ pub struct Selection {
 
 impl Selection {
     fn new(
-        source: Source,
-        prefetch_row: impl Fn(RowId),
-        mut is_kept: impl FnMut(u32, EntryId) -> bool,
+        source: &Source,
+        family_id: FamilyId,
+        get_point: impl Fn() -> CommitPoint,
+        mut is_kept: impl FnMut(Liveness<'_>, u32, EntryId) -> bool,
     ) -> Self {
         let entry_count = source.get_entry_count();
         let mut entries = Vec::with_capacity(64);
+        let mut point = get_point();
         let words = (0..entry_count).step_by(64).map(|start| {
+            if start > 0 && start.is_multiple_of(ENTRIES_PER_POINT) {
+                point = get_point();
+            }
+            let liveness = point.get_view().get_liveness(family_id);
             entries.clear();
             entries.extend(
                 (start..entry_count.min(start + 64)).map(|ordinal| source.get_entry(ordinal)),
             );
-            entries.iter().for_each(|entry| prefetch_row(entry.row_id));
+            entries
+                .iter()
+                .for_each(|entry| liveness.prefetch_row(entry.row_id));
             (0..).zip(&entries).fold(0, |word, (bit, &entry)| {
-                word | u64::from(is_kept(start + bit, entry)) << bit
+                word | u64::from(is_kept(liveness, start + bit, entry)) << bit
             })
         });
         Self {
             bitmap: words.collect(),
-            source,
+            source: source.clone(),
         }
     }
 
@@ -60,39 +71,88 @@ impl Selection {
     }
 }
 
-/// Selects the entries of frozen memtables that `liveness` accepts.
+/// Selects the entries of frozen memtables that are live at `point`.
 pub fn select_live_entries<'a>(
     memtables: impl Iterator<Item = &'a Source>,
-    liveness: Liveness<'_>,
+    point: &CommitPoint,
+    family_id: FamilyId,
 ) -> Vec<Selection> {
     let select = |part| {
         Selection::new(
-            part,
-            |row_id| liveness.prefetch_row(row_id),
-            |_, entry| liveness.is_live(entry),
+            &part,
+            family_id,
+            || point.clone(),
+            |liveness, _, entry| liveness.is_live(entry),
         )
     };
     memtables.flat_map(Source::list_parts).map(select).collect()
 }
 
+/// Returns whether an entry is the record of a free row id, which only hides the older records of that id.
+pub fn is_free_record(family_id: FamilyId, file: &Source, ordinal: u32) -> bool {
+    // Compression gives an empty payload one byte, and any other record more.
+    family_id == ROWS_FAMILY
+        && matches!(file, Source::Stored(source) if source.get_payload(ordinal).len() <= 1)
+}
+
+/// `last_change` is [`Liveness::get_last_change`]. A directory forgets the version at which a row id became free.
+#[inline]
+pub fn is_current_entry(
+    entry: EntryId,
+    last_change: Version,
+    is_free_record: impl FnOnce() -> bool,
+) -> bool {
+    last_change == entry.version || (last_change == 0 && is_free_record())
+}
+
+/// Deselects the records of free row ids in the oldest files, and returns the highest of their versions.
+pub fn remove_free_records(selections: &mut [Selection]) -> Version {
+    let mut highest_version = 0;
+    for Selection { source, bitmap } in selections {
+        for ordinal in (0..source.get_entry_count())
+            .filter(|&ordinal| is_free_record(ROWS_FAMILY, source, ordinal))
+        {
+            bitmap[ordinal as usize / 64] &= !(1 << (ordinal % 64));
+            highest_version = source.get_entry(ordinal).version;
+        }
+    }
+    highest_version
+}
+
+/// Selects no entry that is dead at the call, and all that are live at the return.
+pub fn select_current_entries(
+    file: &Source,
+    timeline: &Mutex<Timeline>,
+    family_id: FamilyId,
+) -> Selection {
+    let get_point = || timeline.lock().get_newest_point().clone();
+    Selection::new(file, family_id, get_point, |liveness, ordinal, entry| {
+        let last_change = liveness.get_last_change(entry.row_id);
+        is_current_entry(entry, last_change, || {
+            is_free_record(family_id, file, ordinal)
+        })
+    })
+}
+
 /// Selects all entries of adjacent files that are live at `flushed_version`, and few others.
 pub fn select_flushed_entries(
     files: impl Iterator<Item = Source>,
-    directory: &Directory,
+    timeline: &Mutex<Timeline>,
     family_id: FamilyId,
     flushed_version: Version,
 ) -> Vec<Selection> {
-    let column_id = directory.layout.families[family_id].stamp_column;
+    let get_point = || timeline.lock().get_newest_point().clone();
     let mut undecided_entries = Vec::new();
     let mut selections: Vec<_> = (files.enumerate())
-        .map(|(file_index, source)| {
-            let prefetch_row = |row_id| directory.prefetch_cell(column_id, row_id);
-            Selection::new(source, prefetch_row, |ordinal, entry| {
-                let newest_version = directory.load_stamp(column_id, entry.row_id).get_version();
-                if newest_version > flushed_version {
+        .map(|(file_index, file)| {
+            Selection::new(&file, family_id, get_point, |liveness, ordinal, entry| {
+                let last_change = liveness.get_last_change(entry.row_id);
+                if last_change > flushed_version {
                     undecided_entries.push((file_index, ordinal, entry));
                 }
-                newest_version == entry.version
+                is_current_entry(entry, last_change, || {
+                    is_free_record(family_id, &file, ordinal)
+                })
             })
         })
         .collect();
@@ -107,40 +167,4 @@ pub fn select_flushed_entries(
             u64::from(is_newest) << (ordinal % 64);
     }
     selections
-}
-
-/// Estimates the fraction of the bytes of a file that a merge would keep. A result below 1 means that it would drop an entry.
-pub fn estimate_live_fraction(
-    directory: &Directory,
-    family_id: FamilyId,
-    flushed_version: Version,
-    file: &Source,
-) -> f64 {
-    let column_id = directory.layout.families[family_id].stamp_column;
-    let entry_count = file.get_entry_count();
-    let step = entry_count.div_ceil(SAMPLE_ENTRY_COUNT).max(1);
-    let ordinals = (step / 2..entry_count).step_by(step as usize);
-    let sample: Vec<_> = ordinals
-        .map(|ordinal| (file.get_entry(ordinal), estimate_entry_bytes(file, ordinal)))
-        .collect();
-    for (entry, _) in &sample {
-        directory.prefetch_cell(column_id, entry.row_id);
-    }
-    let is_kept = |entry: &EntryId| {
-        let newest_version = directory.load_stamp(column_id, entry.row_id).get_version();
-        newest_version == entry.version || newest_version > flushed_version
-    };
-    let kept_entries = sample.iter().filter(|(entry, _)| is_kept(entry));
-    let kept_bytes: usize = kept_entries.map(|(_, bytes)| bytes).sum();
-    let sample_bytes: usize = sample.iter().map(|(_, bytes)| bytes).sum();
-    kept_bytes as f64 / sample_bytes.max(1) as f64
-}
-
-/// The entries of an index count as equal.
-fn estimate_entry_bytes(file: &Source, ordinal: u32) -> usize {
-    const ENTRY_OVERHEAD_BYTES: usize = 10;
-    match file {
-        Source::Stored(source) => ENTRY_OVERHEAD_BYTES + source.get_payload(ordinal).len(),
-        _ => ENTRY_OVERHEAD_BYTES,
-    }
 }

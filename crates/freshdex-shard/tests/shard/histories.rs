@@ -287,6 +287,7 @@ impl History {
                         background,
                         MergeGoal::RunsOnly,
                         MergeGoal::Base { through: now },
+                        MergeGoal::Purge { through: now },
                     ];
                     self.jobs.extend(
                         self.owner
@@ -300,10 +301,17 @@ impl History {
                 self.edits.extend(jobs.map(|job| job.run().unwrap()));
             }
             27..34 => {
-                for edit in
-                    (0..8).map_while(|_| take_random_element(&mut self.random, &mut self.edits))
-                {
-                    self.owner.commit_edit(edit);
+                let edits: Vec<_> = (0..8)
+                    .map_while(|_| take_random_element(&mut self.random, &mut self.edits))
+                    .collect();
+                for edit in edits {
+                    if edit.get_required_flushed_timestamp()
+                        > self.owner.manifest.get_flushed_timestamp()
+                    {
+                        self.edits.push(edit);
+                    } else {
+                        self.owner.commit_edit(edit);
+                    }
                 }
             }
             34 => self

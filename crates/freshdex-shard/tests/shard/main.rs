@@ -10,4 +10,5 @@ mod indexes;
 mod large_rows;
 mod memory;
 mod opening;
+mod reclamation;
 mod splits;

@@ -6,6 +6,7 @@ use freshdex_core::schema::HashRange;
 use freshdex_core::{EntryId, Timestamp};
 use freshdex_shard::{MergeGoal, PreloadedShard, ShardOpener, ShardOptions, Snapshot};
 use rand::prelude::*;
+use serde_json::json;
 
 use crate::harness::{DELETE_RETENTION_MILLIS, TestShard, Write, encode_writes, read_rows};
 use crate::histories::generate_write;
@@ -63,14 +64,17 @@ fn preload_child(
     parent_range: Option<HashRange>,
     hash_range: HashRange,
 ) -> PreloadedShard {
-    let manifest = parent.manifest.create_child(hash_range);
-    let opener = ShardOpener::new(
-        parent.definition.clone(),
-        ShardOptions::for_tests(),
-        parent.store.clone(),
-        &manifest,
-    );
-    let mut child = opener.unwrap().finish_load().unwrap();
+    let load_child = |parent: &TestShard| {
+        let manifest = parent.manifest.create_child(hash_range);
+        let opener = ShardOpener::new(
+            parent.definition.clone(),
+            ShardOptions::for_tests(),
+            parent.store.clone(),
+            &manifest,
+        );
+        opener.unwrap().finish_load().unwrap()
+    };
+    let mut child = load_child(parent);
     for _ in 0..5 {
         for _ in 0..random.random_range(0..4) {
             // Row ids of expired deletes pass from one hash range to another.
@@ -84,7 +88,11 @@ fn preload_child(
             }
         }
         let manifest = parent.manifest.create_child(hash_range);
-        child = child.advance_to_manifest(&manifest).unwrap();
+        let loaded_version = json!(child.get_manifest())["flushed"]["version"].as_u64();
+        let lacks_records = json!(manifest)["dropped_record_version"].as_u64() > loaded_version;
+        let result = child.advance_to_manifest(&manifest);
+        assert_eq!(result.is_err(), lacks_records);
+        child = result.unwrap_or_else(|_| load_child(parent));
     }
     child
 }

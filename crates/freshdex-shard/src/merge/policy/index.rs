@@ -8,7 +8,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use super::{Action, FileList, FileSummary, MergeChoice, Urgency, compute_reclaimable_fraction};
+use super::{
+    Action, FileList, FileSummary, MergeChoice, Urgency, choose_purge, compute_reclaimable_fraction,
+};
 use crate::{IndexLimits, MergeGoal};
 
 /// A neighbor joins a rewrite above this multiple of the highest dead fraction.
@@ -27,6 +29,7 @@ pub fn choose_index_merge(
     let list = &FileList::new(files, limits.max_file_bytes);
     let policy = IndexPolicy { list, limits };
     let now = match goal {
+        MergeGoal::Purge { through } => return choose_purge(files, through),
         MergeGoal::RunsOnly => return policy.compact_runs(),
         MergeGoal::Base { through } => return list.merge_runs_into_base(through),
         MergeGoal::Background { now } => now,

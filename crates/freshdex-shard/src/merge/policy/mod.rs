@@ -11,7 +11,7 @@ use std::ops::Range;
 use freshdex_core::Timestamp;
 
 pub use index::choose_index_merge;
-pub use stored::{choose_reclamation, choose_stored_merge};
+pub use stored::{choose_reclamation, choose_record_compaction, choose_stored_merge};
 
 const MAX_INPUT_COUNT: usize = 32;
 
@@ -20,6 +20,9 @@ pub struct FileSummary {
     pub oldest_write: Option<Timestamp>,
     pub live_bytes: u64,
     pub dead_bytes: u64,
+    /// The part of `live_bytes` that is records of free row ids.
+    pub free_record_bytes: u64,
+    pub purged_through: Timestamp,
     /// The number of versions that the shard has flushed since this replica opened the file.
     pub age: u64,
     pub has_old_quantizer: bool,
@@ -66,6 +69,8 @@ pub enum Action {
     MergeIntoBase,
     /// The inputs enter the base without a rewrite.
     Promote,
+    /// Each input is rewritten by itself, if it has a dead entry.
+    Purge,
 }
 
 #[derive(Debug, PartialEq)]
@@ -83,6 +88,24 @@ impl MergeChoice {
             action: Action::Merge,
         }
     }
+}
+
+/// Returns the first adjacent `files` that may have entries that were dead at `through`.
+fn choose_purge(files: &[FileSummary], through: Timestamp) -> Option<MergeChoice> {
+    /// A job takes further files up to this size.
+    const MAX_INPUT_BYTES: u64 = 128 << 20;
+    let is_due = |file: &FileSummary| file.purged_through < through && !file.is_reserved;
+    let start = files.iter().position(is_due)?;
+    let mut input_bytes = 0;
+    let inputs = files[start..].iter().take_while(|file| {
+        input_bytes += file.get_size_bytes();
+        is_due(file) && input_bytes <= MAX_INPUT_BYTES
+    });
+    Some(MergeChoice {
+        urgency: Urgency::DeadEntries,
+        inputs: start..start + inputs.count().clamp(1, MAX_INPUT_COUNT),
+        action: Action::Purge,
+    })
 }
 
 /// The base files of one family, followed by its runs.
@@ -229,6 +252,8 @@ mod test_files {
             oldest_write: None,
             live_bytes,
             dead_bytes: (live_bytes as f64 * dead_fraction / (1.0 - dead_fraction)) as u64,
+            free_record_bytes: 0,
+            purged_through: Timestamp::ZERO,
             age: 0,
             has_old_quantizer: false,
             is_reserved: false,

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use itertools::iproduct;
 
-use super::{Action, FileList, FileSummary, MergeChoice, compute_reclaimable_fraction};
+use super::{
+    Action, FileList, FileSummary, MergeChoice, Urgency, choose_purge, compute_reclaimable_fraction,
+};
 use crate::layout::FamilyId;
 use crate::{MergeGoal, StoredLimits};
 
@@ -24,6 +26,7 @@ pub fn choose_stored_merge(
 ) -> Option<MergeChoice> {
     let list = FileList::new(files, limits.max_file_bytes);
     let base = match goal {
+        MergeGoal::Purge { through } => return choose_purge(files, through),
         MergeGoal::RunsOnly => 0..0,
         MergeGoal::Base { through } => return list.merge_runs_into_base(through),
         MergeGoal::Background { now } => {
@@ -50,6 +53,32 @@ pub fn choose_stored_merge(
             })
         },
     )
+}
+
+/// Returns a merge of the oldest `files` of row records if a quarter of what they keep is records of free row ids.
+/// Only such a merge can drop those.
+pub fn choose_record_compaction(
+    files: &[FileSummary],
+    limits: &StoredLimits,
+) -> Option<MergeChoice> {
+    let mut live_bytes = 0;
+    let mut free_bytes = 0;
+    let mut choice = None;
+    for (index, file) in files
+        .iter()
+        .take_while(|file| file.is_reclaimable())
+        .enumerate()
+    {
+        live_bytes += file.live_bytes;
+        free_bytes += file.free_record_bytes;
+        if file.free_record_bytes > 0
+            && 4 * free_bytes > live_bytes
+            && live_bytes - free_bytes <= limits.max_file_bytes
+        {
+            choice = Some(MergeChoice::new(Urgency::DeadEntries, 0..index + 1));
+        }
+    }
+    choice
 }
 
 /// Returns the disk space that delaying the rewrite of `file` costs per written byte that the delay saves, if its
