@@ -5,6 +5,8 @@
 //! write waits for the slowest thread of every node. So a thread of its own purges before the delay expires.
 //! `journal/threads.md` has the measurements.
 
+mod thread_cache;
+
 use std::ffi::c_long;
 use std::time::Duration;
 use std::{io, thread};
@@ -12,7 +14,7 @@ use std::{io, thread};
 use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t, mi_thread_init};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: thread_cache::CachingAllocator = thread_cache::CachingAllocator;
 
 /// `mi_option_purge_delay` of `mimalloc.h`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
