@@ -1,5 +1,7 @@
 //! The software prefetch that the indexes use to overlap their cache misses.
 
+use std::ops::Range;
+
 pub const CACHE_LINE_BYTES: usize = 64;
 
 /// Starts loading the cache line at `address`, which need not be valid.
@@ -12,6 +14,79 @@ pub fn prefetch_line<T>(address: *const T) {
     }
     #[cfg(not(target_arch = "x86_64"))]
     let _ = address;
+}
+
+/// Collects addresses, and requests their lines when it is full or dropped.
+///
+/// A prefetch that misses the TLB retires only after its page walk. Walks therefore overlap only if few instructions
+/// separate the prefetches.
+pub struct PrefetchQueue {
+    addresses: [*const u8; 48],
+    length: usize,
+}
+
+impl Default for PrefetchQueue {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl PrefetchQueue {
+    #[inline]
+    pub fn new() -> Self {
+        Self {
+            addresses: [std::ptr::null(); _],
+            length: 0,
+        }
+    }
+
+    /// `index` may be out of bounds.
+    #[inline(always)]
+    pub fn add_element<T>(&mut self, slice: &[T], index: usize) {
+        self.add_address(slice.as_ptr().wrapping_add(index).cast());
+    }
+
+    #[inline(always)]
+    fn add_address(&mut self, address: *const u8) {
+        if self.length >= self.addresses.len() {
+            self.request_lines();
+        }
+        self.addresses[self.length] = address;
+        self.length += 1;
+    }
+
+    /// `range` may be out of bounds.
+    #[inline]
+    pub fn add_range(&mut self, bytes: &[u8], range: Range<usize>) {
+        self.add_bytes(bytes.as_ptr().wrapping_add(range.start), range.len());
+    }
+
+    #[inline]
+    pub fn add_slice<T>(&mut self, slice: &[T]) {
+        self.add_bytes(slice.as_ptr().cast(), size_of_val(slice));
+    }
+
+    #[inline]
+    fn add_bytes(&mut self, start: *const u8, length: usize) {
+        for offset in (0..length + start.addr() % CACHE_LINE_BYTES).step_by(CACHE_LINE_BYTES) {
+            self.add_address(start.wrapping_add(offset));
+        }
+    }
+
+    #[inline(never)]
+    pub fn request_lines(&mut self) {
+        for &address in &self.addresses[..self.length] {
+            prefetch_line(address);
+        }
+        self.length = 0;
+    }
+}
+
+impl Drop for PrefetchQueue {
+    #[inline]
+    fn drop(&mut self) {
+        self.request_lines();
+    }
 }
 
 #[cfg(test)]

@@ -1,7 +1,8 @@
 //! The storage of a memtable's occurrence lists and long terms.
 //!
-//! A list is a chain of chunks of 4, 8, ... 256, 256, ... words, each aligned to its length. The first word of a chunk
-//! is the address after the previous one, plus 1 if the chunk count has saturated. The first chunk has no such link.
+//! A list is a chain of chunks of 4, 8, ... 256, 256, ... words, each aligned to its length. A chunk starts with
+//! the addresses of up to [`MAX_LINK_COUNT`] chunks before it, last first, so that a reader can request all of them at
+//! once. The first of these links has 1 added if the chunk count has saturated.
 //! Words are written once, before the [`ListState`] that includes them is published.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,6 +16,8 @@ use crate::sync::atomic::AtomicU32;
 const MIN_CHUNK_LENGTH: u32 = 4;
 const MAX_CHUNK_LENGTH: u32 = MIN_PAGE_LENGTH as u32;
 const SIZE_CLASS_COUNT: u8 = (MAX_CHUNK_LENGTH / MIN_CHUNK_LENGTH).ilog2() as u8 + 1;
+/// The links fill at most one cache line.
+const MAX_LINK_COUNT: u8 = 16;
 /// An occurrence is one word, `ordinal << POSITION_BITS | position`, or `ESCAPE`, ordinal and position.
 const POSITION_BITS: u32 = 10;
 const ESCAPE: u32 = u32::MAX;
@@ -60,7 +63,10 @@ impl ListState {
         let earlier_length = (MIN_CHUNK_LENGTH << growing_count) - MIN_CHUNK_LENGTH
             + u32::from(earlier_count - growing_count) * MAX_CHUNK_LENGTH;
         let last_length = ((self.end - 1) & (get_chunk_length(self.chunk_count) - 1)) + 1;
-        Some(earlier_length + last_length - u32::from(earlier_count))
+        let last_link_count = count_links(self.chunk_count);
+        let link_count = last_link_count * (last_link_count + 1) / 2
+            + (u32::from(earlier_count) - last_link_count) * last_link_count;
+        Some(earlier_length + last_length - link_count)
     }
 
     #[inline]
@@ -72,6 +78,11 @@ impl ListState {
 #[inline]
 fn get_chunk_length(chunk_count: u8) -> u32 {
     (MIN_CHUNK_LENGTH / 2) << chunk_count.min(SIZE_CLASS_COUNT)
+}
+
+#[inline]
+fn count_links(chunk_count: u8) -> u32 {
+    (chunk_count - 1).min(MAX_LINK_COUNT).into()
 }
 
 #[inline]
@@ -147,17 +158,37 @@ impl Arena {
     #[inline(always)]
     fn append_word(&self, allocator: &mut Allocator, list: &mut ListState, word: u32) {
         if list.end & (get_chunk_length(list.chunk_count) - 1) == 0 {
-            let chunk_count = list.chunk_count.saturating_add(1);
-            let address = allocator.allocate_chunk(get_chunk_length(chunk_count));
-            let link = list.end | u32::from(chunk_count == list.chunk_count);
-            self.words.get_element(address).store(link, Relaxed);
-            *list = ListState {
-                end: address + u32::from(chunk_count > 1),
-                chunk_count,
-            };
+            *list = self.append_chunk(allocator, *list);
         }
         self.words.get_element(list.end).store(word, Relaxed);
         list.end += 1;
+    }
+
+    /// Returns `list` with a further chunk, which has only its links.
+    #[inline]
+    fn append_chunk(&self, allocator: &mut Allocator, list: ListState) -> ListState {
+        let chunk_count = list.chunk_count.saturating_add(1);
+        let address = allocator.allocate_chunk(get_chunk_length(chunk_count));
+        let link_count = count_links(chunk_count);
+        if let [first_link, other_links @ ..] =
+            &self.words.get_slice(address)[..link_count as usize]
+        {
+            let previous_address = list.end - get_chunk_length(list.chunk_count);
+            first_link.store(
+                previous_address | u32::from(chunk_count == list.chunk_count),
+                Relaxed,
+            );
+            for (link, previous_link) in other_links
+                .iter()
+                .zip(self.words.get_slice(previous_address))
+            {
+                link.store(previous_link.load(Relaxed), Relaxed);
+            }
+        }
+        ListState {
+            end: address + link_count,
+            chunk_count,
+        }
     }
 
     /// Returns the words of the list's last chunk, and the list without that chunk.
@@ -170,16 +201,17 @@ impl Arena {
         }
         prefetch_words(chunk);
         let link = chunk[0].load(Relaxed);
+        let chunk_count = earlier_count + (link & 1) as u8;
         Some((
-            &chunk[1..],
+            &chunk[count_links(list.chunk_count) as usize..],
             ListState {
-                end: link & !1,
-                chunk_count: earlier_count + (link & 1) as u8,
+                end: (link & !1) + get_chunk_length(chunk_count),
+                chunk_count,
             },
         ))
     }
 
-    /// Returns the words of the list's chunks, last chunk first.
+    /// Returns the words of the list's chunks, last chunk first. The caller has prefetched the last ones.
     #[inline]
     fn list_chunks<E>(
         &self,
@@ -188,6 +220,9 @@ impl Arena {
     ) -> Result<SmallVec<[&[AtomicU32]; 32]>, E> {
         let mut chunks = SmallVec::new();
         while let Some((chunk, rest)) = self.split_last_chunk(list) {
+            if !chunks.is_empty() && chunks.len() % usize::from(MAX_LINK_COUNT) == 0 {
+                self.prefetch_linked_chunks(list);
+            }
             chunks.push(chunk);
             list = rest;
             charge_work(CHUNK_WORK)?;
@@ -199,28 +234,43 @@ impl Arena {
     /// unspecified content, if the list has an escaped occurrence.
     pub fn read_ordinals<E>(
         &self,
-        mut list: ListState,
+        list: ListState,
         ordinals: &mut Vec<u32>,
         charge_work: impl Fn(usize) -> Result<(), E>,
     ) -> Result<bool, E> {
         ordinals.clear();
-        while let Some((chunk, rest)) = self.split_last_chunk(list) {
-            list = rest;
-            self.prefetch_last_chunk(list);
-            charge_work(CHUNK_WORK + 2 * chunk.len())?;
+        for chunk in self.list_chunks(list, &charge_work)?.iter().rev() {
+            charge_work(2 * chunk.len())?;
             let start = ordinals.len();
-            ordinals.extend(
-                chunk
-                    .iter()
-                    .rev()
-                    .map(|word| word.load(Relaxed) >> POSITION_BITS),
-            );
-            if ordinals[start..].contains(&(ESCAPE >> POSITION_BITS)) {
+            ordinals.extend(chunk.iter().map(|word| word.load(Relaxed)));
+            // Unlike the atomic loads, this loop vectorizes.
+            let mut has_escape = false;
+            for word in &mut ordinals[start..] {
+                has_escape |= *word == ESCAPE;
+                *word >>= POSITION_BITS;
+            }
+            if has_escape {
                 return Ok(false);
             }
         }
-        ordinals.reverse();
         Ok(true)
+    }
+
+    /// Requests the chunks that the list's last chunk links to.
+    pub fn prefetch_linked_chunks(&self, list: ListState) {
+        if list.chunk_count < 2 {
+            return;
+        }
+        let links = &self.get_last_chunk(list)[..count_links(list.chunk_count) as usize];
+        let get_chunk = |(link, chunk_count): (&AtomicU32, u8)| {
+            &self.words.get_slice(link.load(Relaxed) & !1)[..get_chunk_length(chunk_count) as usize]
+        };
+        let chunk_counts = (1..list.chunk_count).rev();
+        let chunks: SmallVec<[_; MAX_LINK_COUNT as usize]> =
+            links.iter().zip(chunk_counts).map(get_chunk).collect();
+        // The first lines come first, so that their page walks overlap.
+        chunks.iter().for_each(|chunk| prefetch_element(chunk, 0));
+        chunks.iter().for_each(|chunk| prefetch_words(chunk));
     }
 
     /// Requests all cache lines of the list's last chunk.
@@ -231,7 +281,7 @@ impl Arena {
         }
     }
 
-    /// Includes the link. The list must not be empty.
+    /// Includes the links. The list must not be empty.
     #[inline]
     fn get_last_chunk(&self, list: ListState) -> &[AtomicU32] {
         let start = (list.end - 1) & !(get_chunk_length(list.chunk_count) - 1);
@@ -334,7 +384,7 @@ mod tests {
         for ordinal in 0..70_000 {
             assert!(
                 list.count_words()
-                    .map_or(ordinal > 60_000, |count| count == ordinal)
+                    .map_or(ordinal > 59_000, |count| count == ordinal)
             );
             arena.append_occurrence(
                 &mut allocator,

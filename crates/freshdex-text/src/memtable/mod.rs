@@ -20,6 +20,7 @@ pub use writer::TextMemtableWriter;
 
 use crate::FieldStatistics;
 use crate::encoding::load_prefix;
+use crate::prefetch::PrefetchQueue;
 use crate::removal::{EntryTotals, GROUP_LENGTH, RemovalGroup};
 use crate::sync::ArcSwap;
 use crate::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
@@ -144,26 +145,37 @@ impl TextMemtable {
             .mark_entries(mask, version);
     }
 
-    /// Returns how many of the entries with the ascending `ordinals`, which can repeat, are live at `version`.
-    pub(crate) fn count_live_entries(&self, ordinals: &[u32], version: Version) -> u64 {
+    /// Returns how many of the entries with `ordinals` are live at `version`. It is fastest if they ascend.
+    pub(crate) fn count_live_entries(
+        &self,
+        ordinals: impl Iterator<Item = u32>,
+        version: Version,
+    ) -> u64 {
         let mut groups = self.removal_groups.create_reader();
-        let mut previous = u32::MAX;
         let mut live_count = 0;
-        for &ordinal in ordinals {
+        for ordinal in ordinals {
             let marks = groups
                 .get_element(ordinal / GROUP_LENGTH)
                 .load_marks(version);
-            let is_live = marks.is_entry_live(ordinal, || {
+            let is_removed_later = || {
                 self.entries
                     .get_element(ordinal)
                     .removal_version
                     .load(Relaxed)
                     > version
-            });
-            live_count += u64::from(is_live & (ordinal != previous));
-            previous = ordinal;
+            };
+            live_count += u64::from(marks.is_entry_live(ordinal, is_removed_later));
         }
         live_count
+    }
+
+    /// Requests the norms of the entries with `ordinals`.
+    pub(crate) fn prefetch_norms(&self, ordinals: &[u32]) {
+        let mut norms = self.norms.create_reader();
+        let mut queue = PrefetchQueue::new();
+        for &ordinal in ordinals {
+            queue.add_element(std::slice::from_ref(norms.get_element(ordinal)), 0);
+        }
     }
 
     /// Returns a faster [`Self::get_norm`] for ascending ordinals.
@@ -179,10 +191,9 @@ impl TextMemtable {
             .prefetch_slot(TermKey::new(term, load_prefix(term)));
     }
 
-    pub(crate) fn prefetch_list(&self, term: &[u8]) {
-        if let Some(list) = self.find_list(term) {
-            self.arena.prefetch_last_chunk(list);
-        }
+    /// Requests the chunks before the last one, which should have been requested earlier.
+    pub(crate) fn prefetch_earlier_chunks(&self, list: ListState) {
+        self.arena.prefetch_linked_chunks(list);
     }
 
     pub(crate) fn find_list(&self, term: &[u8]) -> Option<ListState> {

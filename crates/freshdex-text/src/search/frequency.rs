@@ -1,4 +1,4 @@
-//! The number of live entries in a term's lists in the segments. `docs/guarantees.md` states the error bounds.
+//! The number of live entries in a term's lists. `docs/guarantees.md` states the error bounds.
 //!
 //! Checking every posting would cost more than the search. Nearly all terms have the same fraction of dead entries as
 //! the whole field, and a small sample tests that. A term that fails the test is sampled until enough live entries are
@@ -6,11 +6,13 @@
 
 use std::ops::Range;
 
+use freshdex_core::Version;
 use smallvec::SmallVec;
 
 use super::TextSearcher;
 use super::term_query::TermCounts;
 use super::view::SourceView;
+use crate::TextMemtable;
 use crate::postings::{BATCH_CAPACITY, Cursor, Postings};
 use crate::prefetch::PrefetchQueue;
 
@@ -32,6 +34,10 @@ const SAMPLE_WORK: u64 = 8;
 const WINDOW_LENGTH: usize = 128;
 /// The number of terms whose tests run together.
 const TERMS_PER_WINDOW: usize = 3;
+
+/// The standard error of a memtable's count is at most this fraction of the rough count that it adds to.
+const MAX_MEMTABLE_ERROR: f64 = 0.015;
+const MIN_MEMTABLE_SAMPLE_SIZE: u64 = 4;
 
 /// One sampled posting.
 struct Sample<'s> {
@@ -94,6 +100,45 @@ pub fn count_segment_postings(
         }
     }
     counts
+}
+
+/// Divides `0..length` into `sample_size` equal ranges, and returns a pseudo-random position in each of `strata`.
+fn select_positions(
+    length: u64,
+    sample_size: u64,
+    strata: Range<u64>,
+) -> impl Iterator<Item = u64> {
+    // The step has 16 fractional bits.
+    let step = (length << 16) / sample_size;
+    strata.map(move |stratum| {
+        let hash = xxhash_rust::xxh3::xxh3_64(&stratum.to_le_bytes());
+        let offset = ((u128::from(hash) * u128::from(step)) >> 64) as u64;
+        (stratum * step + offset) >> 16
+    })
+}
+
+/// Returns the number of live entries among a term's occurrences in a memtable, which have `ordinals`. If the term's
+/// `counts` in the other sources are rough, a sample suffices.
+pub fn count_memtable_entries(
+    memtable: &TextMemtable,
+    ordinals: &[u32],
+    version: Version,
+    counts: TermCounts,
+) -> u64 {
+    let length = ordinals.len() as u64;
+    let get_first_occurrence = |position: u64| {
+        let index = position as usize;
+        Some(ordinals[index]).filter(|&ordinal| index == 0 || ordinals[index - 1] != ordinal)
+    };
+    // One sampled occurrence has a standard deviation of at most 0.5.
+    let error_ratio = 0.5 * length as f64 / (MAX_MEMTABLE_ERROR * counts.live_count as f64);
+    let sample_size = (error_ratio.powi(2) as u64).saturating_add(MIN_MEMTABLE_SAMPLE_SIZE);
+    if !counts.is_rough || sample_size > length / 2 {
+        return memtable.count_live_entries((0..length).filter_map(get_first_occurrence), version);
+    }
+    let positions = select_positions(length, sample_size, 0..sample_size);
+    let sample: SmallVec<[_; WINDOW_LENGTH]> = positions.filter_map(get_first_occurrence).collect();
+    length * memtable.count_live_entries(sample.iter().copied(), version) / sample_size
 }
 
 fn count_live_samples(samples: &[Sample]) -> u64 {
@@ -205,16 +250,9 @@ impl<'s> SegmentLists<'s> {
         self.count_live_postings()
     }
 
-    /// Divides the postings into `sample_size` equal ranges, and appends a pseudo-random posting of each of `strata`.
+    /// Appends the postings at [`select_positions`] in the concatenated lists.
     fn select_samples(&self, sample_size: u64, strata: Range<u64>, samples: &mut Samples<'s>) {
-        // Positions in the concatenated lists have 16 fractional bits.
-        let step = (self.posting_count << 16) / sample_size;
-        let select_position = |stratum: u64| {
-            let hash = xxhash_rust::xxh3::xxh3_64(&stratum.to_le_bytes());
-            let offset = ((u128::from(hash) * u128::from(step)) >> 64) as u64;
-            (stratum * step + offset) >> 16
-        };
-        let mut positions = strata.map(select_position).peekable();
+        let mut positions = select_positions(self.posting_count, sample_size, strata).peekable();
         let mut list_start = 0;
         for (view, postings) in self.list_sources() {
             let list_end = list_start + postings.get_posting_count() as u64;

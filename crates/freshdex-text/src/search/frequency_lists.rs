@@ -21,6 +21,8 @@ use crate::postings::{Postings, PostingsEncoder};
 const ROUND_LENGTH: usize = 32;
 /// The cost of looking up an entry in one list, in postings.
 const LOOKUP_WORK: usize = 4;
+/// The number of ordinals that one vectorized comparison covers.
+const GROUP_LENGTH: usize = 16;
 /// Covers the rounding errors of sums in different orders.
 const ROUNDING_MARGIN: f64 = 1.000_001;
 
@@ -91,17 +93,50 @@ impl<'a> FrequencyLists<'a> {
     }
 }
 
+/// Returns how many of the ascending `ordinals` are below `limit`. Faster than a binary search if few are.
+#[inline]
+pub fn count_lower_ordinals(ordinals: &[u32], limit: u32) -> usize {
+    let count_lower = |ordinals: &[u32]| {
+        ordinals
+            .iter()
+            .map(|&ordinal| u32::from(ordinal < limit))
+            .sum::<u32>() as usize
+    };
+    let (groups, remainder) = ordinals.as_chunks::<GROUP_LENGTH>();
+    match groups
+        .iter()
+        .position(|group| group[GROUP_LENGTH - 1] >= limit)
+    {
+        Some(index) => index * GROUP_LENGTH + count_lower(&groups[index]),
+        None => groups.len() * GROUP_LENGTH + count_lower(remainder),
+    }
+}
+
 /// A term in one memtable.
+#[derive(Clone, Copy)]
 struct Clause<'q> {
     term: &'q Term,
     ordinals: &'q [u32],
     frequencies: &'q [u8],
-    max_score: f64,
+    /// The highest score of one occurrence, of two, and of any number.
+    bounds: [f64; 3],
 }
 
+type Clauses<'q> = SmallVec<[Clause<'q>; 4]>;
+
 impl Clause<'_> {
-    fn find_frequency(&self, ordinal: u32) -> Option<u32> {
-        Some(self.frequencies[self.ordinals.binary_search(&ordinal).ok()?].into())
+    #[inline]
+    fn get_bound(&self, frequency: u8) -> f64 {
+        self.bounds[usize::from(frequency).clamp(1, self.bounds.len()) - 1]
+    }
+
+    /// Drops the postings before `ordinal`, and returns the frequency in that entry.
+    #[inline]
+    fn seek_frequency(&mut self, ordinal: u32) -> Option<u8> {
+        let index = count_lower_ordinals(self.ordinals, ordinal);
+        self.ordinals = &self.ordinals[index..];
+        self.frequencies = &self.frequencies[index..];
+        (self.ordinals.first() == Some(&ordinal)).then(|| self.frequencies[0])
     }
 }
 
@@ -116,7 +151,7 @@ impl TermQuery<'_> {
     ) -> Result<()> {
         let lists = &self.lists.frequency_lists;
         let min_norm = *memtable.get_norm_range().start();
-        let mut clauses = SmallVec::<[_; 4]>::new();
+        let mut clauses = Clauses::new();
         for term in &self.terms {
             clauses.extend(
                 lists
@@ -125,68 +160,89 @@ impl TermQuery<'_> {
                         term,
                         ordinals: &lists.ordinals[list.range.clone()],
                         frequencies: &lists.frequencies[list.range.clone()],
-                        max_score: score_term(searcher, term, list.max_frequency.into(), min_norm),
+                        bounds: [1, 2, u8::MAX].map(|frequency| {
+                            score_term(
+                                searcher,
+                                term,
+                                frequency.min(list.max_frequency).into(),
+                                min_norm,
+                            )
+                        }),
                     }),
             );
         }
-        let mut matches = SmallVec::<[_; 4]>::new();
-        let mut candidate_count = 0;
         for (lead_index, lead) in clauses.iter().enumerate() {
             let later_clauses = &clauses[lead_index + 1..];
-            let later_bound: f64 = later_clauses.iter().map(|clause| clause.max_score).sum();
+            let later_bound: f64 = later_clauses
+                .iter()
+                .map(|clause| clause.get_bound(u8::MAX))
+                .sum();
             let max_match_count: u32 = clauses[lead_index..]
                 .iter()
                 .map(|clause| clause.term.get_multiplicity())
                 .sum();
             let min_score = f64::from(collector.get_threshold()) / ROUNDING_MARGIN - later_bound;
-            if max_match_count < self.minimum_match_count || lead.max_score < min_score {
+            if max_match_count < self.minimum_match_count || lead.get_bound(u8::MAX) < min_score {
                 break;
             }
             let is_sufficient = |&frequency: &u8| {
                 score_term(searcher, lead.term, frequency.into(), min_norm) >= min_score
             };
             let min_frequency = (1..u8::MAX).find(is_sufficient).unwrap_or(u8::MAX);
-            for (&ordinal, &frequency) in lead.ordinals.iter().zip(lead.frequencies) {
-                if frequency < min_frequency {
-                    continue;
-                }
-                searcher.budget.charge_work(clauses.len() * LOOKUP_WORK)?;
-                matches.clear();
-                matches.push((lead.term, frequency.into()));
-                for clause in later_clauses {
-                    if let Some(frequency) = clause.find_frequency(ordinal) {
-                        matches.push((clause.term, frequency));
-                    }
-                }
-                let compute_score = |norm| {
-                    let scores = matches
-                        .iter()
-                        .map(|&(term, frequency)| score_term(searcher, term, frequency, norm));
-                    Some(scores.sum::<f64>() as f32)
-                        .filter(|&score| score >= collector.get_threshold())
-                };
-                let match_count: u32 = matches
-                    .iter()
-                    .map(|(term, _)| term.get_multiplicity())
-                    .sum();
-                if match_count >= self.minimum_match_count
-                    && compute_score(min_norm).is_some()
-                    && let Some(score) = compute_score(memtable.get_norm(ordinal))
-                    && !searcher.views[source_index].is_known_dead(ordinal)
-                    && clauses[..lead_index]
-                        .iter()
-                        .all(|clause| clause.find_frequency(ordinal).is_none())
+            let mut postings = lead.ordinals.iter().zip(lead.frequencies);
+            let mut bounding_clauses = Clauses::from_slice(later_clauses);
+            let mut scoring_clauses = clauses.clone();
+            while postings.len() > 0 {
+                let min_bound = f64::from(collector.get_threshold()) / ROUNDING_MARGIN;
+                let mut ordinals = SmallVec::<[_; ROUND_LENGTH]>::new();
+                for (&ordinal, &frequency) in postings
+                    .by_ref()
+                    .filter(|posting| *posting.1 >= min_frequency)
                 {
-                    let entry = memtable.get_entry(ordinal);
-                    collector.add_candidate(ScoredEntry { score, entry });
-                    candidate_count += 1;
-                    if candidate_count % ROUND_LENGTH == 0 {
-                        collector.filter_candidates();
+                    searcher.budget.charge_work(clauses.len() * LOOKUP_WORK)?;
+                    let mut bound = lead.get_bound(frequency);
+                    let mut match_count = lead.term.get_multiplicity();
+                    for clause in &mut bounding_clauses {
+                        if let Some(frequency) = clause.seek_frequency(ordinal) {
+                            bound += clause.get_bound(frequency);
+                            match_count += clause.term.get_multiplicity();
+                        }
+                    }
+                    if match_count >= self.minimum_match_count && bound >= min_bound {
+                        ordinals.push(ordinal);
+                        if ordinals.len() == ROUND_LENGTH {
+                            break;
+                        }
                     }
                 }
+                memtable.prefetch_norms(&ordinals);
+                let mut read_norm = memtable.create_norm_reader();
+                let (earlier_clauses, scoring_clauses) = scoring_clauses.split_at_mut(lead_index);
+                for ordinal in ordinals {
+                    let score = score_entry(searcher, scoring_clauses, ordinal, read_norm(ordinal));
+                    if score >= collector.get_threshold()
+                        && !searcher.views[source_index].is_known_dead(ordinal)
+                        && earlier_clauses
+                            .iter_mut()
+                            .all(|clause| clause.seek_frequency(ordinal).is_none())
+                    {
+                        let entry = memtable.get_entry(ordinal);
+                        collector.add_candidate(ScoredEntry { score, entry });
+                    }
+                }
+                collector.filter_candidates();
             }
-            collector.filter_candidates();
         }
         Ok(())
     }
+}
+
+/// Advances `clauses` to the entry with `ordinal`, and returns their score of it.
+#[inline]
+fn score_entry(searcher: &TextSearcher, clauses: &mut [Clause], ordinal: u32, norm: u8) -> f32 {
+    let score_clause = |clause: &mut Clause| {
+        let frequency = clause.seek_frequency(ordinal)?;
+        Some(score_term(searcher, clause.term, frequency.into(), norm))
+    };
+    clauses.iter_mut().filter_map(score_clause).sum::<f64>() as f32
 }

@@ -215,15 +215,21 @@ impl<'a> TextSearcher<'a> {
             }
         }
         queue.request_lines();
+        let mut memtable_lists = SmallVec::<[_; 8]>::new();
         for view in &self.views {
             for &(term, hash) in &terms {
                 match view.source {
-                    TextSource::Memtable(memtable) => memtable.prefetch_list(term),
+                    TextSource::Memtable(memtable) => {
+                        memtable_lists.extend(memtable.find_list(term).map(|list| (memtable, list)))
+                    }
                     TextSource::Segment(segment) => segment.prefetch_record(hash, &mut queue),
                 }
             }
         }
         queue.request_lines();
+        for &(memtable, list) in &memtable_lists {
+            memtable.prefetch_chunk(list, 0);
+        }
         let mut lists = Vec::with_capacity(terms.len() * self.views.len());
         for &(term, hash) in &terms {
             for view in &self.views {
@@ -237,6 +243,9 @@ impl<'a> TextSearcher<'a> {
             postings.prefetch_start(&mut queue);
         }
         queue.request_lines();
+        for &(memtable, list) in &memtable_lists {
+            memtable.prefetch_earlier_chunks(list);
+        }
         let mut counts =
             count_segment_postings(self, &lists, terms.len(), self.given_statistics.is_none());
         self.budget.charge_work(lists.len() * LOOKUP_WORK)?;

@@ -11,7 +11,8 @@ use freshdex_core::Result;
 use smallvec::SmallVec;
 
 use super::TextSearcher;
-use super::frequency_lists::{FrequencyList, FrequencyLists};
+use super::frequency::count_memtable_entries;
+use super::frequency_lists::{FrequencyList, FrequencyLists, count_lower_ordinals};
 use super::term_query::{TermCounts, TermLists};
 use super::view::SourceView;
 use crate::TextMemtable;
@@ -104,7 +105,7 @@ impl<'s, 'a> Transcoder<'s, 'a> {
             }
             let frequencies = match self.usage.needs_positions {
                 true => None,
-                false => self.read_frequencies(memtable, list, view, rough_count)?,
+                false => self.read_frequencies(memtable, list, view, counts[index])?,
             };
             let live_count = match frequencies {
                 Some((live_count, _)) => live_count,
@@ -201,7 +202,7 @@ impl<'s, 'a> Transcoder<'s, 'a> {
         memtable: &TextMemtable,
         list: ListState,
         view: &SourceView,
-        rough_count: Option<u64>,
+        counts: TermCounts,
     ) -> Result<Option<(u64, u8)>> {
         let (ordinals, frequencies) = self.encoder.get_buffers();
         let charge_work = |work| self.searcher.budget.charge_work(work);
@@ -210,8 +211,8 @@ impl<'s, 'a> Transcoder<'s, 'a> {
         if !memtable.read_ordinals(list, view.visible_count, ordinals, charge_work)? {
             return Ok(None);
         }
-        let live_count =
-            rough_count.unwrap_or_else(|| memtable.count_live_entries(ordinals, view.version));
+        let live_count = estimate_rough_count(list, counts)
+            .unwrap_or_else(|| count_memtable_entries(memtable, ordinals, view.version, counts));
         if self.is_filtered {
             retain_common(ordinals, &self.common_ordinals);
         }
@@ -250,7 +251,7 @@ fn retain_common(ordinals: &mut Vec<u32>, common_ordinals: &[u32]) {
     let mut kept_count = 0;
     let mut index = 0;
     for &common in common_ordinals {
-        index += ordinals[index..].partition_point(|&ordinal| ordinal < common);
+        index += count_lower_ordinals(&ordinals[index..], common);
         while ordinals.get(index) == Some(&common) {
             ordinals[kept_count] = common;
             kept_count += 1;
@@ -270,19 +271,18 @@ fn convert_to_postings(ordinals: &mut Vec<u32>, frequencies: &mut Vec<u8>) {
     }) {
         return;
     }
+    // In place, each load would wait for the address of the preceding store.
+    let occurrences = ordinals.clone();
     let ordinal_slots = &mut ordinals[..];
     let frequency_slots = &mut frequencies[..ordinal_slots.len()];
-    let mut previous = ordinal_slots[0];
     let mut last_index = 0;
     let mut frequency = 1u32;
     // Repetitions are unpredictable, so this loop has no branch for them.
-    for index in 1..ordinal_slots.len() {
-        let ordinal = ordinal_slots[index];
+    for (&previous, &ordinal) in occurrences.iter().zip(&occurrences[1..]) {
         last_index += usize::from(ordinal != previous);
         frequency = std::hint::select_unpredictable(ordinal == previous, frequency + 1, 1);
         ordinal_slots[last_index] = ordinal;
         frequency_slots[last_index] = frequency.min(u8::MAX.into()) as u8;
-        previous = ordinal;
     }
     ordinals.truncate(last_index + 1);
     frequencies.truncate(last_index + 1);
