@@ -70,7 +70,7 @@ impl VectorMemtable {
         &self.quantizer
     }
 
-    fn get_node(&self, position: u32) -> &[AtomicU32] {
+    pub(crate) fn get_node(&self, position: u32) -> &[AtomicU32] {
         let (chunk_index, node_index) = locate_node(position);
         let chunk = self.chunks[chunk_index]
             .get()

@@ -28,6 +28,14 @@ pub struct RangeScan<'a> {
     pub padding: [u8; 2],
 }
 
+/// The result of a scan.
+#[derive(Default)]
+pub struct BlockKeys {
+    pub keys: Vec<Lanes>,
+    /// For each element of `keys`, the index of its range and that of its block in the range.
+    pub locations: Vec<(u32, u32)>,
+}
+
 /// For each 4 components of a query, twice their inner product with each of the 16 sign patterns.
 pub struct LookupTables {
     words: Vec<NibbleTables>,
@@ -42,9 +50,9 @@ impl LookupTables {
         create_tables(query.as_chunks().0)
     }
 
-    /// Appends one element to `keys` per block.
-    pub fn scan_ranges(&self, ranges: &[RangeScan], keys: &mut Vec<Lanes>) {
-        scan_ranges(self, ranges, keys);
+    /// Appends the keys of each block that has one up to `max_key`.
+    pub fn scan_ranges(&self, ranges: &[RangeScan], max_key: f32, output: &mut BlockKeys) {
+        scan_ranges(self, ranges, max_key, output);
     }
 }
 
@@ -98,11 +106,11 @@ impl Prefetcher<'_> {
 }
 
 define_kernel! {
-    fn scan_ranges(tables: &LookupTables, ranges: &[RangeScan<'_>], keys: &mut Vec<Lanes>) {
+    fn scan_ranges(tables: &LookupTables, ranges: &[RangeScan<'_>], max_key: f32, output: &mut BlockKeys) {
         // Codes of up to 128 dimensions have a copy of the loop in which the tables stay in registers.
         match <&[NibbleTables; 4]>::try_from(&tables.words[..]) {
-            Ok(words) => scan_blocks::<R>(tables, words, ranges, keys),
-            Err(_) => scan_blocks::<R>(tables, &tables.words, ranges, keys),
+            Ok(words) => scan_blocks::<R>(tables, words, ranges, max_key, output),
+            Err(_) => scan_blocks::<R>(tables, &tables.words, ranges, max_key, output),
         }
     }
 }
@@ -112,7 +120,8 @@ fn scan_blocks<R: Register>(
     tables: &LookupTables,
     words: &[NibbleTables],
     ranges: &[RangeScan],
-    keys: &mut Vec<Lanes>,
+    max_key: f32,
+    output: &mut BlockKeys,
 ) {
     let word_count = words.len() + 1;
     let block_bytes = word_count * size_of::<WordLanes>();
@@ -124,7 +133,8 @@ fn scan_blocks<R: Register>(
         prefetcher.prefetch_block(word_count);
     }
     let step = R::splat(tables.step);
-    for range in ranges {
+    for (range_index, range) in (0..).zip(ranges) {
+        let mut block_index = 0;
         let margin = R::splat(range.margin + tables.bias);
         let mut lane_mask = u16::MAX << range.padding[0];
         let mut lines: &[WordLanes] = range.blocks.as_chunks().0;
@@ -139,12 +149,14 @@ fn scan_blocks<R: Register>(
             } else {
                 u16::MAX
             };
-            keys.push(
-                estimates
-                    .clamp_keys()
-                    .select(lane_mask, R::splat(EXCLUDED))
-                    .store(),
-            );
+            let keys = estimates.clamp_keys();
+            if keys.compare_at_most(R::splat(max_key)) & lane_mask != 0 {
+                output
+                    .keys
+                    .push(keys.select(lane_mask, R::splat(EXCLUDED)).store());
+                output.locations.push((range_index, block_index));
+            }
+            block_index += 1;
             lane_mask = u16::MAX;
         }
     }
@@ -171,9 +183,11 @@ mod tests {
             padding: [1, 1],
         };
         let keys = run_on_all_instruction_sets(|| {
-            let mut keys = Vec::new();
-            LookupTables::new(&query).scan_ranges(&[scan], &mut keys);
-            keys[0]
+            let mut output = BlockKeys::default();
+            LookupTables::new(&query).scan_ranges(&[scan], f32::MIN, &mut output);
+            assert!(output.keys.is_empty());
+            LookupTables::new(&query).scan_ranges(&[scan], f32::MAX, &mut output);
+            output.keys[0]
         });
         assert_eq!([keys.0[0], keys.0[15]], [EXCLUDED; 2]);
         for lane in 1..15 {

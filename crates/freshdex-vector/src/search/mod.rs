@@ -257,7 +257,7 @@ impl<F: EntryFilter> Search<'_, F> {
     ) -> Result<()> {
         // Cells of one group are adjacent in a segment, and often share pages and cache lines.
         probes.sort_unstable_by_key(|probe| probe.cell);
-        scanner.scan_cells(probes);
+        scanner.scan_cells(probes, self.get_key_limit(distance_factor));
         self.probed_cell_count += probes.len() as u32;
         self.rerank_keys(scanner, distance_factor, |probe_index| {
             first_rank + probes[probe_index].rank
@@ -291,8 +291,12 @@ impl<F: EntryFilter> Search<'_, F> {
         let mut take_count = self.estimate_candidate_count();
         loop {
             let key_limit = self.get_key_limit(distance_factor);
-            let has_more =
-                take_small_keys(&mut scanner.keys, take_count, key_limit, &mut self.taken);
+            let has_more = take_small_keys(
+                &mut scanner.output.keys,
+                take_count,
+                key_limit,
+                &mut self.taken,
+            );
             (self.check_budget)()?;
             self.accepted.clear();
             for keys in self.taken.chunks(MAX_BATCH_SIZE) {

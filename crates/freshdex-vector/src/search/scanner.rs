@@ -7,15 +7,18 @@ use std::collections::HashSet;
 use std::ops::Range;
 
 use foldhash::fast::FixedState;
+use freshdex_core::prefetch::PrefetchQueue;
 
 use super::Candidate;
 use crate::kernels::factors::unpack_scale;
-use crate::kernels::scan::{LookupTables, RangeScan};
+use crate::kernels::scan::{BlockKeys, LookupTables, RangeScan};
 use crate::kernels::select::clamp_key;
-use crate::kernels::{LANE_COUNT, Lanes, prefetch_bytes};
+use crate::kernels::{LANE_COUNT, Lanes};
 use crate::quantizer::CellProbe;
 use crate::segment::read_words;
 use crate::{VectorSegment, VectorSource};
+
+const WIDTH: u32 = LANE_COUNT as u32;
 
 /// Where a key came from.
 #[derive(Clone, Copy)]
@@ -29,11 +32,11 @@ struct Origin {
 pub struct Scanner<'a> {
     sources: &'a [&'a VectorSource],
     lookup_tables: LookupTables,
-    /// The keys of the stored blocks, then those of the gathered records.
-    pub keys: Vec<Lanes>,
+    /// The keys of the competitive stored blocks, then those of all gathered records.
+    pub output: BlockKeys,
     ranges: Vec<RangeScan<'a>>,
-    /// For each range, the index of its first key and the origin of that key.
-    range_origins: Vec<(u32, Origin)>,
+    /// For each range, the origin of its first lane.
+    range_origins: Vec<Origin>,
     /// The number of keys of stored blocks.
     block_key_count: u32,
     /// Grows while it is gathered, as each memtable node adds its successor.
@@ -55,7 +58,7 @@ impl<'a> Scanner<'a> {
         Self {
             sources,
             lookup_tables,
-            keys: Vec::new(),
+            output: BlockKeys::default(),
             ranges: Vec::with_capacity(128),
             range_origins: Vec::with_capacity(128),
             block_key_count: 0,
@@ -69,18 +72,22 @@ impl<'a> Scanner<'a> {
         }
     }
 
-    /// Replaces `keys` with those of the entries in the cells of `probes`.
-    pub fn scan_cells(&mut self, probes: &[CellProbe]) {
+    /// Replaces `output` with keys of the entries in the cells of `probes`, among them all up to `max_key`.
+    pub fn scan_cells(&mut self, probes: &[CellProbe], max_key: f32) {
         self.locate_records(probes);
-        // Growing the buffer would copy the keys of the last round.
-        let min_capacity =
-            (self.block_key_count as usize + 2 * self.record_origins.len()) / LANE_COUNT;
-        if self.keys.capacity() < min_capacity {
-            self.keys = Vec::with_capacity(2 * min_capacity);
-        }
-        self.keys.clear();
-        self.lookup_tables.scan_ranges(&self.ranges, &mut self.keys);
         let word_count = self.sources[0].get_quantizer().get_record_word_count();
+        self.output.keys.clear();
+        self.output.locations.clear();
+        if max_key == f32::MAX {
+            let scanned_bytes: usize = self.ranges.iter().map(|range| range.blocks.len()).sum();
+            let block_count = scanned_bytes / (word_count * size_of::<Lanes>())
+                + 2 * self.record_origins.len() / LANE_COUNT;
+            self.output.keys.reserve(block_count);
+            self.output.locations.reserve(block_count);
+        }
+        self.lookup_tables
+            .scan_ranges(&self.ranges, max_key, &mut self.output);
+        self.block_key_count = (self.output.keys.len() * LANE_COUNT) as u32;
         self.gather_records(word_count);
         let padding = [
             0,
@@ -93,10 +100,11 @@ impl<'a> Scanner<'a> {
             padding,
         };
         self.lookup_tables
-            .scan_ranges(&[gathered_range], &mut self.keys);
+            .scan_ranges(&[gathered_range], f32::MAX, &mut self.output);
 
         // The lanes of a gathered block come from different cells, so the terms of a cell are added per key.
-        let gathered_keys = self.keys[self.block_key_count as usize / LANE_COUNT..].iter_mut();
+        let gathered_keys =
+            self.output.keys[self.block_key_count as usize / LANE_COUNT..].iter_mut();
         let blocks = self
             .gathered_blocks
             .chunks_exact(word_count)
@@ -144,38 +152,27 @@ impl<'a> Scanner<'a> {
 
     /// Replaces `candidate_origins` with those of `keys`, which ascend by index.
     fn locate_keys(&mut self, keys: &[(f32, u32)]) {
-        let first_index = keys.first().map_or(0, |(_, key_index)| *key_index);
-        let mut range_count = self
-            .range_origins
-            .partition_point(|(start, _)| *start <= first_index);
+        let locate_key = |key_index: u32| {
+            if let Some(record_index) = key_index.checked_sub(self.block_key_count) {
+                return self.record_origins[record_index as usize];
+            }
+            let (range_index, block_index) = self.output.locations[(key_index / WIDTH) as usize];
+            let origin = self.range_origins[range_index as usize];
+            Origin {
+                position: origin.position + block_index * WIDTH + key_index % WIDTH,
+                ..origin
+            }
+        };
         self.candidate_origins.clear();
-        self.candidate_origins
-            .extend(keys.iter().map(|&(key, key_index)| {
-                if let Some(record_index) = key_index.checked_sub(self.block_key_count) {
-                    return (key, self.record_origins[record_index as usize]);
-                }
-                while self
-                    .range_origins
-                    .get(range_count)
-                    .is_some_and(|(start, _)| *start <= key_index)
-                {
-                    range_count += 1;
-                }
-                let (start, origin) = self.range_origins[range_count - 1];
-                (
-                    key,
-                    Origin {
-                        position: origin.position + key_index - start,
-                        ..origin
-                    },
-                )
-            }));
+        self.candidate_origins.extend(
+            keys.iter()
+                .map(|&(key, key_index)| (key, locate_key(key_index))),
+        );
     }
 
     fn locate_records(&mut self, probes: &[CellProbe]) {
         self.ranges.clear();
         self.range_origins.clear();
-        self.block_key_count = 0;
         self.record_origins.clear();
         for source in self.sources {
             match source {
@@ -187,6 +184,7 @@ impl<'a> Scanner<'a> {
                     .for_each(|probe| segment.prefetch_cell(probe.cell)),
             }
         }
+        let mut queue = PrefetchQueue::new();
         for (source_index, source) in (0..).zip(self.sources) {
             for (probe_index, probe) in (0..).zip(probes) {
                 let create_origin = |position| Origin {
@@ -197,7 +195,7 @@ impl<'a> Scanner<'a> {
                 match source {
                     VectorSource::Memtable(memtable) => {
                         if let Some(position) = memtable.get_first_position(probe.cell) {
-                            memtable.prefetch_node(position);
+                            queue.add_slice(memtable.get_node(position));
                             self.record_origins.push(create_origin(position));
                         }
                     }
@@ -208,7 +206,7 @@ impl<'a> Scanner<'a> {
                         } else if segment.is_blocked() {
                             self.add_range(segment, positions, probe, create_origin);
                         } else {
-                            prefetch_bytes(segment.get_record_bytes(positions.clone()));
+                            queue.add_slice(segment.get_record_bytes(positions.clone()));
                             self.record_origins.extend(positions.map(create_origin));
                         }
                     }
@@ -224,7 +222,6 @@ impl<'a> Scanner<'a> {
         probe: &CellProbe,
         create_origin: impl Fn(u32) -> Origin,
     ) {
-        const WIDTH: u32 = LANE_COUNT as u32;
         let (start, end) = (
             positions.start / WIDTH * WIDTH,
             positions.end.next_multiple_of(WIDTH),
@@ -236,9 +233,7 @@ impl<'a> Scanner<'a> {
             margin: probe.margin,
             padding,
         });
-        self.range_origins
-            .push((self.block_key_count, create_origin(start)));
-        self.block_key_count += end - start;
+        self.range_origins.push(create_origin(start));
     }
 
     /// Copies the records of `record_origins` into blocks.
