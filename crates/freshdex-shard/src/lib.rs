@@ -34,9 +34,9 @@ mod timeline;
 mod write;
 
 pub use directory::{
-    AttributeColumn, BLOCK_ROW_COUNT, Cell, CellValues, KeyRange, KeywordDictionary, KeywordId,
-    Liveness, MISSING_CELL, MULTIPLE_CELL, SPAN_BLOCK_COUNT, decode_float, encode_float,
-    hash_keyword,
+    AttributeColumn, BLOCK_ROW_COUNT, CachedMatches, Cell, CellValues, KeyRange, KeywordDictionary,
+    KeywordId, Liveness, MISSING_CELL, MULTIPLE_CELL, MatchCache, SPAN_BLOCK_COUNT, decode_float,
+    encode_float, hash_keyword,
 };
 pub use file_store::{FileReference, FileStore, MemoryFileStore};
 pub use manifest::{TableEdit, TableManifest};

@@ -240,7 +240,7 @@ impl<'a> AttributeFilter<'a> {
         Ok(Self::from_cells(attribute, &cells))
     }
 
-    fn from_interval(attribute: Attribute<'a>, interval: Option<Interval>) -> Self {
+    pub fn from_interval(attribute: Attribute<'a>, interval: Option<Interval>) -> Self {
         Self {
             attribute,
             intervals: interval.into_iter().collect(),

@@ -5,6 +5,7 @@ mod exact_vector;
 mod general;
 mod ordered_index;
 mod ranker;
+mod sparse_range;
 mod text_ranking;
 mod text_scan;
 mod text_top;

@@ -2,15 +2,18 @@
 //!
 //! The index yields the rows in the final order, so the scan stops after about `hit_limit / selectivity` entries.
 
+use std::sync::Arc;
+
 use freshdex_core::{Result, RowId};
-use freshdex_shard::{AttributeColumn, AttributeIndex, MISSING_CELL, MULTIPLE_CELL};
+use freshdex_shard::{AttributeColumn, AttributeIndex, CachedMatches, MISSING_CELL, MULTIPLE_CELL};
 use smallvec::SmallVec;
 
 use super::Ranker;
+use super::sparse_range::SortRange;
 use crate::context::SearchContext;
 use crate::filter::Filter;
 use crate::filter::access::{AccessPlan, ENTRY_NANOS};
-use crate::filter::attribute::Interval;
+use crate::filter::attribute::{Attribute, Interval};
 
 /// The most values of the first field, each of which needs its own cursor.
 const MAX_CURSOR_COUNT: usize = 64;
@@ -24,6 +27,9 @@ const OFFER_ENTRY_COUNT: u64 = 3;
 /// Entries that are read, beyond four per hit, before other access paths are estimated.
 const UNPLANNED_ENTRY_COUNT: u64 = 256;
 
+/// Checking this many blocks for changes costs as much as one entry.
+const BLOCK_VERSIONS_PER_ENTRY: u64 = 64;
+
 /// The entries between two checks of the cost so far.
 const CHARGED_ENTRY_COUNT: u64 = 16;
 
@@ -32,7 +38,7 @@ const CHARGED_ENTRY_COUNT: u64 = 16;
 pub(crate) fn rank_by_ordered_index<'a>(
     context: SearchContext<'a>,
     filter: &'a Filter<'a>,
-    ranker: &mut Ranker<'_>,
+    ranker: &mut Ranker<'a>,
 ) -> Result<bool> {
     let Some(sort_attribute) = ranker
         .get_numeric_sort_attribute()
@@ -99,6 +105,8 @@ pub(crate) fn rank_by_ordered_index<'a>(
                 std::ptr::eq(first, conjunct) && first.has_exact_index_values()
             })
     });
+    let entry_limit =
+        UNPLANNED_ENTRY_COUNT + 4 * (ranker.hit_limit * first_values.len().max(1)) as u64;
     let mut scan = OrderedScan {
         context,
         filter,
@@ -107,37 +115,55 @@ pub(crate) fn rank_by_ordered_index<'a>(
         list_column: (has_multiple_cells && !is_composite).then_some(sort_attribute.column),
         offered_rows: (first_values.len() > 1).then(foldhash::HashSet::default),
         entry_count: 0,
-        entry_limit: UNPLANNED_ENTRY_COUNT
-            + 4 * (ranker.hit_limit * first_values.len().max(1)) as u64,
+        entry_limit,
+        min_sparse_entry_count: entry_limit
+            .max(u64::from(context.snapshot.get_block_count()) / BLOCK_VERSIONS_PER_ENTRY),
         is_limit_final: false,
+        sort_attribute,
+        sort_values: (lower, upper),
+        sparse_range: None,
+        cached_matches: None,
     };
-    if !is_composite {
-        // This index has no entry for a row without a value.
-        let is_complete = !(allows_missing && sort_key.is_missing_first)
-            && scan.offer_lists_before_range((lower, upper), hit_numbers, ranker)?
-            && scan.offer_range(None, (lower, upper), ranker)?
-            && (!allows_missing || ranker.get_threshold_number().is_some());
-        if !is_complete {
-            ranker.clear_rows();
+    let run_scan = |scan: &mut OrderedScan<'a>, ranker: &mut Ranker<'a>| -> Result<bool> {
+        if !is_composite {
+            // This index has no entry for a row without a value.
+            return Ok(!(allows_missing && sort_key.is_missing_first)
+                && scan.offer_lists_before_range((lower, upper), hit_numbers, ranker)?
+                && scan.offer_uncached_values(None, ranker)?
+                && (!allows_missing || ranker.get_threshold_number().is_some()));
         }
-        return Ok(is_complete);
+        for first_value in first_values.iter().copied().map(Some) {
+            let mut is_complete = scan.offer_uncached_values(first_value, ranker)?
+                && (!has_multiple_cells
+                    || scan.offer_range(first_value, (MULTIPLE_CELL, MULTIPLE_CELL), ranker)?);
+            if is_complete
+                && allows_missing
+                && (sort_key.is_missing_first || ranker.get_threshold_number().is_none())
+            {
+                is_complete =
+                    scan.offer_range(first_value, (MISSING_CELL, MISSING_CELL), ranker)?;
+            }
+            if !is_complete {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    };
+    let mut is_complete = run_scan(&mut scan, ranker)?;
+    if let (Some(range), Some(matches)) = (&scan.sparse_range, &scan.cached_matches) {
+        ranker.clear_rows();
+        scan.offered_rows.iter_mut().for_each(|rows| rows.clear());
+        range.offer_matches(context, matches, ranker)?;
+        scan.entry_count = 0;
+        is_complete = run_scan(&mut scan, ranker)?;
     }
-    for first_value in first_values.into_iter().map(Some) {
-        let mut is_complete = scan.offer_range(first_value, (lower, upper), ranker)?
-            && (!has_multiple_cells
-                || scan.offer_range(first_value, (MULTIPLE_CELL, MULTIPLE_CELL), ranker)?);
-        if is_complete
-            && allows_missing
-            && (sort_key.is_missing_first || ranker.get_threshold_number().is_none())
-        {
-            is_complete = scan.offer_range(first_value, (MISSING_CELL, MISSING_CELL), ranker)?;
-        }
-        if !is_complete {
-            ranker.clear_rows();
-            return Ok(false);
-        }
+    if !is_complete {
+        ranker.clear_rows();
     }
-    Ok(true)
+    if !is_complete || scan.entry_count > scan.min_sparse_entry_count {
+        ranker.sparse_range = scan.sparse_range;
+    }
+    Ok(is_complete)
 }
 
 struct OrderedScan<'a> {
@@ -153,6 +179,14 @@ struct OrderedScan<'a> {
     entry_count: u64,
     entry_limit: u64,
     is_limit_final: bool,
+    sort_attribute: Attribute<'a>,
+    /// The sort values that a hit can have.
+    sort_values: Interval,
+    /// After more entries than this, the scan uses or fills the cache of matches.
+    min_sparse_entry_count: u64,
+    sparse_range: Option<Box<SortRange<'a>>>,
+    /// Finding these ends the scan, which is then repeated without their values.
+    cached_matches: Option<Arc<CachedMatches>>,
 }
 
 /// Returns the value by which a row with [`MULTIPLE_CELL`] sorts.
@@ -196,6 +230,31 @@ impl OrderedScan<'_> {
                 ranker.offer_row(row_id, 0.0, None);
             }
             if !self.charge_entries(OFFER_ENTRY_COUNT, 1)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Calls [`Self::offer_range`] for the sort values that `cached_matches` does not cover.
+    fn offer_uncached_values(
+        &mut self,
+        first_value: Option<i64>,
+        ranker: &mut Ranker<'_>,
+    ) -> Result<bool> {
+        let (lower, upper) = self.sort_values;
+        let Some(cached) = &self.cached_matches else {
+            return self.offer_range(first_value, (lower, upper), ranker);
+        };
+        let mut ranges = [
+            (cached.values.0.checked_sub(1)).map(|end| (lower, end.min(upper))),
+            (cached.values.1.checked_add(1)).map(|start| (start.max(lower), upper)),
+        ];
+        if ranker.sort_keys[0].is_descending {
+            ranges.reverse();
+        }
+        for range in ranges.into_iter().flatten() {
+            if !self.offer_range(first_value, range, ranker)? {
                 return Ok(false);
             }
         }
@@ -319,6 +378,18 @@ impl OrderedScan<'_> {
                 / ORDERED_ENTRY_NANOS;
             self.is_limit_final = true;
         }
-        !self.is_limit_final || self.entry_count * length_factor <= self.entry_limit
+        let is_affordable =
+            !self.is_limit_final || self.entry_count * length_factor <= self.entry_limit;
+        let is_sparse = (self.entry_count - entry_count..self.entry_count)
+            .contains(&self.min_sparse_entry_count);
+        if (is_sparse || !is_affordable) && self.sparse_range.is_none() {
+            self.sparse_range =
+                SortRange::new(self.sort_attribute, self.sort_values, self.filter).map(Box::new);
+            let range = self.sparse_range.as_ref();
+            self.cached_matches = range.and_then(|range| range.find_matches(self.context.snapshot));
+            return is_affordable && self.cached_matches.is_none();
+        }
+        is_affordable
+            || self.cached_matches.is_some() && self.entry_count <= self.min_sparse_entry_count
     }
 }

@@ -11,6 +11,7 @@ use freshdex_shard::{MISSING_CELL, MULTIPLE_CELL, Snapshot, decode_float, encode
 use smallvec::SmallVec;
 
 use super::competitive::CompetitiveRange;
+use super::sparse_range::SortRange;
 use super::text_ranking::TextRanking;
 use super::top_buffer::TopBuffer;
 use crate::RankedRow;
@@ -57,6 +58,8 @@ pub(crate) struct Ranker<'a> {
     pub(super) hit_limit: usize,
     /// Set by a plan that has counted the matches, up to one more than [`Self::get_count_limit`].
     pub(super) match_count: Option<u64>,
+    /// Set by an index scan that has passed many entries without a match.
+    pub(super) sparse_range: Option<Box<SortRange<'a>>>,
     best: TopBuffer<Candidate<'a>>,
     max_score: Option<f32>,
     scores: Vec<f32>,
@@ -99,6 +102,7 @@ impl<'a> Ranker<'a> {
             search_after,
             hit_limit,
             match_count: None,
+            sparse_range: None,
             best: TopBuffer::new(hit_limit),
             max_score: None,
             scores: Vec::new(),
@@ -115,6 +119,15 @@ impl<'a> Ranker<'a> {
     /// Returns whether `hit_limit` rows were accepted.
     pub(super) fn is_full(&self) -> bool {
         self.best.get_threshold().is_some()
+    }
+
+    /// Returns the rows of the hits so far, and maybe some that follow them.
+    pub(super) fn list_rows(&self) -> Vec<RowId> {
+        self.best
+            .get_items()
+            .iter()
+            .map(|candidate| candidate.row_id)
+            .collect()
     }
 
     pub(super) fn has_search_after(&self) -> bool {
@@ -332,7 +345,10 @@ impl<'a> Ranker<'a> {
     }
 
     /// Returns the hits in order, and the best score if the first sort key is the descending score.
-    pub fn into_hits(self, shard_id: ShardId) -> (Vec<RankedRow>, Option<f32>) {
+    pub fn into_hits(mut self, shard_id: ShardId) -> (Vec<RankedRow>, Option<f32>) {
+        if let Some(range) = self.sparse_range.take() {
+            range.save_hits(&mut self);
+        }
         let candidates = self
             .best
             .into_sorted_items(|left, right| compare_candidates(self.sort_keys, left, right));

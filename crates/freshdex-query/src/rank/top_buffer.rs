@@ -55,6 +55,11 @@ impl<T> TopBuffer<T> {
         }
     }
 
+    /// Returns a superset of the selection, in no particular order.
+    pub fn get_items(&self) -> &[T] {
+        &self.items
+    }
+
     pub fn get_item_count(&self) -> usize {
         self.items.len().min(self.limit)
     }

@@ -83,6 +83,74 @@ fn dead_entries_are_charged_to_first_search_and_skipped_by_later_ones() {
     }
 }
 
+/// Applies one batch of rows, each with its key index, price and stock.
+fn write_offers(harness: &mut Harness, offers: impl IntoIterator<Item = [i64; 3]>) -> ShardView {
+    let create_write = |[key_index, price, stock]: [i64; 3]| Write {
+        kind: OperationKind::Index,
+        key: format!("key-{key_index}"),
+        document: json!({"price": price, "stock": stock}),
+    };
+    harness.apply_writes(&offers.into_iter().map(create_write).collect::<Vec<_>>());
+    harness.get_view(Role::Owner)
+}
+
+fn build_stocked_request(prices: [i64; 2], is_descending: bool) -> SearchRequest {
+    let filter = vec![
+        build_range("stock", 1, 1),
+        build_range("price", prices[0], prices[1]),
+    ];
+    build_sorted_request(
+        Query::Bool(BoolQuery {
+            filter,
+            ..BoolQuery::default()
+        }),
+        is_descending,
+    )
+}
+
+#[test]
+fn live_entries_without_a_match_are_skipped_by_later_searches() {
+    let mut harness = create_harness(1);
+    let offers = (0..20_000)
+        .rev()
+        .map(|index| [index, index, (index > 10_000).into()]);
+    let view = write_offers(&mut harness, offers);
+    let build_request = |min_price| build_stocked_request([min_price, 20_000], false);
+    assert!(!is_cheap(&view, &build_request(0)));
+    search_shard(&view.snapshot, 0, &build_request(0), &Budget::unlimited()).unwrap();
+    let later_view = write_offers(&mut harness, [[7, 5000, 1], [10_001, 10_001, 0]]);
+    for (view, min_price) in [(&view, 0), (&later_view, 2000), (&view, 1000)] {
+        assert!(is_cheap(view, &build_request(min_price)));
+    }
+    check_two_pages(&later_view, build_request(0));
+}
+
+#[test]
+fn searches_equal_model_while_rows_enter_and_leave_cached_ranges() {
+    const ROW_COUNT: i64 = 3000;
+    let mut harness = create_harness(1);
+    let offers =
+        (0..ROW_COUNT).map(|index| [index, index / 2, (1400..1600).contains(&index).into()]);
+    let mut views = vec![write_offers(&mut harness, offers)];
+    for _ in 0..8 {
+        let rng = &mut harness.generator.rng;
+        let offers = [0; 3].map(|_| {
+            [
+                rng.random_range(0..12) * 280,
+                rng.random_range(0..15) * 100,
+                rng.random_bool(0.7).into(),
+            ]
+        });
+        views.push(write_offers(&mut harness, offers));
+    }
+    for step in 0..100 {
+        let rng = &mut harness.generator.rng;
+        let view = &views[rng.random_range(0..views.len())];
+        let prices = [rng.random_range(0..3) * 100, rng.random_range(13..16) * 100];
+        check_two_pages(view, build_stocked_request(prices, step >= 50));
+    }
+}
+
 #[test]
 fn searches_equal_model_when_newer_and_older_snapshots_alternate_on_dead_blocks() {
     const ROW_COUNT: i64 = 3000;

@@ -17,6 +17,7 @@ mod kernels;
 mod key_range;
 mod list_blocks;
 mod loader;
+mod match_cache;
 mod prefetch;
 mod record;
 mod undo;
@@ -39,6 +40,7 @@ pub use commit_point::CommitPoint;
 pub use dictionary::{KeywordDictionary, KeywordId, hash_keyword};
 pub use key_range::KeyRange;
 pub use loader::{DirectoryLoader, StoredRecords};
+pub use match_cache::{CachedMatches, MatchCache};
 pub use prefetch::CellPrefetches;
 pub use record::{filter_record, write_row_record};
 pub use updater::DirectoryUpdater;
@@ -84,6 +86,7 @@ pub struct DirectoryCells {
     /// Per attribute.
     attribute_bounds: GrowingList<BlockBounds>,
     key_bounds: BlockBounds,
+    cached_matches: match_cache::MatchList,
     /// Per attribute.
     list_blocks: GrowingList<ListBlocks>,
     /// What a dropped writer had not freed yet, and the row id bound that it reached.
@@ -148,6 +151,7 @@ impl Directory {
             dictionaries: GrowingList::new(attribute_count, |_| Dictionary::default()),
             attribute_bounds: GrowingList::new(attribute_count, |_| BlockBounds::default()),
             key_bounds: BlockBounds::default(),
+            cached_matches: Mutex::default(),
             list_blocks: GrowingList::new(attribute_count, |_| ListBlocks::default()),
             remains: Mutex::default(),
         });

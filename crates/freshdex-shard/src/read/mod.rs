@@ -22,7 +22,7 @@ use crate::layout::{FamilyId, FamilyKind, FieldTarget, Layout};
 use crate::memory::prefetch_bytes;
 use crate::sources::SourceLists;
 use crate::stored::StoredSources;
-use crate::{AttributeColumn, BLOCK_ROW_COUNT, KeyRange, Liveness};
+use crate::{AttributeColumn, BLOCK_ROW_COUNT, KeyRange, Liveness, MatchCache};
 
 /// The rows and indexes of a shard after one batch. It stays valid for as long as it is held, but meanwhile the
 /// writer cannot free anything that later batches overwrite.
@@ -142,6 +142,10 @@ impl Snapshot {
     pub fn retain_span_in_key_range(&self, first_block: u32, masks: &mut [u64], range: &KeyRange) {
         self.get_view()
             .retain_span_in_key_range(first_block, masks, range);
+    }
+
+    pub fn get_match_cache(&self) -> MatchCache<'_> {
+        MatchCache(self.get_view())
     }
 
     /// Returns `None` if the row does not exist.
