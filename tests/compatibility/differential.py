@@ -19,6 +19,7 @@ from comparison import compare_responses
 from documents import KEYS, MAPPING
 from edge_cases import INDEX_NAME, list_edge_cases
 from reads import ReadGenerator
+from scripted_updates import ScriptGenerator
 from servers import REPOSITORY_ROOT, Connection, Json, Node, Request, Response, run_freshdex, run_opensearch
 from writes import SequenceLookup, WriteGenerator
 
@@ -107,6 +108,9 @@ def run_tests(options: argparse.Namespace, freshdex_nodes: list[Node], opensearc
         tests = list(pool.map(run_test, INDEX_SETTINGS))
     tests.append(IndexTest(INDEX_NAME, options.seed, freshdex_nodes, opensearch_node))
     for request in list_edge_cases():
+        tests[-1].compare_request(request)
+    tests.append(IndexTest("scripts", options.seed, freshdex_nodes, opensearch_node))
+    for request in ScriptGenerator(tests[-1].random).list_requests(options.requests // 10):
         tests[-1].compare_request(request)
     mismatches = [mismatch for test in tests for mismatch in test.mismatches]
     for mismatch in mismatches[:MAX_PRINTED_MISMATCHES]:

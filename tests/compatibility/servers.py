@@ -137,6 +137,7 @@ def run_opensearch(java_options: str) -> Iterator[Node]:
             "path.data": f"{directory}/data",
             "path.logs": directory,
             "indices.memory.index_buffer_size": "25%",
+            "script.disable_max_compilations_rate": True,
             "cluster.routing.allocation.disk.threshold_enabled": False,
         }
         (config_directory / "opensearch.yml").write_text(json.dumps(settings))

@@ -2,6 +2,8 @@
 //!
 //! Invariant: 429 and 503 mean that the request is never applied. An unknown outcome is always 504.
 
+use freshdex_core::operation::ScriptError;
+use freshdex_core::value::STRICT_ERROR_PREFIX;
 use freshdex_core::{Error, ErrorKind};
 use http::StatusCode;
 
@@ -16,6 +18,8 @@ pub struct ApiError {
     /// OpenSearch's `error.type`.
     pub error_type: &'static str,
     pub reason: String,
+    /// OpenSearch's `caused_by`.
+    pub cause: Option<Box<ApiError>>,
 }
 
 impl ApiError {
@@ -29,6 +33,7 @@ impl ApiError {
             status,
             error_type,
             reason: reason.into(),
+            cause: None,
         }
     }
 
@@ -74,6 +79,37 @@ impl ApiError {
         }
     }
 
+    /// Returns the error of a document that does not fit the mapping.
+    #[cold]
+    pub(crate) fn from_invalid_document(error: Error) -> Self {
+        let error_type = match error.message.starts_with(STRICT_ERROR_PREFIX) {
+            true => "strict_dynamic_mapping_exception",
+            false => "mapper_parsing_exception",
+        };
+        Self::with_type(error_type, error)
+    }
+
+    /// `phase` is `compile` or `runtime`.
+    pub(crate) fn from_script_error(phase: &str, error: &ScriptError) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, error.kind.into(), &error.reason)
+            .wrap_cause("script_exception", &format!("{phase} error"))
+    }
+
+    /// Returns the error of an update whose script has failed with this error.
+    pub(crate) fn into_update_error(self) -> Self {
+        self.wrap_cause("illegal_argument_exception", "failed to execute script")
+    }
+
+    /// Most clients show only the outermost reason, so that repeats the cause.
+    fn wrap_cause(self, error_type: &'static str, summary: &str) -> Self {
+        Self {
+            status: self.status,
+            error_type,
+            reason: format!("{summary}: {}", self.reason),
+            cause: Some(Box::new(self)),
+        }
+    }
+
     /// Returns whether a repetition of the request would fail too.
     pub(crate) fn is_permanent(&self) -> bool {
         self.status.is_client_error() && self.status != StatusCode::TOO_MANY_REQUESTS
@@ -84,13 +120,17 @@ impl ApiError {
         self.error_type == OUTDATED_DEFINITION_TYPE
     }
 
-    /// Appends `"type":...,"reason":...`.
+    /// Appends `"type":...,"reason":...`, and `caused_by` if there is one.
     pub(crate) fn write_cause(&self, output: &mut JsonBuffer) {
         output
             .push_raw(r#""type":"#)
             .push_string(self.error_type)
             .push_raw(r#","reason":"#)
             .push_string(&self.reason);
+        if let Some(cause) = &self.cause {
+            cause.write_cause(output.push_raw(r#","caused_by":{"#));
+            output.push_raw("}");
+        }
     }
 
     /// Appends `"error":{...}` with a root cause.

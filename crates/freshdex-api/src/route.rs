@@ -249,7 +249,7 @@ impl Endpoint {
         match self {
             Bulk => &[WRITE],
             WriteDocument(Action::Index | Action::Create) => &[&["op_type"], CONDITION, WRITE],
-            WriteDocument(Action::Update) => &[&["retry_on_conflict"], CONDITION, WRITE],
+            WriteDocument(Action::Update) => &[&["retry_on_conflict"], SOURCE, CONDITION, WRITE],
             WriteDocument(Action::Delete) => &[CONDITION, WRITE],
             GetDocument | GetSource | MultiGet => &[SOURCE, GET_HINTS],
             Search => &[

@@ -32,10 +32,11 @@ pub fn create_results(shards: &[ShardOperations]) -> Vec<Vec<OperationResult>> {
         status: OperationStatus::Updated,
         document_version: 12,
         sequence_number: 123_456_789,
+        detail: None,
     };
     shards
         .iter()
-        .map(|shard| vec![result; shard.operation_count as usize])
+        .map(|shard| vec![result.clone(); shard.operation_count as usize])
         .collect()
 }
 

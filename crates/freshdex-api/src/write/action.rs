@@ -6,9 +6,11 @@ use freshdex_core::export::OVERSIZED_PARAMETER;
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::operation::Condition;
+use freshdex_core::search::SourceFilter;
 use freshdex_core::{Error, Result};
 
 use crate::error::ApiError;
+use crate::search::apply_source_option;
 
 const MAX_VERSION: u64 = i64::MAX as u64;
 
@@ -37,6 +39,8 @@ pub struct ActionMetadata<'a> {
     pub error: Option<Box<ApiError>>,
     /// See [`OVERSIZED_PARAMETER`].
     pub allows_oversized_source: bool,
+    /// The part of `_source` that the response to an update has.
+    pub source_filter: Option<Box<SourceFilter>>,
     if_sequence_number: Option<u64>,
     if_primary_term: Option<u64>,
     version: Option<u64>,
@@ -46,13 +50,16 @@ pub struct ActionMetadata<'a> {
 
 impl<'a> ActionMetadata<'a> {
     /// The URL parameters that [`Self::set_parameter`] handles.
-    pub const PARAMETERS: [&'static str; 6] = [
+    pub const PARAMETERS: [&'static str; 9] = [
         "if_seq_no",
         "if_primary_term",
         "version",
         "version_type",
         "op_type",
         "retry_on_conflict",
+        "_source",
+        "_source_includes",
+        "_source_excludes",
     ];
 
     #[inline]
@@ -63,6 +70,7 @@ impl<'a> ActionMetadata<'a> {
             key,
             error: None,
             allows_oversized_source: false,
+            source_filter: None,
             if_sequence_number: None,
             if_primary_term: None,
             version: None,
@@ -144,7 +152,17 @@ impl<'a> ActionMetadata<'a> {
                     );
                 }
             },
-            // A patch is merged at apply, so it never conflicts with a concurrent one.
+            "_source" | "_source_includes" | "_source_excludes"
+                if self.action == Action::Update =>
+            {
+                apply_source_option(
+                    self.source_filter.get_or_insert_default(),
+                    name,
+                    value,
+                    true,
+                )?
+            }
+            // A patch or a script is evaluated at apply, so it never conflicts with a concurrent one.
             "retry_on_conflict" => drop(value.expect_integer(name, 0..=u32::MAX)?),
             "require_alias" if !value.expect_boolean(name)? => {}
             "require_alias" | "routing" | "pipeline" => {

@@ -8,16 +8,12 @@ use std::sync::Arc;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use freshdex_core::document::{check_document_size, read_document};
-use freshdex_core::json::{JsonError, JsonReader, JsonValue};
-use freshdex_core::mapping::create_unsupported_error;
-use freshdex_core::operation::{
-    Condition, MembersEncoder, OperationKind, encode_operation, force_operation, set_operation_kind,
-};
+use freshdex_core::json::{JsonError, JsonReader};
+use freshdex_core::operation::{Condition, OperationKind, encode_operation};
 use freshdex_core::service::ShardOperations;
-use freshdex_core::value::STRICT_ERROR_PREFIX;
 use freshdex_core::{Error, IndexDefinition, Schema, ShardId};
-use serde::de::IgnoredAny;
 
+use super::update::encode_update;
 use super::{Action, ActionMetadata};
 use crate::error::ApiError;
 use crate::limits::MAX_KEY_BYTES;
@@ -60,21 +56,15 @@ pub struct Batch {
     buffer_capacity_bytes: usize,
 }
 
-enum SourceError {
+pub(super) enum SourceError {
     Item(ApiError),
     Request(ApiError),
 }
 
 impl SourceError {
     #[cold]
-    fn from_invalid_document(error: Error) -> Self {
-        let is_strict = error.message.starts_with(STRICT_ERROR_PREFIX);
-        let error_type = if is_strict {
-            "strict_dynamic_mapping_exception"
-        } else {
-            "mapper_parsing_exception"
-        };
-        Self::Item(ApiError::with_type(error_type, error))
+    pub fn from_invalid_document(error: Error) -> Self {
+        Self::Item(ApiError::from_invalid_document(error))
     }
 }
 
@@ -235,102 +225,22 @@ fn encode_item(
     key: &str,
     source: &str,
 ) -> Result<(), SourceError> {
-    let action = metadata.action;
-    let operation_offset = output.len();
-    let mut kind = match action {
+    let kind = match metadata.action {
         Action::Index => OperationKind::Index,
         Action::Create => OperationKind::Create,
-        Action::Update => OperationKind::Update,
+        Action::Update => return encode_update(output, schema, metadata, condition, key, source),
         Action::Delete => OperationKind::Delete,
     };
-    let mut detects_noop = true;
-    encode_operation(output, kind, condition, key, |encoder| match action {
-        Action::Delete => Ok(()),
-        Action::Index | Action::Create => {
-            if !metadata.allows_oversized_source {
-                check_document_size(source).map_err(SourceError::from_invalid_document)?;
-            }
-            let mut reader = JsonReader::new(source);
-            read_document(schema, &mut reader, encoder)
-                .and_then(|()| Ok(reader.expect_end()?))
-                .map_err(SourceError::from_invalid_document)
+    encode_operation(output, kind, condition, key, |encoder| {
+        if kind == OperationKind::Delete {
+            return Ok(());
         }
-        Action::Update => {
-            (kind, detects_noop) = encode_update(schema, source, condition, encoder)?;
-            Ok(())
+        if !metadata.allows_oversized_source {
+            check_document_size(source)?;
         }
-    })?;
-    set_operation_kind(output, operation_offset, kind);
-    if !detects_noop {
-        force_operation(output, operation_offset);
-    }
-    Ok(())
-}
-
-/// Encodes an update body, and returns whether it is an update or an upsert, and its `detect_noop`.
-#[inline]
-fn encode_update(
-    schema: &Schema,
-    source: &str,
-    condition: Condition,
-    encoder: &mut MembersEncoder<'_>,
-) -> Result<(OperationKind, bool), SourceError> {
-    check_document_size(source).map_err(SourceError::from_invalid_document)?;
-    // As in OpenSearch, a syntax error in an update body fails the request, and a value error fails the item.
-    // `IgnoredAny` checks only the syntax, at any depth.
-    let classify_error = |error: Error| match serde_json::from_str::<IgnoredAny>(source) {
-        Ok(_) => SourceError::from_invalid_document(error),
-        Err(error) => Error::invalid_request(format!("invalid JSON: {error}")).into(),
-    };
-    let mut reader = JsonReader::new(source);
-    let (mut has_patch, mut is_patch_upserted, mut upsert_reader) = (false, false, None);
-    let mut detects_noop = true;
-    reader.read_object::<SourceError>(|reader, name| {
-        if name == "doc" && !has_patch {
-            has_patch = true;
-            return read_document(schema, reader, encoder).map_err(classify_error);
-        }
-        let value_reader = reader.clone();
-        let value = JsonValue::read_value(reader).map_err(classify_error)?;
-        match name.as_ref() {
-            "doc_as_upsert" => is_patch_upserted = value.expect_boolean(&name)?,
-            "upsert" => upsert_reader = (value != JsonValue::Null).then_some(value_reader),
-            "detect_noop" => detects_noop = value.expect_boolean(&name)?,
-            "_source" | "scripted_upsert" if value == JsonValue::Boolean(false) => {}
-            "_source" | "script" | "scripted_upsert" | "if_seq_no" | "if_primary_term" => {
-                return Err(SourceError::Item(
-                    create_unsupported_error(&name, "update body").into(),
-                ));
-            }
-            "doc" => return Err(Error::invalid_request("duplicate field [doc]").into()),
-            _ => {
-                return Err(
-                    create_unsupported_error(&name, "update body, which needs [doc]").into(),
-                );
-            }
-        }
-        Ok(())
-    })?;
-    reader.expect_end()?;
-    let is_upsert = is_patch_upserted || upsert_reader.is_some();
-    if !has_patch {
-        return Err(SourceError::Request(ApiError::failed_validation(
-            "[doc] is missing in the update body",
-        )));
-    }
-    if is_upsert && matches!(condition, Condition::IfSequenceNumber(_)) {
-        return Err(SourceError::Request(ApiError::failed_validation(
-            "[if_seq_no] cannot be combined with an upsert",
-        )));
-    }
-    if let Some(mut reader) = upsert_reader.filter(|_| !is_patch_upserted) {
-        encoder.start_upsert_document();
-        read_document(schema, &mut reader, encoder).map_err(SourceError::from_invalid_document)?;
-    }
-    let kind = if is_upsert {
-        OperationKind::Upsert
-    } else {
-        OperationKind::Update
-    };
-    Ok((kind, detects_noop))
+        let mut reader = JsonReader::new(source);
+        read_document(schema, &mut reader, encoder)?;
+        Ok(reader.expect_end()?)
+    })
+    .map_err(SourceError::from_invalid_document)
 }

@@ -4,6 +4,8 @@ mod action;
 mod batch;
 mod bulk;
 mod response;
+mod script;
+mod update;
 
 pub use action::{Action, ActionMetadata};
 pub use batch::{Batch, Target};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshdex_core::Error;
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
-use freshdex_core::operation::{OperationResult, OperationStatus};
+use freshdex_core::operation::{OperationResult, OperationStatus, ResultDetail};
 use http::StatusCode;
 use smallvec::SmallVec;
 
@@ -15,7 +15,7 @@ use crate::error::ApiError;
 use crate::filter_path::FilterPath;
 use crate::response::{JsonBuffer, Response};
 
-const SUCCESS_MEMBERS: [&str; 9] = [
+const SUCCESS_MEMBERS: [&str; 10] = [
     "_index",
     "_id",
     "_version",
@@ -24,6 +24,7 @@ const SUCCESS_MEMBERS: [&str; 9] = [
     "_shards",
     "_seq_no",
     "_primary_term",
+    "get",
     "status",
 ];
 
@@ -54,10 +55,10 @@ impl ResponseFormat {
 }
 
 /// An item that was applied, or a delete of a missing row.
-struct Success {
+struct Success<'a> {
     status: StatusCode,
     result_name: &'static str,
-    result: OperationResult,
+    result: &'a OperationResult,
 }
 
 /// The results of [`Batch::take_operations`], or why the batch has none.
@@ -66,15 +67,15 @@ pub type BatchResult = Result<Vec<Vec<OperationResult>>, ApiError>;
 struct Outcome<'a> {
     action: Action,
     key: &'a str,
-    result: Result<Success, Cow<'a, ApiError>>,
+    result: Result<Success<'a>, Cow<'a, ApiError>>,
 }
 
 #[inline]
-fn classify_result(
+fn classify_result<'a>(
     action: Action,
     key: &str,
-    result: OperationResult,
-) -> Result<Success, ApiError> {
+    result: &'a OperationResult,
+) -> Result<Success<'a>, ApiError> {
     let (status, result_name) = match result.status {
         OperationStatus::Created => (StatusCode::CREATED, "created"),
         OperationStatus::Updated => (StatusCode::OK, "updated"),
@@ -116,7 +117,7 @@ impl Batch {
             }
             let position = self.shard_positions[item.shard_id as usize] as usize;
             let result = match shard_results.get_mut(position).and_then(Iterator::next) {
-                Some(result) => classify_result(action, key, *result),
+                Some(result) => classify_result(action, key, result),
                 None => Err(Error::internal(format!(
                     "shard {} returned too few results",
                     item.shard_id
@@ -235,18 +236,24 @@ fn write_item(
 #[inline]
 fn write_success(
     output: &mut JsonBuffer,
-    success: &Success,
+    success: &Success<'_>,
     format: ResponseFormat,
     is_bulk_item: bool,
 ) {
-    output
-        .push_raw(r#","_version":"#)
-        .push_integer(success.result.document_version);
+    let result = success.result;
+    let is_noop = result.status == OperationStatus::Noop;
+    // The script of an upsert has declined to create the row.
+    let is_missing = is_noop && result.sequence_number == 0;
+    match is_missing {
+        true => output.push_raw(r#","_version":-1"#),
+        false => output
+            .push_raw(r#","_version":"#)
+            .push_integer(result.document_version),
+    };
     output
         .push_raw(r#","result":""#)
         .push_raw(success.result_name)
         .push_raw("\"");
-    let is_noop = success.result.status == OperationStatus::Noop;
     if format.is_refresh_forced && !is_noop {
         output.push_raw(r#","forced_refresh":true"#);
     }
@@ -254,15 +261,39 @@ fn write_success(
         true => r#","_shards":{"total":0,"successful":0,"failed":0}"#,
         false => r#","_shards":{"total":1,"successful":1,"failed":0}"#,
     });
-    output.push_sequence_number(success.result.sequence_number);
+    if !is_missing {
+        output.push_sequence_number(result.sequence_number);
+    }
+    if let Some(ResultDetail::Source(source_json)) = result.detail.as_deref() {
+        match is_missing {
+            true => output.push_raw(r#","get":{"found":false"#),
+            false => output
+                .push_raw(r#","get":{"found":true"#)
+                .push_sequence_number(result.sequence_number),
+        };
+        if !source_json.is_empty() {
+            output.push_raw(r#","_source":"#).push_raw(source_json);
+        }
+        output.push_raw("}");
+    }
 }
 
-fn create_item_error(action: Action, key: &str, result: OperationResult) -> ApiError {
+fn create_item_error(action: Action, key: &str, result: &OperationResult) -> ApiError {
+    match result.detail.as_deref() {
+        Some(ResultDetail::ScriptError(error)) => {
+            return ApiError::from_script_error("runtime", error).into_update_error();
+        }
+        Some(ResultDetail::InvalidDocument(error)) => {
+            return ApiError::from_invalid_document(error.clone());
+        }
+        Some(ResultDetail::Source(_)) | None => {}
+    }
     let OperationResult {
         status,
         document_version,
         sequence_number,
-    } = result;
+        ..
+    } = *result;
     if status == OperationStatus::DocumentMissing {
         return ApiError::new(
             StatusCode::NOT_FOUND,
@@ -276,7 +307,7 @@ fn create_item_error(action: Action, key: &str, result: OperationResult) -> ApiE
         ));
     }
     if status == OperationStatus::Overloaded {
-        return Error::overloaded(format!("[{key}]: earlier patches of large fields have filled the memtables of the shard; retry with backoff")).into();
+        return Error::overloaded(format!("[{key}]: earlier updates of large rows have exhausted the budget of the shard; retry with backoff")).into();
     }
     let reason = if action == Action::Create {
         format!(

@@ -122,11 +122,12 @@ fn check_bulk(definition: &Arc<IndexDefinition>, body: &[u8]) -> bool {
         status: OperationStatus::Updated,
         document_version: 1,
         sequence_number: 1,
+        detail: None,
     };
     let shards = bulk.batches[0].take_operations();
     let results: Vec<_> = shards
         .iter()
-        .map(|shard| vec![result; describe_operations(definition, shard).len()])
+        .map(|shard| vec![result.clone(); describe_operations(definition, shard).len()])
         .collect();
     let response = bulk.write_response(&[Ok(results)], ResponseFormat::default(), Duration::ZERO);
     let response: serde_json::Value = serde_json::from_slice(&response).unwrap();

@@ -209,6 +209,7 @@ impl Service for MockService {
                 .unwrap_or(OperationStatus::Updated),
             document_version: 2,
             sequence_number: key.len() as u64,
+            detail: None,
         };
         let create_results = |shard: &ShardOperations| {
             OperationDecoder::new(&shard.encoded)

@@ -29,11 +29,13 @@ impl KeyState {
                 status,
                 document_version,
                 sequence_number,
+                detail: None,
             },
             _ => OperationResult {
                 status,
                 document_version: 0,
                 sequence_number: 0,
+                detail: None,
             },
         }
     }

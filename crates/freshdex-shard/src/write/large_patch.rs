@@ -223,15 +223,7 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
     }
 
     fn measure_row(&mut self) -> Result<usize> {
-        let mut members = self.row.read_members()?;
-        members.retain(|(name, _)| !self.delta.members.contains_key(name));
-        let arena = self.row.arena;
-        for (&name, node) in &self.delta.members {
-            members.push((
-                name,
-                node.resolve_value(|| self.row.read_member(name), arena)?,
-            ));
-        }
+        let members = self.row.read_merged_members(&self.delta)?;
         Ok(measure_source(
             &self.row.context.definition.schema,
             &members,

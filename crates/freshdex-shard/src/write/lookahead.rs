@@ -54,7 +54,7 @@ impl<'a> Lookahead<'a> {
         &mut self,
         stored_row: &mut StoredRow<'change, '_>,
         change: &mut RowChange<'change>,
-        first: &BatchItem<'a, '_>,
+        first: &BatchItem<'change, '_>,
         old_state: KeyState,
         mut document_version: u64,
         sequence_number: Version,
@@ -76,7 +76,9 @@ impl<'a> Lookahead<'a> {
         let mut is_undecidable = false;
         for &(_, index) in &self.key_order[start..] {
             let (operation, finding) = &mut self.operations[index];
-            if operation.key != first.operation.key {
+            // A script, and a result with the source, need the row as it is after exactly the earlier operations.
+            let has_extension = operation.extension.or(first.operation.extension).is_some();
+            if operation.key != first.operation.key || has_extension {
                 break;
             }
             is_undecidable = has_changed

@@ -6,6 +6,7 @@
 mod amplification;
 mod change;
 mod condition;
+mod extension;
 mod large_patch;
 mod lookahead;
 mod memtables;
@@ -88,6 +89,8 @@ struct Batch<'a> {
     /// The buffers of the current operation.
     arena: Bump,
     payloads: Vec<u8>,
+    /// The size of the details in the results so far.
+    detail_bytes: usize,
 }
 
 /// The only writer of a shard.
@@ -194,6 +197,7 @@ impl ShardWriter {
             is_outdated: header.schema_version < self.schema.version,
             arena: Bump::new(),
             payloads: Vec::with_capacity(MAX_SMALL_GROUP_BYTES),
+            detail_bytes: 0,
         };
         let mut decoder = OperationDecoder::new(encoded_operations);
         let mut window = Window::new();
@@ -203,7 +207,10 @@ impl ShardWriter {
             results.reserve(window.list_operations().len());
             for item in window.list_operations() {
                 self.expire_deletes(context.layout);
-                results.push(self.apply_operation(&mut batch, &item)?);
+                results.push(match item.operation.extension {
+                    None => self.apply_operation(&mut batch, &item)?,
+                    Some(extension) => self.apply_extension(&mut batch, &item, extension)?,
+                });
             }
             self.rows.append_index_entries();
         }
@@ -291,10 +298,10 @@ impl ShardWriter {
     }
 
     /// Evaluates an operation completely, and then changes its row.
-    fn apply_operation<'a>(
+    fn apply_operation(
         &mut self,
-        batch: &mut Batch<'a>,
-        item: &BatchItem<'a, '_>,
+        batch: &mut Batch<'_>,
+        item: &BatchItem<'_, '_>,
     ) -> Result<OperationResult> {
         let context = batch.context;
         let operation = item.operation;
@@ -410,6 +417,7 @@ impl ShardWriter {
             status,
             document_version,
             sequence_number: entry.version,
+            detail: None,
         })
     }
 

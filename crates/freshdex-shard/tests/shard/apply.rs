@@ -17,7 +17,7 @@ use crate::harness::{
 };
 
 fn apply_write(shard: &mut TestShard, write: Write) -> (OperationStatus, u64) {
-    let result = shard.apply_writes(&[write])[0];
+    let result = shard.apply_writes(&[write]).remove(0);
     (result.status, result.document_version)
 }
 

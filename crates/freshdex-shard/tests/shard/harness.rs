@@ -6,11 +6,13 @@ use std::sync::Arc;
 use freshdex_core::document::encode_document;
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::{
-    Condition, MemberName, OperationKind, OperationResult, SemanticsVersion, encode_operation,
-    force_operation, set_semantics_version,
+    Condition, Extension, MemberName, OperationKind, OperationResult, SemanticsVersion,
+    encode_operation, force_operation, set_semantics_version,
 };
+use freshdex_core::search::SourceFilter;
 use freshdex_core::value::write_source_json;
 use freshdex_core::{IndexDefinition, RowId, Timestamp};
+use freshdex_script::Script;
 use freshdex_shard::{
     Job, MemoryFileStore, MergeGoal, RowReader, Shard, ShardOptions, ShardWriter, Snapshot,
     TableEdit, TableManifest,
@@ -53,6 +55,9 @@ pub struct Write {
     pub upsert_document: Option<Value>,
     pub semantics: SemanticsVersion,
     pub is_forced: bool,
+    /// Its `params` are `document`.
+    pub script: Option<&'static str>,
+    pub returns_source: bool,
 }
 
 impl Write {
@@ -65,6 +70,8 @@ impl Write {
             upsert_document: None,
             semantics: SemanticsVersion::CURRENT,
             is_forced: false,
+            script: None,
+            returns_source: false,
         }
     }
 
@@ -81,17 +88,17 @@ pub fn encode_writes(definition: &IndexDefinition, writes: &[Write]) -> Vec<u8> 
     let mut encoded = Vec::new();
     for write in writes {
         let offset = encoded.len();
+        let document_json = write.document.to_string();
         let result = encode_operation(
             &mut encoded,
             write.kind,
             write.condition,
             &write.key,
             |members| {
-                encode_document(
-                    &definition.schema,
-                    write.document.to_string().as_bytes(),
-                    members,
-                )?;
+                if write.script.is_some() {
+                    members.start_upsert_document();
+                }
+                encode_document(&definition.schema, document_json.as_bytes(), members)?;
                 write.upsert_document.iter().try_for_each(|document| {
                     members.start_upsert_document();
                     encode_document(&definition.schema, document.to_string().as_bytes(), members)
@@ -102,6 +109,15 @@ pub fn encode_writes(definition: &IndexDefinition, writes: &[Write]) -> Vec<u8> 
         set_semantics_version(&mut encoded, offset, write.semantics);
         if write.is_forced {
             force_operation(&mut encoded, offset);
+        }
+        let script = write.script.map(|text| Script::compile_text(text).unwrap());
+        let call = script.map(|script| script.create_call(&document_json, 0).encode_call());
+        let extension = Extension {
+            script: call.as_deref().unwrap_or_default(),
+            source_filter: write.returns_source.then(SourceFilter::default),
+        };
+        if extension != Extension::default() {
+            extension.append_to(&mut encoded, offset);
         }
     }
     encoded

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use freshdex_core::Timestamp;
 use freshdex_core::operation::{
-    Condition, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
+    Condition, OperationKind, OperationResult, OperationStatus, ResultDetail, SemanticsVersion,
 };
 use freshdex_shard::{Job, MergeGoal, Shard, ShardWriter, TableEdit};
 use rand::prelude::*;
@@ -13,6 +13,10 @@ use serde_json::{Value, json};
 
 use crate::harness::{Row, TestShard, Write, encode_writes, read_rows};
 use crate::indexes::verify_indexes;
+
+const REPLACING_SCRIPT: &str = "ctx._source.putAll(params)";
+const MOVING_SCRIPT: &str =
+    "ctx._source.other_extra = ctx._source.remove('extra'); ctx._source.putAll(params)";
 
 fn generate_document(random: &mut StdRng, member_probability: f64) -> Value {
     let mut generate_number = || random.random_range(0..8);
@@ -138,7 +142,7 @@ pub fn merge_json(target: &mut Value, patch: &Value) {
 }
 
 /// Applies a write to the expected sources, given that it had `result`.
-fn update_sources(sources: &mut BTreeMap<String, Value>, write: &Write, result: OperationResult) {
+fn update_sources(sources: &mut BTreeMap<String, Value>, write: &Write, result: &OperationResult) {
     match (result.status, write.kind) {
         (OperationStatus::Created, _) => assert!(
             sources
@@ -147,6 +151,18 @@ fn update_sources(sources: &mut BTreeMap<String, Value>, write: &Write, result: 
         ),
         (OperationStatus::Updated, OperationKind::Index) => {
             *sources.get_mut(&write.key).unwrap() = write.document.clone()
+        }
+        (OperationStatus::Updated, _) if write.script.is_some() => {
+            let source = sources
+                .get_mut(&write.key)
+                .unwrap()
+                .as_object_mut()
+                .unwrap();
+            if write.script == Some(MOVING_SCRIPT) {
+                let moved = source.remove("extra").unwrap_or_default();
+                source.insert("other_extra".to_owned(), moved);
+            }
+            source.extend(write.document.as_object().unwrap().clone());
         }
         (OperationStatus::Updated | OperationStatus::Noop, _) => {
             let source = sources.get_mut(&write.key).unwrap();
@@ -167,9 +183,21 @@ fn update_sources(sources: &mut BTreeMap<String, Value>, write: &Write, result: 
             assert!(!sources.contains_key(&write.key))
         }
         (OperationStatus::VersionConflict, _) => {}
-        (OperationStatus::RowTooLarge | OperationStatus::Overloaded, _) => {
+        (
+            OperationStatus::RowTooLarge | OperationStatus::Overloaded | OperationStatus::Failed,
+            _,
+        ) => {
             panic!("unexpected {result:?}")
         }
+    }
+    if write.returns_source && !result.status.is_error() {
+        let Some(ResultDetail::Source(json)) = result.detail.as_deref() else {
+            panic!("{result:?} has no source")
+        };
+        assert_eq!(
+            serde_json::from_str::<Value>(json).unwrap(),
+            sources[&write.key]
+        );
     }
 }
 
@@ -181,6 +209,7 @@ enum LogRecord {
 struct History {
     random: StdRng,
     key_count: u32,
+    has_extensions: bool,
     owner: TestShard,
     standby: (Arc<Shard>, ShardWriter),
     log: Vec<(Timestamp, LogRecord)>,
@@ -216,7 +245,15 @@ impl History {
             .map(|_| {
                 let key_bound = self.random.random_range(1..=self.key_count);
                 let key = format!("key-{}", self.random.random_range(0..key_bound));
-                generate_write(&mut self.random, &key)
+                let mut write = generate_write(&mut self.random, &key);
+                if self.has_extensions
+                    && matches!(write.kind, OperationKind::Update | OperationKind::Upsert)
+                {
+                    let scripts = [None, None, Some(REPLACING_SCRIPT), Some(MOVING_SCRIPT)];
+                    write.script = *scripts.choose(&mut self.random).unwrap();
+                    write.returns_source = self.random.random_bool(0.3);
+                }
+                write
             })
             .collect();
         self.owner.clock_millis += self.random.random_range(0..100);
@@ -224,7 +261,7 @@ impl History {
         writes
             .iter()
             .zip(&results)
-            .for_each(|(write, result)| update_sources(&mut self.sources, write, *result));
+            .for_each(|(write, result)| update_sources(&mut self.sources, write, result));
         self.append_record(LogRecord::Batch(
             encode_writes(&self.owner.definition, &writes),
             results,
@@ -336,6 +373,15 @@ impl History {
 fn every_snapshot_of_every_replica_matches_model() {
     let seed_count =
         std::env::var("FRESHDEX_SEED_COUNT").map_or(12, |count| count.parse().unwrap());
+    run_histories(seed_count, false);
+}
+
+#[test]
+fn scripts_and_returned_sources_match_model_on_every_replica() {
+    run_histories(4, true);
+}
+
+fn run_histories(seed_count: u64, has_extensions: bool) {
     for seed in 0..seed_count {
         println!("seed {seed}");
         let sort_fields: [&[_]; 4] = [
@@ -348,6 +394,7 @@ fn every_snapshot_of_every_replica_matches_model() {
         let mut history = History {
             random: StdRng::seed_from_u64(seed),
             key_count: [4, 40, 200][seed as usize % 3],
+            has_extensions,
             standby: owner.open_replica(),
             owner,
             log: Vec::new(),

@@ -11,4 +11,5 @@ mod large_rows;
 mod memory;
 mod opening;
 mod reclamation;
+mod scripts;
 mod splits;

@@ -4,12 +4,16 @@
 //! in the WAL and in the replication stream. An encoded list is a plain concatenation, so lists can be appended.
 //!
 //! Encoding, with little-endian integers and `bytes` = u32 length + content:
-//! `operation = header:u8 condition:(tag:u8 [u64]) key:bytes members:bytes`,
+//! `operation = header:u8 condition:(tag:u8 [u64]) key:bytes members:bytes [extension:bytes]`,
 //! `member = id:u16 [name:bytes if id = 0xFFFF] tag:u8 (i64 | bytes)`.
 //! The header holds the [`OperationKind`] in bits 0-2, [`Operation::is_forced`] in bit 3 and the
-//! [`SemanticsVersion`] in bits 4-7.
+//! [`SemanticsVersion`] in bits 4-7. Bit 7 of the condition's tag announces an [`Extension`].
 
-use serde::{Deserialize, Serialize};
+mod extension;
+mod result;
+
+pub use extension::Extension;
+pub use result::{OperationResult, OperationStatus, ResultDetail, ScriptError, ScriptErrorKind};
 
 use crate::batch_header::BatchHeader;
 use crate::schema::MemberId;
@@ -19,6 +23,7 @@ const UNMAPPED_MEMBER_ID: MemberId = MemberId::MAX;
 const KIND_MASK: u8 = 0b111;
 const FORCED_FLAG: u8 = 0b1000;
 const SEMANTICS_SHIFT: u32 = 4;
+const EXTENSION_FLAG: u8 = 0x80;
 
 /// The rules by which an operation was validated and by which every replica applies it.
 ///
@@ -96,6 +101,8 @@ pub struct Operation<'a> {
     pub key: &'a str,
     /// The document or patch. Each name occurs at most once.
     pub members: MemberDecoder<'a>,
+    /// An encoded [`Extension`].
+    pub extension: Option<&'a [u8]>,
 }
 
 const TAG_INTEGER: u8 = 0;
@@ -257,7 +264,7 @@ impl<'a> OperationDecoder<'a> {
         let kind = *[Index, Create, Update, Upsert, Delete].get(usize::from(header & KIND_MASK))?;
         let semantics = *[V1, V2].get(usize::from(header >> SEMANTICS_SHIFT))?;
         let mut read_operand = || self.0.read_array().map(u64::from_le_bytes);
-        let condition = match condition_tag {
+        let condition = match condition_tag & !EXTENSION_FLAG {
             0 => Condition::None,
             1 => Condition::IfSequenceNumber(read_operand()?),
             2 => Condition::External(read_operand()?),
@@ -271,6 +278,10 @@ impl<'a> OperationDecoder<'a> {
             condition,
             key: self.0.read_string()?,
             members: MemberDecoder::new(self.0.read_bytes()?),
+            extension: match condition_tag & EXTENSION_FLAG {
+                0 => None,
+                _ => Some(self.0.read_bytes()?),
+            },
         })
     }
 }
@@ -336,44 +347,6 @@ impl<'a> Iterator for MemberDecoder<'a> {
         let is_finished = self.0.0.is_empty() || self.0.0.starts_with(&Self::UPSERT_MARKER);
         (!is_finished).then(|| self.read_member().ok_or_else(|| self.0.report_corruption()))
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum OperationStatus {
-    Created,
-    Updated,
-    Deleted,
-    /// A delete of a missing row. Not an error.
-    NotFound,
-    /// An update of a missing row. Nothing changed.
-    DocumentMissing,
-    /// The condition failed, or a created row exists. Nothing changed.
-    VersionConflict,
-    /// A patch that would change no value. Not an error. Nothing changed.
-    Noop,
-    /// The row's source would exceed [`crate::document::MAX_DOCUMENT_BYTES`]. Nothing changed.
-    RowTooLarge,
-    /// Earlier patches have filled the shard's memtables far beyond their own size. Nothing changed; retry with backoff.
-    Overloaded,
-}
-
-impl OperationStatus {
-    pub fn is_error(self) -> bool {
-        matches!(
-            self,
-            Self::DocumentMissing | Self::VersionConflict | Self::RowTooLarge | Self::Overloaded
-        )
-    }
-}
-
-/// What applying one operation did. Every replica computes the same result.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OperationResult {
-    pub status: OperationStatus,
-    /// `_version` after the operation; if nothing changed, the current one (0 if the row is missing).
-    pub document_version: u64,
-    /// `_seq_no` after the operation; if nothing changed, the current one (0 if the row is missing).
-    pub sequence_number: Version,
 }
 
 #[cfg(test)]

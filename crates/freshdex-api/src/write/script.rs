@@ -1,0 +1,56 @@
+//! The `script` member of a request, and the cache of compiled scripts.
+
+use std::sync::{Arc, LazyLock};
+
+use freshdex_core::json::JsonValue;
+use freshdex_core::mapping::create_unsupported_error;
+use freshdex_script::{Script, ScriptCall};
+use quick_cache::sync::Cache;
+
+use crate::error::ApiError;
+
+const MAX_CACHED_SCRIPT_COUNT: usize = 256;
+
+/// By source text.
+static COMPILED_SCRIPTS: LazyLock<Cache<String, Arc<Script>>> =
+    LazyLock::new(|| Cache::new(MAX_CACHED_SCRIPT_COUNT));
+
+pub struct InlineScript {
+    pub script: Arc<Script>,
+    pub params_json: String,
+}
+
+impl InlineScript {
+    pub fn parse_value(value: &JsonValue<'_>) -> Result<Self, ApiError> {
+        let mut source = Some(value);
+        let mut params_json = None;
+        if !matches!(value, JsonValue::String(_)) {
+            source = None;
+            for (key, member) in value.expect_object("script")? {
+                match (key, member) {
+                    ("source" | "inline", _) => source = Some(member),
+                    ("params", JsonValue::Object(_)) => params_json = Some(member.to_string()),
+                    ("params", _) => return Err(member.create_type_error(key, "an object").into()),
+                    ("lang", _) if member.expect_text(key)? == "painless" => {}
+                    ("lang", _) => return Err(member.create_type_error(key, "[painless]").into()),
+                    _ => return Err(create_unsupported_error(key, "script").into()),
+                }
+            }
+        }
+        let source = source.ok_or_else(|| ApiError::illegal_argument("[script] needs [source]"))?;
+        let text = source.expect_text("source")?;
+        let script = COMPILED_SCRIPTS
+            .get_or_insert_with(text, || Script::compile_text(text).map(Arc::new))
+            .map_err(|error| ApiError::from_script_error("compile", &error))?;
+        Ok(Self {
+            script,
+            params_json: params_json.unwrap_or_else(|| "{}".to_owned()),
+        })
+    }
+
+    /// Returns a call whose `ctx._now` is the current time.
+    pub fn create_call(&self) -> ScriptCall<'_> {
+        let now_millis = jiff::Timestamp::now().as_millisecond();
+        self.script.create_call(&self.params_json, now_millis)
+    }
+}

@@ -1,0 +1,169 @@
+//! Encodes the body of an update: a patch or a script, with an optional document for a missing row.
+
+use freshdex_core::document::{check_document_size, read_document};
+use freshdex_core::json::{JsonReader, JsonValue};
+use freshdex_core::mapping::create_unsupported_error;
+use freshdex_core::operation::{
+    Condition, Extension, MembersEncoder, OperationKind, encode_operation, force_operation,
+    set_operation_kind,
+};
+use freshdex_core::search::SourceFilter;
+use freshdex_core::{Error, Schema};
+use freshdex_script::ScriptCall;
+use serde::de::IgnoredAny;
+
+use super::ActionMetadata;
+use super::batch::SourceError;
+use super::script::InlineScript;
+use crate::error::ApiError;
+use crate::search::apply_source_option;
+
+/// The members of an update body other than its patch.
+#[derive(Default)]
+struct UpdateOptions<'a> {
+    has_patch: bool,
+    /// `doc_as_upsert`
+    is_patch_upserted: bool,
+    /// `scripted_upsert`
+    is_upsert_scripted: bool,
+    /// `detect_noop: false`
+    is_forced: bool,
+    upsert_reader: Option<JsonReader<'a>>,
+    script: Option<JsonValue<'a>>,
+    source_filter: Option<Box<SourceFilter>>,
+}
+
+#[inline]
+pub(super) fn encode_update(
+    output: &mut Vec<u8>,
+    schema: &Schema,
+    metadata: &ActionMetadata<'_>,
+    condition: Condition,
+    key: &str,
+    source: &str,
+) -> Result<(), SourceError> {
+    let operation_offset = output.len();
+    let mut options = UpdateOptions {
+        source_filter: metadata.source_filter.clone(),
+        ..UpdateOptions::default()
+    };
+    let mut script = Vec::new();
+    encode_operation(output, OperationKind::Update, condition, key, |encoder| {
+        options.read_body(schema, source, encoder)?;
+        options.validate_combination(condition)?;
+        if let Some(reader) = options
+            .upsert_reader
+            .as_mut()
+            .filter(|_| !options.is_patch_upserted)
+        {
+            encoder.start_upsert_document();
+            read_document(schema, reader, encoder).map_err(SourceError::from_invalid_document)?;
+        }
+        if let Some(value) = &options.script {
+            script = encode_script(value, options.is_upsert_scripted)?;
+        }
+        Ok::<(), SourceError>(())
+    })?;
+    if options.is_upsert() {
+        set_operation_kind(output, operation_offset, OperationKind::Upsert);
+    }
+    if options.is_forced {
+        force_operation(output, operation_offset);
+    }
+    let source_filter = options.source_filter.filter(|filter| !filter.is_disabled);
+    if source_filter.is_some() || !script.is_empty() {
+        let extension = Extension {
+            script: &script,
+            source_filter: source_filter.map(|filter| *filter),
+        };
+        extension.append_to(output, operation_offset);
+    }
+    Ok(())
+}
+
+#[inline(never)]
+fn encode_script(value: &JsonValue<'_>, runs_on_upsert: bool) -> Result<Vec<u8>, SourceError> {
+    let script = InlineScript::parse_value(value)
+        .map_err(|error| SourceError::Item(error.into_update_error()))?;
+    let call = ScriptCall {
+        runs_on_upsert,
+        ..script.create_call()
+    };
+    Ok(call.encode_call())
+}
+
+impl<'a> UpdateOptions<'a> {
+    fn is_upsert(&self) -> bool {
+        self.is_patch_upserted || self.upsert_reader.is_some()
+    }
+
+    /// Encodes the patch of `source`, and keeps its other members.
+    #[inline]
+    fn read_body(
+        &mut self,
+        schema: &Schema,
+        source: &'a str,
+        encoder: &mut MembersEncoder<'_>,
+    ) -> Result<(), SourceError> {
+        check_document_size(source).map_err(SourceError::from_invalid_document)?;
+        // As in OpenSearch, a syntax error in an update body fails the request, and a value error fails the item.
+        // `IgnoredAny` checks only the syntax, at any depth.
+        let classify_error = |error: Error| match serde_json::from_str::<IgnoredAny>(source) {
+            Ok(_) => SourceError::from_invalid_document(error),
+            Err(error) => Error::invalid_request(format!("invalid JSON: {error}")).into(),
+        };
+        let mut reader = JsonReader::new(source);
+        reader.read_object::<SourceError>(|reader, name| {
+            if name == "doc" && !self.has_patch {
+                self.has_patch = true;
+                return read_document(schema, reader, encoder).map_err(classify_error);
+            }
+            let value_reader = reader.clone();
+            let value = JsonValue::read_value(reader).map_err(classify_error)?;
+            match name.as_ref() {
+                "doc_as_upsert" => self.is_patch_upserted = value.expect_boolean(&name)?,
+                "scripted_upsert" => self.is_upsert_scripted = value.expect_boolean(&name)?,
+                "upsert" => self.upsert_reader = (value != JsonValue::Null).then_some(value_reader),
+                "detect_noop" => self.is_forced = !value.expect_boolean(&name)?,
+                "script" if self.script.is_none() => self.script = Some(value),
+                "_source" => apply_source_option(
+                    self.source_filter.insert(Box::default()),
+                    &name,
+                    &value,
+                    false,
+                )?,
+                "if_seq_no" | "if_primary_term" => {
+                    return Err(SourceError::Item(
+                        create_unsupported_error(&name, "update body").into(),
+                    ));
+                }
+                "doc" | "script" => {
+                    return Err(Error::invalid_request(format!("duplicate field [{name}]")).into());
+                }
+                _ => {
+                    return Err(create_unsupported_error(
+                        &name,
+                        "update body, which needs [doc] or [script]",
+                    )
+                    .into());
+                }
+            }
+            Ok(())
+        })?;
+        Ok(reader.expect_end()?)
+    }
+
+    #[inline]
+    fn validate_combination(&self, condition: Condition) -> Result<(), SourceError> {
+        let reason = match (self.has_patch, self.script.is_some()) {
+            (false, false) => "[script] or [doc] is missing in the update body",
+            (true, true) => "[script] cannot be combined with [doc]",
+            (false, true) if self.is_patch_upserted => "[doc_as_upsert] needs [doc]",
+            _ if self.is_upsert() && matches!(condition, Condition::IfSequenceNumber(_)) => {
+                "[if_seq_no] cannot be combined with an upsert"
+            }
+            _ => return Ok(()),
+        };
+        Err(SourceError::Request(ApiError::failed_validation(reason)))
+    }
+}

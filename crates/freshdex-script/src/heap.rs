@@ -1,0 +1,239 @@
+//! The lists and maps of a running script, and the budget of its work.
+//!
+//! As in Java, collections are shared by reference, so they can contain themselves. Every traversal has a depth limit
+//! and counts as work.
+
+use std::borrow::Cow;
+use std::cell::Cell;
+
+use bumpalo::Bump;
+use freshdex_core::json::{JsonValue, MAX_NESTING_DEPTH, write_integer, write_string};
+use freshdex_core::operation::SourceValue;
+use freshdex_core::value::write_source_json;
+
+use crate::value::{ScriptResult, Value, create_argument_error};
+
+/// The most bytes that one run parses, compares, creates and writes.
+const MAX_WORK_BYTES: usize = 32 << 20;
+/// The work that one element of a collection counts as.
+pub const ELEMENT_WORK_BYTES: usize = 16;
+
+pub type Entries<'a> = indexmap::IndexMap<&'a str, Value<'a>, foldhash::fast::RandomState>;
+
+/// What a change to a collection changes too.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Origin {
+    Script,
+    Params,
+    /// An index of the interpreter's members.
+    Member(usize),
+}
+
+pub struct Collection<T> {
+    pub content: T,
+    pub origin: Origin,
+}
+
+pub struct Heap<'a> {
+    pub arena: &'a Bump,
+    pub lists: Vec<Collection<Vec<Value<'a>>>>,
+    pub maps: Vec<Collection<Entries<'a>>>,
+    pub work_bytes: Cell<usize>,
+}
+
+impl<'a> Heap<'a> {
+    pub fn new(arena: &'a Bump) -> Self {
+        Self {
+            arena,
+            lists: Vec::new(),
+            maps: Vec::new(),
+            work_bytes: Cell::new(0),
+        }
+    }
+
+    pub fn count_work(&self, work_bytes: usize) -> ScriptResult<()> {
+        self.work_bytes.update(|total| total + work_bytes);
+        if self.work_bytes.get() > MAX_WORK_BYTES {
+            return Err(create_argument_error(format!(
+                "script exceeds the limit of {MAX_WORK_BYTES} bytes read, compared and written"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Counts the visit of an element at `depth`.
+    fn count_element(&self, depth: u32) -> ScriptResult<()> {
+        if depth > MAX_NESTING_DEPTH {
+            return Err(create_argument_error(format!(
+                "a value contains itself, or exceeds the limit of {MAX_NESTING_DEPTH} levels of nesting"
+            )));
+        }
+        self.count_work(ELEMENT_WORK_BYTES)
+    }
+
+    /// Returns the text of a string that is about to be hashed or compared.
+    pub fn read_string(&self, value: Value<'a>) -> ScriptResult<&'a str> {
+        let text = value.expect_string()?;
+        self.count_work(text.len())?;
+        Ok(text)
+    }
+
+    pub fn create_string(&self, parts: &[&str]) -> ScriptResult<Value<'a>> {
+        self.count_work(parts.iter().map(|part| part.len()).sum())?;
+        Ok(Value::String(self.arena.alloc_str(&parts.concat())))
+    }
+
+    pub fn create_list(&mut self, content: Vec<Value<'a>>, origin: Origin) -> Value<'a> {
+        self.lists.push(Collection { content, origin });
+        Value::List(self.lists.len() - 1)
+    }
+
+    pub fn create_map(&mut self, content: Entries<'a>, origin: Origin) -> Value<'a> {
+        self.maps.push(Collection { content, origin });
+        Value::Map(self.maps.len() - 1)
+    }
+
+    pub fn import_value(
+        &mut self,
+        value: SourceValue<'a>,
+        origin: Origin,
+    ) -> ScriptResult<Value<'a>> {
+        let json = match value {
+            SourceValue::Integer(integer) => return Ok(Value::from_integer(integer)),
+            SourceValue::String(text) => return Ok(Value::String(text)),
+            SourceValue::Json(json) => json,
+            SourceValue::Vector(_) => {
+                let mut json = Vec::new();
+                write_source_json(&mut json, value);
+                self.arena.alloc_str(&String::from_utf8_lossy(&json))
+            }
+        };
+        self.count_work(json.len())?;
+        let tree =
+            JsonValue::parse_text(json).map_err(|error| create_argument_error(error.message))?;
+        self.import_tree(tree, origin)
+    }
+
+    fn import_tree(&mut self, tree: JsonValue<'a>, origin: Origin) -> ScriptResult<Value<'a>> {
+        self.count_work(ELEMENT_WORK_BYTES)?;
+        Ok(match tree {
+            JsonValue::Null => Value::Null,
+            JsonValue::Boolean(boolean) => Value::Boolean(boolean),
+            JsonValue::Number(text) => Value::from_json_number(text),
+            JsonValue::String(text) => Value::String(self.import_text(text)),
+            JsonValue::Array(trees) => {
+                let mut elements = Vec::with_capacity(trees.len());
+                for tree in trees {
+                    elements.push(self.import_tree(tree, origin)?);
+                }
+                self.create_list(elements, origin)
+            }
+            JsonValue::Object(members) => {
+                let mut entries =
+                    Entries::with_capacity_and_hasher(members.len(), Default::default());
+                for (key, tree) in members {
+                    entries.insert(self.import_text(key), self.import_tree(tree, origin)?);
+                }
+                self.create_map(entries, origin)
+            }
+        })
+    }
+
+    fn import_text(&self, text: Cow<'a, str>) -> &'a str {
+        match text {
+            Cow::Borrowed(text) => text,
+            Cow::Owned(text) => self.arena.alloc_str(&text),
+        }
+    }
+
+    /// Java's `equals`, by which numbers of different types differ.
+    pub fn are_equal(&self, left: Value<'a>, right: Value<'a>, depth: u32) -> ScriptResult<bool> {
+        self.count_element(depth)?;
+        match (left, right) {
+            (Value::String(left), Value::String(right)) => {
+                self.count_work(left.len().min(right.len()))?;
+                Ok(left == right)
+            }
+            (Value::List(left), Value::List(right)) => {
+                let [left, right] = [left, right].map(|index| &self.lists[index].content);
+                for (&left, &right) in left.iter().zip(right) {
+                    if !self.are_equal(left, right, depth + 1)? {
+                        return Ok(false);
+                    }
+                }
+                Ok(left.len() == right.len())
+            }
+            (Value::Map(left), Value::Map(right)) => {
+                let [left, right] = [left, right].map(|index| &self.maps[index].content);
+                for (key, &value) in left {
+                    self.count_work(key.len())?;
+                    match right.get(key) {
+                        Some(&other) if self.are_equal(value, other, depth + 1)? => {}
+                        _ => return Ok(false),
+                    }
+                }
+                Ok(left.len() == right.len())
+            }
+            _ => Ok(left == right),
+        }
+    }
+
+    /// Appends a JSON object whose values are at `depth`.
+    pub fn write_object(
+        &self,
+        output: &mut Vec<u8>,
+        entries: &mut dyn Iterator<Item = (&'a str, Value<'a>)>,
+        depth: u32,
+    ) -> ScriptResult<()> {
+        output.push(b'{');
+        for (index, (key, value)) in entries.enumerate() {
+            self.count_work(key.len())?;
+            output.extend((index > 0).then_some(b','));
+            write_string(output, key);
+            output.push(b':');
+            self.write_json(output, value, depth)?;
+        }
+        output.push(b'}');
+        Ok(())
+    }
+
+    fn write_json(&self, output: &mut Vec<u8>, value: Value<'a>, depth: u32) -> ScriptResult<()> {
+        self.count_element(depth)?;
+        match value {
+            Value::Int(int) => write_integer(output, int),
+            Value::List(index) => {
+                output.push(b'[');
+                for (index, &element) in self.lists[index].content.iter().enumerate() {
+                    output.extend((index > 0).then_some(b','));
+                    self.write_json(output, element, depth + 1)?;
+                }
+                output.push(b']');
+            }
+            Value::Map(index) => {
+                let mut entries = self.maps[index]
+                    .content
+                    .iter()
+                    .map(|(&key, &value)| (key, value));
+                self.write_object(output, &mut entries, depth + 1)?;
+            }
+            Value::Context | Value::Source => {
+                return Err(create_argument_error(
+                    "[ctx] and [ctx._source] cannot be stored in a document",
+                ));
+            }
+            _ => self.write_scalar(output, value)?,
+        }
+        Ok(())
+    }
+
+    fn write_scalar(&self, output: &mut Vec<u8>, value: Value<'a>) -> ScriptResult<()> {
+        let text = value.format_scalar()?;
+        self.count_work(text.len())?;
+        if matches!(value, Value::String(_)) || matches!(&*text, "NaN" | "Infinity" | "-Infinity") {
+            write_string(output, &text);
+        } else {
+            output.extend_from_slice(text.as_bytes());
+        }
+        Ok(())
+    }
+}

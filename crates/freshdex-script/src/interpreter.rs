@@ -1,0 +1,349 @@
+//! Runs code against one row at a time. It reads only the members that the script uses, and changes nothing itself.
+
+use std::collections::BTreeMap;
+
+use bumpalo::Bump;
+use freshdex_core::Error;
+use freshdex_core::json::{JsonReader, JsonValue};
+use freshdex_core::operation::{ScriptError, SourceValue};
+use freshdex_core::value::is_object;
+
+use crate::arithmetic::{apply_numeric_operator, is_number, negate_number};
+use crate::code::{BinaryOperator, Instruction, ScriptCall};
+use crate::effect::{Effect, Removal};
+use crate::heap::{Entries, Heap, Origin};
+use crate::value::{ScriptResult, Value, create_argument_error};
+
+/// The members of `ctx` that describe the row.
+#[derive(Clone, Copy, Debug)]
+pub struct RowMetadata<'a> {
+    pub key: &'a str,
+    /// `None` for the document of an upsert.
+    pub document_version: Option<u64>,
+}
+
+/// Returns the stored value of a top-level member.
+type MemberReader<'run, 'a> = &'run mut dyn FnMut(&'a str) -> Option<SourceValue<'a>>;
+
+/// Runs one call any number of times. Its parameters are parsed once.
+pub struct Interpreter<'a> {
+    pub(crate) call: ScriptCall<'a>,
+    pub(crate) heap: Heap<'a>,
+    /// `None` before the first run, and after a run that has changed them.
+    pub(crate) params: Option<ParsedParams<'a>>,
+}
+
+/// The parameters, which are the first collections of the heap.
+#[derive(Clone, Copy)]
+pub(crate) struct ParsedParams<'a> {
+    value: Value<'a>,
+    list_count: usize,
+    map_count: usize,
+}
+
+impl<'a> Interpreter<'a> {
+    /// `arena` receives the strings that the runs create.
+    pub fn new(call: ScriptCall<'a>, arena: &'a Bump) -> Self {
+        Self {
+            call,
+            heap: Heap::new(arena),
+            params: None,
+        }
+    }
+
+    /// Returns the bytes that the last run has parsed, compared, created and written, also if it failed.
+    pub fn get_work_bytes(&self) -> usize {
+        self.heap.work_bytes.get()
+    }
+
+    pub fn run_on_members(
+        &mut self,
+        row: RowMetadata<'a>,
+        read_member: &mut dyn FnMut(&'a str) -> Option<SourceValue<'a>>,
+    ) -> Result<Effect<'a>, ScriptError> {
+        let code = self.call.code;
+        let mut run = self.start_run(row, read_member)?;
+        run.execute_code(code)?;
+        run.create_effect()
+    }
+
+    /// Like [`Self::run_on_members`], for a source that is a JSON object.
+    pub fn run_on_source(
+        &mut self,
+        row: RowMetadata<'a>,
+        source_json: &'a str,
+    ) -> Result<Effect<'a>, ScriptError> {
+        let mut members = BTreeMap::new();
+        let result = JsonReader::new(source_json).read_object(|reader, name| {
+            let start = reader.clone();
+            JsonValue::read_value(reader)?;
+            members.insert(
+                name,
+                SourceValue::Json(reader.get_text_since(&start).trim_start()),
+            );
+            Ok::<(), Error>(())
+        });
+        result.map_err(|error| create_argument_error(error.message))?;
+        self.run_on_members(row, &mut |name| members.get(name).copied())
+    }
+
+    pub(crate) fn start_run<'run>(
+        &'run mut self,
+        row: RowMetadata<'a>,
+        read_member: MemberReader<'run, 'a>,
+    ) -> ScriptResult<Run<'run, 'a>> {
+        let heap = &mut self.heap;
+        heap.work_bytes.set(0);
+        heap.lists
+            .truncate(self.params.map_or(0, |params| params.list_count));
+        heap.maps
+            .truncate(self.params.map_or(0, |params| params.map_count));
+        let params = match self.params {
+            Some(params) => params,
+            None => *self.params.insert(ParsedParams {
+                value: heap
+                    .import_value(SourceValue::Json(self.call.params_json), Origin::Params)?,
+                list_count: heap.lists.len(),
+                map_count: heap.maps.len(),
+            }),
+        };
+        Ok(Run {
+            heap,
+            cached_params: &mut self.params,
+            params: params.value,
+            now_millis: self.call.now_millis,
+            row,
+            read_member,
+            operation: Value::String(if row.document_version.is_some() {
+                "index"
+            } else {
+                "create"
+            }),
+            members: Default::default(),
+            is_source_cleared: false,
+            has_removed_key: false,
+            stack: Vec::with_capacity(8),
+            locals: Vec::new(),
+        })
+    }
+}
+
+/// A top-level member that the script has used.
+pub(crate) struct Member<'a> {
+    pub value: Option<Value<'a>>,
+    pub state: MemberState,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum MemberState {
+    Unchanged,
+    /// A collection within the stored value has changed.
+    Modified,
+    /// The stored value is replaced or removed.
+    Replaced,
+}
+
+/// The state of one run.
+pub(crate) struct Run<'run, 'a> {
+    pub heap: &'run mut Heap<'a>,
+    pub cached_params: &'run mut Option<ParsedParams<'a>>,
+    pub params: Value<'a>,
+    pub now_millis: i64,
+    pub row: RowMetadata<'a>,
+    pub read_member: MemberReader<'run, 'a>,
+    /// `ctx.op`
+    pub operation: Value<'a>,
+    pub members: indexmap::IndexMap<&'a str, Member<'a>, foldhash::fast::RandomState>,
+    /// Whether the source has lost all members that `members` lacks.
+    pub is_source_cleared: bool,
+    /// Whether a stored key, at any depth, may be gone.
+    pub has_removed_key: bool,
+    stack: Vec<Value<'a>>,
+    locals: Vec<Value<'a>>,
+}
+
+#[cold]
+fn create_code_error() -> ScriptError {
+    create_argument_error("the code of the script is malformed")
+}
+
+impl<'a> Run<'_, 'a> {
+    fn pop_value(&mut self) -> ScriptResult<Value<'a>> {
+        self.stack.pop().ok_or_else(create_code_error)
+    }
+
+    fn peek_values<const COUNT: usize>(&self) -> ScriptResult<[Value<'a>; COUNT]> {
+        self.stack
+            .last_chunk()
+            .copied()
+            .ok_or_else(create_code_error)
+    }
+
+    fn pop_values<const COUNT: usize>(&mut self) -> ScriptResult<[Value<'a>; COUNT]> {
+        let values = self.peek_values()?;
+        self.stack.truncate(self.stack.len() - COUNT);
+        Ok(values)
+    }
+
+    fn pop_elements(&mut self, count: usize) -> ScriptResult<Vec<Value<'a>>> {
+        let start = self
+            .stack
+            .len()
+            .checked_sub(count)
+            .ok_or_else(create_code_error)?;
+        Ok(self.stack.split_off(start))
+    }
+
+    pub fn execute_code(&mut self, mut code: &'a [u8]) -> ScriptResult<()> {
+        while !code.is_empty() {
+            let (instruction, remainder) =
+                postcard::take_from_bytes(code).map_err(|_| create_code_error())?;
+            let skipped_bytes = match instruction {
+                Instruction::Return => break,
+                _ => self.execute_instruction(instruction)?,
+            };
+            code = remainder
+                .get(skipped_bytes as usize..)
+                .ok_or_else(create_code_error)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the number of bytes of code to skip.
+    fn execute_instruction(&mut self, instruction: Instruction<'a>) -> ScriptResult<u32> {
+        let result = match instruction {
+            Instruction::Null => Value::Null,
+            Instruction::Boolean(boolean) => Value::Boolean(boolean),
+            Instruction::Int(int) => Value::Int(int),
+            Instruction::Long(long) => Value::Long(long),
+            Instruction::Float(float) => Value::Float(float),
+            Instruction::Double(double) => Value::Double(double),
+            Instruction::String(text) => Value::String(text),
+            Instruction::Context => Value::Context,
+            Instruction::Source => Value::Source,
+            Instruction::Params => self.params,
+            Instruction::NewList(count) => {
+                let elements = self.pop_elements(count as usize)?;
+                self.heap.create_list(elements, Origin::Script)
+            }
+            Instruction::NewMap(count) => {
+                let mut entries = Entries::default();
+                for &[key, value] in self.pop_elements(2 * count as usize)?.as_chunks().0 {
+                    entries.insert(self.heap.read_string(key)?, value);
+                }
+                self.heap.create_map(entries, Origin::Script)
+            }
+            Instruction::LoadLocal(slot) => {
+                *self.locals.get(usize::from(slot)).unwrap_or(&Value::Null)
+            }
+            Instruction::StoreLocal(slot) => {
+                let slot = usize::from(slot);
+                self.locals
+                    .resize(self.locals.len().max(slot + 1), Value::Null);
+                self.locals[slot] = self.pop_value()?;
+                self.locals[slot]
+            }
+            Instruction::Pop => return self.pop_value().map(|_| 0),
+            Instruction::DuplicatePair => {
+                let [first, second] = self.peek_values()?;
+                self.stack.push(first);
+                second
+            }
+            Instruction::Get => {
+                let [container, key] = self.pop_values()?;
+                self.get_element(container, key)?
+            }
+            Instruction::Set | Instruction::Exchange => {
+                let [container, key, value] = self.pop_values()?;
+                let result = match instruction {
+                    Instruction::Set => value,
+                    _ => self.get_element(container, key)?,
+                };
+                self.set_element(container, key, value)?;
+                result
+            }
+            Instruction::Negate => negate_number(self.pop_value()?)?,
+            Instruction::Not => Value::Boolean(!self.pop_value()?.expect_boolean()?),
+            Instruction::Binary(operator) => {
+                let [left, right] = self.pop_values()?;
+                self.apply_operator(operator, left, right)?
+            }
+            Instruction::Compound(operator) => {
+                let [left, right] = self.pop_values()?;
+                self.apply_operator(operator, left, right)?
+                    .cast_to(left.get_type())?
+            }
+            Instruction::Cast(target) => self.pop_value()?.cast_to(target)?,
+            Instruction::Convert(target) => self.pop_value()?.convert_to(target)?,
+            Instruction::Call(method) => {
+                let mut arguments = [Value::Null; 2];
+                for argument in arguments[..method.get_argument_count()].iter_mut().rev() {
+                    *argument = self.pop_value()?;
+                }
+                let receiver = self.pop_value()?;
+                self.call_method(receiver, method, arguments)?
+            }
+            Instruction::Jump(skipped_bytes) => return Ok(skipped_bytes),
+            Instruction::JumpIfFalse(skipped_bytes) => {
+                let is_true = self.pop_value()?.expect_boolean()?;
+                return Ok(if is_true { 0 } else { skipped_bytes });
+            }
+            Instruction::JumpIfNull(skipped_bytes) => {
+                let is_null = self.peek_values()? == [Value::Null];
+                return Ok(if is_null { skipped_bytes } else { 0 });
+            }
+            Instruction::Return => return Ok(0),
+        };
+        self.stack.push(result);
+        Ok(0)
+    }
+
+    fn apply_operator(
+        &self,
+        operator: BinaryOperator,
+        left: Value<'a>,
+        right: Value<'a>,
+    ) -> ScriptResult<Value<'a>> {
+        use BinaryOperator::{Add, Equal, NotEqual};
+        match (operator, left, right) {
+            (Add, Value::String(_), _) | (Add, _, Value::String(_)) => self
+                .heap
+                .create_string(&[&left.format_scalar()?, &right.format_scalar()?]),
+            (Equal | NotEqual, _, _) if !is_number(left) || !is_number(right) => {
+                let is_equal = self.heap.are_equal(left, right, 0)?;
+                Ok(Value::Boolean(is_equal == (operator == Equal)))
+            }
+            _ => apply_numeric_operator(operator, left, right),
+        }
+    }
+
+    pub fn create_effect(mut self) -> ScriptResult<Effect<'a>> {
+        let operation = self.operation.expect_string()?;
+        self.members
+            .retain(|_, member| member.state != MemberState::Unchanged);
+        let mut members_json = Vec::with_capacity(64);
+        let mut entries = self
+            .members
+            .iter()
+            .filter_map(|(&name, member)| Some((name, member.value?)));
+        self.heap.write_object(&mut members_json, &mut entries, 0)?;
+        let mut replaces_object = |(&name, member): (&&'a str, &Member<'a>)| {
+            member.state == MemberState::Replaced
+                && matches!(member.value, Some(Value::Map(_)))
+                && (self.read_member)(name).is_some_and(is_object)
+        };
+        let names = self.members.keys().copied().collect();
+        let removal = if self.is_source_cleared {
+            Removal::All
+        } else if self.has_removed_key || self.members.iter().any(&mut replaces_object) {
+            Removal::Members(names)
+        } else {
+            Removal::Merged(names)
+        };
+        Ok(Effect {
+            operation,
+            members_json,
+            removal,
+        })
+    }
+}

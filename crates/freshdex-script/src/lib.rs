@@ -1,0 +1,26 @@
+//! The Painless subset of scripted updates. `docs/scripts.md` describes the language.
+//!
+//! A gateway compiles a script's text into the code of a stack machine, whose jumps only go forward. The code is logged
+//! with its parameters as a [`ScriptCall`], and every replica runs it in an [`Interpreter`].
+//!
+//! Invariant: the result of a run, and the work that it counts, depend only on the call and the row. A change to
+//! either needs a new version of [`ScriptCall`].
+
+#![cfg_attr(not(test), deny(clippy::disallowed_methods))]
+
+mod arithmetic;
+mod code;
+mod compiler;
+mod effect;
+mod heap;
+mod interpreter;
+mod methods;
+mod parser;
+mod prediction;
+mod syntax;
+mod value;
+
+pub use code::ScriptCall;
+pub use compiler::Script;
+pub use effect::Effect;
+pub use interpreter::{Interpreter, RowMetadata};

@@ -1,0 +1,363 @@
+//! Element access and the methods of maps, lists and strings. `ctx` and `ctx._source` act as maps.
+
+use freshdex_core::operation::{ScriptError, ScriptErrorKind};
+
+use crate::arithmetic::call_math_function;
+use crate::code::{Method, Type};
+use crate::heap::{ELEMENT_WORK_BYTES, Entries, Origin};
+use crate::interpreter::{Member, MemberState, Run};
+use crate::value::{ScriptResult, Value, create_argument_error, create_error};
+
+#[cold]
+fn create_method_error(receiver: Value<'_>, method: Method) -> ScriptError {
+    receiver.create_type_error(
+        ScriptErrorKind::IllegalArgumentException,
+        &format!("call [{method}] on"),
+    )
+}
+
+#[cold]
+fn create_access_error(container: Value<'_>, key: Value<'_>) -> ScriptError {
+    let key = key.format_scalar().unwrap_or_default();
+    container.create_type_error(
+        ScriptErrorKind::IllegalArgumentException,
+        &format!("access [{key:.100}] of"),
+    )
+}
+
+impl<'a> Run<'_, 'a> {
+    fn record_change(&mut self, origin: Origin) {
+        match origin {
+            Origin::Script => {}
+            Origin::Params => *self.cached_params = None,
+            Origin::Member(index) => {
+                let member = &mut self.members[index];
+                member.state = member.state.max(MemberState::Modified);
+            }
+        }
+    }
+
+    fn modify_list(&mut self, index: usize) -> &mut Vec<Value<'a>> {
+        self.record_change(self.heap.lists[index].origin);
+        &mut self.heap.lists[index].content
+    }
+
+    /// `removes_key` tells whether the change drops a key of the map, or of a map within it.
+    fn modify_map(&mut self, index: usize, removes_key: bool) -> ScriptResult<&mut Entries<'a>> {
+        if self.params == Value::Map(index) {
+            return Err(create_error(
+                ScriptErrorKind::UnsupportedOperationException,
+                "[params] cannot be modified",
+            ));
+        }
+        let origin = self.heap.maps[index].origin;
+        self.record_change(origin);
+        self.has_removed_key |= removes_key && matches!(origin, Origin::Member(_));
+        Ok(&mut self.heap.maps[index].content)
+    }
+
+    fn load_member(&mut self, name: &'a str) -> ScriptResult<Option<Value<'a>>> {
+        if let Some(member) = self.members.get(name) {
+            return Ok(member.value);
+        }
+        if self.is_source_cleared {
+            return Ok(None);
+        }
+        let origin = Origin::Member(self.members.len());
+        let stored = (self.read_member)(name);
+        let value = stored
+            .map(|stored| self.heap.import_value(stored, origin))
+            .transpose()?;
+        self.members.insert(
+            name,
+            Member {
+                value,
+                state: MemberState::Unchanged,
+            },
+        );
+        Ok(value)
+    }
+
+    fn replace_member(&mut self, name: &'a str, value: Option<Value<'a>>) {
+        self.members.insert(
+            name,
+            Member {
+                value,
+                state: MemberState::Replaced,
+            },
+        );
+    }
+
+    /// As in OpenSearch, the document of an upsert has neither `_id` nor `_version`.
+    fn read_context(&self, key: &str) -> ScriptResult<Option<Value<'a>>> {
+        let version = self.row.document_version;
+        Ok(match key {
+            "_source" => Some(Value::Source),
+            "op" => Some(self.operation),
+            "_now" => Some(Value::Long(self.now_millis)),
+            "_id" => version.map(|_| Value::String(self.row.key)),
+            "_version" => version.map(|version| Value::Long(version as i64)),
+            _ => {
+                return Err(create_argument_error(format!(
+                    "[ctx.{key:.100}] is not supported"
+                )));
+            }
+        })
+    }
+
+    fn find_entry(&mut self, map: Value<'a>, key: Value<'a>) -> ScriptResult<Option<Value<'a>>> {
+        if map.get_type() != Type::Map {
+            return Err(create_access_error(map, key));
+        }
+        if key.get_type() != Type::String {
+            return Ok(None);
+        }
+        let key = self.heap.read_string(key)?;
+        match map {
+            Value::Map(index) => Ok(self.heap.maps[index].content.get(key).copied()),
+            Value::Source => self.load_member(key),
+            _ => self.read_context(key),
+        }
+    }
+
+    /// Returns the index that `key` addresses in a list. In brackets, a negative one counts from the end.
+    fn resolve_index(
+        &self,
+        list: usize,
+        key: Value<'a>,
+        allows_negative: bool,
+    ) -> ScriptResult<usize> {
+        let length = self.heap.lists[list].content.len();
+        let mut index = key.expect_int()? as isize;
+        if index < 0 && allows_negative {
+            index += length as isize;
+        }
+        let valid_index = usize::try_from(index).ok().filter(|&index| index < length);
+        valid_index.ok_or_else(|| {
+            create_error(
+                ScriptErrorKind::IndexOutOfBoundsException,
+                format!("index {index} is out of bounds for length {length}"),
+            )
+        })
+    }
+
+    pub fn get_element(&mut self, container: Value<'a>, key: Value<'a>) -> ScriptResult<Value<'a>> {
+        match container {
+            Value::List(_) if key == Value::String("length") => {
+                self.call_method(container, Method::Size, [Value::Null; 2])
+            }
+            Value::List(list) if key.get_type() != Type::String => {
+                Ok(self.heap.lists[list].content[self.resolve_index(list, key, true)?])
+            }
+            _ => Ok(self.find_entry(container, key)?.unwrap_or(Value::Null)),
+        }
+    }
+
+    pub fn set_element(
+        &mut self,
+        container: Value<'a>,
+        key: Value<'a>,
+        value: Value<'a>,
+    ) -> ScriptResult<()> {
+        match (container, key) {
+            (Value::Source, _) => self.replace_member(self.heap.read_string(key)?, Some(value)),
+            (Value::Map(index), _) => {
+                let key = self.heap.read_string(key)?;
+                let replaces_map =
+                    matches!(self.heap.maps[index].content.get(key), Some(Value::Map(_)));
+                self.modify_map(index, replaces_map)?.insert(key, value);
+            }
+            (Value::List(list), _) if key.get_type() != Type::String => {
+                let index = self.resolve_index(list, key, true)?;
+                self.modify_list(list)[index] = value;
+            }
+            (Value::Context, Value::String("op")) => self.operation = value,
+            (Value::Context, Value::String("_source")) if value == Value::Source => {}
+            (Value::Context, Value::String("_source")) => {
+                self.call_method(Value::Source, Method::Clear, [Value::Null; 2])?;
+                self.call_method(Value::Source, Method::PutAll, [value, Value::Null])?;
+            }
+            (Value::Context, Value::String(key)) => {
+                return Err(create_argument_error(format!(
+                    "[ctx.{key:.100}] cannot be assigned a value"
+                )));
+            }
+            _ => return Err(create_access_error(container, key)),
+        }
+        Ok(())
+    }
+
+    pub fn call_method(
+        &mut self,
+        receiver: Value<'a>,
+        method: Method,
+        arguments: [Value<'a>; 2],
+    ) -> ScriptResult<Value<'a>> {
+        match (receiver, method) {
+            _ if method.is_static() => call_math_function(method, arguments),
+            (Value::Null, _) => Err(create_method_error(receiver, method)),
+            (_, Method::Equals) => self
+                .heap
+                .are_equal(receiver, arguments[0], 0)
+                .map(Value::Boolean),
+            (_, Method::ToString) => self.heap.create_string(&[&receiver.format_scalar()?]),
+            (Value::List(list), _) => self.call_list_method(list, method, arguments[0]),
+            (Value::String(_), _) => self.call_string_method(receiver, method, arguments[0]),
+            (Value::Map(_) | Value::Source | Value::Context, _) => {
+                self.call_map_method(receiver, method, arguments)
+            }
+            _ => Err(create_method_error(receiver, method)),
+        }
+    }
+
+    fn call_map_method(
+        &mut self,
+        map: Value<'a>,
+        method: Method,
+        [key, value]: [Value<'a>; 2],
+    ) -> ScriptResult<Value<'a>> {
+        let mut result = Value::Null;
+        match (method, map) {
+            (Method::ContainsKey, _) => {
+                result = Value::Boolean(self.find_entry(map, key)?.is_some())
+            }
+            (Method::Get | Method::GetOrDefault, _) => {
+                result = self.find_entry(map, key)?.unwrap_or(value)
+            }
+            (Method::Put | Method::PutIfAbsent, _) => {
+                result = self.get_element(map, key)?;
+                if method == Method::Put || result == Value::Null {
+                    self.set_element(map, key, value)?;
+                }
+            }
+            (Method::PutAll, _) => {
+                let Value::Map(other) = key else {
+                    return Err(key.create_cast_error(Type::Map));
+                };
+                for (key, value) in self.heap.maps[other].content.clone() {
+                    self.heap.count_work(ELEMENT_WORK_BYTES)?;
+                    self.set_element(map, Value::String(key), value)?;
+                }
+            }
+            (Method::Remove, Value::Map(index)) => {
+                if let Some(old_value) = self.find_entry(map, key)? {
+                    self.heap
+                        .count_work(self.heap.maps[index].content.len() * ELEMENT_WORK_BYTES)?;
+                    self.modify_map(index, true)?
+                        .shift_remove(key.expect_string()?);
+                    result = old_value;
+                }
+            }
+            (Method::Remove, Value::Source) => {
+                if let Some(old_value) = self.find_entry(map, key)? {
+                    self.replace_member(key.expect_string()?, None);
+                    self.has_removed_key = true;
+                    result = old_value;
+                }
+            }
+            (Method::Clear, Value::Map(index)) => {
+                *self.modify_map(index, true)? = Entries::default()
+            }
+            (Method::Clear, Value::Source) => {
+                self.heap
+                    .count_work(self.members.len() * ELEMENT_WORK_BYTES)?;
+                self.is_source_cleared = true;
+                self.members
+                    .values_mut()
+                    .for_each(|member| member.value = None);
+            }
+            (Method::Size, Value::Map(index)) => {
+                result = Value::Int(self.heap.maps[index].content.len() as i32)
+            }
+            (Method::IsEmpty, Value::Map(index)) => {
+                result = Value::Boolean(self.heap.maps[index].content.is_empty())
+            }
+            _ => return Err(create_method_error(map, method)),
+        }
+        Ok(result)
+    }
+
+    fn find_index(&self, list: usize, value: Value<'a>) -> ScriptResult<Option<usize>> {
+        for (index, &element) in self.heap.lists[list].content.iter().enumerate() {
+            if self.heap.are_equal(element, value, 0)? {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
+    }
+
+    fn call_list_method(
+        &mut self,
+        list: usize,
+        method: Method,
+        argument: Value<'a>,
+    ) -> ScriptResult<Value<'a>> {
+        let length = self.heap.lists[list].content.len();
+        Ok(match (method, argument) {
+            (Method::Add, _) => {
+                self.modify_list(list).push(argument);
+                Value::Boolean(true)
+            }
+            (Method::AddAll, Value::List(other)) => {
+                let elements = self.heap.lists[other].content.clone();
+                self.heap.count_work(elements.len() * ELEMENT_WORK_BYTES)?;
+                self.modify_list(list).extend(&elements);
+                Value::Boolean(!elements.is_empty())
+            }
+            (Method::AddAll, _) => return Err(argument.create_cast_error(Type::List)),
+            (Method::Clear, _) => {
+                self.modify_list(list).clear();
+                Value::Null
+            }
+            (Method::Contains, _) => Value::Boolean(self.find_index(list, argument)?.is_some()),
+            (Method::IndexOf, _) => Value::Int(
+                self.find_index(list, argument)?
+                    .map_or(-1, |index| index as i32),
+            ),
+            (Method::Get, _) => {
+                self.heap.lists[list].content[self.resolve_index(list, argument, false)?]
+            }
+            (Method::Remove, _) => {
+                let index = self.resolve_index(list, argument, false)?;
+                self.heap
+                    .count_work((length - index) * ELEMENT_WORK_BYTES)?;
+                self.modify_list(list).remove(index)
+            }
+            (Method::Size, _) => Value::Int(length as i32),
+            (Method::IsEmpty, _) => Value::Boolean(length == 0),
+            _ => return Err(create_method_error(Value::List(list), method)),
+        })
+    }
+
+    /// Lengths and comparisons are in UTF-16 code units, as in Java.
+    fn call_string_method(
+        &self,
+        receiver: Value<'a>,
+        method: Method,
+        argument: Value<'a>,
+    ) -> ScriptResult<Value<'a>> {
+        let text = self.heap.read_string(receiver)?;
+        let read_argument = || self.heap.read_string(argument);
+        let count_units = |text: &str| text.encode_utf16().count() as i32;
+        Ok(match method {
+            Method::Length => Value::Int(count_units(text)),
+            Method::IsEmpty => Value::Boolean(text.is_empty()),
+            Method::Contains => Value::Boolean(text.contains(read_argument()?)),
+            Method::StartsWith => Value::Boolean(text.starts_with(read_argument()?)),
+            Method::EndsWith => Value::Boolean(text.ends_with(read_argument()?)),
+            Method::IndexOf => Value::Int(
+                text.find(read_argument()?)
+                    .map_or(-1, |offset| count_units(&text[..offset])),
+            ),
+            Method::CompareTo => {
+                let other = read_argument()?;
+                let mut pairs = text.encode_utf16().zip(other.encode_utf16());
+                Value::Int(match pairs.find(|(left, right)| left != right) {
+                    Some((left, right)) => i32::from(left) - i32::from(right),
+                    None => count_units(text) - count_units(other),
+                })
+            }
+            _ => return Err(create_method_error(receiver, method)),
+        })
+    }
+}

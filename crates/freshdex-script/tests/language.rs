@@ -1,0 +1,151 @@
+//! The logged format, the limits and the prediction. `tests/compatibility` compares the language with OpenSearch's.
+
+use bumpalo::Bump;
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::operation::ScriptError;
+use freshdex_script::{Interpreter, RowMetadata, Script, ScriptCall};
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+const ROW: RowMetadata = RowMetadata {
+    key: "key",
+    document_version: Some(1),
+};
+const SOURCE_JSON: &str = r#"{"n":7,"s":"text","l":[1,[2]],"m":{"k":{"x":1.5}}}"#;
+
+fn run_call(call: ScriptCall<'_>) -> Result<Value, ScriptError> {
+    let arena = Bump::new();
+    let effect = Interpreter::new(call, &arena).run_on_source(ROW, SOURCE_JSON)?;
+    Ok(serde_json::from_slice(&effect.create_source(SOURCE_JSON).unwrap()).unwrap())
+}
+
+fn run_script(text: &str) -> Result<Value, ScriptError> {
+    run_call(Script::compile_text(text)?.create_call(SOURCE_JSON, 0))
+}
+
+#[test]
+fn logged_call_of_version_1_keeps_its_meaning() {
+    // The example in `docs/formats/script.md`.
+    let encoded =
+        b"\x01\x00\x00\x0f\x08\x06\x01n\x0f\x10\x09\x06\x01d\x10\x16\x01\x11\x0e\x07{\"d\":2}";
+    let script = Script::compile_text("ctx._source.n -= params.d").unwrap();
+    assert_eq!(script.create_call(r#"{"d":2}"#, 0).encode_call(), encoded);
+    assert_eq!(
+        run_call(ScriptCall::decode_call(encoded).unwrap()).unwrap()["n"],
+        5
+    );
+    assert!(ScriptCall::decode_call(&[&[2], &encoded[1..]].concat()).is_err());
+}
+
+#[test]
+fn last_instruction_operator_type_and_method_keep_their_numbers() {
+    let script = Script::compile_text("return (def) (Math.round(1) >= 1)").unwrap();
+    assert_eq!(
+        script.create_call("{}", 0).code,
+        [0, 2, 2, 25, 25, 2, 2, 21, 10, 23, 8, 29]
+    );
+}
+
+#[test]
+fn script_past_a_limit_fails_with_an_error_that_names_it() {
+    let cases = [
+        (format!("def x = {}1", "(".repeat(30_000)), "32 levels"),
+        (format!("def x = {}true", "!".repeat(30_000)), "32 levels"),
+        (format!("def x = {}", "[1:".repeat(20_000)), "32 levels"),
+        ("if (true) ".repeat(6000), "32 levels"),
+        ("def x = 1;".repeat(7000), "65535 bytes"),
+        (
+            format!("def s = 'x'; {}", "s += s;".repeat(64)),
+            "33554432 bytes",
+        ),
+        (
+            format!("def l = [1]; {}", "l.addAll(l);".repeat(64)),
+            "33554432 bytes",
+        ),
+        (
+            format!("def l = []; {} ctx._source.l = l", "l = [l, l];".repeat(64)),
+            "33554432 bytes",
+        ),
+        (
+            "ctx._source.l.add(ctx._source.l)".to_owned(),
+            "contains itself",
+        ),
+        (
+            "def l = []; l.add(l); l.contains(l)".to_owned(),
+            "contains itself",
+        ),
+        ("for (def x : params.l) {}".to_owned(), "[for (def x"),
+        ("ctx._source.l.removeIf(x -> true)".to_owned(), "removeIf"),
+    ];
+    for (text, expected) in cases {
+        let reason = run_script(&text).unwrap_err().reason;
+        assert!(reason.contains(expected), "{text:.50}: {reason}");
+    }
+}
+
+#[test]
+fn long_chains_do_not_count_as_nesting() {
+    let sum = format!("ctx._source.n = 0{}", "+1".repeat(30_000));
+    assert_eq!(run_script(&sum).unwrap()["n"], 30_000);
+    let branches = format!("{} ctx._source.n = 1", "if (false) {} else ".repeat(3000));
+    assert_eq!(run_script(&branches).unwrap()["n"], 1);
+}
+
+#[test]
+fn run_does_not_see_changes_of_an_earlier_run_to_the_parameters() {
+    let script = Script::compile_text("params.l.add(1); ctx._source.n = params.l.size()").unwrap();
+    let arena = Bump::new();
+    let mut interpreter = Interpreter::new(script.create_call(SOURCE_JSON, 0), &arena);
+    for _ in 0..2 {
+        assert_eq!(
+            interpreter.run_on_source(ROW, "{}").unwrap().members_json,
+            br#"{"n":3}"#
+        );
+    }
+}
+
+#[test]
+fn mutated_text_and_code_never_panic() {
+    let text = "def m = ctx._source.m; if (m.k?.x >= 1 && !params.l.contains('é')) { m.k = [1, ['a': (int) 2.5f]]; \
+                ctx._source.l[-1].add(m.remove('k') ?: 3L % ctx._source.n--) } else ctx._source.s += Math.abs(-1)";
+    assert_eq!(
+        run_script(text).unwrap()["l"],
+        json!([1, [2, [1, {"a": 2}]]])
+    );
+    let script = Script::compile_text(text).unwrap();
+    let call = script.create_call(SOURCE_JSON, 0);
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..5000 {
+        let mut characters: Vec<_> = text.chars().collect();
+        let replacement = *characters.choose(&mut random).unwrap();
+        *characters.choose_mut(&mut random).unwrap() = replacement;
+        run_script(&String::from_iter(characters)).ok();
+        let mut code = call.code.to_vec();
+        *code.choose_mut(&mut random).unwrap() = random.random_range(0..32);
+        run_call(ScriptCall {
+            code: &code,
+            ..call
+        })
+        .ok();
+    }
+}
+
+#[test]
+fn prediction_has_the_unmapped_members_of_all_branches_with_their_types() {
+    let mapping = br#"{"mappings": {"properties": {
+        "price": {"type": "integer"}, "tag": {"type": "keyword"}, "size": {"properties": {"width": {"type": "long"}}}
+    }}}"#;
+    let schema = parse_index_definition("rows", mapping).unwrap().schema;
+    let predict = |text| {
+        Script::compile_text(text)
+            .unwrap()
+            .predict_members(&schema, r#"{"doc":{"on":true}}"#)
+    };
+    assert_eq!(predict("ctx._source.price--"), None);
+    let text = "if (ctx._source.absent > 1) ctx._source.sale = ctx._source.price * 0.5; else ctx._source.putAll(params.doc);
+                ctx._source.absent++; ctx._source.size.unit = 'cm'; ctx._source[ctx._source.tag] = 1";
+    assert_eq!(
+        serde_json::from_str::<Value>(&predict(text).unwrap()).unwrap(),
+        json!({"sale": 0.5, "on": true, "size": {"unit": "cm"}})
+    );
+}

@@ -1,0 +1,152 @@
+"""Scripted updates: each construct of the Painless subset, its errors, and seeded arithmetic on all numeric types."""
+
+import random
+from collections.abc import Iterator
+
+from servers import Json, Request
+
+INDEX_NAME = "scripts"
+MAPPING = {
+    "dynamic": False,
+    "properties": {
+        "stock": {"type": "integer"},
+        "price": {"type": "double"},
+        "tags": {"type": "keyword"},
+        "title": {"type": "text"},
+        "size": {"properties": {"width": {"type": "integer"}, "unit": {"type": "keyword"}}},
+    },
+}
+NUMBERS = {"stock": 15, "price": 19.99, "zero": 0, "low": -(2**31), "long": 2**62 + 1, "tiny": -2.5e-7}
+DOCUMENT = NUMBERS | {
+    "tags": ["a", "b"],
+    "title": "red é😀 shoe",
+    "size": {"width": 3, "unit": "cm", "inner": {"x": 1, "y": 2}},
+    "offers": [{"price": 1}, {"price": 2.5}],
+    "flag": True,
+    "unset": None,
+    "huge": 2**70,
+}
+PARAMS = {"count": 4, "factor": 0.9, "long": 5 * 10**9, "tag": "b", "list": [1, "x"], "map": {"width": 9, "new": [1]}}
+# `$` stands for `ctx._source`.
+SCRIPTS = r"""
+if ($.stock >= params.count) { $.stock -= params.count } else { ctx.op = 'noop' }
+if ($.stock >= 100) $.stock = 0; else if ($.flag) ctx.op = "none"; else { ctx.op = 'delete'; }
+if ($.stock > 1) if ($.flag && !($.price < 1) || $.absent.x) ctx.op = 'delete';
+if ($.flag) { $.r = 1; return; } $.r = 2
+ctx.op = 'unknown'
+$.r = [ctx.op, ctx._id, ctx._version, ctx._now > 0, ctx['_source']['stock']]
+$.stock *= params.factor; $.price *= 2; $.zero += params.long; $.long /= 0.5; $.low--; $.tiny %= 1e-7
+$.r = [$.stock++, ++$.stock, $.price--, --$.price, -$.low, - -$.stock, 2 - -1, 010, 3L, 1.1f, 2d, -2147483648]
+int i = $.stock; long l = i; double d; boolean b; String s; def x; i *= 1.5; $.r = [i++, i, l, d, b, s, x]
+def size = $.size; size.width += 1; Map inner = size.inner; inner.remove('x'); List tags = $.tags; tags[-1] = 'z'
+if ($.flag) { def a = 1; $.r = a } def a = 2; $.q = a
+$.r = [(int) $.price, (long) 1e30, (int) $.long, (float) $.price, (double) 1.1f, (int) -$.price]
+$.r = [Math.max($.stock, 3), Math.min(-0.0, 0.0), Math.abs($.low), Math.floor(-$.price), Math.ceil($.price)]
+$.r = [Math.round($.price), Math.round(-2.5), Math.round(0.49999999999999994), Math.round(0.0 / $.zero)]
+$.r = '' + $.price + $.tiny + 1e7 + 9999999.0 + 0.001 + 1.1f + $.long + $.flag + $.unset + 1.0 / $.zero
+$.title += ' sale'; $.absent += 'x'; $.r = 1 + 2 + 'it\'s' + "\"\\" + 1 + 2
+$.r = [$.title.length(), $.title.indexOf('s'), $.title.contains('é'), $.title.startsWith('x'), $.title.endsWith('e')]
+$.r = [$.title.compareTo('red'), $.title.compareTo('z'), $.title.isEmpty(), $.title.equals(1), $.price.toString()]
+if (!$.tags.contains('c')) { $.tags.add('c') } $.tags.remove($.tags.indexOf(params.tag)); $.tags.addAll(params.list)
+$.r = [$.tags.length, $.tags.size(), $.tags.isEmpty(), $.tags.get(1), params.list.contains(1L)]; $.tags.clear()
+$.offers[1].price *= 2; $.offers.add(['price': 3, 'tags': new ArrayList(), 'map': new HashMap(), 'none': [:]])
+$.size = params.map
+$.size.inner = ['z': 1]
+$.size.putAll(params.map); $.size.new.add(2); $.r = params.map
+$.r = [$.size.put('unit', null), $.size.putIfAbsent('unit', 'm'), $.size.size(), $.size.inner.isEmpty()]
+$.size.clear(); $.copy = $.size; $.copy.width = 1
+$.renamed = $.remove('title'); $.remove('absent'); $.remove('unset')
+$.r = [$.containsKey('unset'), $.containsKey('absent'), $.getOrDefault('absent', 1), $.getOrDefault('unset', 1)]
+$.putAll(params.map); $[params.tag] = $.get('huge')
+ctx._source = params.map; $.stock = 1
+$.clear()
+$.r = [$.absent?.x, $.absent?.size(), $.size?.width, $.unset ?: 'default', $.title ?: 'default']
+$.r = [$.stock == 15.0, $.tags == ['a', 'b'], $.size == params.map, $.unset == null, $.title != 1, $.flag == true]
+$.r = $.flag ? $.stock > 20 ? 'a' : 'b' : 'c' /* comment */ // comment
+$.stock = null; $.price = '12'; $.tags = 7; $.r = 0.0 / $.zero
+$.stock = 'many'
+$.stock = params.long
+$.size = 1
+$.price = 1.0 / $.zero
+$._id = 1
+$.absent += 1
+$.absent.x = 1
+$.absent.add(1)
+if ($.absent > 1) { $.r = 1 }
+if ($.stock) { $.r = 1 }
+$.stock += 'x'
+$.r = $.title < 'a'
+$.r = $.stock / $.zero
+$.r = $.tags[2]
+$.tags.remove($.tags.indexOf('absent'))
+$.r = $.stock.x
+$.title.add(1)
+int i = $.price; $.r = i
+params.count = 1
+$.stock
+$.stock -
+$.r = unknown
+$.r = 2147483648
+$.tags.unknown()
+def a = 1; def a = 2
+1 = 2
+""".strip().splitlines()
+OPERANDS = [*(f"$.{name}" for name in NUMBERS), "params.count", "params.factor", "params.long"]
+LITERALS = ["1", "7", "-3", "2147483647", "9000000000L", "0.1", "2.5f", "1e300"]
+UPDATE_PATH = f"/{INDEX_NAME}/_update"
+
+
+def create_script(source: str) -> Json:
+    return {"source": source.replace("$", "ctx._source"), "lang": "painless", "params": PARAMS}
+
+
+def list_option_requests() -> Iterator[Request]:
+    increment = create_script("$.stock += params.count; $.r = ctx.op")
+    for key, options in enumerate([{}, {"scripted_upsert": True}]):
+        body = {"script": increment, "_source": True} | options
+        yield Request("POST", f"{UPDATE_PATH}/upsert-{key}", body)
+        yield from [Request("POST", f"{UPDATE_PATH}/upsert-{key}", body | {"upsert": DOCUMENT})] * 2
+    for source in ["ctx.op = 'none'", "ctx.op = 'delete'", "$.absent.x = 1", "$.stock = 'many'"]:
+        body = {"script": create_script(source), "scripted_upsert": True, "upsert": {}, "_source": True}
+        yield Request("POST", f"{UPDATE_PATH}/absent", body)
+    for query in ["_source=stock,size.w*", "_source_excludes=size.inner,t*", "_source=false", "retry_on_conflict=3"]:
+        yield Request("POST", f"{UPDATE_PATH}/upsert-0?{query}", {"script": "ctx._source.stock++"})
+        yield from [Request("POST", f"{UPDATE_PATH}/upsert-0?{query}", {"doc": {"size": {"width": len(query)}}})] * 2
+    yield Request("POST", f"{UPDATE_PATH}/upsert-0?if_seq_no=99999999&if_primary_term=1", {"script": increment})
+    invalid_options: list[Json] = [{"doc": {}}, {"doc_as_upsert": True}]
+    for invalid in invalid_options:
+        yield Request("POST", f"{UPDATE_PATH}/upsert-0", {"script": increment} | invalid)
+
+
+class ScriptGenerator:
+    def __init__(self, generator: random.Random) -> None:
+        self.random = generator
+
+    def draw_number(self, depth: int) -> str:
+        if depth == 0:
+            return self.random.choice(OPERANDS)
+        left = self.draw_number(depth - 1)
+        right = self.random.choice([self.draw_number(self.random.randrange(depth)), self.random.choice(LITERALS)])
+        operator = self.random.choice("+-*/%")
+        cast = self.random.choice(["", "", "-", "(int) ", "(long) ", "(float) ", "(double) ", "Math.round"])
+        return self.random.choice([f"{left} {operator} {right}", f"{cast}({left} {operator} {right})"])
+
+    def draw_script(self) -> str:
+        target = self.random.choice(["zero", "low", "long", "tiny"])
+        assignment = f"$.{target} {self.random.choice(['', *'+-*/%'])}= {self.draw_number(2)}"
+        comparison = self.random.choice(["<", "<=", "==", "!=", ">", ">="])
+        condition = f"{self.draw_number(1)} {comparison} {self.draw_number(1)}"
+        return f"{assignment}; $.r = [{self.draw_number(3)}, {condition}, '' + ({self.draw_number(2)})]"
+
+    def list_requests(self, random_script_count: int) -> Iterator[Request]:
+        yield Request("PUT", f"/{INDEX_NAME}", {"settings": {"number_of_shards": 2}, "mappings": MAPPING})
+        random_scripts = [self.draw_script() for _ in range(random_script_count)]
+        for key, source in enumerate(SCRIPTS + random_scripts):
+            lines = [{"update": {"_id": key, "_source": True}}, {"script": create_script(source)}]
+            yield Request("POST", f"/{INDEX_NAME}/_bulk", [{"index": {"_id": key}}, DOCUMENT, *lines])
+        yield from list_option_requests()
+        yield Request("POST", f"/{INDEX_NAME}/_refresh")
+        names = ["stock", "price", "tags", "size.width", "size.unit"]
+        aggregations = {name: {"terms": {"field": name, "size": 100}} for name in names}
+        for query in [{"match_all": {}}, {"match": {"title": "sale"}}, {"match": {"title": "shoe"}}]:
+            yield Request("POST", f"/{INDEX_NAME}/_search", {"size": 0, "query": query, "aggs": aggregations})
