@@ -35,4 +35,4 @@ pub use config::NodeConfig;
 pub use inspect::{CatalogInspection, IndexInspector, ShardInspection, inspect_catalog};
 pub use node::{Node, NodeResources, describe_message, get_message_type};
 pub use replica::storage::cache::{Cache, DiskCache, MemoryCache};
-pub use rpc::{Message, MessageReceiver, Network, TcpNetwork};
+pub use rpc::{Message, MessageReceiver, Network, SegmentCounts, TcpNetwork};

@@ -15,6 +15,10 @@ pub enum Degradation {
     Delay,
     /// A fifth of the node's packets are lost, in both directions.
     PacketLoss,
+    /// A twentieth of the packets that the node sends are lost.
+    OutgoingPacketLoss,
+    /// A twentieth of the packets to the node are lost.
+    IncomingPacketLoss,
     /// The node sends fewer bytes per second than it needs to.
     BandwidthLimit,
     /// The node's PUTs take 0.8 s longer.
@@ -46,12 +50,19 @@ impl Cluster {
                 .add_fault(&[machine], &machines, fault, duration)
         };
         match degradation {
-            Degradation::Delay => add_link_fault(LinkFault::Stall(1.0, Duration::from_millis(100))),
+            Degradation::Delay => add_link_fault(LinkFault::AddLatency(Duration::from_millis(100))),
             Degradation::PacketLoss => {
-                let retransmission = LinkFault::Stall(0.2, Duration::from_millis(200));
+                let retransmission = LinkFault::LosePackets(0.2);
                 self.network
                     .add_partition(&[machine], &machines, retransmission, duration);
             }
+            Degradation::OutgoingPacketLoss => add_link_fault(LinkFault::LosePackets(0.05)),
+            Degradation::IncomingPacketLoss => self.network.add_fault(
+                &machines,
+                &[machine],
+                LinkFault::LosePackets(0.05),
+                duration,
+            ),
             Degradation::BandwidthLimit => add_link_fault(LinkFault::LimitBandwidth(1500.0)),
             Degradation::SlowPuts => {
                 add_put_fault(StoreFault::DelayRequest(Duration::from_millis(800)))

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshdex_cluster::{
-    Message, MessageReceiver, Network, Node, NodeDescriptor, NodeId, describe_message,
-    get_message_type,
+    Message, MessageReceiver, Network, Node, NodeDescriptor, NodeId, SegmentCounts,
+    describe_message, get_message_type,
 };
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -27,11 +27,15 @@ pub enum LinkFault {
     Delay(f64, u64),
     /// Messages arrive when the fault ends, as on a TCP connection that survives a partition.
     Hold,
-    /// With this probability a message takes this much longer, and later ones wait for it, as on a TCP connection.
-    Stall(f64, Duration),
+    /// Every message takes this much longer, in order.
+    AddLatency(Duration),
+    /// With this probability a message's packet is lost. TCP repeats it, and later messages wait for it.
+    LosePackets(f64),
     /// The sender's messages share one queue, which drains at this many bytes per second.
     LimitBandwidth(f64),
 }
+
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Stands in for TCP's back pressure and its fairness among connections, which bound a small message's delay.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(250);
@@ -115,6 +119,7 @@ impl SimulatedNetwork {
             network: self.clone(),
             node_id,
             machine,
+            segment_counts: Mutex::default(),
         })
     }
 
@@ -257,6 +262,7 @@ struct Endpoint {
     network: Arc<SimulatedNetwork>,
     node_id: NodeId,
     machine: usize,
+    segment_counts: Mutex<BTreeMap<NodeId, SegmentCounts>>,
 }
 
 impl Network for Endpoint {
@@ -271,6 +277,9 @@ impl Network for Endpoint {
         let encoded = Bytes::from(encoded);
         tracing::trace!(receiver, message = ?describe_message(&encoded));
         state.digest.update(&encoded);
+        let mut segment_counts = self.segment_counts.lock();
+        let path_counts = segment_counts.entry(to).or_default();
+        path_counts.sent_count += 1;
         let last_time = state
             .last_delivery_times
             .entry((self.machine, receiver))
@@ -295,7 +304,12 @@ impl Network for Endpoint {
                     delivery_time += random.draw_duration(0..limit_ms);
                 }
                 LinkFault::Hold => delivery_time = delivery_time.max(rule.end_time),
-                LinkFault::Stall(probability, delay) if random.draw_bool(probability) => {
+                LinkFault::LosePackets(probability) if random.draw_bool(probability) => {
+                    path_counts.lost_count += 1;
+                    *last_time = (now + RETRANSMISSION_TIMEOUT).max(*last_time);
+                    delivery_time = delivery_time.max(*last_time);
+                }
+                LinkFault::AddLatency(delay) => {
                     *last_time = (now + delay).max(*last_time);
                     delivery_time = delivery_time.max(*last_time);
                 }
@@ -308,7 +322,7 @@ impl Network for Endpoint {
                     *last_time = (*drain_time).max(*last_time);
                     delivery_time = delivery_time.max(*last_time);
                 }
-                LinkFault::Lose(_) | LinkFault::Delay(..) | LinkFault::Stall(..) => continue,
+                LinkFault::Lose(_) | LinkFault::Delay(..) | LinkFault::LosePackets(_) => continue,
             }
             rule.effect.record_effect();
         }
@@ -331,4 +345,8 @@ impl Network for Endpoint {
     }
 
     fn set_members(&self, _members: &[&NodeDescriptor]) {}
+
+    fn take_segment_counts(&self) -> Vec<(NodeId, SegmentCounts)> {
+        Vec::from_iter(std::mem::take(&mut *self.segment_counts.lock()))
+    }
 }

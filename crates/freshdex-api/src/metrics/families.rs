@@ -111,6 +111,9 @@ pub fn get_help(name: &str) -> &str {
         "thread_cpu_seconds" => "CPU time of each class of threads.",
         "transfer_chunk_limit" => "File chunks transferred at once.",
         "wal_segments" => "WAL segments of this node's shards.",
+        "packet_loss_ratio" => {
+            "The fraction of its packets to other nodes that this node steadily loses."
+        }
         "write_pressure" => "Writes slow down above 0 and are refused at 1.",
         _ if name.starts_with(QUERY_CPU_PREFIX) => {
             "Deprecated: use freshdex_query_cpu_seconds_total."

@@ -107,7 +107,7 @@ impl HttpClient {
         })
     }
 
-    /// Polls each node's readiness endpoint until the client is dropped. Requests avoid a node that answers 503.
+    /// Polls each node's readiness endpoint until the client is dropped. Requests avoid a node that answers 503 or not at all.
     pub fn start_readiness_checks(self: &Arc<Self>) {
         for node in 0..self.nodes.len() {
             tokio::spawn(Self::poll_readiness(Arc::downgrade(self), node));
@@ -117,10 +117,10 @@ impl HttpClient {
     async fn poll_readiness(client: Weak<Self>, node: usize) {
         while let Some(client) = client.upgrade() {
             let request = (Method::GET, "/_freshdex/ready", Bytes::new());
-            if let Ok(response) = client.send_to_node(node, request, READINESS_TIMEOUT).await {
-                let is_ready = response.status != StatusCode::SERVICE_UNAVAILABLE;
-                client.get_node(node).is_ready.store(is_ready, Relaxed);
-            }
+            let result = client.send_to_node(node, request, READINESS_TIMEOUT).await;
+            let is_ready =
+                result.is_ok_and(|response| response.status != StatusCode::SERVICE_UNAVAILABLE);
+            client.get_node(node).is_ready.store(is_ready, Relaxed);
             drop(client);
             tokio::time::sleep(READINESS_INTERVAL).await;
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use freshdex_core::{Error, Result};
@@ -32,6 +32,8 @@ pub(crate) struct CoordinatorHost {
     pub views: Views,
     /// Set while this node is unhealthy.
     pub(super) verdict: ArcSwapOption<Verdict>,
+    /// The `f32` of [`Self::get_packet_loss_ratio`].
+    pub(super) loss_ratio_bits: AtomicU32,
     /// The processes that are known to use this node's store. Messages of any other are ignored.
     pub verified_peers: ArcSwap<BTreeSet<NodeId>>,
     /// Why the stored cluster state cannot be used.
@@ -53,6 +55,7 @@ impl CoordinatorHost {
             publication: RwLock::default(),
             views: Views::default(),
             verdict: ArcSwapOption::empty(),
+            loss_ratio_bits: AtomicU32::new(0),
             verified_peers: ArcSwap::default(),
             state_error: RwLock::default(),
             control_store,
@@ -71,6 +74,11 @@ impl CoordinatorHost {
         if !self.views.is_requested.swap(true, Relaxed) {
             self.send_event(CoordinatorEvent::Wake);
         }
+    }
+
+    /// Returns the fraction of the packets to its peers that this node has lost lately.
+    pub(crate) fn get_packet_loss_ratio(&self) -> f32 {
+        f32::from_bits(self.loss_ratio_bits.load(Relaxed))
     }
 
     /// Fails if this node is unhealthy, and `is_relevant` holds for its verdict.

@@ -13,11 +13,6 @@ use crate::catalog::{ClusterState, NodeId};
 /// A member that is silent for this long is removed.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Replaces [`MEMBER_TIMEOUT`] for [`TIMEOUT_BACKOFF_PERIOD`] after a removed process has reported again. Each removal
-/// pauses all writes and adds load, so on an unsteady network or an overloaded cluster one would cause the next.
-const EXTENDED_MEMBER_TIMEOUT: Duration = Duration::from_millis(1800);
-const TIMEOUT_BACKOFF_PERIOD: Duration = Duration::from_secs(60);
-
 /// A member that is silent for this long is replaced by a new process with the same name.
 const RESTART_TIMEOUT: Duration = Duration::from_millis(300);
 
@@ -34,7 +29,7 @@ pub(super) struct Membership {
     start_time: Time,
     nodes: BTreeMap<NodeId, NodeTracker>,
     losses: Losses,
-    backoff_end_time: Time,
+    returned_nodes: Vec<NodeId>,
 }
 
 #[derive(Default)]
@@ -76,7 +71,7 @@ impl Membership {
             start_time: now,
             nodes,
             losses,
-            backoff_end_time: Time::ZERO,
+            returned_nodes: Vec::new(),
         }
     }
 
@@ -157,7 +152,7 @@ impl Membership {
                 .retain(|node_id, _| state.members.contains_key(node_id));
             let loss = self.losses.take_loss(&member.name);
             if loss.as_ref().is_some_and(|loss| loss.node_id == member.id) {
-                self.backoff_end_time = now + TIMEOUT_BACKOFF_PERIOD;
+                self.returned_nodes.push(member.id);
             }
             for key in loss.into_iter().flat_map(|loss| loss.shards) {
                 let placement = state
@@ -206,13 +201,8 @@ impl Membership {
     }
 
     pub(super) fn remove_silent_members(&mut self, now: Time, state: &mut ClusterState) {
-        let timeout = if now < self.backoff_end_time {
-            EXTENDED_MEMBER_TIMEOUT
-        } else {
-            MEMBER_TIMEOUT
-        };
         let is_lost = |node_id: &&NodeId| {
-            **node_id != state.coordinator && self.is_silent(now, **node_id, timeout)
+            **node_id != state.coordinator && self.is_silent(now, **node_id, MEMBER_TIMEOUT)
         };
         for node_id in state
             .members
@@ -227,7 +217,7 @@ impl Membership {
                 .expect("the id is one of the map's keys");
             tracing::warn!(
                 node = member.name,
-                "node removed: no report for {timeout:?}"
+                "node removed: no report for {MEMBER_TIMEOUT:?}"
             );
             self.nodes.remove(&node_id);
             self.last_removal_time = now;
@@ -235,6 +225,11 @@ impl Membership {
             state.draining.remove(&node_id);
             state.revision += 1;
         }
+    }
+
+    /// Returns the removed processes that have joined again since the last call.
+    pub(super) fn take_returned_nodes(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.returned_nodes)
     }
 
     pub(super) fn get_losses(&self) -> &Losses {

@@ -9,7 +9,10 @@ use crate::rpc::Context;
 
 impl Coordinator {
     pub(super) fn update_health(&mut self, context: &Context) {
-        let mut input = HealthInput::default();
+        let mut input = HealthInput {
+            returned_nodes: self.membership.take_returned_nodes(),
+            ..HealthInput::default()
+        };
         for &node_id in self.state.members.keys() {
             input.members.insert(node_id);
             if let Some(observation) = self.membership.find_observation(context.now, node_id) {

@@ -327,6 +327,10 @@ impl Service for Gateway {
                 "pending_queries",
                 (MAX_PENDING_QUERIES - self.replicas.query_permits.available_permits()) as f64,
             ),
+            (
+                "packet_loss_ratio",
+                self.coordinator.get_packet_loss_ratio().into(),
+            ),
             ("open_replicas", self.replicas.storages.load().len() as f64),
             ("open_exports", self.replicas.exports.lock().len() as f64),
             (

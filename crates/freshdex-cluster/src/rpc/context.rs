@@ -9,7 +9,7 @@ use freshdex_core::service::IndexId;
 use freshdex_runtime::{Runtime, Time};
 
 use super::clock::ClusterClock;
-use super::peers::PeerPaths;
+use super::peers::{PING_INTERVAL, PeerPaths};
 use super::{Body, Endpoint, Header, Message, Notification, NotificationKind, PathMessage};
 use crate::catalog::{ClusterState, IndexPublication, NodeId, ShardKey};
 use crate::config::NodeConfig;
@@ -143,8 +143,8 @@ impl Context {
         }
     }
 
-    fn ping_peer(&mut self, to: NodeId) {
-        if to != self.node_id && self.paths.start_ping(self.now, to) {
+    fn ping_peer(&mut self, to: NodeId, interval: Duration) {
+        if to != self.node_id && self.paths.start_ping(self.now, to, interval) {
             self.send_directly(to, PathMessage::Ping(self.now));
         }
     }
@@ -157,14 +157,16 @@ impl Context {
             .range(self.node_id..)
             .chain(state.members.range(..self.node_id));
         for (&node_id, _) in members.skip(1).take(OBSERVER_COUNT) {
-            self.ping_peer(node_id);
+            self.ping_peer(node_id, PING_INTERVAL);
         }
     }
 
     /// Sends directly or, across a partial partition, through the coordinator, which reaches every member.
     pub(crate) fn send_message<N: Notification>(&mut self, to: NodeId, message: N) {
         let coordinator = self.state.coordinator;
-        self.ping_peer(to);
+        // In a large cluster, these pings would be a tenth of all packets.
+        let interval_factor = (self.state.members.len() as u32 / 8).clamp(1, 3);
+        self.ping_peer(to, PING_INTERVAL * interval_factor);
         if to != coordinator && self.node_id != coordinator && self.paths.is_broken(self.now, to) {
             let header = Header::Relay { to, kind: N::KIND };
             let body = Body::new(message);

@@ -23,6 +23,25 @@ pub trait Network: Send + Sync + 'static {
     fn collect_counters(&self) -> Vec<(String, u64)> {
         Vec::new()
     }
+    /// Returns what was sent to each peer since the last call.
+    fn take_segment_counts(&self) -> Vec<(NodeId, SegmentCounts)>;
+}
+
+/// The TCP segments with data that a node has sent to a peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SegmentCounts {
+    pub sent_count: i32,
+    /// Retransmissions, less the duplicates that the peer has reported. Those can belong to an earlier period.
+    pub lost_count: i32,
+}
+
+impl std::iter::Sum for SegmentCounts {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), |total, counts| Self {
+            sent_count: total.sent_count.saturating_add(counts.sent_count),
+            lost_count: total.lost_count.saturating_add(counts.lost_count),
+        })
+    }
 }
 
 pub trait MessageReceiver: Send + Sync + 'static {

@@ -16,7 +16,7 @@ use self::call::Calls;
 pub(crate) use self::call::{Alternative, Request, create_reply_error};
 pub(crate) use self::context::{Context, EventSink};
 pub(crate) use self::message::{Body, Header, Lane, Notification, NotificationKind, RequestKind};
-pub use self::message::{Message, MessageReceiver, Network};
+pub use self::message::{Message, MessageReceiver, Network, SegmentCounts};
 pub(crate) use self::peers::PathMessage;
 pub use self::transport::TcpNetwork;
 use crate::catalog::{ClusterState, NodeDescriptor};

@@ -10,7 +10,7 @@ use strum::IntoStaticStr;
 use super::{Notification, NotificationKind};
 use crate::catalog::NodeId;
 
-const PING_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const PING_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A path that has left pings unanswered for this long is broken.
 const PATH_TIMEOUT: Duration = Duration::from_millis(400);
@@ -19,14 +19,8 @@ const PATH_TIMEOUT: Duration = Duration::from_millis(400);
 const BASE_DRIFT: Duration = Duration::from_micros(20);
 
 /// A median round trip covers the pings that were sent in this period.
-const ROUND_TRIP_WINDOW: Duration = Duration::from_secs(2);
+const ROUND_TRIP_WINDOW: Duration = Duration::from_secs(1);
 const MIN_SAMPLE_COUNT: usize = 4;
-
-/// A path loses packets if this many of its pings in the window were retransmitted.
-const MIN_LOSS_COUNT: usize = 3;
-const LOSS_WINDOW: Duration = Duration::from_secs(4);
-/// TCP notices the loss of a ping with the next packet, or after its timeout of 200 ms.
-const MIN_RETRANSMISSION_DELAY: Duration = Duration::from_millis(70);
 
 #[derive(Debug, IntoStaticStr, Serialize, Deserialize)]
 pub(crate) enum PathMessage {
@@ -56,27 +50,16 @@ struct Path {
     pings: VecDeque<(Time, Option<Duration>)>,
 }
 
-impl Path {
-    /// Returns the send time and round trip of the answered pings in [`LOSS_WINDOW`].
-    fn list_answered_pings(&self, now: Time) -> impl Iterator<Item = (Time, Duration)> + Clone {
-        let pings = self
-            .pings
-            .iter()
-            .filter(move |(send_time, _)| now < *send_time + LOSS_WINDOW);
-        pings.filter_map(|(send_time, round_trip)| Some((*send_time, (*round_trip)?)))
-    }
-}
-
 impl PeerPaths {
     /// Returns whether `to` is due for a ping, which the caller must then send.
-    pub(crate) fn start_ping(&mut self, now: Time, to: NodeId) -> bool {
+    pub(crate) fn start_ping(&mut self, now: Time, to: NodeId, interval: Duration) -> bool {
         let path = self.paths.entry(to).or_default();
-        let is_due = now >= path.last_ping_time + PING_INTERVAL;
+        let is_due = now >= path.last_ping_time + interval;
         if is_due {
             path.last_ping_time = now;
             path.unanswered_since.get_or_insert(now);
             path.pings
-                .retain(|(send_time, _)| now < *send_time + LOSS_WINDOW);
+                .retain(|(send_time, _)| now < *send_time + ROUND_TRIP_WINDOW);
             path.pings.push_back((now, None));
         }
         is_due
@@ -136,36 +119,6 @@ impl PeerPaths {
             .collect()
     }
 
-    /// Returns whether most paths lose packets, which means that this node's link does.
-    ///
-    /// TCP turns a loss into a delay on one connection. A stall of this node delays all of them, so a late ping counts
-    /// only if one that was sent no earlier was answered well before it.
-    pub(crate) fn has_packet_loss(&self, now: Time) -> bool {
-        let is_overtaken = |(send_time, round_trip): (Time, Duration)| {
-            let mut pings = self
-                .paths
-                .values()
-                .flat_map(|path| path.list_answered_pings(now));
-            pings.any(|(time, other)| {
-                time >= send_time
-                    && time + other + MIN_RETRANSMISSION_DELAY < send_time + round_trip
-            })
-        };
-        let is_lossy = |path: &&Path| {
-            let pings = path.list_answered_pings(now);
-            let pairs = pings.clone().zip(pings.skip(1));
-            let losses = pairs.filter(|(previous, ping)| {
-                ping.1 > previous.1 + MIN_RETRANSMISSION_DELAY && is_overtaken(*ping)
-            });
-            losses.take(MIN_LOSS_COUNT).count() == MIN_LOSS_COUNT
-        };
-        let paths = self
-            .paths
-            .values()
-            .filter(|path| now < path.last_ping_time + LOSS_WINDOW);
-        paths.clone().filter(is_lossy).count() > paths.count() / 2
-    }
-
     pub(crate) fn retain_peers(&mut self, is_member: impl Fn(&NodeId) -> bool) {
         self.paths.retain(|node_id, _| is_member(node_id));
     }
@@ -181,7 +134,7 @@ mod tests {
         for round in 0..10 {
             now += PING_INTERVAL;
             for (node_id, delay_ms) in (0..).map(NodeId).zip(delays_ms) {
-                assert!(paths.start_ping(now, node_id));
+                assert!(paths.start_ping(now, node_id, PING_INTERVAL));
                 let round_trip = Duration::from_millis(base_ms + delay_ms * u64::from(round > 0));
                 paths.record_pong(now + round_trip, node_id, now);
             }
@@ -229,38 +182,13 @@ mod tests {
     }
 
     #[test]
-    fn independent_delays_on_most_paths_are_packet_loss_and_stalls_are_not() {
-        let has_packet_loss = |get_delay_ms: fn(u64, u64) -> u64| {
-            let mut paths = PeerPaths::default();
-            for round in 1..40 {
-                let send_time = PING_INTERVAL * round as u32;
-                for peer in 0..3 {
-                    let round_trip = Duration::from_millis(5 + get_delay_ms(round, peer));
-                    paths.start_ping(send_time, NodeId(peer));
-                    paths.record_pong(send_time + round_trip, NodeId(peer), send_time);
-                }
-            }
-            paths.has_packet_loss(LOSS_WINDOW)
-        };
-        assert!(has_packet_loss(
-            |round, peer| 100 * u64::from(round % 10 == peer * 3)
-        ));
-        assert!(!has_packet_loss(
-            |round, _| 400_u64.saturating_sub(round % 10 * 100)
-        ));
-        assert!(!has_packet_loss(
-            |round, peer| 100 * u64::from(round % 5 == 0 && peer == 1)
-        ));
-    }
-
-    #[test]
     fn median_round_trip_ignores_stalls_unless_they_take_most_of_the_time() {
         for (stall_ms, period_ms, expected_ms) in [(400, 1000, 5), (450, 500, 255)] {
             let mut paths = PeerPaths::default();
             for send_ms in (1000..3000).step_by(100) {
                 let reply_ms = u64::max(send_ms, send_ms / period_ms * period_ms + stall_ms) + 5;
                 let send_time = Duration::from_millis(send_ms);
-                paths.start_ping(send_time, NodeId(0));
+                paths.start_ping(send_time, NodeId(0), PING_INTERVAL);
                 paths.record_pong(Duration::from_millis(reply_ms), NodeId(0), send_time);
             }
             assert_eq!(

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use freshdex_core::service::{ClusterStatus, NodeState};
 use freshdex_simulation::degradation::Degradation;
-use freshdex_simulation::store::{Method, StoreFault};
+use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -72,6 +72,30 @@ impl Fixture {
             );
             sleep(REQUEST_INTERVAL).await;
         }
+    }
+
+    /// Returns each shard's owner and epoch.
+    async fn list_owners(&self) -> Result<Vec<(Option<String>, u64)>> {
+        let shards = self
+            .workload
+            .cluster
+            .wait_until_green()
+            .await?
+            .shards
+            .into_iter();
+        Ok(shards.map(|shard| (shard.owner, shard.epoch)).collect())
+    }
+
+    async fn check_nothing_moved(&self, expected_owners: &[(Option<String>, u64)]) -> Result<()> {
+        ensure!(
+            self.sum_counters("stragglers").await == 0,
+            "a node was found unhealthy"
+        );
+        ensure!(
+            self.list_owners().await? == expected_owners,
+            "a shard changed its owner"
+        );
+        Ok(())
     }
 
     async fn fetch_status(&self, machine: usize) -> Result<(ClusterStatus, bool)> {
@@ -206,6 +230,12 @@ fn node_with_packet_loss_stops_delaying_the_others() {
 }
 
 #[test]
+fn node_with_light_packet_loss_in_one_direction_stops_delaying_the_others() {
+    check_each_role(Degradation::OutgoingPacketLoss);
+    check_each_role(Degradation::IncomingPacketLoss);
+}
+
+#[test]
 fn node_with_bandwidth_limit_stops_delaying_the_others() {
     check_each_role(Degradation::BandwidthLimit);
 }
@@ -249,16 +279,7 @@ fn shard_with_two_slow_replicas_moves_to_a_third_node() {
 fn slow_or_failing_store_and_short_stalls_move_nothing() {
     run_directed(SEED_COUNT, DENSE_TOPOLOGY, async |fixture| {
         let cluster = &fixture.workload.cluster;
-        let list_owners = async || {
-            let shards = cluster.wait_until_green().await?.shards;
-            anyhow::Ok(
-                shards
-                    .into_iter()
-                    .map(|shard| (shard.owner, shard.epoch))
-                    .collect::<Vec<_>>(),
-            )
-        };
-        let owners = list_owners().await?;
+        let owners = fixture.list_owners().await?;
         for fault in [
             StoreFault::DelayRequest(SECOND * 4 / 5),
             StoreFault::DelayRequest(SECOND * 3 / 2),
@@ -276,11 +297,24 @@ fn slow_or_failing_store_and_short_stalls_move_nothing() {
                 .pause_process(Duration::from_millis(400));
             fixture.send_requests(SECOND).await;
         }
-        ensure!(
-            fixture.sum_counters("stragglers").await == 0,
-            "a node was found unhealthy"
-        );
-        ensure!(list_owners().await? == owners, "a shard changed its owner");
-        Ok(())
+        fixture.check_nothing_moved(&owners).await
+    });
+}
+
+/// The stall swallows requests, and ends later for one owner, whose connections are replaced last.
+#[test]
+fn store_stall_that_ends_unevenly_moves_nothing() {
+    run_directed(SEED_COUNT / 2, SPARSE_TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let owners = fixture.list_owners().await?;
+        let late_machine = fixture.owner.process.machine;
+        let fault = [StoreFault::Discard, StoreFault::Fail][fixture.seed as usize % 2];
+        cluster.store.add_rule(4 * SECOND, move |_| Some(fault));
+        cluster.store.add_rule(8 * SECOND, move |request| {
+            (request.machine == late_machine && request.object_kind == ObjectKind::Segment)
+                .then_some(fault)
+        });
+        fixture.send_requests(12 * SECOND).await;
+        fixture.check_nothing_moved(&owners).await
     });
 }

@@ -4,6 +4,7 @@
 //! turns lasting symptoms into verdicts. A wrong verdict costs a failover and never a right answer.
 //! See `journal/health-model.md`.
 
+mod packet_loss;
 pub(super) mod sensor;
 mod symptoms;
 #[cfg(test)]
@@ -25,11 +26,14 @@ const MAX_EVIDENCE_GAP: Duration = Duration::from_millis(300);
 /// Slowness that begins after a verdict may come from the moved shards, so it leads to no verdict for this long.
 const SETTLING_PERIOD: Duration = Duration::from_secs(5);
 
+/// The store client repeats a request that a stall has swallowed within this time.
+const STORE_RECOVERY_PERIOD: Duration = Duration::from_secs(6);
+
 /// Without a symptom, a node serves again after the first period and owns shards after the second. Each relapse
-/// doubles both, because a node that is slow only under load looks healthy without it.
+/// quadruples both, because a node that is slow only under load looks healthy without it.
 const RECOVERY_PERIOD: Duration = Duration::from_secs(3);
 const PROBATION_PERIOD: Duration = Duration::from_secs(30);
-const MAX_BACKOFF_EXPONENT: u32 = 5;
+const MAX_BACKOFF_FACTOR: u32 = 32;
 
 /// A shard goes to the open replica with the lowest severity.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -129,9 +133,9 @@ impl Suspicion {
             Symptom::PutFailure | Symptom::CacheFailure => {
                 (self.failure_start_time.unwrap_or(now), 250)
             }
-            Symptom::SlowRoundTrips | Symptom::PacketLoss | Symptom::SlowPuts => {
-                (self.start_time, 2000)
-            }
+            Symptom::MissedReports => (self.start_time, 0),
+            Symptom::SlowRoundTrips | Symptom::PacketLoss => (self.start_time, 1500),
+            Symptom::SlowPuts => (self.start_time, 2000),
             // Longer than a new owner needs to catch up.
             Symptom::DownloadLag | Symptom::ApplyLag => (self.start_time, 3000),
         };
@@ -145,6 +149,7 @@ pub(super) struct HealthModel {
     last_symptom_times: BTreeMap<NodeId, Time>,
     suspicions: BTreeMap<NodeId, Suspicion>,
     last_verdict_time: Option<Time>,
+    store_recovery_time: Time,
 }
 
 impl HealthModel {
@@ -159,6 +164,7 @@ impl HealthModel {
             summary,
             suspicions: BTreeMap::new(),
             last_verdict_time: None,
+            store_recovery_time: Time::ZERO,
         }
     }
 
@@ -167,7 +173,17 @@ impl HealthModel {
     }
 
     pub(super) fn update_verdicts(&mut self, now: Time, input: &HealthInput<'_>) {
-        let mut symptoms = input.find_symptoms();
+        let mut symptoms = input.find_symptoms(|node_id| self.summary.is_unhealthy(node_id));
+        if input.is_store_stalled() {
+            self.store_recovery_time = now + STORE_RECOVERY_PERIOD;
+        }
+        if now < self.store_recovery_time {
+            symptoms.retain(|node_id, node_symptoms| {
+                let is_unhealthy = self.summary.is_unhealthy(*node_id);
+                node_symptoms.retain(|symptom| is_unhealthy || !symptom.can_follow_store_stall());
+                !node_symptoms.is_empty()
+            });
+        }
         // A standby can be behind because of its owner or a download, so that only prolongs a verdict.
         for &node_id in input
             .lagging_standbys
@@ -199,7 +215,9 @@ impl HealthModel {
 
     fn relax_verdicts(&mut self, now: Time) {
         self.summary.verdicts.retain(|node_id, verdict| {
-            let backoff_factor = 1 << verdict.relapse_count.min(MAX_BACKOFF_EXPONENT);
+            let backoff_factor = 4_u32
+                .saturating_pow(verdict.relapse_count)
+                .min(MAX_BACKOFF_FACTOR);
             let healthy_duration = now.saturating_sub(self.last_symptom_times[node_id]);
             let max_severity = if healthy_duration < RECOVERY_PERIOD * backoff_factor {
                 Severity::Degraded
@@ -207,6 +225,7 @@ impl HealthModel {
                 Severity::Probation
             };
             verdict.severity = verdict.severity.min(max_severity);
+            verdict.refuses_writes &= healthy_duration < RECOVERY_PERIOD;
             healthy_duration < PROBATION_PERIOD * backoff_factor
         });
         self.last_symptom_times
@@ -223,11 +242,11 @@ impl HealthModel {
         let Some(&symptom) = symptoms.first() else {
             return;
         };
-        if !self.summary.is_unhealthy(node_id)
-            && !self.confirm_suspicion(now, node_id, symptom, members)
-        {
-            return;
-        }
+        let previous = self.summary.verdicts.get(&node_id).copied();
+        let link_symptom = symptoms
+            .iter()
+            .copied()
+            .find(|symptom| symptom.delays_messages());
         let mut verdict = Verdict {
             severity: match symptom {
                 Symptom::PutFailure => Severity::WithoutStore,
@@ -235,31 +254,37 @@ impl HealthModel {
                 _ => Severity::Degraded,
             },
             symptom,
-            refuses_writes: symptoms.contains(&Symptom::SlowRoundTrips)
-                || symptoms.contains(&Symptom::PacketLoss),
-            relapse_count: 0,
+            refuses_writes: previous.is_some() && symptoms.contains(&Symptom::MissedReports),
+            relapse_count: previous.map_or(0, |previous| previous.relapse_count + 1),
         };
-        match self.summary.verdicts.get(&node_id) {
-            Some(previous) if previous.severity.is_unhealthy() => {
-                verdict.symptom = symptom.min(previous.symptom);
-                verdict.refuses_writes |= previous.refuses_writes;
-                verdict.relapse_count = previous.relapse_count;
+        if let Some(current) = self.summary.find_current_verdict(node_id) {
+            verdict.symptom = symptom.min(current.symptom);
+            verdict.relapse_count = current.relapse_count;
+            verdict.refuses_writes |= current.refuses_writes;
+            match link_symptom {
+                Some(symptom) => {
+                    verdict.refuses_writes |= self.confirm_symptom(now, node_id, symptom)
+                }
+                None => drop(self.suspicions.remove(&node_id)),
             }
-            Some(previous) => verdict.relapse_count = previous.relapse_count + 1,
-            None => {}
+        } else if self.confirm_symptom(now, node_id, symptom)
+            && (symptom.is_failure() || !self.is_verdict_limited(now, node_id, members))
+        {
+            verdict.refuses_writes |= symptom.delays_messages();
+            self.suspicions.remove(&node_id);
+            // The roles of a returning node moved when it was removed.
+            if symptom != Symptom::MissedReports {
+                self.last_verdict_time = Some(now);
+            }
+        } else {
+            return;
         }
         self.summary.verdicts.insert(node_id, verdict);
         self.last_symptom_times.insert(node_id, now);
     }
 
-    /// Returns whether the node becomes unhealthy now.
-    fn confirm_suspicion(
-        &mut self,
-        now: Time,
-        node_id: NodeId,
-        symptom: Symptom,
-        members: &BTreeSet<NodeId>,
-    ) -> bool {
+    /// Records that the node has `symptom`, and returns whether it has been a suspect for long enough.
+    fn confirm_symptom(&mut self, now: Time, node_id: NodeId, symptom: Symptom) -> bool {
         let suspicion = self.suspicions.entry(node_id).or_insert(Suspicion {
             start_time: now,
             failure_start_time: None,
@@ -269,20 +294,20 @@ impl HealthModel {
         suspicion.failure_start_time = symptom
             .is_failure()
             .then(|| suspicion.failure_start_time.unwrap_or(now));
+        suspicion.is_confirmed(now, symptom)
+    }
+
+    /// Returns whether a verdict for the slowness of a suspect would exceed the limit on their rate or number.
+    fn is_verdict_limited(&self, now: Time, node_id: NodeId, members: &BTreeSet<NodeId>) -> bool {
+        let start_time = self.suspicions[&node_id].start_time;
         let is_settling = self
             .last_verdict_time
-            .is_some_and(|time| suspicion.start_time > time && now < time + SETTLING_PERIOD);
+            .is_some_and(|time| start_time > time && now < time + SETTLING_PERIOD);
         let unhealthy_count = members
             .iter()
             .filter(|member| self.summary.is_unhealthy(**member))
             .count();
-        let is_limited = is_settling || unhealthy_count >= get_slow_node_limit(members.len());
-        if !suspicion.is_confirmed(now, symptom) || (is_limited && !symptom.is_failure()) {
-            return false;
-        }
-        self.suspicions.remove(&node_id);
-        self.last_verdict_time = Some(now);
-        true
+        is_settling || unhealthy_count >= get_slow_node_limit(members.len())
     }
 }
 

@@ -1,6 +1,7 @@
 //! Measures this node's inputs to the health model.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use freshdex_runtime::Time;
 use freshdex_wal::store::PutLatency;
 use futures::future::join_all;
 
+use super::packet_loss::{LossEstimator, get_shared_loss_ratio};
 use super::symptoms::PROBE_THRESHOLD;
 use super::{HealthSummary, Observation};
 use crate::catalog::get_cluster_directory;
@@ -34,6 +36,7 @@ pub(crate) struct HealthSensor {
     next_probe_time: Time,
     cache_error_count: u64,
     cache_error_end_time: Time,
+    loss_estimator: LossEstimator,
 }
 
 impl HealthSensor {
@@ -59,9 +62,13 @@ impl HealthSensor {
         if std::mem::replace(&mut self.cache_error_count, error_count) < error_count {
             self.cache_error_end_time = context.now + CACHE_ERROR_RETENTION;
         }
+        let samples = context.endpoint.network.take_segment_counts();
+        let segment_counts = self.loss_estimator.record_samples(context.now, samples);
+        let loss_ratio = get_shared_loss_ratio(segment_counts.values().copied());
+        host.loss_ratio_bits.store(loss_ratio.to_bits(), Relaxed);
         Observation {
             round_trips: context.paths.collect_round_trips(context.now),
-            has_packet_loss: context.paths.has_packet_loss(context.now),
+            segment_counts,
             puts,
             has_cache_failure: self.free_cache_bytes < MIN_FREE_CACHE_BYTES
                 || context.now < self.cache_error_end_time,

@@ -6,13 +6,22 @@ use std::time::Duration;
 use freshdex_wal::store::PutLatency;
 use serde::{Deserialize, Serialize};
 
+use super::packet_loss::get_shared_loss_ratio;
 use crate::catalog::NodeId;
+use crate::rpc::SegmentCounts;
 
 /// An outlier exceeds the median of the other nodes by this factor, and by a margin.
-const OUTLIER_FACTOR: u32 = 3;
-const ROUND_TRIP_MARGIN: Duration = Duration::from_millis(60);
-const PUT_MARGIN: Duration = Duration::from_millis(400);
-const PUT_FAILURE_MARGIN: Duration = Duration::from_millis(900);
+const OUTLIER_FACTOR: f32 = 3.0;
+const LOSS_RATIO_MARGIN: f32 = 0.02;
+const ROUND_TRIP_MARGIN_SECONDS: f32 = 0.06;
+const PUT_MARGIN_SECONDS: f32 = 0.4;
+const PUT_FAILURE_MARGIN_SECONDS: f32 = 0.9;
+
+/// An unhealthy node has little load, so it recovers only within this part of each margin.
+const RECOVERY_MARGIN_FRACTION: f32 = 0.33;
+
+/// The store is stalled once it has answered no PUT of most nodes for this long.
+const STORE_STALL_THRESHOLD: Duration = Duration::from_secs(2);
 
 /// While one node's PUTs take this long, every node measures its own for the comparison.
 pub(crate) const PROBE_THRESHOLD: Duration = Duration::from_millis(250);
@@ -28,7 +37,8 @@ const MIN_OBSERVER_COUNT: usize = 2;
 pub(crate) struct Observation {
     /// The median round trip to each peer that it pings.
     pub round_trips: BTreeMap<NodeId, Duration>,
-    pub has_packet_loss: bool,
+    /// What it has sent to each peer lately.
+    pub segment_counts: BTreeMap<NodeId, SegmentCounts>,
     pub puts: PutLatency,
     pub has_cache_failure: bool,
     /// The admission pressure that would drain the queue on its link.
@@ -54,6 +64,7 @@ impl Observation {
 pub(crate) enum Symptom {
     PutFailure,
     CacheFailure,
+    MissedReports,
     SlowRoundTrips,
     PacketLoss,
     SlowPuts,
@@ -66,8 +77,9 @@ impl Symptom {
         match self {
             Self::PutFailure => "the object store accepts the other nodes' PUTs, and not its own",
             Self::CacheFailure => "its cache disk is full or fails writes",
+            Self::MissedReports => "it was removed for not reporting, and has returned",
             Self::SlowRoundTrips => "it answered pings far more slowly than the other nodes",
-            Self::PacketLoss => "it lost packets, and so answered more slowly than the other nodes",
+            Self::PacketLoss => "it lost far more packets than the other nodes",
             Self::SlowPuts => "it wrote to the object store far more slowly than the other nodes",
             Self::DownloadLag => "it downloaded flushed files far more slowly than the other nodes",
             Self::ApplyLag => "it applied writes far more slowly than the other nodes",
@@ -78,6 +90,18 @@ impl Symptom {
     pub(super) fn is_failure(self) -> bool {
         matches!(self, Self::PutFailure | Self::CacheFailure)
     }
+
+    pub(super) fn delays_messages(self) -> bool {
+        matches!(self, Self::SlowRoundTrips | Self::PacketLoss)
+    }
+
+    /// Returns whether a stall of the store causes the symptom too, while requests are repeated and the backlog drains.
+    pub(super) fn can_follow_store_stall(self) -> bool {
+        matches!(
+            self,
+            Self::PutFailure | Self::SlowPuts | Self::DownloadLag | Self::ApplyLag
+        )
+    }
 }
 
 #[derive(Default)]
@@ -85,6 +109,8 @@ pub(crate) struct HealthInput<'a> {
     pub members: BTreeSet<NodeId>,
     /// Of the members that have reported lately.
     pub observations: BTreeMap<NodeId, &'a Observation>,
+    /// The processes that were removed for their silence, and have joined again since the last input.
+    pub returned_nodes: Vec<NodeId>,
     /// The owners that apply batches more slowly than a standby of theirs.
     pub lagging_owners: BTreeSet<NodeId>,
     pub lagging_standbys: BTreeSet<NodeId>,
@@ -103,30 +129,35 @@ pub(super) fn find_median<T: Copy + PartialOrd>(values: impl Iterator<Item = T>)
 
 /// Returns the nodes whose value is far above the median of the other nodes' `references`.
 fn list_outliers(
-    values: &BTreeMap<NodeId, Duration>,
-    references: &BTreeMap<NodeId, Duration>,
-    margin: Duration,
+    values: &BTreeMap<NodeId, f32>,
+    references: &BTreeMap<NodeId, f32>,
+    get_margin: impl Fn(NodeId) -> f32,
 ) -> Vec<NodeId> {
-    let is_outlier = |node_id: NodeId, value: Duration| {
+    let is_outlier = |node_id: NodeId, value: f32| {
         let others = references.iter().filter(|(other, _)| **other != node_id);
-        find_median(others.map(|(_, reference)| *reference))
-            .is_some_and(|median| value - margin > median && value / OUTLIER_FACTOR > median)
+        find_median(others.map(|(_, reference)| *reference)).is_some_and(|median| {
+            value - get_margin(node_id) > median && value / OUTLIER_FACTOR > median
+        })
     };
     values
         .iter()
-        .filter(|(node_id, value)| **value > margin && is_outlier(**node_id, **value))
+        .filter(|(node_id, value)| {
+            **value > get_margin(**node_id) && is_outlier(**node_id, **value)
+        })
         .map(|(node_id, _)| *node_id)
         .collect()
 }
 
 impl HealthInput<'_> {
-    fn collect_values(
+    fn collect_seconds(
         &self,
         get_value: impl Fn(&Observation) -> Option<Duration>,
-    ) -> BTreeMap<NodeId, Duration> {
+    ) -> BTreeMap<NodeId, f32> {
         self.observations
             .iter()
-            .filter_map(|(node_id, observation)| Some((*node_id, get_value(observation)?)))
+            .filter_map(|(node_id, observation)| {
+                Some((*node_id, get_value(observation)?.as_secs_f32()))
+            })
             .collect()
     }
 
@@ -143,6 +174,25 @@ impl HealthInput<'_> {
             .then(|| *round_trips[((count - 1) / 2).min(count.saturating_sub(3))])
     }
 
+    /// Returns the loss ratio of the paths from `node_id` or of those to it, whichever is higher.
+    fn get_loss_ratio(&self, node_id: NodeId) -> f32 {
+        let outgoing = (self.observations.get(&node_id).into_iter())
+            .flat_map(|observation| observation.segment_counts.values());
+        let incoming = (self.observations.values())
+            .filter_map(|observation| observation.segment_counts.get(&node_id));
+        get_shared_loss_ratio(outgoing.copied()).max(get_shared_loss_ratio(incoming.copied()))
+    }
+
+    pub(super) fn is_store_stalled(&self) -> bool {
+        let stalled_nodes = self.observations.values().filter(|observation| {
+            let PutLatency {
+                maximum, pending, ..
+            } = observation.puts;
+            maximum.is_none() && pending > Some(STORE_STALL_THRESHOLD)
+        });
+        stalled_nodes.count() * 2 > self.members.len()
+    }
+
     /// Returns the members for which `has_symptom` holds, unless they are several and over `1 / divisor` of all.
     fn list_minority(&self, divisor: usize, has_symptom: impl Fn(&NodeId) -> bool) -> Vec<NodeId> {
         let mut node_ids: Vec<_> = self.members.iter().copied().filter(has_symptom).collect();
@@ -153,23 +203,30 @@ impl HealthInput<'_> {
         node_ids
     }
 
-    pub(super) fn find_symptoms(&self) -> BTreeMap<NodeId, BTreeSet<Symptom>> {
+    pub(super) fn find_symptoms(
+        &self,
+        is_unhealthy: impl Fn(NodeId) -> bool,
+    ) -> BTreeMap<NodeId, BTreeSet<Symptom>> {
+        let list_slow_nodes = |values, references, margin: f32| {
+            list_outliers(values, references, |node_id| match is_unhealthy(node_id) {
+                true => margin * RECOVERY_MARGIN_FRACTION,
+                false => margin,
+            })
+        };
         let round_trips = (self.members.iter())
-            .filter_map(|&node_id| Some((node_id, self.find_round_trip(node_id)?)))
+            .filter_map(|&node_id| Some((node_id, self.find_round_trip(node_id)?.as_secs_f32())))
             .collect();
-        let pending_ages = self.collect_values(|observation| observation.puts.pending);
-        let put_latencies = self.collect_values(Observation::get_put_latency);
-        let put_bounds = self.collect_values(Observation::get_put_bound);
+        let pending_ages = self.collect_seconds(|observation| observation.puts.pending);
+        let put_latencies = self.collect_seconds(Observation::get_put_latency);
+        let put_bounds = self.collect_seconds(Observation::get_put_bound);
         let cache_failures = self.list_minority(2, |node_id| {
             self.observations
                 .get(node_id)
                 .is_some_and(|observation| observation.has_cache_failure)
         });
-        let lossy_nodes = self.list_minority(4, |node_id| {
-            self.observations
-                .get(node_id)
-                .is_some_and(|observation| observation.has_packet_loss)
-        });
+        let loss_ratios = (self.members.iter())
+            .map(|&node_id| (node_id, self.get_loss_ratio(node_id)))
+            .collect();
         // Under a uniform overload, about half of the replicas are behind their counterparts.
         let lagging_owners = self.list_minority(4, |node_id| self.lagging_owners.contains(node_id));
         let pressured_standbys = self.list_minority(4, |node_id| {
@@ -179,18 +236,22 @@ impl HealthInput<'_> {
         for (symptom, node_ids) in [
             (
                 Symptom::PutFailure,
-                list_outliers(&pending_ages, &put_bounds, PUT_FAILURE_MARGIN),
+                list_outliers(&pending_ages, &put_bounds, |_| PUT_FAILURE_MARGIN_SECONDS),
             ),
             (Symptom::CacheFailure, cache_failures),
+            (Symptom::MissedReports, self.returned_nodes.clone()),
             (
                 Symptom::SlowRoundTrips,
-                list_outliers(&round_trips, &round_trips, ROUND_TRIP_MARGIN),
+                list_slow_nodes(&round_trips, &round_trips, ROUND_TRIP_MARGIN_SECONDS),
             ),
             (
                 Symptom::SlowPuts,
-                list_outliers(&put_latencies, &put_bounds, PUT_MARGIN),
+                list_slow_nodes(&put_latencies, &put_bounds, PUT_MARGIN_SECONDS),
             ),
-            (Symptom::PacketLoss, lossy_nodes),
+            (
+                Symptom::PacketLoss,
+                list_slow_nodes(&loss_ratios, &loss_ratios, LOSS_RATIO_MARGIN),
+            ),
             (Symptom::DownloadLag, pressured_standbys),
             (Symptom::ApplyLag, lagging_owners),
         ] {

@@ -1,6 +1,7 @@
 use freshdex_wal::store::PutLatency;
 
 use super::*;
+use crate::rpc::SegmentCounts;
 
 const MS: Duration = Duration::from_millis(1);
 
@@ -10,13 +11,15 @@ enum Fault {
     PutLatencyMs(u32),
     PutFailure,
     FullCache,
-    PacketLoss,
+    OutgoingLoss,
+    IncomingLoss,
     ApplyLag,
     StandbyPressure(f32),
 }
 
-const FAULTS: [(Fault, Symptom); 7] = [
-    (Fault::PacketLoss, Symptom::PacketLoss),
+const FAULTS: [(Fault, Symptom); 8] = [
+    (Fault::OutgoingLoss, Symptom::PacketLoss),
+    (Fault::IncomingLoss, Symptom::PacketLoss),
     (Fault::StandbyPressure(0.6), Symptom::DownloadLag),
     (Fault::DelayMs(100), Symptom::SlowRoundTrips),
     (Fault::PutLatencyMs(850), Symptom::SlowPuts),
@@ -53,8 +56,17 @@ impl TestCluster {
         };
         let peers = (0..self.node_count).filter(|peer| *peer != node);
         let own_fault = faulty_nodes.contains(&node).then_some(fault);
+        let count_segments = |peer| SegmentCounts {
+            sent_count: 1000,
+            lost_count: match fault {
+                Fault::OutgoingLoss if faulty_nodes.contains(&node) => 50,
+                Fault::IncomingLoss if faulty_nodes.contains(&peer) => 50,
+                _ => 1,
+            },
+        };
         Observation {
             round_trips: peers
+                .clone()
                 .map(|peer| (NodeId(peer), get_delay(node) + get_delay(peer)))
                 .collect(),
             puts: match own_fault {
@@ -66,13 +78,20 @@ impl TestCluster {
                 _ => create_puts(50),
             },
             has_cache_failure: matches!(own_fault, Some(Fault::FullCache)),
-            has_packet_loss: matches!(own_fault, Some(Fault::PacketLoss)),
+            segment_counts: peers
+                .map(|peer| (NodeId(peer), count_segments(peer)))
+                .collect(),
             link_pressure: 0.0,
         }
     }
 
     /// Returns the unhealthy nodes after `seconds` in which `faulty_nodes` have `fault`.
-    fn run_fault(&mut self, fault: Fault, faulty_nodes: &[u64], seconds: u32) -> Vec<u64> {
+    fn run_fault(
+        &mut self,
+        fault: Fault,
+        faulty_nodes: &[u64],
+        seconds: impl Into<f64>,
+    ) -> Vec<u64> {
         let observations: Vec<_> = (0..self.node_count)
             .map(|node| self.create_observation(node, fault, faulty_nodes))
             .collect();
@@ -82,6 +101,7 @@ impl TestCluster {
         let input = HealthInput {
             members: (0..self.node_count).map(NodeId).collect(),
             observations: (0..).map(NodeId).zip(&observations).collect(),
+            returned_nodes: Vec::new(),
             lagging_owners: lagging_nodes.copied().map(NodeId).collect(),
             lagging_standbys: BTreeSet::new(),
             standby_pressures: match fault {
@@ -92,7 +112,7 @@ impl TestCluster {
                 _ => BTreeMap::new(),
             },
         };
-        for _ in 0..seconds * 10 {
+        for _ in 0..(seconds.into() * 10.0) as u32 {
             self.now += 100 * MS;
             self.model.update_verdicts(self.now, &input);
         }
@@ -116,7 +136,10 @@ fn lasting_fault_on_one_node_gets_a_verdict_with_its_symptom() {
             assert_eq!(verdict.symptom, symptom);
             assert_eq!(
                 verdict.refuses_writes,
-                matches!(fault, Fault::DelayMs(_) | Fault::PacketLoss)
+                matches!(
+                    fault,
+                    Fault::DelayMs(_) | Fault::OutgoingLoss | Fault::IncomingLoss
+                )
             );
         }
     }
@@ -146,7 +169,7 @@ fn small_or_interrupted_slowness_gets_no_verdict() {
             .is_empty()
     );
     for node in [1, 2, 1, 2, 1] {
-        assert!(cluster.run_fault(DELAY, &[node], 2).is_empty());
+        assert!(cluster.run_fault(DELAY, &[node], 1.5).is_empty());
     }
 }
 
@@ -181,14 +204,14 @@ fn verdicts_for_slowness_are_limited_in_rate_and_number() {
 }
 
 #[test]
-fn relapse_doubles_recovery_and_probation() {
+fn relapse_quadruples_recovery_and_probation() {
     let mut cluster = TestCluster::new(4);
     cluster.run_fault(DELAY, &[1], 3);
     cluster.run_fault(DELAY, &[], 4);
     assert_eq!(cluster.get_severity(1), Severity::Probation);
     cluster.run_fault(DELAY, &[1], 3);
-    assert_eq!(cluster.run_fault(DELAY, &[], 5), [1]);
-    cluster.run_fault(DELAY, &[], 54);
+    assert_eq!(cluster.run_fault(DELAY, &[], 11), [1]);
+    cluster.run_fault(DELAY, &[], 108);
     assert_eq!(cluster.get_severity(1), Severity::Probation);
     cluster.run_fault(DELAY, &[], 2);
     assert_eq!(cluster.get_severity(1), Severity::Healthy);

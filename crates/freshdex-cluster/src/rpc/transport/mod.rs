@@ -10,6 +10,7 @@
 
 mod handshake;
 mod link;
+mod segments;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -29,7 +30,8 @@ use tokio::time::{sleep, timeout};
 
 use self::handshake::{Authenticator, PeerStream};
 use self::link::Link;
-use super::{Lane, Message, MessageReceiver, Network};
+use self::segments::SegmentMeter;
+use super::{Lane, Message, MessageReceiver, Network, SegmentCounts};
 use crate::catalog::{ClusterIdentity, NodeDescriptor, NodeId};
 
 const RETAINED_BUFFER_BYTES: usize = 4 << 20;
@@ -63,6 +65,7 @@ struct Peer {
     address: String,
     links: [Arc<Link>; Lane::ALL.len()],
     writers: [OnceLock<AbortHandle>; Lane::ALL.len()],
+    segment_meter: SegmentMeter,
 }
 
 impl Drop for Peer {
@@ -144,6 +147,7 @@ impl TcpNetwork {
                 address,
                 links: Default::default(),
                 writers: Default::default(),
+                segment_meter: SegmentMeter::default(),
             })
         };
         peers.entry(member.id).or_insert_with(create_peer).clone()
@@ -220,6 +224,11 @@ impl Network for TcpNetwork {
         }
         counters
     }
+
+    fn take_segment_counts(&self) -> Vec<(NodeId, SegmentCounts)> {
+        let take_counts = |peer: &Arc<Peer>| (peer.id, peer.segment_meter.take_counts());
+        self.peers.read().values().map(take_counts).collect()
+    }
 }
 
 fn log_connection_error(address: &str, error: &io::Error) {
@@ -242,7 +251,7 @@ fn configure_socket(stream: &TcpStream) -> io::Result<()> {
 /// nodes would send messages that nobody reads until the socket buffers are full.
 struct PeerReader {
     stream: ReadHalf<PeerStream>,
-    socket: socket2::Socket,
+    socket: Arc<socket2::Socket>,
 }
 
 impl Drop for PeerReader {
@@ -252,7 +261,7 @@ impl Drop for PeerReader {
 }
 
 fn split_stream(stream: PeerStream) -> io::Result<(PeerReader, WriteHalf<PeerStream>)> {
-    let socket = socket2::SockRef::from(stream.get_ref().0.get_ref()).try_clone()?;
+    let socket = Arc::new(socket2::SockRef::from(stream.get_ref().0.get_ref()).try_clone()?);
     let (stream, writer) = tokio::io::split(stream);
     Ok((PeerReader { stream, socket }, writer))
 }
@@ -263,6 +272,7 @@ async fn read_frames(
     node: Arc<OnceLock<Weak<dyn MessageReceiver>>>,
     counters: &LaneCounters,
 ) -> io::Result<()> {
+    peer.segment_meter.add_socket(&reader.socket);
     let mut buffer = BytesMut::new();
     loop {
         let frame_bytes = buffer
