@@ -42,6 +42,12 @@ pub(crate) fn retain_rows(row_ids: &mut Vec<RowId>, mut predicate: impl FnMut(Ro
     row_ids.truncate(retained_count);
 }
 
+/// The row of a dead index entry can lie beyond the blocks of the snapshot.
+#[inline]
+fn get_mask(masks: &[u64], block: u32) -> u64 {
+    masks.get(block as usize).copied().unwrap_or(0)
+}
+
 /// An immutable set of existing rows.
 #[derive(Debug)]
 pub(crate) enum RowSet {
@@ -64,7 +70,7 @@ impl RowSet {
         match self {
             Self::Sparse(row_ids) => row_ids.binary_search(&row_id).is_ok(),
             Self::Dense { masks, .. } => {
-                masks[(row_id / BLOCK_SIZE) as usize] >> (row_id % BLOCK_SIZE) & 1 == 1
+                get_mask(masks, row_id / BLOCK_SIZE) >> (row_id % BLOCK_SIZE) & 1 == 1
             }
         }
     }
@@ -80,7 +86,7 @@ impl RowSet {
                     .take_while(|&row_id| row_id / BLOCK_SIZE == block);
                 block_rows.fold(0, |mask, row_id| mask | 1 << (row_id % BLOCK_SIZE))
             }
-            Self::Dense { masks, .. } => masks[block as usize],
+            Self::Dense { masks, .. } => get_mask(masks, block),
         }
     }
 
@@ -282,7 +288,7 @@ impl ScoredRows {
             RowSet::Sparse(row_ids) => row_ids.binary_search(&row_id).ok(),
             RowSet::Dense { masks, .. } => {
                 let (block, bit) = ((row_id / BLOCK_SIZE) as usize, 1 << (row_id % BLOCK_SIZE));
-                let mask = masks[block];
+                let mask = *masks.get(block)?;
                 (mask & bit != 0)
                     .then(|| (self.block_ranks[block] + (mask & (bit - 1)).count_ones()) as usize)
             }

@@ -12,6 +12,8 @@ use freshdex_core::schema::{Analyzer, Field, FieldInput, FieldKind, MemberId, Ve
 use freshdex_core::{FieldId, Schema};
 use itertools::Itertools;
 
+use crate::directory::PresenceLayout;
+
 pub type ColumnId = usize;
 pub type FamilyId = usize;
 pub type AttributeId = usize;
@@ -24,6 +26,10 @@ pub const DOCUMENT_VERSION_COLUMN: ColumnId = 2;
 /// The steady time at which the last delete of the key expires. An existing row has it only while it is later than
 /// that of a new plain delete.
 pub const DELETE_EXPIRY_COLUMN: ColumnId = 3;
+/// The `_seq_no` of a row whose last change was maintenance and not a write. Otherwise it is zero.
+pub const SEQUENCE_NUMBER_COLUMN: ColumnId = 4;
+/// The address of the row's set of listed columns. It is the last column that every layout has.
+pub const PRESENCE_COLUMN: ColumnId = 5;
 
 /// The row records, from which the directory is rebuilt.
 pub const ROWS_FAMILY: FamilyId = 0;
@@ -178,6 +184,7 @@ pub struct Layout {
     pub delta_family: FamilyId,
     /// An upper bound of the JSON text of a row without a delta.
     pub max_small_source_bytes: usize,
+    pub presence: PresenceLayout,
 }
 
 /// What the versions of a schema so far have used of the limited families.
@@ -192,7 +199,7 @@ impl Layout {
     pub fn new(schema: &Schema) -> Self {
         use ColumnKind::{Address, Wide};
         let mut layout = Self {
-            columns: vec![Wide, Address, Wide, Wide],
+            columns: vec![Wide, Address, Wide, Wide, Wide, Address],
             ..Self::default()
         };
         layout.families.push(Family {
@@ -248,6 +255,7 @@ impl Layout {
         }
         layout.connect_members(schema);
         layout.max_small_source_bytes = layout.bound_small_source(schema);
+        layout.presence = PresenceLayout::new(&layout);
         layout
     }
 
@@ -257,6 +265,12 @@ impl Layout {
 
     pub fn get_member(&self, member_id: MemberId) -> &MemberLayout {
         &self.members[usize::from(member_id)]
+    }
+
+    /// Returns the member whose mirror field is `field_id`.
+    pub fn find_mirrored_member(&self, field_id: FieldId) -> Option<MemberId> {
+        let &member_id = self.get_field(field_id).members.first()?;
+        (self.get_member(member_id).mirror_field == Some(field_id)).then_some(member_id)
     }
 
     /// Returns the group that stores the member `name`.

@@ -1,14 +1,14 @@
 //! One fixed-width value per row, and the encodings of those values.
 //!
-//! The *bits* of a cell are what a column stores. Zero bits mean "no value" in every encoding, so a column that is
-//! never written needs no memory.
+//! The *bits* of a cell are what a column stores. Zero bits mean "no value" in every encoding, and a column
+//! with few other cells needs memory only for those.
 
 use freshdex_core::{RowId, Version};
 
 use super::kernels;
 use crate::layout::ColumnKind;
-use crate::memory::sync::{AtomicU64, Ordering, fence, get_zero_words};
-use crate::memory::{AtomicArray, prefetch_line};
+use crate::memory::sync::{AtomicU64, Ordering, fence};
+use crate::memory::{AdaptiveArray, ReplacedWords, WordBuffer, prefetch_line};
 
 /// Block `b` holds the rows `64 * b..64 * (b + 1)`, and bit `i` of its masks stands for row `64 * b + i`.
 pub const BLOCK_ROW_COUNT: usize = 64;
@@ -67,14 +67,14 @@ pub struct BlockMatch {
 pub struct Column {
     pub kind: ColumnKind,
     /// A narrow column packs two rows into each word.
-    words: AtomicArray,
+    words: AdaptiveArray,
 }
 
 impl Column {
     pub fn new(kind: ColumnKind) -> Self {
         Self {
             kind,
-            words: AtomicArray::default(),
+            words: AdaptiveArray::default(),
         }
     }
 
@@ -101,26 +101,29 @@ impl Column {
     /// # Safety
     /// No other thread stores to the block of `row_id`. In an address column, `bits` is zero or a `ThinBytes` address
     /// without another owner, and that of a key is UTF-8. In the state column, the row's undo records lead back to the
-    /// version of every commit point, existing or future, that is below the version in `bits`.
+    /// version of every commit point, existing or future, that is below the version in `bits`. The caller keeps
+    /// the result until all current readers are gone.
     #[inline(always)]
-    pub unsafe fn store_bits(&self, row_id: RowId, bits: u64) {
+    #[must_use]
+    pub unsafe fn store_bits(&self, row_id: RowId, bits: u64) -> Option<ReplacedWords> {
         let index = self.get_word_index(row_id);
         let shift = row_id % 2 * 32;
         let word = match self.is_narrow() {
             true => self.words.load_word(index) & !(u64::from(u32::MAX) << shift) | bits << shift,
             false => bits,
         };
-        self.words.store_word(index, word);
+        // SAFETY: guaranteed by the caller.
+        unsafe { self.words.store_word(index, word) }
     }
 
     #[inline(always)]
-    pub(super) fn find_word(&self, row_id: RowId) -> &AtomicU64 {
-        self.words.find_word(self.get_word_index(row_id))
+    pub(super) fn find_address(&self, row_id: RowId) -> *const AtomicU64 {
+        self.words.find_address(self.get_word_index(row_id))
     }
 
     #[inline(always)]
     pub fn prefetch_bits(&self, row_id: RowId) {
-        prefetch_line(self.find_word(row_id));
+        prefetch_line(self.find_address(row_id));
     }
 
     /// Returns the bits of [`MULTIPLE_CELL`], the highest of the column.
@@ -162,28 +165,35 @@ impl Column {
     }
 
     #[inline(always)]
-    pub(super) fn get_block_words(&self, block: u32) -> &[AtomicU64] {
-        let first_index = self.get_word_index(block * BLOCK_ROW_COUNT as u32);
-        &self
-            .words
-            .get_words(first_index)
-            .unwrap_or(get_zero_words())[..BLOCK_ROW_COUNT >> u32::from(self.is_narrow())]
+    fn get_block_word_count(&self) -> usize {
+        BLOCK_ROW_COUNT >> u32::from(self.is_narrow())
+    }
+
+    #[inline(always)]
+    pub(super) fn read_block_words<'a>(
+        &'a self,
+        block: u32,
+        buffer: &'a mut WordBuffer,
+    ) -> &'a [AtomicU64] {
+        let word_count = self.get_block_word_count();
+        self.words
+            .read_words(block * word_count as u32, word_count, buffer)
     }
 
     /// Prefetches the newest cells of a block.
     #[inline]
     pub fn prefetch_block(&self, block: u32) {
-        self.get_block_words(block)
-            .iter()
-            .step_by(8)
-            .for_each(|word| prefetch_line(word));
+        let word_count = self.get_block_word_count();
+        self.words
+            .prefetch_words(block * word_count as u32, word_count);
     }
 
     /// Loads the newest cells of a block.
     #[inline]
     pub fn load_block(&self, block: u32, cells: &mut [Cell; BLOCK_ROW_COUNT]) {
+        let mut buffer = None;
         let words = self
-            .get_block_words(block)
+            .read_block_words(block, &mut buffer)
             .iter()
             .map(|word| word.load(Ordering::Relaxed));
         if self.is_narrow() {
@@ -200,26 +210,12 @@ impl Column {
         fence(Ordering::Acquire);
     }
 
-    /// Loads the newest bits of `row_ids`. Prefetches overlap three times as many cache misses as the loads alone.
+    /// Loads the newest bits of `row_ids`.
     #[inline]
     pub fn load_rows(&self, row_ids: impl Iterator<Item = RowId> + Clone, output: &mut [u64]) {
-        const WINDOW_ROW_COUNT: usize = 256;
         let shift = u32::from(self.is_narrow());
-        // Locating a word takes several times the instructions of loading it, so that is done once.
-        let mut words = [self.words.find_word(0); WINDOW_ROW_COUNT];
-        let mut later_rows = row_ids.clone();
-        for window in output.chunks_mut(WINDOW_ROW_COUNT) {
-            let mut row_count = 0;
-            for (word, row_id) in words.iter_mut().zip(&mut later_rows) {
-                *word = self.words.find_word(row_id >> shift);
-                prefetch_line(*word);
-                row_count += 1;
-            }
-            window
-                .iter_mut()
-                .zip(&words[..row_count])
-                .for_each(|(bits, word)| *bits = word.load(Ordering::Acquire));
-        }
+        self.words
+            .gather_words(row_ids.clone().map(|row_id| row_id >> shift), output);
         if self.is_narrow() {
             output
                 .iter_mut()
@@ -322,8 +318,10 @@ mod tests {
             let get_bits = |row_id: RowId| {
                 u64::from(row_id).wrapping_mul(u64::MAX / 977) & column.get_multiple_bits()
             };
-            // SAFETY: the column is not part of a directory.
-            (0..70 * 64).for_each(|row_id| unsafe { column.store_bits(row_id, get_bits(row_id)) });
+            for row_id in 0..70 * 64 {
+                // SAFETY: the column is not part of a directory.
+                drop(unsafe { column.store_bits(row_id, get_bits(row_id)) });
+            }
             let row_ids = (5..)
                 .zip(masks)
                 .flat_map(|(block, &mask)| list_bits(mask).map(move |row| block * 64 + row));
@@ -349,7 +347,7 @@ mod tests {
                     .encode_value(value)
                     .unwrap_or(column.get_multiple_bits());
                 // SAFETY: the column is not part of a directory.
-                unsafe { column.store_bits(64 + index as u32 * 3, bits) };
+                drop(unsafe { column.store_bits(64 + index as u32 * 3, bits) });
             }
             for (&lower, &upper) in iproduct!(&values, &values) {
                 let mut expected = BlockMatch::default();

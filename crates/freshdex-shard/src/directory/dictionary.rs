@@ -4,10 +4,11 @@
 //! its id is reused only after every reader that could have looked it up is gone.
 
 use super::column::Column;
+use super::writer::Garbage;
 use super::{BLOCK_ROW_COUNT, Cell, SPAN_BLOCK_COUNT};
 use crate::layout::ColumnKind;
 use crate::memory::sync::{AtomicBool, AtomicU32, Ordering};
-use crate::memory::{AtomicArray, HashIndex, HashTable, ThinBytes, list_bits};
+use crate::memory::{AtomicArray, HashIndex, ThinBytes, list_bits};
 
 /// A keyword's number in its attribute's dictionary. Ids have no order and differ between replicas.
 pub type KeywordId = u32;
@@ -168,19 +169,20 @@ pub struct KeywordReferences {
 }
 
 impl KeywordReferences {
-    /// Adds a reference to `value`. Returns its id, and a hash table that the insertion replaced.
+    /// Adds a reference to `value`. Returns its id, and passes the memory that the insertion replaces to `retire`.
     ///
     /// # Safety
-    /// The caller is the only writer of `dictionary`, and keeps the returned table until all current readers are gone.
+    /// The caller is the only writer of `dictionary`, and keeps that memory until all current readers are gone.
     pub unsafe fn acquire_keyword(
         &mut self,
         dictionary: &Dictionary,
         value: &str,
-    ) -> (KeywordId, Option<HashTable>) {
+        mut retire: impl FnMut(Garbage),
+    ) -> KeywordId {
         // SAFETY: the caller is the only writer, so nothing is unlinked during the lookup.
         if let Some(id) = unsafe { KeywordDictionary::new(dictionary) }.find_id(value) {
             self.add_reference(id);
-            return (id, None);
+            return id;
         }
         let id = self.free_ids.pop().unwrap_or_else(|| {
             self.counts.push(0);
@@ -201,12 +203,17 @@ impl KeywordReferences {
             .encode_value(compute_signature(value.as_bytes(), 0))
             .expect("a signature has 60 bits");
         // SAFETY: the caller is the only writer, and the column holds neither addresses nor states.
-        unsafe { dictionary.signatures.store_bits(id, signature) };
+        if let Some(words) = unsafe { dictionary.signatures.store_bits(id, signature) } {
+            retire(Garbage::Words(words));
+        }
         dictionary
             .values
             .store_word(id, ThinBytes::allocate_bytes(value.as_bytes()));
         // SAFETY: guaranteed by the caller.
-        (id, unsafe { dictionary.ids.insert_id(hash, id) })
+        if let Some(table) = unsafe { dictionary.ids.insert_id(hash, id) } {
+            retire(Garbage::HashTable(table));
+        }
+        id
     }
 
     /// Adds a reference to a value that has one already.

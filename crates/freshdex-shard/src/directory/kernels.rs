@@ -142,11 +142,15 @@ impl Scan<'_> {
             first_block,
             blocks,
         } = self;
+        let mut buffer = None;
         if blocks == u64::MAX {
             // The next span probably follows, so the prefetches continue into it.
             for offset in 0..u64::BITS {
                 column.prefetch_block(first_block + offset + PREFETCH_BLOCK_COUNT);
-                visit(offset, column.get_block_words(first_block + offset));
+                visit(
+                    offset,
+                    column.read_block_words(first_block + offset, &mut buffer),
+                );
             }
             return;
         }
@@ -158,7 +162,10 @@ impl Scan<'_> {
             if let Some(later_offset) = later_offsets.next() {
                 column.prefetch_block(first_block + later_offset);
             }
-            visit(offset, column.get_block_words(first_block + offset));
+            visit(
+                offset,
+                column.read_block_words(first_block + offset, &mut buffer),
+            );
         }
     }
 }

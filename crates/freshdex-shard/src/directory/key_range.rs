@@ -91,12 +91,13 @@ impl<'a> DirectoryView<'a> {
     /// Like [`Self::retain_span_in_key_range`], but reads every key.
     #[inline]
     pub(crate) fn compare_span_keys(&self, first_block: u32, masks: &mut [u64], range: &KeyRange) {
-        let get_addresses = |block| self.directory.columns[KEY_COLUMN].get_block_words(block);
+        let keys = &self.directory.columns[KEY_COLUMN];
+        let mut buffer = None;
         for (block, mask) in (first_block..).zip(masks).filter(|(_, mask)| **mask != 0) {
-            get_addresses(block + 1)
+            keys.read_block_words(block + 1, &mut buffer)
                 .iter()
                 .for_each(|address| ThinBytes::prefetch_bytes(address.load(Ordering::Relaxed)));
-            let candidates = collect_bits(get_addresses(block), |address| {
+            let candidates = collect_bits(keys.read_block_words(block, &mut buffer), |address| {
                 match address.load(Ordering::Acquire) {
                     0 => false,
                     // SAFETY: the key was current after the commit point was created, so only a later batch can retire it.

@@ -13,14 +13,15 @@ use freshdex_core::schema::HashRange;
 use freshdex_core::{EntryId, Error, Result, RowId, Version};
 use parking_lot::Mutex;
 
+use super::presence::PresenceSet;
 use super::record::{RecordPart, RowKind, decode_record, filter_record, write_row_record};
-use super::writer::encode_inline_cell;
+use super::writer::{Garbage, encode_inline_cell};
 use super::{
     BLOCK_ROW_COUNT, Directory, DirectoryView, DirectoryWriter, KeywordDictionary, KeywordId,
     Stamp, get_block, hash_key, hash_keyword,
 };
-use crate::layout::{AttributeId, ColumnKind, KEY_COLUMN, Layout, STATE_COLUMN};
-use crate::memory::{ThinBytes, prefetch_bytes};
+use crate::layout::{AttributeId, ColumnKind, KEY_COLUMN, Layout, PRESENCE_COLUMN, STATE_COLUMN};
+use crate::memory::{ReplacedWords, ThinBytes, prefetch_bytes};
 use crate::stored::StoredSegment;
 
 /// Large enough that the lock is rarely contended, and small enough that a range's buffers stay in the L2 cache.
@@ -170,6 +171,7 @@ struct RangeSummary {
     absent_rows: Vec<(EntryId, RowKind)>,
     lists: Vec<(AttributeId, RowId)>,
     highest_version: Version,
+    replaced_words: Vec<ReplacedWords>,
 }
 
 /// A keyword of a block, and the element of the block's values that receives its id.
@@ -212,8 +214,14 @@ impl<R: RowRecords> DirectoryLoader<R> {
                 return;
             }
             let row_ids = start as RowId..row_id_bound.min(start + RANGE_ROW_COUNT) as RowId;
-            if let Err(error) = self.load_range(row_ids, &mut arena) {
-                self.shared.lock().error.get_or_insert(error);
+            let mut summary = RangeSummary::default();
+            let result = self.load_range(row_ids, &mut arena, &mut summary);
+            let mut shared = self.shared.lock();
+            for words in summary.replaced_words {
+                shared.writer.retire_garbage(Garbage::Words(words));
+            }
+            if let Err(error) = result {
+                shared.error.get_or_insert(error);
             }
         }
     }
@@ -237,8 +245,12 @@ impl<R: RowRecords> DirectoryLoader<R> {
         error.map_or(Ok((writer, remembered_deletes)), Err)
     }
 
-    fn load_range(&self, row_ids: Range<RowId>, arena: &mut Bump) -> Result<()> {
-        let mut summary = RangeSummary::default();
+    fn load_range(
+        &self,
+        row_ids: Range<RowId>,
+        arena: &mut Bump,
+        summary: &mut RangeSummary,
+    ) -> Result<()> {
         for start in row_ids.clone().step_by(BLOCK_ROW_COUNT) {
             arena.reset();
             let block_row_ids = start
@@ -253,7 +265,7 @@ impl<R: RowRecords> DirectoryLoader<R> {
                     .eq(block_row_ids)
             );
             // SAFETY: each range is taken by one thread, and the assertion keeps the rows within it.
-            unsafe { self.load_block(&records, &mut summary) }?;
+            unsafe { self.load_block(&records, summary) }?;
         }
         let SharedState {
             writer,
@@ -299,19 +311,25 @@ impl<R: RowRecords> DirectoryLoader<R> {
         // Each cell takes the next values.
         let (mut cells, mut values) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
         let (mut lookups, mut existing_rows) = (Vec::with_capacity(capacity), 0);
+        let mut presence_sets = vec![PresenceSet::default(); records.len()];
         for (offset, &(entry @ EntryId { row_id, version }, record)) in records.iter().enumerate() {
             let kind = decode_record(layout, version, record, |part| match part {
                 RecordPart::Key(key) => {
                     summary.key_hashes.push((hash_key(key), row_id));
                     let address = ThinBytes::allocate_bytes(key.as_bytes());
                     // SAFETY: the address is new, and its content is UTF-8.
-                    unsafe { directory.columns[KEY_COLUMN].store_bits(row_id, address) };
+                    let words =
+                        unsafe { directory.columns[KEY_COLUMN].store_bits(row_id, address) };
+                    summary.replaced_words.extend(words);
                 }
                 RecordPart::Cell(column_id, bits) => {
                     let column = &directory.columns[column_id];
                     assert!(column.kind != ColumnKind::Address);
+                    presence_sets[offset].update_cell(layout, column_id, bits);
+
                     // SAFETY: the column holds no addresses, and the state is stored later.
-                    unsafe { column.store_bits(row_id, bits) };
+                    let words = unsafe { column.store_bits(row_id, bits) };
+                    summary.replaced_words.extend(words);
                 }
                 RecordPart::ValueCount(attribute_id, value_count) => {
                     cells.push((attribute_id, row_id, value_count))
@@ -335,7 +353,8 @@ impl<R: RowRecords> DirectoryLoader<R> {
             summary.highest_version = summary.highest_version.max(version);
             let state = Stamp::new(version, kind == RowKind::Existing);
             // SAFETY: the writer creates no commit point below `highest_version`.
-            unsafe { directory.columns[STATE_COLUMN].store_bits(row_id, state.0) };
+            let words = unsafe { directory.columns[STATE_COLUMN].store_bits(row_id, state.0) };
+            summary.replaced_words.extend(words);
             match kind {
                 RowKind::Existing => existing_rows |= 1 << offset,
                 _ => summary.absent_rows.push((entry, kind)),
@@ -354,13 +373,31 @@ impl<R: RowRecords> DirectoryLoader<R> {
             let attribute = &layout.attributes[attribute_id];
             let column = &directory.columns[attribute.cell_column];
             let inline_bits = encode_inline_cell(column, values);
+            let bits = inline_bits.unwrap_or(column.get_multiple_bits());
+            presence_sets[row_id as usize % BLOCK_ROW_COUNT].update_cell(
+                layout,
+                attribute.cell_column,
+                bits,
+            );
+
             // SAFETY: `assert_column_kinds` has checked that the column holds neither addresses nor states.
-            unsafe { column.store_bits(row_id, inline_bits.unwrap_or(column.get_multiple_bits())) };
+            let words = unsafe { column.store_bits(row_id, bits) };
+            summary.replaced_words.extend(words);
             if inline_bits.is_none() {
                 summary.lists.push((attribute_id, row_id));
                 let address = ThinBytes::allocate_bytes(bytemuck::cast_slice(values));
                 // SAFETY: the address is new, and is not that of a key.
-                unsafe { directory.columns[attribute.list_column].store_bits(row_id, address) };
+                let words =
+                    unsafe { directory.columns[attribute.list_column].store_bits(row_id, address) };
+                summary.replaced_words.extend(words);
+            }
+        }
+        for ((entry, _), presence) in records.iter().zip(&presence_sets) {
+            if let Some(address) = presence.to_bytes().map(ThinBytes::allocate_bytes) {
+                let column = &directory.columns[PRESENCE_COLUMN];
+                // SAFETY: the address is new, and is not that of a key.
+                let words = unsafe { column.store_bits(entry.row_id, address) };
+                summary.replaced_words.extend(words);
             }
         }
         Ok(())

@@ -19,6 +19,7 @@ mod list_blocks;
 mod loader;
 mod match_cache;
 mod prefetch;
+mod presence;
 mod record;
 mod undo;
 mod updater;
@@ -42,12 +43,13 @@ pub use key_range::KeyRange;
 pub use loader::{DirectoryLoader, StoredRecords};
 pub use match_cache::{CachedMatches, MatchCache};
 pub use prefetch::CellPrefetches;
+pub use presence::{ColumnContent, PresenceLayout, UNLISTED_ATTRIBUTE_COUNT};
 pub use record::{filter_record, write_row_record};
 pub use updater::DirectoryUpdater;
 pub use view::{DirectoryView, Liveness};
 pub use writer::DirectoryWriter;
 
-use crate::layout::{ColumnId, ColumnKind, KEY_COLUMN, Layout, STATE_COLUMN};
+use crate::layout::{ColumnId, ColumnKind, KEY_COLUMN, Layout, PRESENCE_COLUMN, STATE_COLUMN};
 use crate::memory::{AtomicArray, GrowingList, HashIndex, ThinBytes};
 use bounds::BlockBounds;
 use column::Column;
@@ -130,6 +132,7 @@ fn collect_bits<T>(items: &[T], predicate: impl Fn(&T) -> bool) -> u64 {
 fn assert_column_kinds(layout: &Layout) {
     assert_eq!(layout.columns[STATE_COLUMN], ColumnKind::Wide);
     assert_eq!(layout.columns[KEY_COLUMN], ColumnKind::Address);
+    assert_eq!(layout.columns[PRESENCE_COLUMN], ColumnKind::Address);
     for attribute in &layout.attributes {
         assert_ne!(attribute.cell_column, STATE_COLUMN);
         assert_ne!(layout.columns[attribute.cell_column], ColumnKind::Address);

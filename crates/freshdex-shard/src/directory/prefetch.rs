@@ -6,13 +6,13 @@ use freshdex_core::RowId;
 use super::{DirectoryCells, DirectoryView, get_block};
 use crate::layout::ColumnId;
 use crate::memory::prefetch_line;
-use crate::memory::sync::{AtomicU64, get_zero_words};
+use crate::memory::sync::AtomicU64;
 
 const MAX_PENDING_WORD_COUNT: usize = 96;
 
 pub struct CellPrefetches<'a> {
     directory: &'a DirectoryCells,
-    words: [&'a AtomicU64; MAX_PENDING_WORD_COUNT],
+    words: [*const AtomicU64; MAX_PENDING_WORD_COUNT],
     word_count: usize,
 }
 
@@ -21,13 +21,13 @@ impl<'a> CellPrefetches<'a> {
     pub fn new(view: DirectoryView<'a>) -> Self {
         Self {
             directory: view.directory,
-            words: [&get_zero_words()[0]; MAX_PENDING_WORD_COUNT],
+            words: [std::ptr::null(); MAX_PENDING_WORD_COUNT],
             word_count: 0,
         }
     }
 
     #[inline(always)]
-    fn push_word(&mut self, word: &'a AtomicU64) {
+    fn push_word(&mut self, word: *const AtomicU64) {
         if self.word_count >= MAX_PENDING_WORD_COUNT {
             self.prefetch_cells();
         }
@@ -37,7 +37,7 @@ impl<'a> CellPrefetches<'a> {
 
     #[inline(always)]
     pub fn push_cell(&mut self, column_id: ColumnId, row_id: RowId) {
-        self.push_word(self.directory.columns[column_id].find_word(row_id));
+        self.push_word(self.directory.columns[column_id].find_address(row_id));
     }
 
     /// Adds what every change of a row touches.

@@ -8,9 +8,11 @@ use freshdex_core::schema::HashRange;
 use freshdex_core::{RowId, Version};
 use smallvec::{SmallVec, smallvec};
 
+use super::presence::{ColumnContent, UNLISTED_ATTRIBUTE_COUNT, UNLISTED_STAMP_COUNT};
 use super::{AttributeColumn, DirectoryView, KeywordId, MISSING_CELL, Stamp};
 use crate::layout::{
-    AttributeId, ColumnId, DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, STATE_COLUMN,
+    AttributeId, ColumnId, DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout,
+    SEQUENCE_NUMBER_COLUMN, STATE_COLUMN,
 };
 
 // These four functions use postcard's encodings. Its own are not inlined, and a record has about 25 values.
@@ -103,6 +105,45 @@ impl VersionCoder {
     }
 }
 
+/// Precedes a `_seq_no` that differs from the record's version.
+const SEQUENCE_NUMBER_TAG: u64 = 0;
+
+/// The lowest stamp index and attribute id that the next tag of a record can name. A tag holds the distance from them.
+struct TagCoder {
+    stamp_index: usize,
+    attribute_id: AttributeId,
+}
+
+impl TagCoder {
+    /// Starts after the stamps and attributes that a record has by position.
+    fn new(layout: &Layout, is_compact: bool) -> Self {
+        let limit_count = |count: usize, limit| if is_compact { count.min(limit) } else { count };
+        Self {
+            stamp_index: limit_count(layout.initial_stamp_count, UNLISTED_STAMP_COUNT),
+            attribute_id: limit_count(layout.initial_attribute_count, UNLISTED_ATTRIBUTE_COUNT),
+        }
+    }
+
+    fn encode_tag(&mut self, content: ColumnContent) -> u64 {
+        let (first_tag, next_id, id) = match content {
+            ColumnContent::Stamp(index) => (1, &mut self.stamp_index, index),
+            ColumnContent::Attribute(id) => (2, &mut self.attribute_id, id),
+        };
+        first_tag + 2 * (id - std::mem::replace(next_id, id + 1)) as u64
+    }
+
+    fn decode_tag(&mut self, tag: u32) -> ColumnContent {
+        let advance = |next_id: &mut usize| {
+            *next_id += tag.div_ceil(2) as usize;
+            *next_id - 1
+        };
+        match tag.is_multiple_of(2) {
+            false => ColumnContent::Stamp(advance(&mut self.stamp_index)),
+            true => ColumnContent::Attribute(advance(&mut self.attribute_id)),
+        }
+    }
+}
+
 /// Appends the record of a row's last change in `view`.
 pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec<u8>) {
     let (layout, state) = (view.get_layout(), view.read_stamp(STATE_COLUMN, row_id));
@@ -118,15 +159,14 @@ pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec
         return write_varint(output, view.read_bits(DELETE_EXPIRY_COLUMN, row_id));
     }
     let mut coder = VersionCoder::new(state.get_version());
-    let (initial_columns, added_columns) =
-        layout.stamp_columns.split_at(layout.initial_stamp_count);
-    for &column_id in initial_columns {
+    let mut tags = TagCoder::new(layout, true);
+    for &column_id in &layout.stamp_columns[..tags.stamp_index] {
         write_varint(
             output,
             coder.encode_stamp(view.read_stamp(column_id, row_id)),
         );
     }
-    for attribute_id in 0..layout.initial_attribute_count {
+    for attribute_id in 0..tags.attribute_id {
         write_values(view.get_attribute(attribute_id), row_id, output);
     }
     let delta_stamp = view.read_stamp(layout.get_delta_column(), row_id);
@@ -135,31 +175,40 @@ pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec
         false => 0,
     };
     let suffix = [delta_distance, view.read_bits(DELETE_EXPIRY_COLUMN, row_id)];
-    if suffix == [0; 2]
-        && added_columns.is_empty()
-        && layout.attributes.len() == layout.initial_attribute_count
-    {
-        return;
-    }
     let suffix_start = output.len();
     suffix
         .into_iter()
         .for_each(|value| write_varint(output, value));
     let suffix_end = output.len();
-    for (offset, &column_id) in (0..).zip(added_columns) {
-        let stamp = view.read_stamp(column_id, row_id);
-        if stamp.is_present() {
-            write_varint(output, 2 * offset + 1);
-            write_varint(output, coder.encode_stamp(stamp));
-        }
+    if let sequence_number @ 1.. = view.read_bits(SEQUENCE_NUMBER_COLUMN, row_id) {
+        write_varint(output, SEQUENCE_NUMBER_TAG);
+        write_varint(output, sequence_number);
     }
-    for (offset, attribute_id) in (0..).zip(layout.initial_attribute_count..layout.attributes.len())
-    {
-        let column = view.get_attribute(attribute_id);
-        if column.get_cell(row_id) != MISSING_CELL {
-            write_varint(output, 2 * offset + 2);
-            write_values(column, row_id, output);
+    let mut write_tagged = |content| match content {
+        ColumnContent::Stamp(index) => {
+            let stamp = view.read_stamp(layout.stamp_columns[index], row_id);
+            if stamp.is_present() {
+                write_varint(output, tags.encode_tag(content));
+                write_varint(output, coder.encode_stamp(stamp));
+            }
         }
+        ColumnContent::Attribute(attribute_id) => {
+            let column = view.get_attribute(attribute_id);
+            if column.get_cell(row_id) != MISSING_CELL {
+                write_varint(output, tags.encode_tag(content));
+                write_values(column, row_id, output);
+            }
+        }
+    };
+    for index in layout.initial_stamp_count..layout.stamp_columns.len().min(UNLISTED_STAMP_COUNT) {
+        write_tagged(ColumnContent::Stamp(index));
+    }
+    for id in layout.initial_attribute_count..layout.attributes.len().min(UNLISTED_ATTRIBUTE_COUNT)
+    {
+        write_tagged(ColumnContent::Attribute(id));
+    }
+    for (_, column) in view.list_present_columns(row_id) {
+        write_tagged(column.content);
     }
     if suffix == [0; 2] && output.len() == suffix_end {
         output.truncate(suffix_start);
@@ -241,9 +290,8 @@ pub(super) fn decode_record<'a>(
         return record.is_empty().then_some(RowKind::RememberedDelete);
     }
     let mut coder = VersionCoder::new(version);
-    let (initial_columns, added_columns) =
-        layout.stamp_columns.split_at(layout.initial_stamp_count);
-    for &column_id in initial_columns {
+    let mut tags = TagCoder::new(layout, is_compact);
+    for &column_id in &layout.stamp_columns[..tags.stamp_index] {
         if !is_compact {
             read_stamp(&mut record, version, column_id, &mut visit)?;
             continue;
@@ -254,7 +302,7 @@ pub(super) fn decode_record<'a>(
             visit(RecordPart::Cell(column_id, stamp.0));
         }
     }
-    for attribute_id in 0..layout.initial_attribute_count {
+    for attribute_id in 0..tags.attribute_id {
         read_values(&mut record, layout, attribute_id, is_compact, &mut visit)?;
     }
     if !record.is_empty() {
@@ -265,13 +313,20 @@ pub(super) fn decode_record<'a>(
         ));
     }
     while !record.is_empty() {
-        let tag = read_varint(&mut record)?.checked_sub(1)? as usize;
-        if tag.is_multiple_of(2) {
-            let stamp = Stamp::new(coder.decode_version(read_varint(&mut record)?)?, true);
-            visit(RecordPart::Cell(*added_columns.get(tag / 2)?, stamp.0));
-        } else {
-            let attribute_id = layout.initial_attribute_count + tag / 2;
-            read_values(&mut record, layout, attribute_id, true, &mut visit)?;
+        let tag = read_varint(&mut record)?;
+        if tag == SEQUENCE_NUMBER_TAG {
+            visit(RecordPart::Cell(
+                SEQUENCE_NUMBER_COLUMN,
+                read_varint(&mut record)?,
+            ));
+            continue;
+        }
+        match tags.decode_tag(tag.try_into().ok()?) {
+            ColumnContent::Stamp(index) => {
+                let stamp = Stamp::new(coder.decode_version(read_varint(&mut record)?)?, true);
+                visit(RecordPart::Cell(*layout.stamp_columns.get(index)?, stamp.0));
+            }
+            ColumnContent::Attribute(id) => read_values(&mut record, layout, id, true, &mut visit)?,
         }
     }
     Some(RowKind::Existing)

@@ -6,10 +6,12 @@ use super::commit_point::CommitState;
 use super::undo::UndoRecord;
 use super::{
     AttributeColumn, BLOCK_ROW_COUNT, CommitPoint, Directory, DirectoryCells, KeywordDictionary,
-    KeywordId, SPAN_BLOCK_COUNT, Stamp, get_block, get_first_change_after, hash_key,
-    list_candidate_blocks,
+    KeywordId, SPAN_BLOCK_COUNT, Stamp, UNLISTED_ATTRIBUTE_COUNT, get_block,
+    get_first_change_after, hash_key, list_candidate_blocks,
 };
-use crate::layout::{AttributeId, ColumnId, FamilyId, KEY_COLUMN, Layout, STATE_COLUMN};
+use crate::layout::{
+    AttributeId, ColumnId, FamilyId, KEY_COLUMN, Layout, PRESENCE_COLUMN, STATE_COLUMN,
+};
 use crate::memory::{ThinBytes, list_bits};
 
 /// Undo chains up to this length are walked without consulting the commit point's cache.
@@ -300,15 +302,14 @@ impl<'a> DirectoryView<'a> {
         self.directory.prefetch_cell(column_id, row_id);
     }
 
-    /// Prefetches all cells of a row.
+    /// Prefetches the cells of a row in the columns that are not listed.
     pub fn prefetch_row(&self, row_id: RowId) {
         self.directory
             .block_changes
             .prefetch_word(get_block(row_id));
-        self.directory
-            .columns
-            .iter()
-            .for_each(|column| column.prefetch_bits(row_id));
+        for &column_id in &self.layout.presence.unlisted_columns {
+            self.prefetch_cell(column_id, row_id);
+        }
     }
 
     /// Prefetches the characters of a row's key. The row's cell of [`KEY_COLUMN`] should be cached.
@@ -321,9 +322,8 @@ impl<'a> DirectoryView<'a> {
     pub fn prefetch_rows(&self, row_ids: impl Iterator<Item = RowId> + Clone) {
         row_ids.clone().for_each(|row_id| self.prefetch_row(row_id));
         let visit_keywords = |visit: fn(&KeywordDictionary<'a>, KeywordId)| {
-            for attribute in
-                (0..self.get_layout().attributes.len()).map(|id| self.get_attribute(id))
-            {
+            let attribute_count = self.layout.attributes.len().min(UNLISTED_ATTRIBUTE_COUNT);
+            for attribute in (0..attribute_count).map(|id| self.get_attribute(id)) {
                 let Some(dictionary) = attribute.get_dictionary() else {
                     continue;
                 };
@@ -340,6 +340,20 @@ impl<'a> DirectoryView<'a> {
         row_ids.clone().for_each(|row_id| self.prefetch_key(row_id));
         visit_keywords(KeywordDictionary::prefetch_address);
         visit_keywords(KeywordDictionary::prefetch_value);
+        if self.layout.presence.has_listed_columns() {
+            self.prefetch_listed_cells(row_ids);
+        }
+    }
+
+    fn prefetch_listed_cells(&self, row_ids: impl Iterator<Item = RowId> + Clone) {
+        for row_id in row_ids.clone() {
+            ThinBytes::prefetch_bytes(self.directory.columns[PRESENCE_COLUMN].load_bits(row_id));
+        }
+        for row_id in row_ids {
+            for (column_id, _) in self.list_present_columns(row_id) {
+                self.prefetch_cell(column_id, row_id);
+            }
+        }
     }
 
     #[inline]

@@ -13,13 +13,16 @@ use super::column::Column;
 use super::commit_point::CommitState;
 use super::dictionary::KeywordReferences;
 use super::list_blocks::ListCounts;
+use super::presence::PresenceSet;
 use super::undo::{UndoChunk, UndoLog};
 use super::{
     BLOCK_ROW_COUNT, CellValues, CommitPoint, Directory, DirectoryView, KeywordId, Stamp,
     get_block, hash_key,
 };
-use crate::layout::{AttributeId, ColumnId, ColumnKind, KEY_COLUMN, Layout, STATE_COLUMN};
-use crate::memory::{HashTable, ThinBytes, sync};
+use crate::layout::{
+    AttributeId, ColumnId, ColumnKind, KEY_COLUMN, Layout, PRESENCE_COLUMN, STATE_COLUMN,
+};
+use crate::memory::{HashTable, ReplacedWords, ThinBytes, sync};
 use crate::text_removals::TextTotals;
 
 /// Something that a batch unlinked and that older commit points may still read.
@@ -28,6 +31,7 @@ pub enum Garbage {
     Bytes(ThinBytes),
     HashTable(HashTable),
     UndoChunk(UndoChunk),
+    Words(ReplacedWords),
     KeySlot { hash: u64, row_id: RowId },
     KeywordReference(AttributeId, KeywordId),
     KeywordId(AttributeId, KeywordId),
@@ -53,6 +57,8 @@ pub struct DirectoryWriter {
     undo_log: UndoLog,
     pub(super) keyword_references: Vec<KeywordReferences>,
     list_counts: Vec<ListCounts>,
+    /// How often a cell of a listed column has lost its value. It keeps its memory.
+    cleared_cell_count: u64,
     /// In ascending order of the batch that unlinked it.
     garbage: VecDeque<(u64, Garbage)>,
 }
@@ -78,6 +84,7 @@ impl DirectoryWriter {
             staged_cells: vec![(STATE_COLUMN, 0)],
             undo_log: UndoLog::default(),
             garbage: VecDeque::new(),
+            cleared_cell_count: 0,
         }
     }
 
@@ -105,7 +112,7 @@ impl DirectoryWriter {
         unsafe { DirectoryView::for_writer(&self.directory) }
     }
 
-    fn retire_garbage(&mut self, garbage: Garbage) {
+    pub(super) fn retire_garbage(&mut self, garbage: Garbage) {
         self.garbage.push_back((self.batch_number, garbage));
     }
 
@@ -182,13 +189,10 @@ impl DirectoryWriter {
     /// Returns the id of a keyword, with one reference that [`Self::stage_attribute`] takes over.
     pub fn acquire_keyword(&mut self, attribute_id: AttributeId, value: &str) -> i64 {
         let dictionary = &self.directory.dictionaries[attribute_id];
+        let references = &mut self.keyword_references[attribute_id];
+        let retire = |garbage| self.garbage.push_back((self.batch_number, garbage));
         // SAFETY: `self` is the only writer, and garbage outlives all current readers.
-        let (id, table) =
-            unsafe { self.keyword_references[attribute_id].acquire_keyword(dictionary, value) };
-        if let Some(table) = table {
-            self.retire_garbage(Garbage::HashTable(table));
-        }
-        i64::from(id)
+        i64::from(unsafe { references.acquire_keyword(dictionary, value, retire) })
     }
 
     fn release_keyword(&mut self, attribute_id: AttributeId, id: KeywordId) {
@@ -291,6 +295,22 @@ impl DirectoryWriter {
         Some(bits != old_bits)
     }
 
+    /// Stages the set of listed columns that the staged cells give the row.
+    #[inline(never)]
+    fn stage_presence(&mut self, row_id: RowId) {
+        let mut presence = PresenceSet::from_row(self.get_view(), row_id);
+        let mut has_changed = false;
+        for &(column_id, bits) in &self.staged_cells {
+            if let Some(has_value) = presence.update_cell(&self.directory.layout, column_id, bits) {
+                has_changed = true;
+                self.cleared_cell_count += u64::from(!has_value);
+            }
+        }
+        if has_changed {
+            self.stage_bytes(PRESENCE_COLUMN, presence.to_bytes());
+        }
+    }
+
     /// Stores the staged cells and the row's new state, after an undo record that hides them from older readers.
     ///
     /// # Panics
@@ -299,6 +319,9 @@ impl DirectoryWriter {
     pub fn commit_row(&mut self, row_id: RowId, state: Stamp) {
         assert!(state.get_version() > self.version);
         self.version = state.get_version();
+        if self.directory.layout.presence.has_listed_columns() {
+            self.stage_presence(row_id);
+        }
         let directory = &*self.directory;
         let old_cells = self
             .staged_cells
@@ -315,7 +338,11 @@ impl DirectoryWriter {
         let block = get_block(row_id);
         let was_present = directory.load_stamp(STATE_COLUMN, row_id).is_present();
         // SAFETY: `self` is the only writer, and has published the undo record of this change.
-        unsafe { directory.columns[STATE_COLUMN].store_bits(row_id, state.0) };
+        if let Some(words) = unsafe { directory.columns[STATE_COLUMN].store_bits(row_id, state.0) }
+        {
+            self.garbage
+                .push_back((self.batch_number, Garbage::Words(words)));
+        }
         let offset = u64::from(row_id) % BLOCK_ROW_COUNT as u64;
         directory
             .block_changes
@@ -331,7 +358,10 @@ impl DirectoryWriter {
                     .push_back((self.batch_number, Garbage::Bytes(old_value)));
             }
             // SAFETY: `self` is the only writer, no state is staged, and only `stage_bytes` stages addresses.
-            unsafe { column.store_bits(row_id, bits) };
+            if let Some(words) = unsafe { column.store_bits(row_id, bits) } {
+                self.garbage
+                    .push_back((self.batch_number, Garbage::Words(words)));
+            }
         }
         if was_present != state.is_present() {
             let row_bit = 1 << offset;

@@ -13,14 +13,14 @@ use super::sync::{AtomicPtr, AtomicU64, Ordering, get_zero_words};
 
 const FIRST_SEGMENT_BITS: u32 = 6;
 /// Segment `n` has `2^n` words, so those below [`FIRST_SEGMENT_BITS`] are unused.
-const SEGMENT_COUNT: usize = 33;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub(super) const SEGMENT_COUNT: usize = 33;
+pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 #[expect(
     dead_code,
     reason = "the fields own the memory that `AtomicArray::segments` points to"
 )]
-enum Allocation {
+pub(super) enum Allocation {
     Heap(Vec<AtomicU64>),
     Mapped(MmapMut),
 }
@@ -42,13 +42,13 @@ impl Default for AtomicArray {
 
 /// Returns the segment of `index` and its offset in that segment.
 #[inline(always)]
-fn locate_word(index: u32) -> (usize, usize) {
+pub(super) fn locate_word(index: u32) -> (usize, usize) {
     let position = u64::from(index) + (1 << FIRST_SEGMENT_BITS);
     let segment = position.ilog2() as usize;
     (segment, position as usize ^ get_segment_length(segment))
 }
 
-fn get_segment_length(segment: usize) -> usize {
+pub(super) fn get_segment_length(segment: usize) -> usize {
     1 << segment
 }
 
@@ -129,7 +129,7 @@ impl AtomicArray {
 ///
 /// Large allocations are aligned alike, so the cells of one row in all columns would compete for one cache set. Each
 /// allocation therefore starts at another offset.
-fn allocate_words(word_count: usize) -> (*mut AtomicU64, Allocation) {
+pub(super) fn allocate_words(word_count: usize) -> (*mut AtomicU64, Allocation) {
     const LINE_WORD_COUNT: usize = 8;
     /// Odd, so that consecutive allocations get distinct sets at every cache level.
     const OFFSET_STEP_LINE_COUNT: usize = 37;

@@ -1,11 +1,13 @@
 //! Memory primitives for one writer and any number of readers that never block it.
 
+mod adaptive_array;
 mod atomic_array;
 mod growing_list;
 mod hash_index;
 pub mod sync;
 mod thin_bytes;
 
+pub use adaptive_array::{AdaptiveArray, ReplacedWords, WordBuffer};
 pub use atomic_array::AtomicArray;
 use freshdex_core::prefetch::CACHE_LINE_BYTES;
 pub use freshdex_core::prefetch::prefetch_line;

@@ -12,9 +12,11 @@ use itertools::{EitherOrBoth, Itertools};
 use smallvec::{SmallVec, smallvec};
 
 use super::Snapshot;
-use super::row::{Mirror, SourceMember, read_group, report_missing_entry};
-use crate::directory::hash_key;
-use crate::layout::{DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, STATE_COLUMN, UNMAPPED_FAMILY};
+use super::row::{Mirror, SourceMember, read_group, read_mirror, report_missing_entry};
+use crate::directory::{ColumnContent, UNLISTED_ATTRIBUTE_COUNT, hash_key};
+use crate::layout::{
+    DOCUMENT_VERSION_COLUMN, FamilyId, FieldTarget, KEY_COLUMN, STATE_COLUMN, UNMAPPED_FAMILY,
+};
 use crate::memory::prefetch_slices;
 use crate::stored::{Delta, StoredSource, StoredSources};
 use crate::{Cell, KeywordId, MISSING_CELL};
@@ -43,7 +45,10 @@ pub struct Row<'a> {
 /// Reads a selection of the members of rows. A group is read only if one of its members is selected.
 pub struct RowReader<'a> {
     snapshot: &'a Snapshot,
-    members: SmallVec<[(MemberId, Option<Mirror<'a>>); 12]>,
+    /// By member id.
+    selection: SmallVec<[bool; 32]>,
+    /// Of the selected members, except for those in listed attributes.
+    mirrors: SmallVec<[(MemberId, Mirror<'a>); 12]>,
     groups: SmallVec<[FamilyId; 12]>,
 }
 
@@ -62,17 +67,26 @@ impl<'a> RowReader<'a> {
         includes_unmapped: bool,
     ) -> Self {
         let layout = snapshot.get_layout();
-        let (mut members, mut groups) = (
-            SmallVec::with_capacity(layout.members.len()),
-            SmallVec::new(),
-        );
-        for member_id in
-            (0..layout.members.len() as MemberId).filter(|&member_id| is_selected(member_id))
-        {
-            members.push((
-                member_id,
-                Mirror::find(snapshot.get_schema(), snapshot.get_view(), member_id),
-            ));
+        let member_ids = 0..layout.members.len() as MemberId;
+        let selection: SmallVec<[bool; 32]> = member_ids.clone().map(is_selected).collect();
+        let mut mirrors = SmallVec::new();
+        let mut groups = SmallVec::new();
+        let is_listed = |field_id| {
+            matches!(
+                layout.get_field(field_id).target,
+                FieldTarget::Attribute(UNLISTED_ATTRIBUTE_COUNT..)
+            )
+        };
+        for member_id in member_ids.filter(|&member_id| selection[usize::from(member_id)]) {
+            if !layout
+                .get_member(member_id)
+                .mirror_field
+                .is_none_or(is_listed)
+                && let Some(mirror) =
+                    Mirror::find(snapshot.get_schema(), snapshot.get_view(), member_id)
+            {
+                mirrors.push((member_id, mirror));
+            }
             let group = layout.get_member(member_id).group;
             if !groups.contains(&group) {
                 groups.push(group);
@@ -81,7 +95,8 @@ impl<'a> RowReader<'a> {
         groups.extend(includes_unmapped.then_some(UNMAPPED_FAMILY));
         Self {
             snapshot,
-            members,
+            selection,
+            mirrors,
             groups,
         }
     }
@@ -169,42 +184,62 @@ impl<'a> RowReader<'a> {
                     .location
                     .ok_or_else(|| report_missing_entry(view, payload.group, payload.entry))?;
                 for member in MemberDecoder::new(source.decode_payload(bytes, arena)) {
-                    stored_members.push(member?);
+                    let member = member?;
+                    if self.is_selected(member.0) {
+                        stored_members.push(member);
+                    }
                 }
                 payload_index += 1;
             }
-            // The sort is stable, and the unmapped members are in order.
+            let stored_count = stored_members.len();
+            for (_, column) in view.list_present_columns(row_id) {
+                if let ColumnContent::Attribute(_) = column.content
+                    && let Some(field_id) = column.field_id
+                    && let Some(member_id) = view.get_layout().find_mirrored_member(field_id)
+                    && self.selection[usize::from(member_id)]
+                    && let Some(value) = read_mirror(
+                        self.snapshot.get_schema(),
+                        (view, sources),
+                        row_id,
+                        member_id,
+                        arena,
+                    )?
+                {
+                    stored_members.push((MemberName::Mapped(member_id), value));
+                }
+            }
+            // The sort is stable, so the unmapped members stay in order, and a group's value precedes the mirror's.
             stored_members.sort_by_key(|&(name, _)| match name {
                 MemberName::Mapped(member_id) => member_id,
                 MemberName::Unmapped(_) => MemberId::MAX,
             });
 
-            let (mut members, mut stored_members) =
-                (SmallVec::<[_; 16]>::new(), &stored_members[..]);
+            if stored_members.len() > stored_count {
+                stored_members.dedup_by_key(|member| member.0);
+            }
+
+            let mut members = SmallVec::<[_; 16]>::new();
+            let mut stored_members = &stored_members[..];
             for ((member_id, mirror), cells) in
-                self.members.iter().zip(cells.chunks_exact(row_ids.len()))
+                self.mirrors.iter().zip(cells.chunks_exact(row_ids.len()))
             {
-                let (name, mut value) = (MemberName::Mapped(*member_id), None);
-                while let [
-                    (MemberName::Mapped(stored_id), stored_value),
-                    remainder @ ..,
-                ] = stored_members
+                let mut is_stored = false;
+                while let [member @ (MemberName::Mapped(stored_id), _), remainder @ ..] =
+                    stored_members
                     && stored_id <= member_id
                 {
-                    (value, stored_members) =
-                        ((stored_id == member_id).then_some(*stored_value), remainder);
+                    members.push(*member);
+                    is_stored = stored_id == member_id;
+                    stored_members = remainder;
                 }
-                if let (None, Some(mirror)) = (value, mirror) {
-                    value = mirror.read_value((view, sources), row_id, cells[row_index], arena)?;
-                }
-                if let Some(value) = value {
-                    members.push((name, value));
+                if !is_stored
+                    && let Some(value) =
+                        mirror.read_value((view, sources), row_id, cells[row_index], arena)?
+                {
+                    members.push((MemberName::Mapped(*member_id), value));
                 }
             }
-            for &member in stored_members
-                .iter()
-                .filter(|(name, _)| matches!(name, MemberName::Unmapped(_)))
-            {
+            for &member in stored_members {
                 members.push(member);
             }
             if has_deltas {
@@ -222,6 +257,16 @@ impl<'a> RowReader<'a> {
         Ok(())
     }
 
+    #[inline]
+    fn is_selected(&self, name: MemberName<'_>) -> bool {
+        match name {
+            MemberName::Mapped(member_id) => {
+                self.selection.get(usize::from(member_id)) == Some(&true)
+            }
+            MemberName::Unmapped(_) => self.groups.last() == Some(&UNMAPPED_FAMILY),
+        }
+    }
+
     /// Merges the selected members of `delta` into `members`.
     fn apply_delta<'row>(
         &self,
@@ -229,13 +274,7 @@ impl<'a> RowReader<'a> {
         members: &mut SmallVec<[SourceMember<'row>; 16]>,
         arena: &'row Bump,
     ) -> Result<()> {
-        delta.members.retain(|name, _| match name {
-            MemberName::Mapped(member_id) => self
-                .members
-                .binary_search_by_key(member_id, |member| member.0)
-                .is_ok(),
-            MemberName::Unmapped(_) => self.groups.contains(&UNMAPPED_FAMILY),
-        });
+        delta.members.retain(|&name, _| self.is_selected(name));
         if delta.members.is_empty() {
             return Ok(());
         }
@@ -269,9 +308,9 @@ impl<'a> RowReader<'a> {
                 .for_each(|&row_id| view.prefetch_cell(column_id, row_id));
         }
         for column in self
-            .members
+            .mirrors
             .iter()
-            .filter_map(|(_, mirror)| mirror.as_ref()?.get_column())
+            .filter_map(|(_, mirror)| mirror.get_column())
         {
             row_ids
                 .iter()
@@ -281,8 +320,8 @@ impl<'a> RowReader<'a> {
 
     /// Starts the disk reads of the selected vectors, and loads the entries that locate them.
     fn prefetch_vectors(&self, row_ids: &[RowId]) {
-        for (_, mirror) in &self.members {
-            if let Some(Mirror::Vector(family_id)) = *mirror {
+        for (_, mirror) in &self.mirrors {
+            if let Mirror::Vector(family_id) = *mirror {
                 let liveness = self.snapshot.get_liveness(family_id);
                 let entries = row_ids.iter().filter_map(|&id| liveness.get_entry(id));
                 let entries: SmallVec<[_; BATCH_ROW_COUNT]> = entries.collect();
@@ -319,19 +358,19 @@ impl<'a> RowReader<'a> {
     /// Returns the cell of each member in each row, member by member, and prefetches the addresses of keywords.
     fn read_cells(&self, row_ids: &[RowId]) -> SmallVec<[Cell; 128]> {
         let mut cells: SmallVec<[Cell; 128]> =
-            smallvec![MISSING_CELL; self.members.len() * row_ids.len()];
+            smallvec![MISSING_CELL; self.mirrors.len() * row_ids.len()];
         for ((_, mirror), cells) in self
-            .members
+            .mirrors
             .iter()
             .zip(cells.chunks_exact_mut(row_ids.len()))
         {
-            if let Some(column) = mirror.as_ref().and_then(Mirror::get_column) {
+            if let Some(column) = mirror.get_column() {
                 cells
                     .iter_mut()
                     .zip(row_ids)
                     .for_each(|(cell, &row_id)| *cell = column.get_cell(row_id));
             }
-            if let Some(Mirror::Keyword(_, dictionary)) = mirror {
+            if let Mirror::Keyword(_, dictionary) = mirror {
                 list_keyword_ids(cells).for_each(|id| dictionary.prefetch_address(id));
             }
         }
@@ -339,8 +378,8 @@ impl<'a> RowReader<'a> {
     }
 
     fn prefetch_keywords(&self, cells: &[Cell], row_count: usize) {
-        for ((_, mirror), cells) in self.members.iter().zip(cells.chunks_exact(row_count)) {
-            if let Some(Mirror::Keyword(_, dictionary)) = mirror {
+        for ((_, mirror), cells) in self.mirrors.iter().zip(cells.chunks_exact(row_count)) {
+            if let Mirror::Keyword(_, dictionary) = mirror {
                 list_keyword_ids(cells).for_each(|id| dictionary.prefetch_value(id));
             }
         }

@@ -77,7 +77,7 @@ impl<'a> RowChange<'a> {
     ) -> Result<Outcome> {
         let layout = row.context.layout;
         self.add_members(row, members, true)?;
-        if row.row_id.is_some() {
+        if let Some(row_id) = row.row_id {
             for group in layout.list_groups() {
                 let is_named = members
                     .binary_search_by_key(&group, |(name, _)| layout.get_group(*name))
@@ -90,7 +90,7 @@ impl<'a> RowChange<'a> {
             let keeps_text = members
                 .iter()
                 .any(|(name, _)| layout.get_group(*name) == TEXT_FAMILY);
-            let field_ids = 0..layout.fields.len() as FieldId;
+            let field_ids = row.view.list_possible_fields(row_id);
             self.fields
                 .extend(field_ids.filter(|&id| !(keeps_text && layout.is_in_text_group(id))));
         }

@@ -149,12 +149,25 @@ impl<'a, 'view> StoredRow<'a, 'view> {
 
     /// Returns all members.
     pub fn read_members(&mut self) -> Result<Vec<SourceMember<'a>>> {
+        let layout = self.context.layout;
         let mut members = Vec::new();
-        for member_id in 0..self.context.layout.members.len() as MemberId {
-            let name = MemberName::Mapped(member_id);
-            members.extend(self.read_member(name)?.map(|value| (name, value)));
+        for group in layout.list_groups() {
+            members.extend(self.read_group(group)?.members);
         }
-        members.extend(self.read_group(crate::layout::UNMAPPED_FAMILY)?.members);
+        for field_id in self
+            .row_id
+            .iter()
+            .flat_map(|&row_id| self.view.list_possible_fields(row_id))
+        {
+            if let Some(member_id) = layout.find_mirrored_member(field_id)
+                && let Some(value) = self.read_mirror(member_id)?
+            {
+                members.push((MemberName::Mapped(member_id), value));
+            }
+        }
+        // The sort is stable, so a value in a group hides that of the mirror field.
+        members.sort_by_key(|member| member.0);
+        members.dedup_by_key(|member| member.0);
         Ok(members)
     }
 

@@ -202,7 +202,9 @@ fn list_accesses(
             cells.push_cell(column_id, row_id);
         }
     } else {
-        (0..layout.columns.len()).for_each(|column_id| cells.push_cell(column_id, row_id));
+        for &column_id in &layout.presence.unlisted_columns {
+            cells.push_cell(column_id, row_id);
+        }
     }
     let mut has_unmapped = false;
     for &(name, value) in item.members {

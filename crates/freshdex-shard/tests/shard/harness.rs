@@ -24,7 +24,15 @@ pub const BATCH_INTERVAL_MILLIS: u64 = 10;
 
 /// Returns an index with every class of member: mirrored, multi-valued, copied, nested, stored-only, text and vector.
 pub fn create_definition(sort_fields: &[&str]) -> Arc<IndexDefinition> {
-    let body = json!({
+    create_padded_definition(sort_fields, 0)
+}
+
+/// Like [`create_definition`], after `padding_count` members that each have a text and a keyword field.
+pub fn create_padded_definition(
+    sort_fields: &[&str],
+    padding_count: usize,
+) -> Arc<IndexDefinition> {
+    let mut body = json!({
         "settings": {"index.sort.field": sort_fields, "index.gc_deletes": format!("{DELETE_RETENTION_MILLIS}ms")},
         "mappings": {"properties": {
             "category": {"type": "keyword"},
@@ -44,6 +52,10 @@ pub fn create_definition(sort_fields: &[&str]) -> Arc<IndexDefinition> {
             "embedding": {"type": "knn_vector", "dimension": 4},
         }},
     });
+    let padding_type = json!({"type": "text", "fields": {"keyword": {"type": "keyword"}}});
+    let padding = (0..padding_count).map(|index| (format!("a{index}"), padding_type.clone()));
+    let properties = body["mappings"]["properties"].as_object_mut().unwrap();
+    *properties = padding.chain(std::mem::take(properties)).collect();
     Arc::new(parse_index_definition("listings", body.to_string().as_bytes()).unwrap())
 }
 

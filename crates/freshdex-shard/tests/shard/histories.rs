@@ -11,7 +11,7 @@ use freshdex_shard::{Job, MergeGoal, Shard, ShardWriter, TableEdit};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use crate::harness::{Row, TestShard, Write, encode_writes, read_rows};
+use crate::harness::{Row, TestShard, Write, create_padded_definition, encode_writes, read_rows};
 use crate::indexes::verify_indexes;
 
 const REPLACING_SCRIPT: &str = "ctx._source.putAll(params)";
@@ -390,7 +390,10 @@ fn run_histories(seed_count: u64, has_extensions: bool) {
             &["price", "category", "views"],
             &["rating"],
         ];
-        let owner = TestShard::with_sort_fields(sort_fields[seed as usize % 4]);
+        let owner = TestShard::with_definition(create_padded_definition(
+            sort_fields[seed as usize % 4],
+            [0, 12, 0, 24, 0][seed as usize % 5],
+        ));
         let mut history = History {
             random: StdRng::seed_from_u64(seed),
             key_count: [4, 40, 200][seed as usize % 3],

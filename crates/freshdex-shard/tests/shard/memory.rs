@@ -3,11 +3,13 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
+use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::{Condition, OperationKind};
 use freshdex_shard::{MergeGoal, Snapshot};
+use rand::prelude::*;
 use serde_json::json;
 
-use crate::harness::{BATCH_INTERVAL_MILLIS, DELETE_RETENTION_MILLIS, TestShard, Write};
+use crate::harness::{BATCH_INTERVAL_MILLIS, DELETE_RETENTION_MILLIS, TestShard, Write, read_rows};
 
 thread_local! {
     static ALLOCATED_BYTES: Cell<isize> = const { Cell::new(0) };
@@ -145,4 +147,66 @@ fn detached_snapshot_keeps_no_memory_for_later_writes() {
     println!("bytes after 20,000 and 100,000 writes: attached {attached:?}, detached {detached:?}");
     assert!(attached[1] > attached[0] * 2);
     assert!(detached[1] < detached[0] * 11 / 10);
+}
+
+/// Returns the heap and file bytes that each further row with 5 of `field_count` keyword fields adds to a replica.
+fn measure_sparse_rows(field_count: usize) -> [isize; 2] {
+    const ROW_COUNT: isize = 8000;
+    let properties: serde_json::Map<_, _> = (0..field_count)
+        .map(|index| (format!("f{index}"), json!({"type": "keyword"})))
+        .collect();
+    let body = json!({"mappings": {"properties": properties}}).to_string();
+    let mut shard = TestShard::with_definition(
+        parse_index_definition("rows", body.as_bytes())
+            .unwrap()
+            .into(),
+    );
+    let mut random = SmallRng::seed_from_u64(1);
+    let [before, after] = [0, ROW_COUNT].map(|first_key| {
+        let create_write = |key: isize| {
+            let indexes = rand::seq::index::sample(&mut random, field_count, 5);
+            let source = indexes
+                .iter()
+                .map(|index| (format!("f{index}"), format!("value{}", key % 2)))
+                .collect();
+            Write::new(OperationKind::Index, &key.to_string(), source)
+        };
+        let writes: Vec<_> = (first_key..first_key + ROW_COUNT)
+            .map(create_write)
+            .collect();
+        shard.apply_writes(&writes);
+        shard.reopen_shard();
+        let rows = read_rows(&shard.get_snapshot());
+        assert!(
+            writes
+                .iter()
+                .all(|write| rows[&write.key].source == write.document)
+        );
+        let initial_bytes = ALLOCATED_BYTES.get();
+        let _replica = shard.open_replica();
+        let file_bytes: u64 = shard
+            .manifest
+            .list_files()
+            .map(|file| file.size_bytes)
+            .sum();
+        [ALLOCATED_BYTES.get() - initial_bytes, file_bytes as isize]
+    });
+    [0, 1].map(|index| (after[index] - before[index]) / ROW_COUNT)
+}
+
+#[test]
+fn size_of_a_row_follows_its_values_and_not_the_mapping() {
+    let [narrow_heap_bytes, narrow_file_bytes] = measure_sparse_rows(10);
+    let [heap_bytes, file_bytes] = measure_sparse_rows(1000);
+    assert!(
+        heap_bytes < 2 * narrow_heap_bytes,
+        "{heap_bytes} against {narrow_heap_bytes}"
+    );
+    assert!(
+        file_bytes <= narrow_file_bytes,
+        "{file_bytes} against {narrow_file_bytes}"
+    );
+    println!(
+        "heap {heap_bytes} against {narrow_heap_bytes}, files {file_bytes} against {narrow_file_bytes}"
+    );
 }
