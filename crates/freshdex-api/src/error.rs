@@ -173,6 +173,7 @@ impl From<Error> for ApiError {
                 return Self::illegal_argument(error.message);
             }
             ErrorKind::IndexNotFound => (StatusCode::NOT_FOUND, "index_not_found_exception"),
+            ErrorKind::SnapshotLost => (StatusCode::NOT_FOUND, "search_context_missing_exception"),
             ErrorKind::IndexAlreadyExists => {
                 (StatusCode::BAD_REQUEST, "resource_already_exists_exception")
             }

@@ -25,6 +25,8 @@ pub enum ErrorKind {
     Internal,
     /// A read exceeded its [`SourceFilter::limit_bytes`](crate::search::SourceFilter). A retry needs a higher limit.
     SourceLimitExceeded,
+    /// The snapshot of a scroll or a point in time is closed, has expired or was lost with a node. Open another one.
+    SnapshotLost,
     /// The request was parsed with a definition that has been replaced. It is never applied; look the index up and
     /// parse it again.
     OutdatedDefinition,

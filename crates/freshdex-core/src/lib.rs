@@ -13,6 +13,7 @@ pub mod json;
 pub mod mapping;
 pub mod number;
 pub mod operation;
+pub mod pinned_index;
 pub mod prefetch;
 pub mod query;
 pub mod schema;

@@ -14,6 +14,11 @@ pub enum Query {
     MatchNone,
     /// Rows with one of these keys.
     Ids(Vec<String>),
+    /// Rows whose [`compute_slice`] among `slice_count` is `slice_id`.
+    Slice {
+        slice_id: u32,
+        slice_count: u32,
+    },
     /// An attribute has one of these values.
     Terms {
         field_id: FieldId,
@@ -77,6 +82,11 @@ pub enum Query {
     },
 }
 
+/// Returns the slice of a key. It uses the half of the hash that routing does not, so each slice spans all shards.
+pub fn compute_slice(key: &str, slice_count: u32) -> u32 {
+    xxhash_rust::xxh3::xxh3_64(key.as_bytes()) as u32 % slice_count
+}
+
 /// Expands to the listed subqueries and the boxed subquery of `$query`, borrowed as it is.
 macro_rules! list_children {
     ($query:expr) => {{
@@ -101,6 +111,7 @@ macro_rules! list_children {
             Query::MatchAll
             | Query::MatchNone
             | Query::Ids(_)
+            | Query::Slice { .. }
             | Query::Terms { .. }
             | Query::Range { .. }
             | Query::Exists { .. }

@@ -1,6 +1,7 @@
 //! The boundary between the REST layer and the cluster.
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::export::{Export, ExportCursor, ExportId, ExportPage};
 use crate::mapping::SettingsUpdate;
 use crate::operation::OperationResult;
+use crate::pinned_index::PinnedIndex;
 use crate::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use crate::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
 
@@ -86,8 +88,13 @@ pub trait Service: Send + Sync + 'static {
 
     async fn search(&self, index: &Index, request: SearchRequest) -> Result<SearchResponse>;
 
+    /// Pins the index at a timestamp that is as fresh as that of a search.
+    async fn pin_index(self: Arc<Self>, _index: &Index) -> Result<Arc<dyn PinnedIndex>> {
+        Err(Error::invalid_request("the service cannot pin an index"))
+    }
+
     /// Pins a snapshot of every shard at one timestamp, until [`Self::close_export`] or an idle timeout.
-    async fn open_export(&self, index: &Index) -> Result<Export>;
+    async fn open_export(self: Arc<Self>, index: &Index) -> Result<Export>;
 
     async fn read_export_page(&self, cursor: ExportCursor) -> Result<ExportPage>;
 
@@ -130,7 +137,30 @@ pub trait Service: Send + Sync + 'static {
     async fn collect_node_reports(&self) -> BTreeMap<String, Option<String>> {
         BTreeMap::new()
     }
+
+    /// Returns the random id of this node's process.
+    fn get_process_id(&self) -> ProcessId {
+        0
+    }
+
+    /// Returns the processes that are members of the cluster.
+    fn list_process_ids(&self) -> Vec<ProcessId> {
+        vec![self.get_process_id()]
+    }
+
+    /// Sets what this node answers to [`Self::call_process`]. Only the first call has an effect.
+    fn set_call_handler(&self, _handler: CallHandler) {}
+
+    /// Passes `call` to the REST layer of another node. After `Unavailable` it may or may not have run.
+    async fn call_process(&self, _process_id: ProcessId, _call: Bytes) -> Result<Bytes> {
+        Err(Error::unavailable("the service has no other node"))
+    }
 }
+
+pub type ProcessId = u64;
+
+pub type CallHandler =
+    Box<dyn Fn(Bytes) -> Pin<Box<dyn Future<Output = Result<Bytes>> + Send>> + Send + Sync>;
 
 /// Returns a node's statistics with those of its REST layer, or `None` once that has stopped.
 pub type ReportSource = Box<dyn Fn() -> Option<String> + Send + Sync>;

@@ -88,6 +88,18 @@ impl<'a> Compiler<'a> {
                     &[],
                 ))))
             }
+            Query::Slice {
+                slice_id,
+                slice_count,
+            } => {
+                charge_lookups(snapshot.get_row_count() as usize)?;
+                let is_in_slice =
+                    |key| freshdex_core::query::compute_slice(key, *slice_count) == *slice_id;
+                let mut row_ids = Vec::from_iter(0..snapshot.get_row_id_bound());
+                row_ids.retain(|&row_id| snapshot.get_key(row_id).is_some_and(is_in_slice));
+                let rows = ScoredRows::new(snapshot.get_block_count(), &row_ids, &[]);
+                CompiledQuery::from_filter(Filter::Rows(Rc::new(rows)))
+            }
             Query::Terms { field_id, values } => {
                 charge_lookups(values.len())?;
                 let attribute = Attribute::open(snapshot, *field_id)?;

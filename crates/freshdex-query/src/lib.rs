@@ -18,6 +18,7 @@ mod fetch;
 mod filter;
 mod hit_limit;
 mod knn;
+mod match_list;
 mod neighbors;
 mod order;
 mod rank;
@@ -35,6 +36,7 @@ pub use budget::Budget;
 pub use context::PlanHint;
 pub use fetch::{fetch_documents, get_documents, selects_vectors};
 pub use hit_limit::choose_hit_limit;
+pub use match_list::{MatchList, list_matches};
 pub use neighbors::{bind_neighbors, list_neighbor_requests};
 pub use results::{
     MergedResult, RankedRow, ShardResult, list_incomplete_shards, merge_hits, merge_results,

@@ -64,6 +64,7 @@ fn add_scored_tokens<'q>(
         Query::MatchAll
         | Query::MatchNone
         | Query::Ids(_)
+        | Query::Slice { .. }
         | Query::Terms { .. }
         | Query::Range { .. }
         | Query::Exists { .. }

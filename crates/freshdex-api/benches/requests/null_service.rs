@@ -1,5 +1,7 @@
 //! A service that answers data requests at once with fixed results, and refuses the others.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
 use freshdex_core::mapping::SettingsUpdate;
@@ -93,7 +95,7 @@ impl Service for NullService {
         refuse_request()
     }
 
-    async fn open_export(&self, _: &Index) -> Result<Export> {
+    async fn open_export(self: Arc<Self>, _: &Index) -> Result<Export> {
         refuse_request()
     }
 

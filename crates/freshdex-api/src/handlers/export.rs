@@ -17,7 +17,7 @@ const NEXT_CURSOR_HEADER: &str = "freshdex-next-cursor";
 
 pub async fn open_export(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let index = request.find_cached_index().await?;
-    let export = request.api.service.open_export(&index).await?;
+    let export = request.api.service.clone().open_export(&index).await?;
     let field_ids = export
         .shards
         .iter()

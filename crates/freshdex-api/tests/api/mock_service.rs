@@ -256,7 +256,7 @@ impl Service for MockService {
         Ok(state.search_response.clone())
     }
 
-    async fn open_export(&self, _: &Index) -> Result<Export> {
+    async fn open_export(self: Arc<Self>, _: &Index) -> Result<Export> {
         Err(Error::invalid_request("the mock service has no exports"))
     }
 

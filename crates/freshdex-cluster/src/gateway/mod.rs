@@ -5,11 +5,14 @@
 
 mod definition;
 mod export;
+pub(crate) mod forwarding;
 mod inbox;
 pub(crate) mod monitoring;
+mod pinned_index;
 mod scatter;
 mod schema_versions;
 mod scoring;
+mod scroll;
 mod search;
 mod service;
 mod view;
@@ -17,7 +20,7 @@ pub(crate) mod write;
 
 use std::sync::{Arc, OnceLock};
 
-use freshdex_core::service::ReportSource;
+use freshdex_core::service::{CallHandler, ReportSource};
 use freshdex_runtime::Runtime;
 
 use self::inbox::WriteInbox;
@@ -42,6 +45,7 @@ pub(crate) struct Gateway {
     write_credits: WriteCredits,
     read_window: ReadWindow,
     adopted_versions: schema_versions::AdoptedVersions,
+    pub call_handler: Arc<OnceLock<CallHandler>>,
     pub report_source: Arc<OnceLock<ReportSource>>,
 }
 
@@ -66,6 +70,7 @@ impl Gateway {
             write_credits: WriteCredits::new(context.config.max_pending_write_bytes),
             read_window: ReadWindow::new(),
             adopted_versions: Default::default(),
+            call_handler: Arc::default(),
             report_source: Arc::default(),
         }
     }

@@ -17,6 +17,7 @@ use super::Gateway;
 use crate::catalog::NodeId;
 use crate::coordinator::view::View;
 use crate::metrics::Counter;
+use crate::replica::pins::PinId;
 use crate::replica::read::{group_by_shard, restore_order};
 use crate::replica::read_request::{ReadReply, ReadRequest, ShardRead};
 use crate::rpc::{Alternative, create_reply_error};
@@ -32,11 +33,28 @@ pub(super) struct ReadPlan {
     index_id: u64,
     schema_version: SchemaVersion,
     pub timestamp: Timestamp,
+    pin_id: Option<PinId>,
     /// One element per node, with the shards that it reads.
     pub assignments: Vec<Assignment>,
 }
 
 impl ReadPlan {
+    /// Returns the plan that reads the snapshots of a pin, which only the assigned nodes have.
+    pub fn with_pin(mut self, pin_id: PinId) -> Self {
+        self.pin_id = Some(pin_id);
+        for assignment in &mut self.assignments {
+            assignment.alternative = Alternative::None;
+        }
+        self
+    }
+
+    pub fn list_node_ids(&self) -> Vec<NodeId> {
+        self.assignments
+            .iter()
+            .map(|assignment| assignment.node_id)
+            .collect()
+    }
+
     pub fn count_shards(&self) -> u32 {
         self.assignments
             .iter()
@@ -176,6 +194,7 @@ impl Gateway {
             index_id: index.id,
             schema_version: index.definition.schema.get_version(),
             timestamp,
+            pin_id: None,
             assignments,
         })
     }
@@ -190,6 +209,7 @@ impl Gateway {
             index_id: plan.index_id,
             schema_version: plan.schema_version,
             timestamp: plan.timestamp,
+            pin_id: plan.pin_id,
             read,
         };
         self.replicas

@@ -7,7 +7,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_core::search::{Document, SearchRequest, SearchResponse};
+use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::{Error, Result, ShardId};
 use freshdex_query::{
     Budget, MergedResult, QueryClass, RankedRow, ShardResult, bind_neighbors, choose_hit_limit,
@@ -131,7 +131,7 @@ impl Gateway {
 
         let (merged, mut documents) = self.merge_shards(request, ranked).await?;
         let fetched_shard_ids = self
-            .fetch_missing_documents(plan, request, &merged.hits, &mut documents)
+            .fetch_missing_documents(plan, &request.source_filter, &merged.hits, &mut documents)
             .await?;
         let remote_assignments = plan
             .assignments
@@ -188,7 +188,7 @@ impl Gateway {
     }
 
     /// Returns `request` with the rows of each `knn` clause that needs a phase of its own.
-    async fn resolve_neighbors(
+    pub(super) async fn resolve_neighbors(
         &self,
         plan: &ReadPlan,
         mut request: Arc<SearchRequest>,
@@ -209,7 +209,7 @@ impl Gateway {
             for chunk in clause_requests.chunks(MAX_CONCURRENT_CLAUSES) {
                 let searches = chunk
                     .iter()
-                    .map(|request| self.find_neighbors(plan, request, is_slow));
+                    .map(|request| self.rank_without_sources(plan, request, is_slow));
                 results.extend(try_join_all(searches).await?);
             }
             bind_neighbors(
@@ -219,7 +219,7 @@ impl Gateway {
         }
     }
 
-    async fn find_neighbors(
+    pub(super) async fn rank_without_sources(
         &self,
         plan: &ReadPlan,
         request: &Arc<SearchRequest>,
@@ -328,10 +328,10 @@ impl Gateway {
     }
 
     /// Fills the empty elements of `documents`, which is parallel to `hits`. Returns the shards that it has read.
-    async fn fetch_missing_documents(
+    pub(super) async fn fetch_missing_documents(
         &self,
         plan: &ReadPlan,
-        request: &SearchRequest,
+        filter: &SourceFilter,
         hits: &[RankedRow],
         documents: &mut [Option<Document>],
     ) -> Result<Vec<ShardId>> {
@@ -344,7 +344,7 @@ impl Gateway {
             return Ok(Vec::new());
         }
         let rows = group_by_shard(missing.iter().map(|(hit, _)| (hit.shard_id, hit.row_id)));
-        let filter = Arc::new(request.source_filter.clone());
+        let filter = Arc::new(filter.clone());
         let create_read = |rows| ShardRead::Fetch {
             rows,
             filter: filter.clone(),

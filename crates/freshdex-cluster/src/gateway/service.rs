@@ -5,19 +5,23 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
 use freshdex_core::mapping::SettingsUpdate;
 use freshdex_core::operation::OperationResult;
+use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::{
-    ClusterStatus, Index, NodeStatistics, ReportSource, Service, ShardOperations, TierStatistics,
+    CallHandler, ClusterStatus, Index, NodeStatistics, ProcessId, ReportSource, Service,
+    ShardOperations, TierStatistics,
 };
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
 use tokio::sync::oneshot;
 
 use super::Gateway;
+use super::forwarding::ForwardedCall;
 use super::write::{WriteReply, WriteRequest};
-use crate::catalog::ShardKey;
+use crate::catalog::{NodeId, ShardKey};
 use crate::coordinator::administration::{Administration, AdministrationReply};
 use crate::replica::read::MAX_PENDING_QUERIES;
 use crate::replica::requests::{MaintenanceRequest, TiersRequest};
@@ -240,7 +244,11 @@ impl Service for Gateway {
         self.search_index(index, request).await
     }
 
-    async fn open_export(&self, index: &Index) -> Result<Export> {
+    async fn pin_index(self: Arc<Self>, index: &Index) -> Result<Arc<dyn PinnedIndex>> {
+        Ok(Arc::new(self.pin_shards(index, false).await?.0))
+    }
+
+    async fn open_export(self: Arc<Self>, index: &Index) -> Result<Export> {
         self.pin_export(index).await
     }
 
@@ -285,6 +293,35 @@ impl Service for Gateway {
                 .map_err(|error| Error::internal(format!("malformed status: {error}")));
         }
         Ok(self.create_outage_status(&state))
+    }
+
+    fn get_process_id(&self) -> ProcessId {
+        self.endpoint.member.id.0
+    }
+
+    fn list_process_ids(&self) -> Vec<ProcessId> {
+        self.endpoint
+            .state
+            .load()
+            .members
+            .keys()
+            .map(|node_id| node_id.0)
+            .collect()
+    }
+
+    fn set_call_handler(&self, handler: CallHandler) {
+        self.call_handler.get_or_init(|| handler);
+    }
+
+    async fn call_process(&self, process_id: ProcessId, call: Bytes) -> Result<Bytes> {
+        self.endpoint
+            .call_node(
+                &self.call_handler,
+                NodeId(process_id),
+                ForwardedCall(call),
+                Alternative::None,
+            )
+            .await
     }
 
     fn set_report_source(&self, source: ReportSource) {
@@ -332,7 +369,7 @@ impl Service for Gateway {
                 self.coordinator.get_packet_loss_ratio().into(),
             ),
             ("open_replicas", self.replicas.storages.load().len() as f64),
-            ("open_exports", self.replicas.exports.lock().len() as f64),
+            ("open_exports", self.replicas.pins.lock().len() as f64),
             (
                 "running_flushes",
                 self.metrics.running_flushes.get_count() as f64,

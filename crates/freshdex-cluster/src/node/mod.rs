@@ -22,6 +22,7 @@ use crate::config::NodeConfig;
 use crate::coordinator::CoordinatorHost;
 use crate::coordinator::administration::Administration;
 use crate::gateway::Gateway;
+use crate::gateway::forwarding::ForwardedCall;
 use crate::gateway::monitoring::StatisticsRequest;
 use crate::replica::ReplicaHost;
 use crate::replica::export::ExportRequest;
@@ -151,6 +152,12 @@ impl Node {
                 endpoint.serve_call::<ExportRequest>(replicas, from, call_id, body)
             }
 
+            RequestKind::Forwarded => endpoint.serve_call::<ForwardedCall>(
+                &self.gateway.call_handler,
+                from,
+                call_id,
+                body,
+            ),
             RequestKind::Statistics => {
                 let source = &self.gateway.report_source;
                 endpoint.serve_call::<StatisticsRequest>(source, from, call_id, body)

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::AddressedEvent;
-use super::export::PinnedExports;
 use super::log_check::RequirementReads;
+use super::pins::Pins;
 use super::quarantine::ApplyMarker;
 use super::read::MAX_PENDING_QUERIES;
 use super::recovery::MAX_CONCURRENT_DOWNLOAD_MIB;
@@ -36,7 +36,7 @@ pub(crate) struct ReplicaHost {
     pub cache: Arc<dyn Cache>,
     /// Of the open replicas.
     pub storages: ArcSwap<BTreeMap<ShardKey, Arc<ReplicaStorage>>>,
-    pub exports: PinnedExports,
+    pub pins: Pins,
     pub(super) retained_snapshots: RetainedSnapshots,
     pub query_permits: Semaphore,
     pub download_permits: Semaphore,
@@ -66,7 +66,7 @@ impl ReplicaHost {
             transfer_store,
             cache,
             storages: ArcSwap::default(),
-            exports: PinnedExports::default(),
+            pins: Pins::default(),
             retained_snapshots: RetainedSnapshots::default(),
             query_permits: Semaphore::new(MAX_PENDING_QUERIES),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),

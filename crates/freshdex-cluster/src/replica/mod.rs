@@ -8,6 +8,7 @@ mod lifecycle;
 pub(crate) mod log_check;
 mod message;
 mod owner;
+pub(crate) mod pins;
 mod quarantine;
 pub(crate) mod read;
 pub(crate) mod read_request;

@@ -9,15 +9,13 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::scoring::TextStatistics;
 use freshdex_core::search::{Document, Hit, SearchRequest, SearchResponse, SourceFilter};
-use freshdex_core::service::IndexId;
-use freshdex_core::{Error, ErrorKind, Result, RowId, ShardId, Timestamp};
+use freshdex_core::{Error, ErrorKind, Result, RowId, ShardId};
 use freshdex_query::{
     Budget, MergedResult, PlanHint, QueryClass, ShardResult, choose_hit_limit, classify_request,
-    collect_text_statistics, fetch_documents, get_documents, list_incomplete_shards, merge_hits,
-    merge_results, search_shard, search_shard_with_limit, selects_vectors,
+    collect_text_statistics, fetch_documents, get_documents, list_incomplete_shards, list_matches,
+    merge_hits, merge_results, search_shard, search_shard_with_limit, selects_vectors,
 };
 use freshdex_runtime::{Pool, contain_panic, get_thread_cpu_time};
 use freshdex_shard::{Priority, Snapshot};
@@ -25,7 +23,7 @@ use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
 use super::ReplicaHost;
-use super::read_request::{ReadReply, ShardRead};
+use super::read_request::{ReadReply, ReadRequest, ShardRead};
 use crate::catalog::ShardKey;
 use crate::metrics::Counter;
 
@@ -47,22 +45,27 @@ struct PinnedRead {
 }
 
 impl ReplicaHost {
-    pub(crate) async fn execute_read(
-        self: &Arc<Self>,
-        index_id: IndexId,
-        schema_version: SchemaVersion,
-        timestamp: Timestamp,
-        read: ShardRead,
-    ) -> Result<ReadReply> {
+    pub(crate) async fn execute_read(self: &Arc<Self>, request: ReadRequest) -> Result<ReadReply> {
+        let ReadRequest {
+            index_id,
+            schema_version,
+            timestamp,
+            pin_id,
+            read,
+        } = request;
         let shard_ids: SmallVec<[ShardId; 8]> = match &read {
             ShardRead::Get { keys, .. } => keys.iter().map(|(shard_id, _)| *shard_id).collect(),
             ShardRead::Fetch { rows, .. } => rows.iter().map(|(shard_id, _)| *shard_id).collect(),
             ShardRead::Rank { shard_ids, .. } | ShardRead::Statistics { shard_ids, .. } => {
                 shard_ids[..].into()
             }
+            ShardRead::Match { shard_id, .. } => [*shard_id][..].into(),
             ShardRead::Search { shard_count, .. } => (0..*shard_count).collect(),
         };
         let get_snapshot = |shard_id| {
+            if let Some(pin_id) = pin_id {
+                return self.find_pinned_snapshot(pin_id, shard_id);
+            }
             let key = ShardKey { index_id, shard_id };
             let snapshot = self.find_snapshot(key, timestamp)?;
             let snapshot = self.extend_schema(key, snapshot, schema_version)?;
@@ -136,7 +139,7 @@ impl PinnedRead {
         match &self.read {
             ShardRead::Get { keys, .. } => keys.iter().map(|(_, keys)| keys.len()).sum(),
             ShardRead::Fetch { rows, .. } => rows.iter().map(|(_, rows)| rows.len()).sum(),
-            ShardRead::Statistics { .. } => 0,
+            ShardRead::Statistics { .. } | ShardRead::Match { .. } => 0,
             ShardRead::Rank { options, .. } => options.prefetch_count as usize,
             ShardRead::Search { request, .. } => request.limit as usize,
         }
@@ -154,7 +157,7 @@ impl PinnedRead {
             ShardRead::Rank { request, .. } | ShardRead::Search { request, .. } => {
                 Some(&request.source_filter)
             }
-            ShardRead::Statistics { .. } => None,
+            ShardRead::Statistics { .. } | ShardRead::Match { .. } => None,
         }
     }
 
@@ -212,14 +215,14 @@ impl PinnedRead {
             ShardRead::Get { .. } => Counter::QueryCpuNanosecondsGet,
             ShardRead::Fetch { .. } => Counter::QueryCpuNanosecondsFetch,
             ShardRead::Statistics { .. } => Counter::QueryCpuNanosecondsKeyword,
-            ShardRead::Rank { request, .. } | ShardRead::Search { request, .. } => {
-                match classify_request(request) {
-                    QueryClass::Filter => Counter::QueryCpuNanosecondsFilter,
-                    QueryClass::Keyword => Counter::QueryCpuNanosecondsKeyword,
-                    QueryClass::Vector => Counter::QueryCpuNanosecondsVector,
-                    QueryClass::ExactVector => Counter::QueryCpuNanosecondsExactVector,
-                }
-            }
+            ShardRead::Match { request, .. }
+            | ShardRead::Rank { request, .. }
+            | ShardRead::Search { request, .. } => match classify_request(request) {
+                QueryClass::Filter => Counter::QueryCpuNanosecondsFilter,
+                QueryClass::Keyword => Counter::QueryCpuNanosecondsKeyword,
+                QueryClass::Vector => Counter::QueryCpuNanosecondsVector,
+                QueryClass::ExactVector => Counter::QueryCpuNanosecondsExactVector,
+            },
         };
         self.host.metrics.add_count(
             counter,
@@ -283,6 +286,20 @@ impl PinnedRead {
                 .map(|(snapshot, (_, row_ids))| fetch_rows(snapshot, row_ids, filter))
                 .collect::<Result<_>>()
                 .map(ReadReply::Documents),
+            ShardRead::Match {
+                shard_id,
+                request,
+                first_row_id,
+                block_limit,
+            } => list_matches(
+                &self.snapshots[0],
+                *shard_id,
+                request,
+                *first_row_id,
+                *block_limit,
+                budget,
+            )
+            .map(ReadReply::Matches),
             ShardRead::Statistics { request, .. } => {
                 let mut sum = TextStatistics::default();
                 for snapshot in snapshots {

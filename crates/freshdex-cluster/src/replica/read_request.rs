@@ -7,10 +7,11 @@ use freshdex_core::scoring::TextStatistics;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::IndexId;
 use freshdex_core::{Result, RowId, ShardId, Timestamp};
-use freshdex_query::ShardResult;
+use freshdex_query::{MatchList, ShardResult};
 use serde::{Deserialize, Serialize};
 
 use super::ReplicaHost;
+use super::pins::PinId;
 use crate::rpc::{Request, RequestKind};
 
 #[derive(Serialize, Deserialize)]
@@ -19,6 +20,8 @@ pub(crate) struct ReadRequest {
     /// The version that the fields of `read` were resolved with.
     pub schema_version: SchemaVersion,
     pub timestamp: Timestamp,
+    /// The pin that has the snapshots at `timestamp`.
+    pub pin_id: Option<PinId>,
     pub read: ShardRead,
 }
 
@@ -50,18 +53,12 @@ impl Request for ReadRequest {
                     .sum()
             }
             ReadReply::Searched(response) => response.estimate_size_bytes(),
-            ReadReply::Statistics(_) => 0,
+            ReadReply::Statistics(_) | ReadReply::Matches(_) => 0,
         }
     }
 
     async fn handle_request(self, host: &Arc<ReplicaHost>) -> Result<ReadReply> {
-        host.execute_read(
-            self.index_id,
-            self.schema_version,
-            self.timestamp,
-            self.read,
-        )
-        .await
+        host.execute_read(self).await
     }
 }
 
@@ -75,6 +72,13 @@ pub(crate) enum ShardRead {
     Statistics {
         shard_ids: Vec<ShardId>,
         request: Arc<SearchRequest>,
+    },
+    /// A range of all matches, for a scroll.
+    Match {
+        shard_id: ShardId,
+        request: Arc<SearchRequest>,
+        first_row_id: RowId,
+        block_limit: usize,
     },
     /// The first phase of a search across nodes.
     Rank {
@@ -131,4 +135,5 @@ pub(crate) enum ReadReply {
     },
     Searched(SearchResponse),
     Statistics(TextStatistics),
+    Matches(MatchList),
 }

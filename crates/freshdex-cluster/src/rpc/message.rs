@@ -115,6 +115,7 @@ pub(crate) enum RequestKind {
     Export,
     Administration,
     Statistics,
+    Forwarded,
 }
 
 impl RequestKind {

@@ -31,6 +31,10 @@ pub fn evaluate_query(snapshot: &Snapshot, query: &Query, key: &str, row: &Row) 
         Query::MatchAll => Some(1.0),
         Query::MatchNone => None,
         Query::Neighbors(_) => unreachable!("the model evaluates the clauses of the client"),
+        Query::Slice {
+            slice_id,
+            slice_count,
+        } => (freshdex_core::query::compute_slice(key, *slice_count) == *slice_id).then_some(1.0),
         Query::Ids(keys) => keys.iter().any(|candidate| candidate == key).then_some(1.0),
         Query::Terms { field_id, values } => row
             .get_values(*field_id)

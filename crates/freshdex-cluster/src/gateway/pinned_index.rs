@@ -1,0 +1,172 @@
+//! Pins every shard of an index at one read timestamp, and searches those snapshots later.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use freshdex_core::export::ExportShard;
+use freshdex_core::pinned_index::{PinnedIndex, Scroll};
+use freshdex_core::search::{SearchRequest, SearchResponse};
+use freshdex_core::service::Index;
+use freshdex_core::{Error, ErrorKind, Result};
+use freshdex_runtime::{Executor, TaskHandle};
+use futures::FutureExt;
+use futures::future::join_all;
+
+use super::Gateway;
+use super::scatter::ReadPlan;
+use super::scroll::ShardScroll;
+use crate::catalog::NodeId;
+use crate::coordinator::view::View;
+use crate::replica::export::{ExportReply, ExportRequest};
+use crate::replica::pins::{IDLE_TIMEOUT, PinId};
+use crate::rpc::{Alternative, create_reply_error};
+
+pub(super) struct PinnedShards {
+    pub gateway: Arc<Gateway>,
+    pub plan: ReadPlan,
+    pub pin_id: PinId,
+    /// `None` for an export, whose pins outlive this value.
+    pub renewal_task: Option<TaskHandle>,
+}
+
+impl Gateway {
+    /// The descriptions of the shards are empty unless `is_export`.
+    pub(super) async fn pin_shards(
+        self: &Arc<Self>,
+        index: &Index,
+        is_export: bool,
+    ) -> Result<(PinnedShards, Vec<ExportShard>)> {
+        let attempt = |view| self.attempt_pin(view, index, is_export);
+        self.retry_while_unavailable(|| self.read_with_view(index, attempt))
+            .await
+    }
+
+    async fn attempt_pin(
+        self: &Arc<Self>,
+        view: View,
+        index: &Index,
+        is_export: bool,
+    ) -> Result<(PinnedShards, Vec<ExportShard>)> {
+        let shard_ids = 0..index.definition.get_shard_count();
+        let pin_id = self.runtime.generate_random();
+        let plan = self
+            .plan_read(&view, index, shard_ids, self.runtime.get_time())?
+            .with_pin(pin_id);
+        let renewal = self.clone().renew_pins(plan.list_node_ids(), pin_id);
+        let pinned = PinnedShards {
+            gateway: self.clone(),
+            plan,
+            pin_id,
+            renewal_task: Some(self.runtime.spawn(Executor::Transfer, renewal)),
+        };
+        let calls = pinned.plan.assignments.iter().map(|assignment| {
+            let request = ExportRequest::Pin {
+                pin_id,
+                index_id: index.id,
+                schema_version: index.definition.schema.get_version(),
+                timestamp: pinned.plan.timestamp,
+                shard_ids: assignment.shard_ids.clone(),
+                is_export,
+            };
+            self.call_pin_node(assignment.node_id, request)
+        });
+        let mut shards = Vec::new();
+        // Every call finishes first, so that no release overtakes its pin.
+        for reply in join_all(calls).await {
+            match reply? {
+                ExportReply::Shards(descriptions) => shards.extend(descriptions),
+                reply => return Err(create_reply_error(&reply)),
+            }
+        }
+        Ok((pinned, shards))
+    }
+
+    async fn renew_pins(self: Arc<Self>, node_ids: Vec<NodeId>, pin_id: PinId) {
+        loop {
+            self.runtime.sleep(IDLE_TIMEOUT / 8).await;
+            self.notify_pin_nodes(&node_ids, ExportRequest::Renew(pin_id))
+                .await;
+        }
+    }
+
+    pub(super) async fn notify_pin_nodes(&self, node_ids: &[NodeId], request: ExportRequest) {
+        join_all(
+            node_ids
+                .iter()
+                .map(|&node_id| self.call_pin_node(node_id, request.clone())),
+        )
+        .await;
+    }
+
+    pub(super) async fn call_pin_node(
+        &self,
+        node_id: NodeId,
+        request: ExportRequest,
+    ) -> Result<ExportReply> {
+        self.replicas
+            .call_node(node_id, request, Alternative::None)
+            .await
+    }
+
+    /// A snapshot exists on one node only.
+    pub(super) fn check_pin_node(&self, node_id: NodeId) -> Result<()> {
+        if !self.endpoint.state.load().members.contains_key(&node_id) {
+            return Err(Error::new(
+                ErrorKind::SnapshotLost,
+                "a node that held the snapshot has left the cluster",
+            ));
+        }
+        Ok(())
+    }
+}
+
+impl PinnedShards {
+    /// Repeats `read` while its nodes are unreachable and still members.
+    pub async fn retry_read<T, F: Future<Output = Result<T>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Result<T> {
+        let attempt = || async {
+            for assignment in &self.plan.assignments {
+                self.gateway.check_pin_node(assignment.node_id)?;
+            }
+            read().await
+        };
+        self.gateway.retry_while_unavailable(attempt).await
+    }
+}
+
+#[async_trait]
+impl PinnedIndex for PinnedShards {
+    async fn search(&self, request: SearchRequest) -> Result<SearchResponse> {
+        let request = Arc::new(request);
+        let gateway = &self.gateway;
+        self.retry_read(|| gateway.search_shards(&self.plan, &request, gateway.runtime.get_time()))
+            .await
+    }
+
+    async fn open_scroll(
+        self: Arc<Self>,
+        request: SearchRequest,
+        is_ordered: bool,
+    ) -> Result<Box<dyn Scroll>> {
+        Ok(Box::new(
+            ShardScroll::open_scroll(self, request, is_ordered).await?,
+        ))
+    }
+}
+
+impl Drop for PinnedShards {
+    fn drop(&mut self) {
+        if self.renewal_task.is_none() {
+            return;
+        }
+        let gateway = self.gateway.clone();
+        let node_ids = self.plan.list_node_ids();
+        let request = ExportRequest::Release(self.pin_id);
+        let release = async move { gateway.notify_pin_nodes(&node_ids, request).await };
+        self.gateway
+            .runtime
+            .spawn_task(Executor::Request, release.boxed());
+    }
+}
