@@ -50,7 +50,7 @@ pub(crate) enum Counter {
 pub(crate) enum Stage {
     /// From the arrival of a write request until its batch is sent, including aborted attempts.
     WriteQueue,
-    /// Until the gateway knows that every participant has logged the batch.
+    /// Until the participants know that all of them have logged the batch.
     WriteCommit,
     /// Until the read timestamp has reached the commit timestamp.
     WriteVisibility,

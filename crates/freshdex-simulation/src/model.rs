@@ -155,7 +155,7 @@ impl Batch {
     ) -> Self {
         use OperationKind::{Create, Delete, Index, Update, Upsert};
         let mut parts = BTreeMap::new();
-        // A wide index gets batches with more than 8 participants, which have their own commit path.
+        // A wide index gets batches with so many participants that they have their own commit path.
         let max_operation_count = if definition.get_shard_count() > 8 {
             2 * KEY_COUNT
         } else {

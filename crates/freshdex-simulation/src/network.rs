@@ -41,7 +41,7 @@ const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(250);
 
 /// The names of the messages' variants.
-pub(crate) const MESSAGE_TYPES: [&str; 19] = [
+pub(crate) const MESSAGE_TYPES: [&str; 20] = [
     "Report",
     "Publication",
     "Extension",
@@ -54,6 +54,7 @@ pub(crate) const MESSAGE_TYPES: [&str; 19] = [
     "Decision",
     "StatusRequests",
     "Statuses",
+    "Results",
     "Subscription",
     "Replication",
     "StreamExpired",
@@ -79,8 +80,36 @@ struct Envelope {
     encoded: Bytes,
 }
 
+/// The messages that were sent during a measurement.
+#[derive(Debug, Default)]
+pub struct MessageCounts {
+    pub by_type: BTreeMap<&'static str, u64>,
+    /// What each machine has sent and received.
+    pub by_machine: BTreeMap<usize, u64>,
+    pub total_bytes: u64,
+}
+
+impl MessageCounts {
+    fn add_message(&mut self, machines: [usize; 2], encoded: &Bytes) {
+        let message_type = get_message_type(encoded).expect("an encoded message can be decoded");
+        *self.by_type.entry(message_type).or_default() += 1;
+        for machine in machines {
+            *self.by_machine.entry(machine).or_default() += 1;
+        }
+        self.total_bytes += encoded.len() as u64;
+    }
+
+    pub fn sum_types(&self, message_types: &[&str]) -> u64 {
+        message_types
+            .iter()
+            .filter_map(|message_type| self.by_type.get(message_type))
+            .sum()
+    }
+}
+
 #[derive(Default)]
 struct NetworkState {
+    counts: Option<MessageCounts>,
     nodes: BTreeMap<NodeId, (Arc<Process>, Weak<Node>)>,
     rules: Vec<LinkRule>,
     /// By delivery time and message number.
@@ -211,6 +240,16 @@ impl SimulatedNetwork {
         self.add_fault(right, left, fault, duration);
     }
 
+    /// Runs `operation`, and counts the messages that all nodes send meanwhile.
+    pub async fn count_messages<T>(
+        &self,
+        operation: impl Future<Output = T>,
+    ) -> (T, MessageCounts) {
+        self.state.lock().counts = Some(MessageCounts::default());
+        let output = operation.await;
+        (output, self.state.lock().counts.take().unwrap_or_default())
+    }
+
     /// Returns a checksum of every message so far.
     pub(crate) fn get_digest(&self) -> u32 {
         self.state.lock().digest.clone().finalize()
@@ -280,6 +319,9 @@ impl Network for Endpoint {
         let mut segment_counts = self.segment_counts.lock();
         let path_counts = segment_counts.entry(to).or_default();
         path_counts.sent_count += 1;
+        if let Some(counts) = &mut state.counts {
+            counts.add_message([self.machine, receiver], &encoded);
+        }
         let last_time = state
             .last_delivery_times
             .entry((self.machine, receiver))

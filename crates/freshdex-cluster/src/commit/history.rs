@@ -124,6 +124,10 @@ impl History {
     }
 
     fn count_batches_through(&self, timestamp: Timestamp) -> usize {
+        // This is the usual case, and each step of the search is a cache miss.
+        if timestamp >= self.last_timestamp {
+            return self.stream.len();
+        }
         self.stream
             .partition_point(|(batch, _)| batch.timestamp <= timestamp)
     }

@@ -1,6 +1,7 @@
 //! The messages of the commit protocol.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshdex_core::operation::OperationResult;
 use freshdex_core::{ShardId, Timestamp};
@@ -23,7 +24,7 @@ pub(crate) enum ParticipantMessage {
         definition_version: u64,
         batch: Batch,
     },
-    /// From a gateway, for an abort or for a batch whose participants do not share their votes.
+    /// From a gateway, for an abort or in answer to a vote.
     Decision {
         key: ShardKey,
         batch_id: BatchId,
@@ -56,6 +57,21 @@ pub(crate) struct GatewayStatuses {
 
 impl Notification for GatewayStatuses {
     const KIND: NotificationKind = NotificationKind::GatewayStatuses;
+}
+
+/// What the owner of `key` tells a gateway about a batch that it has applied.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct BatchResults {
+    pub key: ShardKey,
+    pub batch_id: BatchId,
+    pub commit_timestamp: Timestamp,
+    /// The time from the prepare's arrival until the owner knew the outcome.
+    pub commit_duration: Duration,
+    pub results: Arc<[OperationResult]>,
+}
+
+impl Notification for BatchResults {
+    const KIND: NotificationKind = NotificationKind::BatchResults;
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

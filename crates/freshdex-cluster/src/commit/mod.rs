@@ -5,16 +5,18 @@
 //! Nobody aborts on a timeout: only a participant that promises never to log the batch does.
 
 mod batch;
+pub(crate) mod dispatch;
 pub(crate) mod history;
 pub(crate) mod log_bounds;
 mod message;
 pub(crate) mod participant;
 pub(crate) mod record;
+mod resolution;
 mod steady_clock;
 pub(crate) mod tally;
-pub(crate) mod votes;
+mod votes;
 
 pub(crate) use self::batch::{Batch, BatchId, CommittedBatch, Outcome, Participant, Payload};
 pub(crate) use self::message::{
-    BatchStatus, GatewayStatuses, ParticipantMessage, Requester, StatusRequest,
+    BatchResults, BatchStatus, GatewayStatuses, ParticipantMessage, Requester, StatusRequest,
 };

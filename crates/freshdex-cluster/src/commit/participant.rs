@@ -20,6 +20,7 @@ use freshdex_wal::{Epoch, LogPosition, SegmentUpload, Urgency, WalWriter};
 use super::history::History;
 use super::log_bounds::LogBounds;
 use super::record::{LogRecord, ReplayedLog, ReplayedPrepare};
+use super::resolution::{ORPHAN_TIMEOUT, ResolutionTimer};
 use super::steady_clock::SteadyClock;
 use super::tally::{StatusRequestSet, Tally};
 use super::votes::{EarlyVotes, VoteSet};
@@ -34,16 +35,12 @@ use crate::rpc::Context;
 /// A prepare that took longer to arrive is refused, which bounds how long refusals are remembered.
 const MAX_PREPARE_AGE: Duration = Duration::from_secs(5);
 
-/// How long an owner waits for the votes or the gateway's decision before it asks the other participants.
-const RESOLUTION_DELAY: Duration = Duration::from_millis(300);
-const RESOLUTION_INTERVAL: Duration = Duration::from_millis(50);
-
 /// Another participant's status request can overtake a prepare on a congested link, and an abort would send the whole
 /// batch again. So the prepare gets this long to arrive. The gateway's own status request follows the prepare, and is
 /// not delayed.
 const PREPARE_GRACE_PERIOD: Duration = Duration::from_millis(1000);
 
-/// A new prepare timestamp matters to other shards only once its PUT has finished, so the report can be batched.
+/// A new prepare timestamp matters only to the shards outside its batch, once its PUT has finished.
 const PREPARE_REPORT_DELAY: Duration = Duration::from_millis(8);
 
 struct PendingPrepare {
@@ -58,7 +55,24 @@ struct PendingPrepare {
     position: LogPosition,
     outcome: Option<Outcome>,
     is_outcome_durable: bool,
-    resolution_time: Time,
+    /// `None` after a replay.
+    arrival_time: Option<Time>,
+    /// The time from the arrival to the outcome.
+    commit_duration: Duration,
+}
+
+impl PendingPrepare {
+    /// A replayed prepare exceeds every timeout.
+    fn get_age(&self, context: &Context) -> Duration {
+        self.arrival_time
+            .map_or(Duration::MAX, |time| context.get_elapsed(time))
+    }
+
+    /// Returns whether no gateway can be expected to announce the outcome.
+    fn is_orphaned(&self, context: &Context) -> bool {
+        let has_gateway = context.state.members.contains_key(&self.batch_id.gateway);
+        self.arrival_time.is_none() || (!has_gateway && self.get_age(context) >= ORPHAN_TIMEOUT)
+    }
 }
 
 pub(crate) struct ShardParticipant {
@@ -83,7 +97,7 @@ pub(crate) struct ShardParticipant {
     /// `None` until every replayed prepare is decided.
     watermark: Option<Timestamp>,
     watermark_time: Time,
-    next_resolution_time: Time,
+    resolution_timer: ResolutionTimer,
 }
 
 impl ShardParticipant {
@@ -116,7 +130,7 @@ impl ShardParticipant {
             highest_prepare_timestamp,
             watermark: None,
             watermark_time: Time::ZERO,
-            next_resolution_time: Time::ZERO,
+            resolution_timer: ResolutionTimer::default(),
         };
         context.observe_clock(highest_prepare_timestamp.to_micros());
         for ReplayedPrepare {
@@ -128,8 +142,7 @@ impl ShardParticipant {
         } in replayed.prepares
         {
             participant.observe_steady_time(context, steady_time.unwrap_or(prepare_timestamp));
-            let prepare =
-                participant.insert_prepare(prepare_timestamp, position, batch, Time::ZERO);
+            let prepare = participant.insert_prepare(prepare_timestamp, position, batch, None);
             prepare.steady_time = steady_time;
             prepare
                 .tally
@@ -151,7 +164,7 @@ impl ShardParticipant {
         prepare_timestamp: Timestamp,
         position: LogPosition,
         batch: Batch,
-        resolution_time: Time,
+        arrival_time: Option<Time>,
     ) -> &mut PendingPrepare {
         self.prepare_timestamps.insert(batch.id, prepare_timestamp);
         self.undecided.insert(prepare_timestamp);
@@ -166,7 +179,8 @@ impl ShardParticipant {
                 position,
                 outcome: None,
                 is_outcome_durable: false,
-                resolution_time,
+                arrival_time,
+                commit_duration: Duration::ZERO,
             })
     }
 
@@ -235,12 +249,7 @@ impl ShardParticipant {
                 record.encode_prepare(steady_time, buffer)
             });
         let early_votes = self.early_votes.take_votes(batch.id);
-        let prepare = self.insert_prepare(
-            prepare_timestamp,
-            position,
-            batch,
-            context.now + RESOLUTION_DELAY,
-        );
+        let prepare = self.insert_prepare(prepare_timestamp, position, batch, Some(context.now));
         prepare.not_before = not_before;
         for (from, voter_prepare_timestamp) in early_votes {
             prepare
@@ -248,8 +257,12 @@ impl ShardParticipant {
                 .record_status(from, &BatchStatus::Prepared(voter_prepare_timestamp));
         }
         prepare.steady_time = Some(steady_time);
+        let participant_count = prepare.tally.participants.len();
         self.highest_prepare_timestamp = prepare_timestamp;
-        context.schedule_report(PREPARE_REPORT_DELAY);
+        let index = context.state.indexes.get(&self.key.index_id);
+        if index.is_some_and(|index| participant_count < index.shards.len()) {
+            context.schedule_report(PREPARE_REPORT_DELAY);
+        }
         true
     }
 
@@ -284,7 +297,7 @@ impl ShardParticipant {
     pub(crate) fn complete_upload(&mut self, context: &mut Context, position: LogPosition) {
         self.wal.complete_upload(context.now, position);
         let durable_end = self.wal.get_durable_end();
-        let mut votes = VoteSet::default();
+        let mut votes = VoteSet::new(context);
         while let Some((&prepare_timestamp, prepare)) = self
             .pending
             .range_mut((Bound::Excluded(self.voted_through), Bound::Unbounded))
@@ -373,6 +386,11 @@ impl ShardParticipant {
             }
             Outcome::Aborted => prepare.payload = None,
         }
+        if let Some(arrival_time) = prepare.arrival_time {
+            prepare.commit_duration = context.get_elapsed(arrival_time);
+            self.resolution_timer
+                .record_latency(prepare.commit_duration);
+        }
         if !prepare.is_outcome_durable {
             let record = LogRecord::Decision {
                 batch_id: prepare.batch_id,
@@ -437,11 +455,12 @@ impl ShardParticipant {
         })
     }
 
-    /// Advances the watermark, and passes each committed batch below it to `release`, in timestamp order.
+    /// Advances the watermark, and passes each committed batch below it to `release`, in timestamp order and with the
+    /// time that its commit took.
     pub(crate) fn release_batches(
         &mut self,
         context: &mut Context,
-        mut release: impl FnMut(CommittedBatch),
+        mut release: impl FnMut(CommittedBatch, Duration),
     ) {
         let final_through = match (self.undecided.first(), self.watermark) {
             (Some(prepare_timestamp), _) => prepare_timestamp.to_previous(),
@@ -474,13 +493,14 @@ impl ShardParticipant {
                 .get_mut(&prepare_timestamp)
                 .expect("a batch is pending until it is released");
             let payload = prepare.payload.take().expect("a batch is released once");
-            release(CommittedBatch {
+            let batch = CommittedBatch {
                 timestamp,
                 steady_time: prepare.steady_time.unwrap_or(timestamp),
                 id: prepare.batch_id,
                 payload,
                 replay_point,
-            });
+            };
+            release(batch, prepare.commit_duration);
             self.remove_if_finished(prepare_timestamp);
         }
         if self.watermark.is_some() || self.undecided.is_empty() {
@@ -490,18 +510,22 @@ impl ShardParticipant {
 
     /// Asks the other participants about batches whose decision is overdue.
     pub(crate) fn resolve_overdue_batches(&mut self, context: &mut Context) {
-        if context.now < self.next_resolution_time {
+        if !self.resolution_timer.start_check(context.now) {
             return;
         }
-        self.next_resolution_time = context.now + RESOLUTION_INTERVAL;
+        let oldest = self.undecided.first().map(|oldest| &self.pending[oldest]);
+        let oldest_age = oldest.map_or(Duration::ZERO, |prepare| prepare.get_age(context));
+        let are_requests_due = self
+            .resolution_timer
+            .start_requests(context.now, oldest_age);
+        let timeout = self.resolution_timer.get_timeout();
         let mut status_requests = StatusRequestSet::default();
-        let undecided = self
-            .undecided
-            .iter()
-            .map(|prepare_timestamp| (*prepare_timestamp, &self.pending[prepare_timestamp]));
-        for (prepare_timestamp, prepare) in
-            undecided.take_while(|(_, prepare)| prepare.resolution_time <= context.now)
-        {
+        for &prepare_timestamp in &self.undecided {
+            let prepare = &self.pending[&prepare_timestamp];
+            let is_overdue = are_requests_due && prepare.get_age(context) >= timeout;
+            if !is_overdue && !prepare.is_orphaned(context) {
+                continue;
+            }
             for (index, participant) in prepare.tally.participants.iter().enumerate() {
                 if participant.shard_id != self.key.shard_id && !prepare.tally.has_voted(index) {
                     status_requests.add_status_request(

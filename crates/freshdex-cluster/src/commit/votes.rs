@@ -1,8 +1,8 @@
 //! Sends an owner's votes, and keeps those of other owners that overtake their prepare.
 //!
-//! The gateway always receives a vote. The participants of a small batch also send their votes to each other, so each
-//! derives the outcome one hop earlier and the gateway announces no commit. One message then carries a whole WAL
-//! segment's votes, and moves the receiver's watermark once instead of once per gateway (`journal/commit-latency.md`).
+//! The participants send their votes to each other, so each derives the outcome one hop before a gateway could announce
+//! it. One message then carries a whole WAL segment's votes, and moves the receiver's watermark once instead of once per
+//! gateway (`journal/commit-latency.md`). Only the votes for a very wide batch go to its gateway instead.
 
 use std::collections::BTreeMap;
 
@@ -12,22 +12,31 @@ use super::{BatchId, BatchStatus, GatewayStatuses, Participant, ParticipantMessa
 use crate::catalog::{NodeId, ShardKey};
 use crate::rpc::Context;
 
-/// The messages between participants grow with the square of their number, and a gateway's decisions only linearly.
-const MAX_PARTICIPANTS_SHARING_VOTES: usize = 8;
-
-/// Returns whether the participants derive a commit without the gateway.
-pub(crate) fn are_votes_shared(participants: &[Participant]) -> bool {
-    participants.len() <= MAX_PARTICIPANTS_SHARING_VOTES
+/// Returns the most participants that share their votes.
+///
+/// Shared votes take a message per participant and segment, and the gateways' path takes two per gateway and segment.
+/// The number of votes, however, grows with the square of the participants. While the participants disagree about the
+/// limit, the gateway's status requests decide their batches.
+fn get_sharing_limit(member_count: usize) -> usize {
+    (member_count * 2).clamp(8, 32)
 }
 
 /// Collects one shard's votes, so that each receiver gets one message.
-#[derive(Default)]
 pub(super) struct VoteSet {
+    sharing_limit: usize,
     by_gateway: BTreeMap<NodeId, Vec<(BatchId, BatchStatus)>>,
     by_participant: BTreeMap<ShardId, Vec<(BatchId, BatchStatus)>>,
 }
 
 impl VoteSet {
+    pub(super) fn new(context: &Context) -> Self {
+        Self {
+            sharing_limit: get_sharing_limit(context.state.members.len()),
+            by_gateway: BTreeMap::new(),
+            by_participant: BTreeMap::new(),
+        }
+    }
+
     pub(super) fn add_vote(
         &mut self,
         batch_id: BatchId,
@@ -35,18 +44,16 @@ impl VoteSet {
         participants: &[Participant],
     ) {
         let vote = (batch_id, BatchStatus::Prepared(prepare_timestamp));
-        if are_votes_shared(participants) {
-            for participant in participants {
-                self.by_participant
-                    .entry(participant.shard_id)
-                    .or_default()
-                    .push(vote.clone());
-            }
+        if participants.len() > self.sharing_limit {
+            let votes = self.by_gateway.entry(batch_id.gateway).or_default();
+            return votes.push(vote);
         }
-        self.by_gateway
-            .entry(batch_id.gateway)
-            .or_default()
-            .push(vote);
+        for participant in participants {
+            self.by_participant
+                .entry(participant.shard_id)
+                .or_default()
+                .push(vote.clone());
+        }
     }
 
     /// `key` is the shard that votes.

@@ -96,6 +96,7 @@ impl Heartbeat {
             observation,
             has_only_progress: !has_statistics,
             replicas: replicas.collect_reports(has_statistics),
+            results: replicas.take_relayed_results(),
         };
         context.send_directly(
             context.state.coordinator,

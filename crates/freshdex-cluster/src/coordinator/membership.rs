@@ -304,6 +304,7 @@ mod tests {
             observation: None,
             has_only_progress: false,
             replicas: Vec::new(),
+            results: Vec::new(),
         }
     }
 

@@ -14,6 +14,7 @@ use super::health::{HealthSummary, Observation};
 use super::schedule::{ClockSample, Validity};
 use super::view::{Routing, RoutingRevision};
 use crate::catalog::{ClusterState, IndexPublication, NodeDescriptor};
+use crate::commit::BatchResults;
 use crate::replica::ReplicaReport;
 use crate::rpc::{Notification, NotificationKind};
 
@@ -32,6 +33,8 @@ pub(crate) enum CoordinationMessage {
         publication_id: PublicationId,
         timing: Timing,
     },
+    /// Coordinator to gateway, just before a publication.
+    Results(Vec<BatchResults>),
     ViewRequest(ViewRequest),
     State(Arc<ClusterState>),
     LeaseHeartbeat(LeaseHeartbeat),
@@ -59,6 +62,8 @@ pub(crate) struct Report {
     /// The report is sent between heartbeats, possibly very often, so it prompts no reply.
     pub has_only_progress: bool,
     pub replicas: Vec<ReplicaReport>,
+    /// For the coordinator to forward.
+    pub results: Vec<BatchResults>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

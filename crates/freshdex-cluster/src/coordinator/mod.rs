@@ -15,6 +15,7 @@ mod progress;
 mod publisher;
 mod registry;
 mod renewal;
+mod results;
 mod schedule;
 mod status;
 mod store_task;
@@ -43,6 +44,7 @@ use self::placement::{PlacementInput, ShardCondition};
 use self::progress::IndexProgress;
 use self::publisher::Publisher;
 use self::renewal::LeaseRenewal;
+use self::results::ResultRelay;
 use self::view::Routing;
 use crate::catalog::{ClusterState, NodeId, Placement, ShardKey};
 use crate::flow::pacer::Pacer;
@@ -77,6 +79,7 @@ pub(crate) struct Coordinator {
     last_update_time: Time,
     last_planning_time: Time,
     pub(crate) publisher: Publisher,
+    result_relay: ResultRelay,
     deferred_replies: Vec<DeferredReply>,
     collector: Collector,
 }
@@ -140,6 +143,7 @@ impl Coordinator {
             last_update_time: Time::ZERO,
             last_planning_time: Time::ZERO,
             publisher: Publisher::new(&state, term_start),
+            result_relay: ResultRelay::default(),
             deferred_replies: Vec::new(),
             state,
         }
@@ -234,6 +238,13 @@ impl Coordinator {
             self.publisher.request_publication(from);
         }
         self.publisher.receive_report(&report);
+        for results in report.results {
+            let progress = self.progress.get(&results.key.index_id);
+            let read_timestamp = progress.map_or(Timestamp::MAX, |progress| {
+                progress.publication.read_timestamp
+            });
+            self.result_relay.add_results(results, read_timestamp);
+        }
         if !is_accepted {
             return;
         }
@@ -299,6 +310,7 @@ impl Coordinator {
             } else {
                 Duration::ZERO
             };
+        let mut has_advanced = false;
         if self.has_new_reports
             && context.poll_deadline(update_time.max(self.update_pacer.get_earliest_time()))
         {
@@ -308,9 +320,10 @@ impl Coordinator {
                 self.last_update_time,
             ) = (false, false, context.now);
             self.update_pacer.record_message(context.now, interval);
-            self.update_publication(context);
+            has_advanced = self.update_publication(context);
             self.send_deferred_replies(context);
         }
+        self.result_relay.poll_relay(context, has_advanced);
         self.renewal
             .poll_renewal(context, &self.state, self.membership.get_cluster_size());
         let lease_end = self.renewal.get_lease_end(context);
@@ -378,12 +391,15 @@ impl Coordinator {
         placement::update_placement(&mut self.state, &input);
     }
 
-    fn update_publication(&mut self, context: &Context) {
+    /// Returns whether a read timestamp has advanced.
+    fn update_publication(&mut self, context: &Context) -> bool {
         let durable = self.renewal.get_durable();
         let limit = Timestamp::end_of_micros(durable.record.value.clock_limit_micros);
         let health = self.health.get_summary();
         let mut is_routing_current = self.routing.replicas.len() == self.progress.len();
+        let mut has_advanced = false;
         for (index_id, progress) in &mut self.progress {
+            let previous_read_timestamp = progress.publication.read_timestamp;
             progress.update_publication(
                 context.now,
                 &self.state.indexes[index_id].shards,
@@ -395,6 +411,7 @@ impl Coordinator {
                 .find_definition_version(*index_id)
                 .unwrap_or(0);
             let read_timestamp = progress.publication.read_timestamp;
+            has_advanced |= read_timestamp > previous_read_timestamp;
             is_routing_current &= self.routing.replicas.get(index_id).is_some_and(|routes| {
                 let mut shards = progress.shards.iter().zip(routes);
                 shards.all(|(shard, route)| {
@@ -433,6 +450,7 @@ impl Coordinator {
             &self.routing,
             health,
         );
+        has_advanced
     }
 
     fn find_read_timestamp(&self, index_id: IndexId) -> Option<Timestamp> {

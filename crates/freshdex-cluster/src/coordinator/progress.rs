@@ -122,6 +122,14 @@ impl ShardProgress {
         self.replicas.get(&node_id).map(|replica| replica.pressure)
     }
 
+    /// Returns whether the shard has no batch of its own left that would raise its watermark to `timestamp`.
+    fn is_idle_before(&self, placement: &Placement, timestamp: Timestamp) -> bool {
+        let owner = placement.owner.and_then(|owner| self.replicas.get(&owner));
+        owner.is_some_and(|owner| {
+            (self.highest_prepare_timestamp..timestamp).contains(&owner.applied_through)
+        })
+    }
+
     /// Returns the lowest watermark of the replicas that are in sync.
     fn update_replicas(
         &mut self,
@@ -227,6 +235,16 @@ impl IndexProgress {
         }
         next.read_timestamp = next.read_timestamp.max(self.publication.read_timestamp);
         next.settled_through = next.settled_through.min(next.read_timestamp);
+        // Each change is a message to every node, so these two wait for one unless an idle shard needs them.
+        let mut shards = self.shards.iter().zip(placements);
+        if next.read_timestamp == self.publication.read_timestamp
+            && !shards.any(|(shard, placement)| {
+                shard.is_idle_before(placement, next.highest_prepare_timestamp)
+            })
+        {
+            next.settled_through = self.publication.settled_through;
+            next.highest_prepare_timestamp = self.publication.highest_prepare_timestamp;
+        }
         self.publication = next;
     }
 }

@@ -20,10 +20,10 @@ use tokio::sync::oneshot;
 use super::Gateway;
 use super::inbox::InboxCollector;
 use crate::catalog::{IndexState, ShardKey};
+use crate::commit::dispatch::{announce_outcome, get_dispatch_interval, send_decision};
 use crate::commit::tally::{StatusRequestSet, Tally};
-use crate::commit::votes::are_votes_shared;
 use crate::commit::{
-    Batch, BatchId, BatchStatus, Outcome, Participant, ParticipantMessage, Payload,
+    Batch, BatchId, BatchResults, BatchStatus, Outcome, Participant, ParticipantMessage, Payload,
 };
 use crate::metrics::{Counter, Stage};
 use crate::rpc::Context;
@@ -35,8 +35,6 @@ const MAX_BATCHES_IN_FLIGHT: usize = 512;
 /// The bytes in flight per index without pressure. The limit shrinks with pressure, which delays writes gradually.
 const MAX_BYTES_IN_FLIGHT: f32 = (24 << 20) as f32;
 
-/// Batches are at least this far apart per participant, which bounds the gateway's message rate.
-const DISPATCH_INTERVAL_PER_SHARD: Duration = Duration::from_micros(100);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// The gateway asks about a batch that has not finished after this long, and sends no new one after twice as long.
@@ -109,7 +107,7 @@ struct BatchInFlight {
     tally: Tally,
     not_before: Timestamp,
     send_time: Time,
-    /// When the gateway learned `commit_timestamp`.
+    /// About when the participants learned `commit_timestamp`.
     commit_time: Time,
     commit_timestamp: Option<Timestamp>,
     /// Per participant.
@@ -157,11 +155,22 @@ impl WriteDispatcher {
         self.has_progress = true;
     }
 
+    pub(crate) fn receive_results(&mut self, context: &mut Context, results: BatchResults) {
+        let BatchResults { key, batch_id, .. } = results;
+        let status = BatchStatus::Applied(results.commit_timestamp, results.results);
+        self.receive_statuses(context, key, [(batch_id, status)]);
+        if let Some(index) = self.indexes.get_mut(&key.index_id)
+            && let Some(batch) = index.batches.get_mut(&batch_id.sequence)
+        {
+            batch.commit_time = batch.send_time + results.commit_duration;
+        }
+    }
+
     pub(crate) fn receive_statuses(
         &mut self,
         context: &mut Context,
         key: ShardKey,
-        statuses: Vec<(BatchId, BatchStatus)>,
+        statuses: impl IntoIterator<Item = (BatchId, BatchStatus)>,
     ) {
         let Some(index) = self.indexes.get_mut(&key.index_id) else {
             return;
@@ -185,26 +194,12 @@ impl WriteDispatcher {
                 .tally
                 .record_status(key.shard_id, &status)
                 .filter(|_| batch.commit_timestamp.is_none());
-            // The participants derive a commit from shared votes, but only the gateway hears of a refused prepare.
-            let needs_announcement = |outcome: &Outcome| match outcome {
-                Outcome::Committed(_) => !are_votes_shared(&batch.tally.participants),
-                Outcome::Aborted => batch.tally.participants.len() > 1,
-            };
-            if let Some(outcome) = outcome.filter(needs_announcement) {
-                for participant in batch.tally.participants.iter() {
-                    let key = ShardKey {
-                        shard_id: participant.shard_id,
-                        ..key
-                    };
-                    context.send_to_owner(
-                        key,
-                        ParticipantMessage::Decision {
-                            key,
-                            batch_id,
-                            outcome,
-                        },
-                    );
-                }
+            if let Some(outcome) = outcome {
+                announce_outcome(context, key, batch_id, &batch.tally, outcome);
+            } else if let (BatchStatus::Prepared(_), Some(timestamp)) =
+                (&status, batch.commit_timestamp)
+            {
+                send_decision(context, key, batch_id, Outcome::Committed(timestamp));
             }
             if let (BatchStatus::Applied(_, results), Some(position)) =
                 (status, batch.tally.find_participant(key.shard_id))
@@ -361,8 +356,7 @@ impl IndexDispatcher {
             );
         }
         if size_bytes < TARGET_BATCH_BYTES {
-            self.next_dispatch_time =
-                context.now + DISPATCH_INTERVAL_PER_SHARD * index.shards.len().min(32) as u32;
+            self.next_dispatch_time = context.now + get_dispatch_interval(context, index);
         }
         self.bytes_in_flight += size_bytes;
         let (results, tally) = (vec![None; participants.len()], Tally::new(participants));

@@ -190,6 +190,7 @@ impl ControlLoop {
                 self.writes
                     .receive_statuses(context, message.key, message.statuses)
             }
+            ControlMessage::BatchResults(results) => self.writes.receive_results(context, results),
             ControlMessage::Stream(message) => {
                 self.replicas.handle_stream_message(context, message)
             }
@@ -227,6 +228,11 @@ impl ControlLoop {
                 .heartbeat
                 .subscriber
                 .receive_extension(context, publication_id, timing),
+            CoordinationMessage::Results(batches) => {
+                for results in batches {
+                    self.writes.receive_results(context, results);
+                }
+            }
             CoordinationMessage::ViewRequest(request) => {
                 if let Some(coordinator) = self.candidate.get_coordinator() {
                     coordinator

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use freshdex_core::Result;
 
-use crate::commit::{GatewayStatuses, ParticipantMessage};
+use crate::commit::{BatchResults, GatewayStatuses, ParticipantMessage};
 use crate::coordinator::CoordinationMessage;
 use crate::replica::{Replication, StreamMessage};
 use crate::rpc::{Body, Header, Message, NotificationKind, PathMessage};
@@ -13,6 +13,7 @@ pub(super) enum ControlMessage {
     Path(PathMessage),
     Participant(ParticipantMessage),
     GatewayStatuses(GatewayStatuses),
+    BatchResults(BatchResults),
     Stream(StreamMessage),
     Replication(Replication),
     Coordination(CoordinationMessage),
@@ -24,6 +25,7 @@ impl ControlMessage {
             NotificationKind::Path => body.decode_value().map(Self::Path),
             NotificationKind::Participant => body.decode_value().map(Self::Participant),
             NotificationKind::GatewayStatuses => body.decode_value().map(Self::GatewayStatuses),
+            NotificationKind::BatchResults => body.decode_value().map(Self::BatchResults),
             NotificationKind::Stream => body.decode_value().map(Self::Stream),
             NotificationKind::Replication => body.decode_value().map(Self::Replication),
             NotificationKind::Coordination => body.decode_value().map(Self::Coordination),
@@ -41,6 +43,7 @@ pub fn get_message_type(encoded: &Bytes) -> Result<&'static str> {
         ControlMessage::Path(message) => message.into(),
         ControlMessage::Participant(message) => message.into(),
         ControlMessage::GatewayStatuses(_) => "Statuses",
+        ControlMessage::BatchResults(_) => "Results",
         ControlMessage::Stream(message) => message.into(),
         ControlMessage::Replication(_) => "Replication",
         ControlMessage::Coordination(message) => message.into(),

@@ -36,7 +36,9 @@ pub(crate) use self::message::{
 };
 use self::recovery::{OpenStorage, Takeover};
 use crate::catalog::ShardKey;
-use crate::commit::{BatchStatus, GatewayStatuses, Outcome, ParticipantMessage, Payload};
+use crate::commit::{
+    BatchResults, BatchStatus, GatewayStatuses, Outcome, ParticipantMessage, Payload,
+};
 use crate::rpc::Context;
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
@@ -183,6 +185,14 @@ impl ReplicaSet {
         self.replicas
             .values()
             .map(|replica| replica.create_report(has_statistics))
+            .collect()
+    }
+
+    /// Removes and returns the results that the coordinator forwards to the gateways.
+    pub(crate) fn take_relayed_results(&mut self) -> Vec<BatchResults> {
+        let owners = self.replicas.values_mut().filter_map(Replica::get_owner);
+        owners
+            .flat_map(|(owner, _)| owner.relayed_results.drain(..))
             .collect()
     }
 

@@ -1,7 +1,8 @@
 //! The owner role of a replica: connects the commit protocol, the WAL uploads, the engine and the standbys.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshdex_core::Timestamp;
 use freshdex_runtime::{Executor, TaskHandle, Time};
@@ -13,16 +14,24 @@ use super::{EventSender, ReplicaEvent};
 use crate::catalog::ShardKey;
 use crate::commit::participant::ShardParticipant;
 use crate::commit::{
-    BatchStatus, GatewayStatuses, Outcome, ParticipantMessage, Payload, Requester, StatusRequest,
+    BatchResults, BatchStatus, GatewayStatuses, Outcome, ParticipantMessage, Payload, Requester,
+    StatusRequest,
 };
 use crate::metrics::Counter;
 use crate::rpc::Context;
+
+/// More results are worth a packet of their own, and would delay the coordinator's other messages.
+const MAX_RELAYED_RESULT_COUNT: usize = 512;
 
 pub(super) struct Owner {
     pub participant: ShardParticipant,
     pub stream: StreamSender,
     events: EventSender,
     uploads: BTreeMap<LogPosition, TaskHandle>,
+    /// How long the commit of each batch took that is not applied yet, by commit timestamp.
+    commit_durations: VecDeque<(Timestamp, Duration)>,
+    /// The results for the next report.
+    pub relayed_results: Vec<BatchResults>,
     /// When the next freeze is due, however small the memtables are. `None` while the log has nothing to flush.
     freeze_deadline: Option<Time>,
     /// The prepare timestamp of the newest freeze that this owner has logged.
@@ -42,6 +51,8 @@ impl Owner {
             stream: StreamSender::default(),
             events,
             uploads: BTreeMap::new(),
+            commit_durations: VecDeque::new(),
+            relayed_results: Vec::new(),
             freeze_deadline: None,
             freeze_prepare_timestamp: Timestamp::ZERO,
             _maintenance: maintenance,
@@ -62,7 +73,11 @@ impl Owner {
     pub(super) fn poll_owner(&mut self, context: &mut Context, engine: &mut Engine) {
         let mut released = Vec::new();
         self.participant
-            .release_batches(context, |batch| released.push(Arc::new(batch)));
+            .release_batches(context, |batch, commit_duration| {
+                self.commit_durations
+                    .push_back((batch.timestamp, commit_duration));
+                released.push(Arc::new(batch));
+            });
         // A pending prepare holds the freeze's replay point back, so another freeze must follow even if no write does.
         if self.participant.has_pending_prepares()
             && released
@@ -165,23 +180,31 @@ impl Owner {
         }
     }
 
-    pub(super) fn send_results(&self, context: &mut Context, progress: ApplyProgress) {
-        let mut statuses_by_gateway: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (timestamp, batch_id, results) in progress.results {
-            statuses_by_gateway
-                .entry(batch_id.gateway)
-                .or_default()
-                .push((batch_id, BatchStatus::Applied(timestamp, results)));
-        }
-        for (gateway, statuses) in statuses_by_gateway {
-            context.send_message(
-                gateway,
-                GatewayStatuses {
-                    key: self.events.key,
-
-                    statuses,
-                },
-            );
+    pub(super) fn send_results(&mut self, context: &mut Context, progress: ApplyProgress) {
+        for (commit_timestamp, batch_id, results) in progress.results {
+            let mut commit_duration = Duration::ZERO;
+            // A replayed batch that the replica already had is released and not applied.
+            while let Some((_, duration)) = self
+                .commit_durations
+                .pop_front_if(|(timestamp, _)| *timestamp <= commit_timestamp)
+            {
+                commit_duration = duration;
+            }
+            let is_relayed =
+                batch_id.gateway != context.node_id && results.len() <= MAX_RELAYED_RESULT_COUNT;
+            let results = BatchResults {
+                key: self.events.key,
+                batch_id,
+                commit_timestamp,
+                commit_duration,
+                results,
+            };
+            if is_relayed {
+                self.relayed_results.push(results);
+                context.schedule_report(Duration::ZERO);
+            } else {
+                context.send_message(batch_id.gateway, results);
+            }
         }
     }
 }

@@ -89,6 +89,7 @@ pub(crate) enum NotificationKind {
     Path,
     Participant,
     GatewayStatuses,
+    BatchResults,
     Stream,
     Replication,
     Coordination,
@@ -99,7 +100,9 @@ impl NotificationKind {
         match self {
             // A congested link must not look broken, or its traffic would be relayed and congest the coordinator.
             Self::Path | Self::Coordination => Lane::Coordination,
-            Self::Participant | Self::GatewayStatuses | Self::Stream => Lane::Write,
+            Self::Participant | Self::GatewayStatuses | Self::BatchResults | Self::Stream => {
+                Lane::Write
+            }
             Self::Replication => Lane::Replication,
         }
     }

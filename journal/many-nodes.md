@@ -1,0 +1,43 @@
+# Many nodes
+
+## Problem
+
+With G gateways and S owners, every batch took S prepares, and votes, results and, above 8 participants, decisions went between every
+gateway and every owner. On virtual machines a packet costs 15-25 µs at each end. On 8 machines the control threads took 2.3 of 17 cores.
+
+Their profile is flat (8 local nodes, 200,000 writes/s): system calls 36%, of which sending is half; copying 6%; zeroing the fresh pages
+of the retained stream 6%; TLS 3%; checksums and request signing about 1%. **Wrong guess:** that the WAL's HTTP client was a large part.
+The cost follows the number of packets and wake-ups.
+
+## Commit messages
+
+| Change | Why |
+|---|---|
+| Shared votes do not go to the gateway too | It cannot acknowledge before the results anyway. After 300 ms it asks, which also tells it whether the index has stalled |
+| Votes are shared by up to twice as many participants as there are nodes, and at most 32 | Sharing takes S messages per durable segment, and the gateways' path 2 G. The fixed limit of 8 had compared lone batches |
+| Results travel with the report and the publication | They are useless before that publication. The coordinator forwards about 8 bytes per write. Over 512 results go directly |
+| A publication is sent only if a read timestamp advances, or an idle shard must raise its watermark | A new highest prepare timestamp or settled timestamp used to cause one. On 8 simulated nodes: 896 → 728 |
+| One batch per WAL interval above 8 owners | 100 instead of about 250 batches a second per gateway, for up to 10 ms of latency |
+| The gateway answers every vote with the outcome, and participants ask each other only after three times their mean commit latency, with backoff | With a fixed 300 ms, a slow cluster sent S² requests every 50 ms |
+
+Rejected on paper:
+
+- **Holding requests until just before the owners close their segments.** Timers have a resolution of 1 ms, so the margin would add over 1 ms
+  to the p99. Sending at once within the margin adds nothing, and saves only 11% of the prepares at 312 bulks a second per gateway.
+- **Relaying prepares through a few nodes.** It doubles the bytes of the write path, and bytes cause the tail on real links.
+
+## Placement
+
+A search asks one replica of every shard, so it asks the fewest nodes if they form groups with the same shards. Balancing by counts alone
+scattered the replicas with every new or lost node.
+
+| Option | Result |
+|---|---|
+| A fixed layout computed from the node list | Moves most shards whenever a node joins |
+| Swaps that raise the sum of the squared overlaps | Stops at a ring in which neighbors share two shards |
+| **Moves in runs between two nodes, then swaps that raise the sorted overlaps lexicographically** | Doubling the nodes copies each shard once. After 200 random histories, 197 searches ask the minimum and 3 one node more |
+
+The cost: after a loss, one node serves all searches of the lost node's shards, where a ring spread them over two.
+
+**The coordinator as an owner.** Handing over its last shard failed two fault tests: after a slow coordinator's resignation, the handover was a
+second pause of writes. It is now only the last choice among equally loaded nodes, and the lease already prefers voters without a shard.
