@@ -9,6 +9,7 @@ mod degraded_nodes;
 mod delete_retention;
 mod fencing;
 mod lease;
+mod message_counts;
 mod missing_objects;
 mod protocol_rules;
 mod random_faults;

@@ -36,6 +36,12 @@ impl Loads {
         )
     }
 
+    /// Returns the mean load of `node_ids` within the index.
+    pub(super) fn get_mean_load(&self, index_id: IndexId, node_ids: &[NodeId]) -> f64 {
+        let get_index_load = |node_id: &NodeId| self.get_load(index_id, *node_id).0;
+        node_ids.iter().map(get_index_load).sum::<i64>() as f64 / node_ids.len().max(1) as f64
+    }
+
     /// A move must even out the index, or leave it as even and even out the totals, so moves cannot cycle.
     pub(super) fn is_move_useful(&self, index_id: IndexId, source: NodeId, target: NodeId) -> bool {
         let (source_load, target_load) = (

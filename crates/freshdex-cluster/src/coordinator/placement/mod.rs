@@ -3,17 +3,24 @@
 //! Every change of owner is the same step, a new epoch, whether the former owner is dead, draining or overloaded.
 //! A replica moves by adding the new one first and removing the old one once the new one answers queries.
 
+mod balance;
 mod loads;
+mod overlaps;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshdex_core::service::IndexId;
 
-use self::loads::{Loads, Move};
+use self::loads::Loads;
+use self::overlaps::Overlaps;
 use super::health::Severity;
 use crate::catalog::{ClusterState, IndexState, NodeId, Placement, ShardKey};
+
+/// The most planning steps before a new index is announced. Any further move follows once its replicas serve.
+const MAX_INITIAL_STEP_COUNT: usize = 16;
 
 /// What the coordinator has observed about a shard.
 #[derive(Default)]
@@ -58,8 +65,15 @@ pub(super) fn get_desired_replica_count(index: &IndexState, node_count: usize) -
 struct Planner<'a> {
     input: &'a PlacementInput<'a>,
     draining: &'a BTreeSet<NodeId>,
+    /// It is the last choice as an owner, because its failure would stop all reads until its log has been taken over.
+    coordinator: NodeId,
+    /// The members that are not draining.
+    node_count: usize,
+    /// Indexes that have never had an owner. No node knows their placement, so a move takes no time.
+    new_index_ids: BTreeSet<IndexId>,
     owner_loads: Loads,
     replica_loads: Loads,
+    overlaps: Overlaps,
     /// Per node, the size of the replicas that it has been assigned and has not opened.
     reserved_bytes: BTreeMap<NodeId, i64>,
 }
@@ -74,13 +88,28 @@ pub(super) fn update_placement(state: &mut ClusterState, input: &PlacementInput<
         members,
         draining,
         indexes,
+        coordinator,
         ..
     } = state;
+    let is_new = |index: &&IndexState| {
+        index
+            .shards
+            .iter()
+            .all(|shard| *shard == Placement::default())
+    };
     let mut planner = Planner {
         input,
         draining,
+        coordinator: *coordinator,
+        node_count: members.len() - draining.len(),
+        new_index_ids: indexes
+            .values()
+            .filter(is_new)
+            .map(|index| index.index.id)
+            .collect(),
         owner_loads: Loads::default(),
         replica_loads: Loads::default(),
+        overlaps: Overlaps::default(),
         reserved_bytes: BTreeMap::new(),
     };
     for (&index_id, index) in indexes.iter_mut() {
@@ -94,38 +123,17 @@ pub(super) fn update_placement(state: &mut ClusterState, input: &PlacementInput<
             placement
                 .standbys
                 .retain(|standby| members.contains_key(standby));
-            let condition = (input.get_condition)(ShardKey { index_id, shard_id }, placement);
+            let condition = planner.get_condition(ShardKey { index_id, shard_id }, placement);
             planner.count_placement(index_id, &condition, placement, 1);
         }
     }
-    // Each step covers all shards before the next, so that new standbys are spread around known owners.
-    for step in [
-        Planner::replace_owner,
-        Planner::adjust_standbys,
-        Planner::balance_shard,
-    ] {
-        for (&index_id, index) in indexes.iter_mut() {
-            let node_count = members.len() - planner.draining.len();
-            let shape = IndexShape {
-                index_id,
-                shard_count: index.shards.len(),
-                replica_count: get_desired_replica_count(index, node_count),
-            };
-            for (shard_id, placement) in (0..).zip(&mut index.shards) {
-                let condition = (input.get_condition)(ShardKey { index_id, shard_id }, placement);
-                let mut updated = placement.clone();
-                step(&planner, &shape, &condition, &mut updated);
-                if updated != *placement {
-                    planner.count_placement(index_id, &condition, placement, -1);
-                    planner.count_placement(index_id, &condition, &updated, 1);
-                    *placement = updated;
-                }
-            }
-        }
-    }
-    indexes
+    let (new_indexes, mut placed_indexes): (Vec<_>, Vec<_>) = indexes
         .values_mut()
-        .for_each(|index| planner.balance_owner_chain(index));
+        .partition(|index| planner.new_index_ids.contains(&index.index.id));
+    planner.advance_indexes(&mut placed_indexes);
+    for index in new_indexes {
+        planner.place_new_index(index);
+    }
     if !state
         .list_placements()
         .map(|(_, placement)| placement)
@@ -142,6 +150,68 @@ struct IndexShape {
 }
 
 impl Planner<'_> {
+    fn advance_indexes(&mut self, indexes: &mut [&mut IndexState]) {
+        // Each step covers all shards before the next, so that new standbys are spread around known owners.
+        let steps: [fn(&mut Self, &mut IndexState); 5] = [
+            |planner, index| planner.update_shards(index, Self::replace_owner),
+            |planner, index| planner.update_shards(index, Self::adjust_standbys),
+            Self::balance_replicas,
+            |planner, index| planner.update_shards(index, Self::balance_owner),
+            Self::balance_owner_chain,
+        ];
+        for step in steps {
+            indexes.iter_mut().for_each(|index| step(self, index));
+        }
+    }
+
+    fn place_new_index(&mut self, index: &mut IndexState) {
+        for _ in 0..MAX_INITIAL_STEP_COUNT {
+            let previous = index.shards.clone();
+            self.advance_indexes(&mut [index]);
+            if index.shards == previous {
+                break;
+            }
+        }
+        for placement in &mut index.shards {
+            placement.epoch = placement.epoch.min(1);
+        }
+    }
+
+    fn update_shards(
+        &mut self,
+        index: &mut IndexState,
+        update_shard: fn(&Self, &IndexShape, &ShardCondition, &mut Placement),
+    ) {
+        let index_id = index.index.id;
+        let shape = IndexShape {
+            index_id,
+            shard_count: index.shards.len(),
+            replica_count: get_desired_replica_count(index, self.node_count),
+        };
+        for (shard_id, placement) in (0..).zip(&mut index.shards) {
+            let condition = self.get_condition(ShardKey { index_id, shard_id }, placement);
+            let mut updated = placement.clone();
+            update_shard(self, &shape, &condition, &mut updated);
+            if updated != *placement {
+                self.count_placement(index_id, &condition, placement, -1);
+                self.count_placement(index_id, &condition, &updated, 1);
+                *placement = updated;
+            }
+        }
+    }
+
+    fn get_condition(&self, key: ShardKey, placement: &Placement) -> ShardCondition {
+        if !self.new_index_ids.contains(&key.index_id) {
+            return (self.input.get_condition)(key, placement);
+        }
+        ShardCondition {
+            is_owner_active: true,
+            serving_replicas: placement.list_replicas().collect(),
+            open_replicas: placement.list_replicas().collect(),
+            ..ShardCondition::default()
+        }
+    }
+
     fn count_placement(
         &mut self,
         index_id: IndexId,
@@ -152,7 +222,9 @@ impl Planner<'_> {
         if let Some(owner) = placement.owner {
             self.owner_loads.add_load(index_id, owner, amount);
         }
-        for replica in self.list_staying_replicas(placement) {
+        let replicas = self.list_staying_replicas(placement);
+        self.overlaps.add_shard(index_id, &replicas, amount);
+        for replica in replicas {
             self.replica_loads.add_load(index_id, replica, amount);
             if !condition.open_replicas.contains(&replica) {
                 *self.reserved_bytes.entry(replica).or_default() +=
@@ -215,12 +287,14 @@ impl Planner<'_> {
             (
                 readiness,
                 self.owner_loads.get_load(shape.index_id, standby),
+                standby == self.coordinator,
             )
         })
     }
 
-    /// Returns the least loaded usable node without a replica; among equals, the next one after the owner. Only a shard
-    /// without an owner goes to a node that is not known to have the space, which stale files may occupy.
+    /// Returns the least loaded usable node without a replica; among equals, the one that has most in common with the
+    /// replicas. Only a shard without an owner goes to a node that is not known to have the space, which stale files may
+    /// occupy.
     fn choose_new_node(
         &self,
         shape: &IndexShape,
@@ -243,16 +317,19 @@ impl Planner<'_> {
         candidates.min_by_key(|&node_id| {
             let (index_load, total_load) = self.replica_loads.get_load(shape.index_id, node_id);
             // An owner that ignored the other indexes' owners would make them move.
-            let owner_load = if placement.owner.is_none() {
-                self.owner_loads.get_load(shape.index_id, node_id).1
-            } else {
-                0
-            };
+            let owner_load = placement.owner.is_none().then(|| {
+                let (_, total_owner_load) = self.owner_loads.get_load(shape.index_id, node_id);
+                (total_owner_load, node_id == self.coordinator)
+            });
+            let overlap =
+                self.overlaps
+                    .sum_overlaps(shape.index_id, node_id, placement.list_replicas());
             (
                 !self.has_cache_space(condition, node_id),
                 self.get_severity(node_id).is_unhealthy(),
                 index_load,
                 owner_load,
+                Reverse(overlap),
                 total_load,
                 Some(node_id) < placement.owner,
                 node_id,
@@ -349,80 +426,6 @@ impl Planner<'_> {
             placement.leaving = None;
             placement.standbys.retain(is_kept);
             placement.standbys.truncate(shape.replica_count - 1);
-        }
-    }
-
-    /// Returns the owner if it is active, and every replica serves, stays and is healthy.
-    fn find_stable_owner(
-        &self,
-        condition: &ShardCondition,
-        placement: &Placement,
-    ) -> Option<NodeId> {
-        let is_stable = |replica| {
-            condition.serving_replicas.contains(&replica)
-                && !self.is_departing(placement, replica)
-                && self.get_severity(replica) == Severity::Healthy
-        };
-        placement
-            .owner
-            .filter(|_| condition.is_owner_active && placement.list_replicas().all(is_stable))
-    }
-
-    /// After failovers, the nodes with the most and the fewest owners may share no shard. Ownership then shifts along
-    /// the shards between them, all at once, so that writes pause only once.
-    fn balance_owner_chain(&mut self, index: &mut IndexState) {
-        let mut moves = Vec::new();
-        for (key, placement) in index.list_placements() {
-            let condition = (self.input.get_condition)(key, placement);
-            let Some(source) = self.find_stable_owner(&condition, placement) else {
-                return;
-            };
-            let targets = placement
-                .standbys
-                .iter()
-                .filter(|standby| self.input.usable_nodes.contains(standby));
-            moves.extend(targets.map(|&target| Move {
-                shard_id: key.shard_id,
-                source,
-                target,
-            }));
-        }
-        for Move {
-            shard_id,
-            source,
-            target,
-        } in self.owner_loads.find_move_chain(index.index.id, &moves)
-        {
-            index.shards[shard_id as usize].assign_owner(target, self.input.clock_micros);
-            self.owner_loads.add_load(index.index.id, source, -1);
-            self.owner_loads.add_load(index.index.id, target, 1);
-        }
-    }
-
-    fn balance_shard(
-        &self,
-        shape: &IndexShape,
-        condition: &ShardCondition,
-        placement: &mut Placement,
-    ) {
-        let Some(owner) = self.find_stable_owner(condition, placement) else {
-            return;
-        };
-        let index_id = shape.index_id;
-        // Among equally loaded replicas the last one is chosen, a standby, whose move does not delay writes.
-        let source = placement
-            .list_replicas()
-            .max_by_key(|&replica| self.replica_loads.get_load(index_id, replica));
-        if let Some((source, target)) =
-            source.zip(self.choose_new_node(shape, condition, placement))
-            && self.replica_loads.is_move_useful(index_id, source, target)
-        {
-            placement.leaving = Some(source);
-            placement.standbys.push(target);
-        } else if let Some(successor) = self.choose_successor(shape, condition, placement)
-            && self.owner_loads.is_move_useful(index_id, owner, successor)
-        {
-            placement.assign_owner(successor, self.input.clock_micros);
         }
     }
 }

@@ -2,6 +2,8 @@ use std::sync::Arc;
 
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::service::Index;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::*;
 use crate::catalog::NodeDescriptor;
@@ -213,4 +215,88 @@ fn owners_are_evened_out_along_a_chain_of_standbys() {
         .map(|(_, shard)| shard.owner)
         .collect();
     assert_eq!(owners.len(), 8);
+}
+
+/// Returns the distinct sets of nodes that hold a shard. If they are disjoint, a search asks one node of each.
+fn list_groups(state: &ClusterState) -> BTreeSet<BTreeSet<NodeId>> {
+    state
+        .list_placements()
+        .map(|(_, shard)| shard.list_replicas().collect())
+        .collect()
+}
+
+fn set_standby_count(state: &mut ClusterState, standby_count: u32) {
+    let index = &mut state.indexes.get_mut(&0).unwrap().index;
+    Arc::make_mut(&mut index.definition).replica_count = Some(standby_count);
+}
+
+#[test]
+fn nodes_form_groups_with_the_same_shards_after_any_growth_and_losses() {
+    let mut random = SmallRng::seed_from_u64(1);
+    let mut excess_count = 0;
+    for _ in 0..200 {
+        let replica_count = random.random_range(2..=3);
+        let group_count = random.random_range(1..=5);
+        let shards_per_group = random.random_range(1..=3);
+        let mut state = create_state(group_count as usize * shards_per_group);
+        set_standby_count(&mut state, replica_count as u32 - 1);
+        for _ in 0..random.random_range(0..4) {
+            let first_id = random.random_range(0..4);
+            let node_ids = first_id..first_id + random.random_range(3..16);
+            let loads = converge_placement(&mut state, node_ids, 0);
+            let spread = loads.iter().max().unwrap() - loads.iter().min().unwrap();
+            assert!(spread <= 1, "{loads:?}");
+        }
+        let loads = converge_placement(&mut state, 0..group_count * replica_count, 0);
+        assert!(loads.iter().all(|load| *load == shards_per_group));
+        // No single swap turns two triangles into three pairs.
+        let cover_size = count_covering_nodes(&state);
+        excess_count += cover_size - group_count;
+        assert!(cover_size <= group_count + 1, "{:?}", list_groups(&state));
+    }
+    assert!(excess_count <= 10, "{excess_count}");
+}
+
+/// Returns how many nodes a greedy choice needs to reach every shard.
+fn count_covering_nodes(state: &ClusterState) -> u64 {
+    let mut shards: Vec<_> = state.list_placements().map(|(_, shard)| shard).collect();
+    let mut node_count = 0;
+    while let Some(first) = shards.first() {
+        let count_shards = |node_id: &NodeId| {
+            shards
+                .iter()
+                .filter(|shard| shard.has_replica(*node_id))
+                .count()
+        };
+        let node_id = first.list_replicas().max_by_key(count_shards).unwrap();
+        shards.retain(|shard| !shard.has_replica(node_id));
+        node_count += 1;
+    }
+    node_count
+}
+
+#[test]
+fn doubling_the_nodes_copies_each_shard_once_and_splits_each_group() {
+    let mut state = create_state(16);
+    converge_placement(&mut state, 0..4, 0);
+    assert_eq!(list_groups(&state).len(), 2);
+    let revision = state.revision;
+    assert_eq!(converge_placement(&mut state, 0..8, 0), [4; 8]);
+    assert_eq!(list_groups(&state).len(), 4);
+    // One step starts the moves and one ends them, and a shard has one move at a time.
+    assert_eq!(state.revision, revision + 2);
+}
+
+#[test]
+fn coordinator_owns_no_shard_of_a_new_index_while_another_node_has_none() {
+    for coordinator in (0..8).map(NodeId) {
+        let mut state = create_state(4);
+        state.coordinator = coordinator;
+        converge_placement(&mut state, 0..8, 0);
+        let owners: BTreeSet<_> = state
+            .list_placements()
+            .filter_map(|(_, shard)| shard.owner)
+            .collect();
+        assert!(owners.len() == 4 && !owners.contains(&coordinator));
+    }
 }
