@@ -340,6 +340,7 @@ impl Coordinator {
         ShardCondition {
             is_owner_active: shard.is_owner_active(placement),
             has_been_active: placement.epoch > 1 || shard.is_owner_active(placement),
+            is_newly_open: shard.is_newly_open,
             size_bytes: shard.tiers.map(|tiers| tiers.run_bytes + tiers.base_bytes),
             serving_replicas: shard
                 .list_serving_replicas(progress.publication.read_timestamp)

@@ -18,6 +18,9 @@ use crate::replica::{OwnerReport, ReplicaReport, ReplicaState};
 /// A replica that needs longer to reach another replica's watermark stops holding back the read timestamp.
 const MAX_REPLICA_LAG: Duration = Duration::from_millis(250);
 
+/// An owner that starts together with its standby opens about this much later, because it also reads and seals the log.
+const TAKEOVER_DURATION: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(super) struct IndexProgress {
     pub publication: IndexPublication,
@@ -31,6 +34,10 @@ pub(super) struct ShardProgress {
     replicas: BTreeMap<NodeId, ReplicaProgress>,
     /// As last reported.
     pub states: BTreeMap<NodeId, ReplicaState>,
+    /// When an owner should be open that started together with the first open replica.
+    opening_deadline: Option<Time>,
+    /// The last report preceded `opening_deadline`.
+    pub is_newly_open: bool,
     pub failures: BTreeMap<NodeId, String>,
     /// The newest epoch whose owner accepts prepares.
     active_epoch: Epoch,
@@ -63,7 +70,7 @@ impl ShardProgress {
         if !placement.has_replica(from) {
             return;
         }
-        self.states.insert(from, report.state);
+        self.record_state(now, from, report.state);
         match &report.failure {
             Some(failure) => self.failures.insert(from, failure.clone()),
             None => self.failures.remove(&from),
@@ -93,6 +100,18 @@ impl ShardProgress {
                 .max(highest_prepare_timestamp);
             self.tiers = tiers.or(self.tiers);
         }
+    }
+
+    fn record_state(&mut self, now: Time, from: NodeId, state: ReplicaState) {
+        // A replica's first report to this coordinator does not tell since when it has been open.
+        let deadline = match self.states.insert(from, state) {
+            Some(_) => now + TAKEOVER_DURATION,
+            None => now,
+        };
+        let is_open = |state: &ReplicaState| *state == ReplicaState::Open;
+        let has_open_replica = self.states.values().any(is_open);
+        self.opening_deadline = has_open_replica.then(|| self.opening_deadline.unwrap_or(deadline));
+        self.is_newly_open = Some(now) < self.opening_deadline;
     }
 
     pub(super) fn is_owner_active(&self, placement: &Placement) -> bool {

@@ -28,6 +28,8 @@ pub(super) struct ShardCondition {
     pub is_owner_active: bool,
     /// The shard is not new.
     pub has_been_active: bool,
+    /// No replica was open until a moment ago.
+    pub is_newly_open: bool,
     /// The size of its files, once an owner has reported it to this coordinator.
     pub size_bytes: Option<u64>,
     pub serving_replicas: Vec<NodeId>,
@@ -359,6 +361,7 @@ impl Planner<'_> {
                     // The owner may be downloading for minutes, or have a full disk.
                     let is_readier = condition.has_been_active
                         && !condition.open_replicas.contains(&owner)
+                        && (!condition.is_newly_open || condition.failed_replicas.contains(&owner))
                         && is_open;
                     // A slow owner cannot keep its standby caught up, which reads the rest from the WAL instead.
                     let is_healthier = self.get_severity(standby) < self.get_severity(owner)

@@ -44,6 +44,7 @@ fn converge_placement(
     let get_condition = |_, placement: &Placement| ShardCondition {
         is_owner_active: true,
         has_been_active: true,
+        is_newly_open: false,
         size_bytes: Some(0),
         serving_replicas: placement.list_replicas().collect(),
         open_replicas: placement.list_replicas().collect(),
