@@ -60,7 +60,7 @@ fn batch_that_cannot_be_applied_quarantines_its_shard_until_its_index_is_deleted
             let malformed = ShardOperations {
                 shard_id: 0,
                 operation_count: 1,
-                encoded: Bytes::from_static(&[0xFF; 9]),
+                encoded: Bytes::from_static(&[0xFE; 9]),
             };
             node.write_batch(&index, vec![malformed]).await
         });
