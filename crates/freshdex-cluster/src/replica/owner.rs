@@ -20,7 +20,7 @@ use crate::commit::{
 use crate::metrics::Counter;
 use crate::rpc::Context;
 
-/// More results are worth a packet of their own, and would delay the coordinator's other messages.
+/// More results, or ones with a document, are worth a packet of their own. They would delay the coordinator's other messages.
 const MAX_RELAYED_RESULT_COUNT: usize = 512;
 
 pub(super) struct Owner {
@@ -190,8 +190,9 @@ impl Owner {
             {
                 commit_duration = duration;
             }
-            let is_relayed =
-                batch_id.gateway != context.node_id && results.len() <= MAX_RELAYED_RESULT_COUNT;
+            let is_relayed = batch_id.gateway != context.node_id
+                && results.len() <= MAX_RELAYED_RESULT_COUNT
+                && results.iter().all(|result| result.detail.is_none());
             let results = BatchResults {
                 key: self.events.key,
                 batch_id,
