@@ -30,6 +30,13 @@ pub const DELETE_EXPIRY_COLUMN: ColumnId = 3;
 pub const SEQUENCE_NUMBER_COLUMN: ColumnId = 4;
 /// The address of the row's set of listed columns. It is the last column that every layout has.
 pub const PRESENCE_COLUMN: ColumnId = 5;
+/// The columns that every read and every write of a row uses.
+pub const IDENTITY_COLUMNS: [ColumnId; 4] = [
+    KEY_COLUMN,
+    STATE_COLUMN,
+    DOCUMENT_VERSION_COLUMN,
+    SEQUENCE_NUMBER_COLUMN,
+];
 
 /// The row records, from which the directory is rebuilt.
 pub const ROWS_FAMILY: FamilyId = 0;

@@ -48,4 +48,4 @@ pub use read::{
     AttributeIndex, IndexRanges, IndexScan, Row, RowReader, Snapshot, TextIndex, VectorIndex,
 };
 pub use shard::{PreloadedShard, Shard, ShardOpener, ShardStatistics};
-pub use write::{BatchTime, ShardWriter};
+pub use write::{BatchTime, DirectoryRebuild, MaintenanceStep, ShardWriter};

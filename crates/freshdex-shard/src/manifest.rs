@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use freshdex_core::schema::HashRange;
 use freshdex_core::schema_history::SchemaVersion;
-use freshdex_core::{Error, Result, Timestamp, Version};
+use freshdex_core::{Error, Result, RowId, Timestamp, Version};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +48,28 @@ pub(crate) struct FlushPoint {
     pub steady_time: Option<Timestamp>,
     #[serde(default)]
     pub schema: SchemaPoint,
+    #[serde(default)]
+    pub fold: FoldProgress,
+}
+
+/// How far the members of deltas have been moved into their groups.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FoldProgress {
+    /// The last batch that has written a delta with a member.
+    pub last_delta_write: Timestamp,
+    /// No delta has a member that was written up to this timestamp.
+    pub folded_through: Timestamp,
+    /// The start of the current pass, and its next row.
+    pub pass: Option<(Timestamp, RowId)>,
+}
+
+impl FoldProgress {
+    pub fn record_delta_write(&mut self, timestamp: Timestamp) {
+        if self.folded_through >= self.last_delta_write {
+            self.folded_through = timestamp.to_previous();
+        }
+        self.last_delta_write = timestamp;
+    }
 }
 
 /// The schema at a point in the log, and which rows were last written with an earlier one.
@@ -188,7 +210,7 @@ impl TableEdit {
         )
     }
 
-    /// Returns a time at which the entries that the edit drops were dead. Only that of a purge can be unflushed.
+    /// Returns a time at which the entries that the edit drops were dead. It is usually flushed already.
     pub fn get_required_flushed_timestamp(&self) -> Timestamp {
         self.required_flushed_timestamp
     }

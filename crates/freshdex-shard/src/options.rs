@@ -58,6 +58,8 @@ pub struct ShardOptions {
     /// A file keeps a dead entry for as long as rewriting all files at this rate would take, within `purge_intervals`.
     pub purge_bytes_per_second: u64,
     pub purge_intervals: RangeInclusive<Duration>,
+    /// This many unused row ids or keyword ids cause neither a move of rows nor a rebuild of the row directory.
+    pub min_unused_id_count: u32,
     /// A vector field gets its first trained quantizer at this number of rows.
     pub min_training_row_count: u64,
 }
@@ -92,6 +94,7 @@ impl Default for ShardOptions {
             max_concurrent_rewrite_bytes: 512 << 20,
             purge_bytes_per_second: 256 << 10,
             purge_intervals: Duration::from_mins(5)..=Duration::from_hours(12),
+            min_unused_id_count: 1024,
             min_training_row_count: freshdex_vector::MIN_TRAINING_ROW_COUNT,
         }
     }
@@ -126,6 +129,7 @@ impl ShardOptions {
             max_concurrent_rewrite_bytes: 32 << 10,
             purge_bytes_per_second: 16 << 10,
             purge_intervals: Duration::from_secs(4)..=Duration::from_mins(1),
+            min_unused_id_count: 1,
             min_training_row_count: 16,
         }
     }

@@ -262,9 +262,9 @@ impl Shard {
 
     /// Lets the shard forget its states before `timestamp`. Existing snapshots stay valid.
     ///
-    /// Returns the sources that a handover replaced, if any. Dropping them usually frees memtables and unmaps files.
+    /// Returns the sources and directories that were replaced, if any. Dropping them usually frees memtables and unmaps files.
     pub fn release_snapshots_before(&self, timestamp: Timestamp) -> Option<impl Send + use<>> {
-        Some(self.timeline.lock().release_before(timestamp)).filter(|lists| !lists.is_empty())
+        self.timeline.lock().release_before(timestamp)
     }
 
     /// Plans the flush of all frozen memtables. Returns `None` if there are none, or while another flush is alive.
@@ -393,6 +393,10 @@ impl Shard {
             active_memtable_since: active.oldest_write,
             source_count,
         }
+    }
+
+    pub(crate) fn get_options(&self) -> ShardOptions {
+        self.tiers.lock().planner.options.clone()
     }
 
     pub(crate) fn get_table(&self) -> Arc<Table> {

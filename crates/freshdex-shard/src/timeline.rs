@@ -10,7 +10,7 @@ use freshdex_core::{Error, Result, Timestamp};
 
 use crate::Snapshot;
 use crate::context::ShardContext;
-use crate::directory::CommitPoint;
+use crate::directory::{CommitPoint, DirectoryWriter};
 use crate::sources::SourceLists;
 
 pub struct Timeline {
@@ -21,6 +21,24 @@ pub struct Timeline {
     /// Each list with the first timestamp that it serves. Ascending and never empty.
     source_lists: VecDeque<(Timestamp, Arc<SourceLists>)>,
     oldest_timestamp: Timestamp,
+    /// Oldest first.
+    replaced_directories: Vec<ReplacedDirectory>,
+    /// The directory has forgotten the versions of the removals up to this timestamp.
+    rebuild_timestamp: Timestamp,
+}
+
+/// A directory that serves the commit points before `end_timestamp`.
+struct ReplacedDirectory {
+    end_timestamp: Timestamp,
+    context: Arc<ShardContext>,
+    /// Owns the directory's last commit points, so that trimming them frees little.
+    _writer: DirectoryWriter,
+}
+
+/// What a release has made obsolete, to be dropped outside of any lock.
+pub struct Released {
+    _source_lists: Vec<Arc<SourceLists>>,
+    _directories: Vec<ReplacedDirectory>,
 }
 
 /// Returns the last element that is not after `timestamp`. The first element is never after it.
@@ -37,6 +55,8 @@ impl Timeline {
             points: [(oldest_timestamp, point)].into(),
             source_lists: VecDeque::new(),
             oldest_timestamp,
+            replaced_directories: Vec::new(),
+            rebuild_timestamp: Timestamp::ZERO,
         }
     }
 
@@ -47,9 +67,16 @@ impl Timeline {
                 self.oldest_timestamp
             )));
         }
+        let point = find_element(&self.points, timestamp);
+        let mut replaced_contexts = self
+            .replaced_directories
+            .iter()
+            .map(|replaced| &replaced.context);
+        let context =
+            replaced_contexts.find(|context| context.directory.has_same_rows(&point.directory));
         Ok(Snapshot::new(
-            self.context.clone(),
-            find_element(&self.points, timestamp).clone(),
+            context.unwrap_or(&self.context).clone(),
+            point.clone(),
             find_element(&self.source_lists, timestamp).clone(),
         ))
     }
@@ -66,7 +93,32 @@ impl Timeline {
         /// The writer calls this once per batch, under the lock that readers need.
         const MAX_TRIMMED_POINT_COUNT: usize = 32;
         self.points.push_back((point.timestamp, point));
-        let later_points = self.points.iter().skip(1).take(MAX_TRIMMED_POINT_COUNT);
+        self.trim_points(MAX_TRIMMED_POINT_COUNT);
+    }
+
+    /// Continues with `point`, which is the newest state in a rebuilt directory.
+    pub fn replace_directory(
+        &mut self,
+        context: Arc<ShardContext>,
+        point: CommitPoint,
+        old_writer: DirectoryWriter,
+    ) {
+        self.rebuild_timestamp = point.timestamp;
+        self.replaced_directories.push(ReplacedDirectory {
+            end_timestamp: point.timestamp,
+            context: std::mem::replace(&mut self.context, context),
+            _writer: old_writer,
+        });
+        self.push_point(point);
+    }
+
+    pub fn get_rebuild_timestamp(&self) -> Timestamp {
+        self.rebuild_timestamp
+    }
+
+    /// Drops up to `max_count` released commit points.
+    pub fn trim_points(&mut self, max_count: usize) {
+        let later_points = self.points.iter().skip(1).take(max_count);
         let released_count = later_points
             .take_while(|(timestamp, _)| *timestamp <= self.oldest_timestamp)
             .count();
@@ -78,8 +130,8 @@ impl Timeline {
             .push_back((first_timestamp, Arc::new(sources)));
     }
 
-    /// Refuses later reads before `timestamp`. Returns the obsolete source lists, to be dropped outside of any lock.
-    pub fn release_before(&mut self, timestamp: Timestamp) -> Vec<Arc<SourceLists>> {
+    /// Refuses later reads before `timestamp`.
+    pub fn release_before(&mut self, timestamp: Timestamp) -> Option<Released> {
         self.oldest_timestamp = self.oldest_timestamp.max(timestamp);
         let released_count = self
             .source_lists
@@ -99,6 +151,20 @@ impl Timeline {
                 );
             }
         }
-        lists
+        let is_obsolete =
+            |replaced: &mut ReplacedDirectory| replaced.end_timestamp <= self.oldest_timestamp;
+        let directories: Vec<_> = self
+            .replaced_directories
+            .extract_if(.., is_obsolete)
+            .collect();
+        if !directories.is_empty() {
+            self.trim_points(usize::MAX);
+        } else if lists.is_empty() {
+            return None;
+        }
+        Some(Released {
+            _source_lists: lists,
+            _directories: directories,
+        })
     }
 }

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::{IndexDefinition, Timestamp};
 use freshdex_shard::{
-    FileStore, Job, MemoryFileStore, MergeGoal, Shard, ShardOptions, ShardWriter, TableEdit,
-    TableManifest,
+    FileStore, Job, MaintenanceStep, MemoryFileStore, MergeGoal, Shard, ShardOptions, ShardWriter,
+    TableEdit, TableManifest,
 };
 use rand::Rng;
 
@@ -45,10 +45,16 @@ impl FileStore for FaultyStore {
     }
 }
 
+enum Payload {
+    /// The encoded operations and the owner's results.
+    Batch(Vec<u8>, Vec<OperationResult>),
+    Freeze,
+    Maintenance(MaintenanceStep),
+}
+
 struct LogRecord {
     timestamp: Timestamp,
-    /// The encoded operations and the owner's results, or `None` for a freeze.
-    batch: Option<(Vec<u8>, Vec<OperationResult>)>,
+    payload: Payload,
     /// The state after this record.
     table: Table,
 }
@@ -106,7 +112,7 @@ impl Harness {
             manifest: TableManifest::default(),
             log: vec![LogRecord {
                 timestamp: Timestamp::ZERO,
-                batch: None,
+                payload: Payload::Freeze,
                 table: Table::default(),
             }],
             replicas: Vec::new(),
@@ -190,16 +196,36 @@ impl Harness {
         owner.applied_position += 1;
         self.log.push(LogRecord {
             timestamp,
-            batch: Some((operations, results)),
+            payload: Payload::Batch(operations, results),
             table,
         });
     }
 
     pub fn freeze_memtables(&mut self) {
+        self.append_record(Payload::Freeze);
+    }
+
+    /// Logs the steps that are due, and rebuilds the owner's directory if that is due.
+    pub fn run_maintenance(&mut self) {
+        while let Some(step) = self
+            .get_replica(Role::Owner)
+            .writer
+            .plan_maintenance(self.get_next_timestamp(), Timestamp::MAX)
+        {
+            self.append_record(Payload::Maintenance(step));
+        }
+        let writer = &mut self.replicas[Role::Owner as usize].writer;
+        if let Some(rebuild) = writer.plan_rebuild() {
+            rebuild.run();
+        }
+        writer.run_cleanup().unwrap();
+    }
+
+    fn append_record(&mut self, payload: Payload) {
         let table = self.log[self.log.len() - 1].table.clone();
         self.log.push(LogRecord {
             timestamp: self.get_next_timestamp(),
-            batch: None,
+            payload,
             table,
         });
         self.replay_log(Role::Owner, usize::MAX);
@@ -212,8 +238,8 @@ impl Harness {
             .iter()
             .take(record_limit)
         {
-            match &record.batch {
-                Some((operations, results)) => {
+            match &record.payload {
+                Payload::Batch(operations, results) => {
                     assert_eq!(
                         &replica
                             .writer
@@ -222,7 +248,11 @@ impl Harness {
                         results
                     )
                 }
-                None => replica.writer.freeze_memtables(record.timestamp),
+                Payload::Maintenance(step) => replica
+                    .writer
+                    .apply_maintenance(record.timestamp, *step)
+                    .unwrap(),
+                Payload::Freeze => replica.writer.freeze_memtables(record.timestamp),
             }
             replica.applied_position += 1;
         }

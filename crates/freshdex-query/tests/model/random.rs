@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::IndexDefinition;
+use freshdex_core::operation::OperationKind;
 use freshdex_shard::MergeGoal;
 use rand::Rng;
 
 use crate::check::{ShardView, check_shards};
 use crate::generate::{DEFINITION, Generator};
 use crate::harness::{Harness, PendingJob, Role};
+
+use crate::table::Write;
 
 const DEFAULT_SEED_COUNT: u64 = 12;
 const STEP_COUNT: usize = 150;
@@ -185,6 +188,43 @@ fn merged_results_of_three_shards_equal_model() {
                     .map(|history| history.harness.get_view(Role::Owner)),
                 &mut generator,
             );
+        }
+    });
+}
+
+#[test]
+fn queries_equal_model_while_dead_entries_name_rows_beyond_a_rebuilt_directory() {
+    run_seeds(|seed| {
+        let mut harness = Harness::new(seed, 400);
+        harness.tick = Duration::from_mins(2);
+        let writes = harness
+            .generator
+            .generate_list(1000, 1000, Generator::generate_write);
+        harness.apply_writes(&writes);
+        harness.flush_memtables();
+        let create_delete = |write| Write {
+            kind: OperationKind::Delete,
+            ..write
+        };
+        let deletes: Vec<_> = writes
+            .into_iter()
+            .filter(|write| !write.key.ends_with(['3', '7']))
+            .map(create_delete)
+            .collect();
+        harness.apply_writes(&deletes);
+        let get_block_count = |harness: &Harness| {
+            let shard = &harness.get_replica(Role::Owner).shard;
+            shard
+                .get_snapshot(harness.get_timestamp())
+                .unwrap()
+                .get_block_count()
+        };
+        let old_block_count = get_block_count(&harness);
+        harness.run_maintenance();
+        assert!((1..old_block_count).contains(&get_block_count(&harness)));
+        harness.replay_log(Role::Standby, usize::MAX);
+        for role in [Role::Owner, Role::Owner, Role::Owner, Role::Standby].repeat(3) {
+            check_shards(&[harness.get_view(role)], &mut harness.generator);
         }
     });
 }

@@ -216,6 +216,11 @@ impl KeywordReferences {
         id
     }
 
+    /// Returns by how many the free ids exceed the used ones.
+    pub fn count_excess_ids(&self) -> usize {
+        (2 * self.free_ids.len()).saturating_sub(self.counts.len())
+    }
+
     /// Adds a reference to a value that has one already.
     #[inline]
     pub fn add_reference(&mut self, id: KeywordId) {

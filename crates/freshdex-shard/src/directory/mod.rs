@@ -12,6 +12,7 @@ mod attribute;
 mod bounds;
 mod column;
 mod commit_point;
+mod copy;
 mod dictionary;
 mod kernels;
 mod key_range;
@@ -38,6 +39,7 @@ pub use column::{
     encode_float,
 };
 pub use commit_point::CommitPoint;
+pub use copy::DirectoryCopy;
 pub use dictionary::{KeywordDictionary, KeywordId, hash_keyword};
 pub use key_range::KeyRange;
 pub use loader::{DirectoryLoader, StoredRecords};

@@ -10,7 +10,8 @@ use super::{
     get_first_change_after, hash_key, list_candidate_blocks,
 };
 use crate::layout::{
-    AttributeId, ColumnId, FamilyId, KEY_COLUMN, Layout, PRESENCE_COLUMN, STATE_COLUMN,
+    AttributeId, ColumnId, FamilyId, KEY_COLUMN, Layout, PRESENCE_COLUMN, SEQUENCE_NUMBER_COLUMN,
+    STATE_COLUMN,
 };
 use crate::memory::{ThinBytes, list_bits};
 
@@ -253,6 +254,22 @@ impl<'a> DirectoryView<'a> {
     #[inline]
     pub fn contains_row(&self, row_id: RowId) -> bool {
         self.read_stamp(STATE_COLUMN, row_id).is_present()
+    }
+
+    /// Returns the version of an existing row's last write.
+    #[inline]
+    pub fn get_sequence_number(&self, row_id: RowId) -> Version {
+        match self.read_bits(SEQUENCE_NUMBER_COLUMN, row_id) {
+            0 => self.read_stamp(STATE_COLUMN, row_id).get_version(),
+            version => version,
+        }
+    }
+
+    /// Returns the lowest id from which on no row below `row_id_bound` has a key.
+    pub(super) fn find_used_row_id_bound(&self, row_id_bound: RowId) -> RowId {
+        let last_row_id =
+            (0..row_id_bound).rfind(|&row_id| self.read_bits(KEY_COLUMN, row_id) != 0);
+        last_row_id.map_or(0, |row_id| row_id + 1)
     }
 
     pub fn get_existing_rows(&self, block: u32) -> u64 {

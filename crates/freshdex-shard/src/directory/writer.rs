@@ -50,6 +50,8 @@ pub struct DirectoryWriter {
     points: VecDeque<CommitPoint>,
     pub(super) row_count: u32,
     row_id_bound: RowId,
+    /// No row from this id on has a key. Between batches, the one before it has.
+    used_row_id_bound: RowId,
     /// The unused ids below `row_id_bound`. Taking the lowest makes ids a function of the table's content alone.
     free_rows: BinaryHeap<Reverse<RowId>>,
     /// The first element is the row's state. Those of address columns own their values.
@@ -80,6 +82,7 @@ impl DirectoryWriter {
             points: VecDeque::new(),
             row_count: 0,
             row_id_bound,
+            used_row_id_bound: row_id_bound,
             free_rows: BinaryHeap::new(),
             staged_cells: vec![(STATE_COLUMN, 0)],
             undo_log: UndoLog::default(),
@@ -114,6 +117,43 @@ impl DirectoryWriter {
 
     pub(super) fn retire_garbage(&mut self, garbage: Garbage) {
         self.garbage.push_back((self.batch_number, garbage));
+    }
+
+    pub fn get_row_count(&self) -> u32 {
+        self.row_count
+    }
+
+    /// Between batches, returns the same on every replica. The row id bound need not be the same.
+    pub fn get_used_row_id_bound(&self) -> RowId {
+        self.used_row_id_bound
+    }
+
+    fn lower_used_row_id_bound(&mut self) {
+        self.used_row_id_bound = self
+            .get_view()
+            .find_used_row_id_bound(self.used_row_id_bound);
+    }
+
+    /// Returns the highest id with a key, if a lower one is free.
+    pub fn find_movable_row(&mut self) -> Option<RowId> {
+        self.lower_used_row_id_bound();
+        let &Reverse(free_row_id) = self.free_rows.peek()?;
+        (free_row_id < self.used_row_id_bound).then(|| self.used_row_id_bound - 1)
+    }
+
+    /// Returns whether a copy would have far fewer row ids, keyword ids or cells. The removals since the directory was
+    /// built are then proportional to the cost of that copy.
+    pub fn is_oversized(&self, min_unused_id_count: u32) -> bool {
+        const CELLS_PER_ID: u64 = 32;
+        let keyword_id_count: usize = self
+            .keyword_references
+            .iter()
+            .map(KeywordReferences::count_excess_ids)
+            .sum();
+        let unused_count = u64::from(self.row_id_bound - self.used_row_id_bound)
+            + keyword_id_count as u64
+            + self.cleared_cell_count / CELLS_PER_ID;
+        unused_count > u64::from(self.used_row_id_bound / 4 + min_unused_id_count)
     }
 
     /// Returns the lowest unused row id.
@@ -166,6 +206,7 @@ impl DirectoryWriter {
     /// Stages the key of a newly allocated row.
     pub fn stage_key(&mut self, row_id: RowId, key: &str, hash: u64) {
         self.stage_bytes(KEY_COLUMN, Some(key.as_bytes()));
+        self.used_row_id_bound = self.used_row_id_bound.max(row_id + 1);
         self.index_key(row_id, hash);
     }
 
@@ -419,6 +460,17 @@ impl DirectoryWriter {
         reclaimed_count
     }
 
+    pub fn has_garbage(&self) -> bool {
+        !self.garbage.is_empty() || self.points.len() > 1
+    }
+
+    /// Like [`Self::reclaim_garbage`], without a limit.
+    pub fn reclaim_all_garbage(&mut self) {
+        while self.points.pop_front_if(CommitPoint::is_unique).is_some() {}
+        while self.reclaim_garbage() > 0 {}
+        self.garbage.shrink_to(2 * self.garbage.len());
+    }
+
     /// Ends the current batch.
     ///
     /// # Panics
@@ -426,6 +478,7 @@ impl DirectoryWriter {
     pub fn finish_batch(&mut self, timestamp: Timestamp, version: Version) -> CommitPoint {
         assert!(version >= self.version);
         self.version = version;
+        self.lower_used_row_id_bound();
         let point = CommitPoint(sync::Arc::new(CommitState {
             timestamp,
             version,

@@ -145,6 +145,11 @@ impl Job {
                 row_count,
             } => context.train_quantizer(family_id, row_count)?,
         };
+        if !matches!(change, TableChange::Flush { .. }) {
+            // A rebuilt directory does not show which of its removals are unflushed.
+            let rebuild_timestamp = context.timeline.lock().get_rebuild_timestamp();
+            required_flushed_timestamp = required_flushed_timestamp.max(rebuild_timestamp);
+        }
         let new_files = match &change {
             TableChange::Flush { runs, .. } => {
                 runs.iter().map(|(_, run)| run.file.clone()).collect()

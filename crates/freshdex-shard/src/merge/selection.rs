@@ -82,7 +82,10 @@ pub fn select_live_entries<'a>(
             &part,
             family_id,
             || point.clone(),
-            |liveness, _, entry| liveness.is_live(entry),
+            |liveness, _, entry| {
+                let last_change = liveness.get_last_change(entry.row_id);
+                is_current_entry(entry, last_change, || family_id == ROWS_FAMILY)
+            },
         )
     };
     memtables.flat_map(Source::list_parts).map(select).collect()

@@ -15,7 +15,7 @@ use super::Snapshot;
 use super::row::{Mirror, SourceMember, read_group, read_mirror, report_missing_entry};
 use crate::directory::{ColumnContent, UNLISTED_ATTRIBUTE_COUNT, hash_key};
 use crate::layout::{
-    DOCUMENT_VERSION_COLUMN, FamilyId, FieldTarget, KEY_COLUMN, STATE_COLUMN, UNMAPPED_FAMILY,
+    DOCUMENT_VERSION_COLUMN, FamilyId, FieldTarget, IDENTITY_COLUMNS, STATE_COLUMN, UNMAPPED_FAMILY,
 };
 use crate::memory::prefetch_slices;
 use crate::stored::{Delta, StoredSource, StoredSources};
@@ -250,7 +250,7 @@ impl<'a> RowReader<'a> {
             visit(Row {
                 key,
                 document_version,
-                sequence_number: state.get_version(),
+                sequence_number: view.get_sequence_number(row_id),
                 members: &members,
             })?;
         }
@@ -302,7 +302,7 @@ impl<'a> RowReader<'a> {
             .groups
             .iter()
             .map(|&group| layout.families[group].stamp_column);
-        for column_id in stamp_columns.chain([KEY_COLUMN, STATE_COLUMN, DOCUMENT_VERSION_COLUMN]) {
+        for column_id in stamp_columns.chain(IDENTITY_COLUMNS) {
             row_ids
                 .iter()
                 .for_each(|&row_id| view.prefetch_cell(column_id, row_id));

@@ -50,6 +50,8 @@ pub struct RowChange<'a> {
     pub reread_bytes: usize,
     /// Whether the patch is known to name exactly the row's unmapped members, whose payload is short.
     pub has_all_unmapped: bool,
+    /// Whether a value that does not fit its field is no error. Another semantics version may have accepted a stored one.
+    pub skips_unfit_values: bool,
 }
 
 impl<'a> RowChange<'a> {
@@ -66,6 +68,7 @@ impl<'a> RowChange<'a> {
             is_large: false,
             reread_bytes: 0,
             has_all_unmapped: false,
+            skips_unfit_values: false,
         }
     }
 
@@ -206,7 +209,7 @@ impl<'a> RowChange<'a> {
             }
         };
         if let Err(error) = extract_field_values(schema, member_id, value, self.semantics, sink) {
-            if schema.changes.is_empty() {
+            if schema.changes.is_empty() && !self.skips_unfit_values {
                 return Err(error);
             }
             self.values.truncate(first_index);

@@ -247,6 +247,12 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
         }
     }
 
+    /// Completes the change with the rewrite of every group that has a member in the delta.
+    pub fn fold_delta(mut self) -> Result<()> {
+        self.delta.header.wasted_bytes = usize::MAX;
+        self.finish_change()
+    }
+
     /// Completes the change with the combined effect of the evaluated patches.
     pub fn finish_change(mut self) -> Result<()> {
         let layout = self.row.context.layout;

@@ -5,10 +5,12 @@
 
 mod amplification;
 mod change;
+mod cleanup;
 mod condition;
 mod extension;
 mod large_patch;
 mod lookahead;
+mod maintenance;
 mod memtables;
 mod page_prefetch;
 mod patch;
@@ -30,15 +32,18 @@ use freshdex_core::operation::{
 use freshdex_core::{EntryId, Error, IndexDefinition, Result, RowId, Timestamp, Version};
 
 pub(crate) use amplification::Amplification;
+pub use cleanup::DirectoryRebuild;
+pub use maintenance::MaintenanceStep;
 pub(crate) use memtables::Memtables;
 
 use crate::Shard;
 use crate::context::ShardContext;
 use crate::directory::DirectoryWriter;
 use crate::layout::{
-    DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, MAX_SMALL_GROUP_BYTES, STATE_COLUMN,
+    DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, MAX_SMALL_GROUP_BYTES,
+    SEQUENCE_NUMBER_COLUMN, STATE_COLUMN,
 };
-use crate::manifest::{FlushPoint, SchemaPoint};
+use crate::manifest::{FlushPoint, FoldProgress, SchemaPoint};
 use crate::sources::SourceLists;
 use change::{Outcome, RowChange};
 use condition::{KeyState, decide_operation, detects_noop, is_external};
@@ -112,6 +117,11 @@ pub struct ShardWriter {
     unmeasured_version: Version,
     /// The rows that hold only the key and the version of a delete, in the order in which they expire.
     remembered_deletes: BTreeMap<(Timestamp, Version), RowId>,
+    fold: FoldProgress,
+    /// Whether the last step that moved rows has left more to move.
+    is_moving: bool,
+    min_unused_id_count: u32,
+    rebuild: Option<cleanup::RebuildOutput>,
 }
 
 impl ShardWriter {
@@ -134,6 +144,7 @@ impl ShardWriter {
         let manifest = &shard.get_table().manifest;
         let flushed = manifest.flushed;
         Self {
+            min_unused_id_count: shard.get_options().min_unused_id_count,
             shard,
             context,
             schema: flushed.schema,
@@ -145,6 +156,9 @@ impl ShardWriter {
             steady_time: manifest.get_steady_time(),
             unmeasured_version: manifest.get_unmeasured_version(),
             remembered_deletes,
+            fold: flushed.fold,
+            is_moving: false,
+            rebuild: None,
         }
     }
 
@@ -164,6 +178,45 @@ impl ShardWriter {
         time: BatchTime,
         encoded_operations: &[u8],
     ) -> Result<Vec<OperationResult>> {
+        let (header, _) = BatchHeader::split_batch(encoded_operations);
+        if header.schema_version > self.schema.version {
+            self.raise_schema_version(header.schema_version)?;
+        }
+        self.run_batch(time, |writer, context| {
+            let mut batch = Batch {
+                context,
+                lookahead: Lookahead::new(encoded_operations),
+                is_outdated: header.schema_version < writer.schema.version,
+                arena: Bump::new(),
+                payloads: Vec::with_capacity(MAX_SMALL_GROUP_BYTES),
+                detail_bytes: 0,
+            };
+            let mut decoder = OperationDecoder::new(encoded_operations);
+            let mut window = Window::new();
+            let mut results = Vec::new();
+            while window.decode_operations(&mut decoder, context.layout)? {
+                window.prefetch_rows(&writer.rows, context, writer.unmeasured_version, |_, _| {});
+                results.reserve(window.list_operations().len());
+                for item in window.list_operations() {
+                    writer.expire_deletes(context.layout, EXPIRIES_PER_OPERATION);
+                    results.push(match item.operation.extension {
+                        None => writer.apply_operation(&mut batch, &item)?,
+                        Some(extension) => writer.apply_extension(&mut batch, &item, extension)?,
+                    });
+                }
+                writer.rows.append_index_entries();
+            }
+
+            Ok(results)
+        })
+    }
+
+    /// Makes the changes of `change_rows` visible together at the commit timestamp.
+    fn run_batch<T>(
+        &mut self,
+        time: BatchTime,
+        change_rows: impl FnOnce(&mut Self, BatchContext<'_>) -> Result<T>,
+    ) -> Result<T> {
         let commit_timestamp = time.commit_timestamp;
         if commit_timestamp <= self.timestamp {
             return Err(Error::internal(format!(
@@ -173,10 +226,6 @@ impl ShardWriter {
         }
         if self.timestamp == self.frozen_timestamp {
             self.shard.record_first_write(commit_timestamp);
-        }
-        let (header, _) = BatchHeader::split_batch(encoded_operations);
-        if header.schema_version > self.schema.version {
-            self.raise_schema_version(header.schema_version)?;
         }
         let sources = self.shard.timeline.lock().get_newest_sources().clone();
         self.rows.directory.reclaim_garbage();
@@ -191,28 +240,9 @@ impl ShardWriter {
             layout: &shard_context.directory.layout,
             sources: &sources,
         };
-        let mut batch = Batch {
-            context,
-            lookahead: Lookahead::new(encoded_operations),
-            is_outdated: header.schema_version < self.schema.version,
-            arena: Bump::new(),
-            payloads: Vec::with_capacity(MAX_SMALL_GROUP_BYTES),
-            detail_bytes: 0,
-        };
-        let mut decoder = OperationDecoder::new(encoded_operations);
-        let mut window = Window::new();
-        let mut results = Vec::new();
-        while window.decode_operations(&mut decoder, context.layout)? {
-            window.prefetch_rows(&self.rows, context, self.unmeasured_version, |_, _| {});
-            results.reserve(window.list_operations().len());
-            for item in window.list_operations() {
-                self.expire_deletes(context.layout);
-                results.push(match item.operation.extension {
-                    None => self.apply_operation(&mut batch, &item)?,
-                    Some(extension) => self.apply_extension(&mut batch, &item, extension)?,
-                });
-            }
-            self.rows.append_index_entries();
+        let output = change_rows(self, context)?;
+        if std::mem::take(&mut self.rows.has_written_delta) {
+            self.fold.record_delta_write(commit_timestamp);
         }
 
         let _text_removals = shard.text_removals.commit_batch(
@@ -227,7 +257,7 @@ impl ShardWriter {
             .finish_batch(commit_timestamp, self.version);
         self.shard.timeline.lock().push_point(point);
         self.timestamp = commit_timestamp;
-        Ok(results)
+        Ok(output)
     }
 
     /// Ends the active memtables at the commit timestamp, which is not before the last batch, so that they can be
@@ -251,6 +281,7 @@ impl ShardWriter {
             version: self.version,
             steady_time: Some(self.steady_time),
             schema: self.schema,
+            fold: self.fold,
         };
         self.shard
             .rotate_memtables(end, self.rows.memtables.list_readers());
@@ -265,8 +296,8 @@ impl ShardWriter {
     }
 
     /// Frees the rows of the oldest expired deletes. Each takes a version, like any other change of a row.
-    fn expire_deletes(&mut self, layout: &Layout) {
-        for _ in 0..EXPIRIES_PER_OPERATION {
+    fn expire_deletes(&mut self, layout: &Layout, max_count: usize) {
+        for _ in 0..max_count {
             let Some((&(expiry, _), &row_id)) = self.remembered_deletes.first_key_value() else {
                 return;
             };
@@ -275,10 +306,14 @@ impl ShardWriter {
             }
             self.remembered_deletes.pop_first();
             let entry = self.assign_version(row_id);
-            self.rows.directory.stage_key_removal(row_id);
-            self.rows.directory.stage_bits(DELETE_EXPIRY_COLUMN, 0);
-            self.rows.commit_row(layout, entry, false);
+            self.free_row(layout, entry);
         }
+    }
+
+    fn free_row(&mut self, layout: &Layout, entry: EntryId) {
+        self.rows.directory.stage_key_removal(entry.row_id);
+        self.rows.directory.stage_bits(DELETE_EXPIRY_COLUMN, 0);
+        self.rows.commit_row(layout, entry, false);
     }
 
     fn read_key_state(&self, row_id: RowId) -> KeyState {
@@ -288,7 +323,7 @@ impl ShardWriter {
         if state.is_present() {
             KeyState::Exists {
                 document_version,
-                sequence_number: state.get_version(),
+                sequence_number: view.get_sequence_number(row_id),
             }
         } else if read_delete_expiry(&self.rows.directory, row_id) <= self.steady_time {
             KeyState::Unknown
@@ -405,6 +440,15 @@ impl ShardWriter {
         self.rows
             .directory
             .stage_bits(DOCUMENT_VERSION_COLUMN, document_version);
+        if self
+            .rows
+            .directory
+            .get_view()
+            .read_bits(SEQUENCE_NUMBER_COLUMN, row_id)
+            != 0
+        {
+            self.rows.directory.stage_bits(SEQUENCE_NUMBER_COLUMN, 0);
+        }
         self.rows.stage_change(context.layout, entry, &change);
         let written_bytes = self.rows.commit_row(context.layout, entry, !is_delete);
         if is_patch && existing_row_id.is_some() {

@@ -12,6 +12,7 @@ use crate::directory::{AttributeColumn, DirectoryWriter, Stamp};
 use crate::layout::{
     AttributeId, FamilyId, FamilyKind, FieldTarget, Layout, ROWS_FAMILY, UNMAPPED_FAMILY,
 };
+use crate::stored::DeltaHeader;
 use crate::{Cell, IndexKey, KeywordId, MISSING_CELL, MULTIPLE_CELL, encode_float};
 
 /// What an entry of an attribute index counts as in [`RowWriter::commit_row`], whatever its size in memory.
@@ -28,6 +29,8 @@ pub struct RowWriter {
     pub directory: DirectoryWriter,
     pub memtables: Memtables,
     pub unmapped_names: UnmappedNames,
+    /// Is set when a delta with a member is written.
+    pub has_written_delta: bool,
     /// The attribute indexes whose key the staged change modifies.
     changed_indexes: Vec<FamilyId>,
     /// Committed entries whose first key component is still a cell. See [`Self::append_index_entries`].
@@ -42,6 +45,7 @@ impl RowWriter {
             directory,
             memtables,
             unmapped_names: UnmappedNames::default(),
+            has_written_delta: false,
             changed_indexes: Vec::new(),
             pending_entries: Vec::new(),
             staged_bytes: 0,
@@ -72,6 +76,9 @@ impl RowWriter {
             {
                 self.unmapped_names.record_payload(entry.row_id, payload);
             }
+            self.has_written_delta |= *family_id == layout.delta_family
+                && DeltaHeader::split_payload(payload)
+                    .is_ok_and(|(_, members)| !members.is_empty());
             match payload {
                 [] => self.stage_removal(layout, *family_id, entry),
                 payload => {

@@ -57,6 +57,11 @@ impl UnmappedNames {
         self.list_indexes[row_id as usize] = index;
     }
 
+    pub fn truncate_rows(&mut self, row_id_bound: RowId) {
+        self.list_indexes.truncate(row_id_bound as usize);
+        self.list_indexes.shrink_to_fit();
+    }
+
     fn find_or_add_list(&mut self, payload: &[u8]) -> Option<u8> {
         if !(1..=MAX_OVERWRITTEN_BYTES).contains(&payload.len()) {
             return None;

@@ -16,9 +16,7 @@ use smallvec::SmallVec;
 use super::BatchContext;
 use super::row::RowWriter;
 use crate::directory::{CellPrefetches, hash_key};
-use crate::layout::{
-    DOCUMENT_VERSION_COLUMN, FamilyId, KEY_COLUMN, Layout, STATE_COLUMN, UNMAPPED_FAMILY,
-};
+use crate::layout::{FamilyId, IDENTITY_COLUMNS, Layout, STATE_COLUMN, UNMAPPED_FAMILY};
 use crate::memory::prefetch_slices;
 use crate::read::SourceMember;
 use crate::stored::{StoredSource, StoredSources};
@@ -198,7 +196,7 @@ fn list_accesses(
         OperationKind::Update | OperationKind::Upsert
     );
     if is_patch {
-        for column_id in [KEY_COLUMN, STATE_COLUMN, DOCUMENT_VERSION_COLUMN] {
+        for column_id in IDENTITY_COLUMNS {
             cells.push_cell(column_id, row_id);
         }
     } else {

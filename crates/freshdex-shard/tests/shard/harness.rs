@@ -248,6 +248,30 @@ impl TestShard {
         self.commit_edit(edit);
     }
 
+    /// Does what an idle owner does within the next minute, except for purges.
+    pub fn finish_maintenance(&mut self) {
+        self.clock_millis += 60_000;
+        while let Some(step) = self
+            .writer
+            .plan_maintenance(self.get_timestamp(), Timestamp::MAX)
+        {
+            let timestamp = self.advance_clock();
+            self.writer.apply_maintenance(timestamp, step).unwrap();
+        }
+        if let Some(rebuild) = self.writer.plan_rebuild() {
+            rebuild.run();
+        }
+        self.writer.run_cleanup().unwrap();
+        self.flush_memtables();
+        self.finish_merges(MergeGoal::Background {
+            now: convert_millis(self.clock_millis + 30_000),
+        });
+        self.shard.release_snapshots_before(self.get_timestamp());
+        while self.writer.has_garbage() {
+            self.writer.run_cleanup().unwrap();
+        }
+    }
+
     /// Runs merges until none is planned, and deletes the files that the manifest does not list.
     pub fn finish_merges(&mut self, goal: MergeGoal) {
         while let Some(job) = self.plan_merge(goal) {

@@ -7,11 +7,14 @@ use freshdex_core::Timestamp;
 use freshdex_core::operation::{
     Condition, OperationKind, OperationResult, OperationStatus, ResultDetail, SemanticsVersion,
 };
-use freshdex_shard::{Job, MergeGoal, Shard, ShardWriter, TableEdit};
+use freshdex_shard::{Job, MaintenanceStep, MergeGoal, Shard, ShardWriter, TableEdit};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
-use crate::harness::{Row, TestShard, Write, create_padded_definition, encode_writes, read_rows};
+use crate::harness::{
+    DELETE_RETENTION_MILLIS, Row, TestShard, Write, create_padded_definition, encode_writes,
+    read_rows,
+};
 use crate::indexes::verify_indexes;
 
 const REPLACING_SCRIPT: &str = "ctx._source.putAll(params)";
@@ -204,6 +207,7 @@ fn update_sources(sources: &mut BTreeMap<String, Value>, write: &Write, result: 
 enum LogRecord {
     Batch(Vec<u8>, Vec<OperationResult>),
     Freeze,
+    Maintenance(MaintenanceStep),
 }
 
 struct History {
@@ -225,6 +229,7 @@ fn replay_record(writer: &mut ShardWriter, (timestamp, record): &(Timestamp, Log
         LogRecord::Batch(encoded, results) => {
             assert_eq!(&writer.apply_batch(*timestamp, encoded).unwrap(), results)
         }
+        LogRecord::Maintenance(step) => writer.apply_maintenance(*timestamp, *step).unwrap(),
         LogRecord::Freeze => writer.freeze_memtables(*timestamp),
     }
 }
@@ -256,6 +261,10 @@ impl History {
                 write
             })
             .collect();
+        self.apply_writes(writes);
+    }
+
+    fn apply_writes(&mut self, writes: Vec<Write>) {
         self.owner.clock_millis += self.random.random_range(0..100);
         let results = self.owner.apply_writes(&writes);
         writes
@@ -274,6 +283,54 @@ impl History {
             self.sources.iter().collect()
         );
         self.states.push((self.owner.get_timestamp(), rows));
+    }
+
+    /// Deletes most rows, and lets those deletes expire.
+    fn shrink_table(&mut self) {
+        let keys = self.sources.keys().filter(|_| self.random.random_bool(0.6));
+        let writes = keys
+            .map(|key| Write::new(OperationKind::Delete, key, json!({})))
+            .collect();
+        self.apply_writes(writes);
+        self.owner.clock_millis += DELETE_RETENTION_MILLIS;
+    }
+
+    fn apply_maintenance(&mut self) {
+        let max_bytes = self.random.random_range(1..10_000);
+        let max_count = self.random.random_range(1..100);
+        let steps = [
+            MaintenanceStep::ExpireDeletes { max_count },
+            MaintenanceStep::MoveRows { max_bytes },
+            MaintenanceStep::FoldDeltas {
+                max_bytes,
+                max_row_count: max_count,
+            },
+        ];
+        let step = *steps.choose(&mut self.random).unwrap();
+        let mut expected_rows = read_rows(&self.owner.get_snapshot());
+        let timestamp = self.owner.advance_clock();
+        self.owner
+            .writer
+            .apply_maintenance(timestamp, step)
+            .unwrap();
+        self.append_record(LogRecord::Maintenance(step));
+        let rows = read_rows(&self.owner.get_snapshot());
+        for (key, row) in &mut expected_rows {
+            row.row_id = rows[key].row_id;
+        }
+        assert_eq!(rows, expected_rows);
+        self.states.push((timestamp, rows));
+    }
+
+    fn run_cleanup(&mut self) {
+        let writer = match self.random.random() {
+            true => &mut self.owner.writer,
+            false => &mut self.standby.1,
+        };
+        writer.run_cleanup().unwrap();
+        if let Some(rebuild) = writer.plan_rebuild() {
+            rebuild.run();
+        }
     }
 
     fn reopen_standby(&mut self) {
@@ -308,7 +365,7 @@ impl History {
 
     fn run_step(&mut self) {
         let now = self.owner.get_timestamp();
-        match self.random.random_range(0..40) {
+        match self.random.random_range(0..50) {
             0..8 => self.apply_batch(),
             8..11 => {
                 self.owner.freeze_memtables();
@@ -364,6 +421,9 @@ impl History {
                     shard.release_snapshots_before(timestamp);
                 }
             }
+            40 if self.random.random() => self.shrink_table(),
+            41..46 => self.apply_maintenance(),
+            46..50 => self.run_cleanup(),
             _ => self.verify_random_state(),
         }
     }
@@ -406,7 +466,7 @@ fn run_histories(seed_count: u64, has_extensions: bool) {
             jobs: Vec::new(),
             edits: Vec::new(),
         };
-        (0..600).for_each(|_| history.run_step());
+        (0..750).for_each(|_| history.run_step());
         assert!(
             history
                 .owner

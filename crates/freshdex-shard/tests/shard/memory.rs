@@ -210,3 +210,49 @@ fn size_of_a_row_follows_its_values_and_not_the_mapping() {
         "heap {heap_bytes} against {narrow_heap_bytes}, files {file_bytes} against {narrow_file_bytes}"
     );
 }
+
+#[test]
+fn idle_shard_that_has_shrunk_is_as_small_as_a_new_one() {
+    let is_kept = |key: &u32| key % 50 == 49;
+    let measure_shard = |keys: Vec<u32>| {
+        let initial_bytes = ALLOCATED_BYTES.get();
+        let mut shard = TestShard::new();
+        let create_write = |kind, key: &u32| {
+            let source =
+                json!({"brand": format!("b{key}"), "price": key, "title": format!("word{key}")});
+            Write::new(kind, &key.to_string(), source)
+        };
+        shard.apply_writes(
+            &keys
+                .iter()
+                .map(|key| create_write(OperationKind::Index, key))
+                .collect::<Vec<_>>(),
+        );
+        shard.flush_memtables();
+        let deleted_keys = keys.iter().filter(|key| !is_kept(key));
+        shard.apply_writes(
+            &deleted_keys
+                .map(|key| create_write(OperationKind::Delete, key))
+                .collect::<Vec<_>>(),
+        );
+        shard.finish_maintenance();
+        let heap_bytes = (ALLOCATED_BYTES.get() - initial_bytes) as u64;
+        let file_bytes: u64 = shard
+            .manifest
+            .list_files()
+            .map(|file| file.size_bytes)
+            .sum();
+        let rows = read_rows(&shard.get_snapshot());
+        assert_eq!(shard.get_snapshot().get_row_id_bound(), 400);
+        shard.reopen_shard();
+        assert_eq!(read_rows(&shard.get_snapshot()), rows);
+        assert_eq!(shard.get_snapshot().get_row_id_bound(), 400);
+        [heap_bytes, file_bytes]
+    };
+    let expected = measure_shard((0..20_000).filter(is_kept).collect());
+    let actual = measure_shard((0..20_000).collect());
+    assert!(
+        actual[0] < 2 * expected[0] && actual[1] < 2 * expected[1],
+        "{actual:?} against {expected:?}"
+    );
+}

@@ -2,12 +2,13 @@
 
 use freshdex_core::Timestamp;
 use freshdex_core::operation::OperationKind::{Delete, Index, Update};
+use freshdex_core::operation::{Condition, OperationStatus};
 use freshdex_shard::{FileStore, MergeGoal};
 use itertools::Itertools;
 use rand::prelude::*;
 use serde_json::json;
 
-use crate::harness::{TestShard, Write};
+use crate::harness::{TestShard, Write, read_rows};
 
 const BACKGROUND: MergeGoal = MergeGoal::Background {
     now: Timestamp::MAX,
@@ -132,4 +133,40 @@ fn purge_removes_every_dead_value_and_rewrites_no_other_file() {
     assert_eq!(list_vector_files(&shard), vector_files);
     shard.reopen_shard();
     assert!(shard.plan_merge(PURGE).is_none());
+}
+
+#[test]
+fn value_that_a_delta_has_replaced_leaves_the_files_and_the_row_keeps_its_versions() {
+    let mut shard = TestShard::new();
+    let source = json!({"html": "x".repeat(5000), "seller": {"email": "old@example.com"}});
+    shard.apply_writes(&[Write::new(Index, "page", source)]);
+    shard.flush_memtables();
+    shard.apply_writes(&[Write::new(
+        Update,
+        "page",
+        json!({"seller": {"email": "new@example.com"}}),
+    )]);
+    let patch_time = shard.get_timestamp();
+    shard.reopen_shard();
+    shard.finish_merges(PURGE);
+    assert!(is_in_any_file(&shard, "old@"));
+    assert!(
+        shard.writer.is_folded_through(patch_time.to_previous())
+            && !shard.writer.is_folded_through(patch_time)
+    );
+
+    let expected_rows = read_rows(&shard.get_snapshot());
+    shard.finish_maintenance();
+    shard.finish_merges(PURGE);
+    shard.reopen_shard();
+    assert!(!is_in_any_file(&shard, "old@") && shard.writer.is_folded_through(Timestamp::MAX));
+    assert_eq!(read_rows(&shard.get_snapshot()), expected_rows);
+    let condition = Condition::IfSequenceNumber(expected_rows["page"].sequence_number);
+    let patches = [1, 2]
+        .map(|views| Write::new(Update, "page", json!({"views": views})).with_condition(condition));
+    let statuses = shard
+        .apply_writes(&patches)
+        .into_iter()
+        .map(|result| result.status);
+    assert!(statuses.eq([OperationStatus::Updated, OperationStatus::VersionConflict]));
 }
