@@ -13,6 +13,8 @@ NUMBER_TOLERANCE = 1e-9
 
 
 def normalize_error(error: Json, is_search: bool) -> Json:
+    if isinstance(error, str):
+        return error
     # Difference "Error type of an invalid request": only the types that clients act on are compared.
     significant_types = {
         "version_conflict_engine_exception",
@@ -21,6 +23,9 @@ def normalize_error(error: Json, is_search: bool) -> Json:
         "resource_already_exists_exception",
         "resource_not_found_exception",
         "mapper_parsing_exception",
+        "strict_dynamic_mapping_exception",
+        "aliases_not_found_exception",
+        "index_template_missing_exception",
         "action_request_validation_exception",
     }
     # The exception within a `script_exception`, which an update wraps once more.

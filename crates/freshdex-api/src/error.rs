@@ -9,6 +9,7 @@ use http::StatusCode;
 
 use crate::response::{JsonBuffer, Response};
 
+const UNMAPPED_FIELD_TYPE: &str = "unmapped_field_exception";
 const OUTDATED_DEFINITION_TYPE: &str = "outdated_definition_exception";
 
 /// A failed request or item.
@@ -115,6 +116,11 @@ impl ApiError {
         self.status.is_client_error() && self.status != StatusCode::TOO_MANY_REQUESTS
     }
 
+    /// Returns whether this is an [`ErrorKind::UnmappedField`].
+    pub(crate) fn is_unmapped_field(&self) -> bool {
+        self.error_type == UNMAPPED_FIELD_TYPE
+    }
+
     /// Returns whether this is an [`ErrorKind::OutdatedDefinition`].
     pub(crate) fn is_outdated_definition(&self) -> bool {
         self.error_type == OUTDATED_DEFINITION_TYPE
@@ -169,11 +175,18 @@ impl ApiError {
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         let (status, error_type) = match error.kind {
-            ErrorKind::InvalidRequest | ErrorKind::SourceLimitExceeded => {
+            ErrorKind::InvalidRequest
+            | ErrorKind::SourceLimitExceeded
+            | ErrorKind::MappingConflict => {
                 return Self::illegal_argument(error.message);
             }
             ErrorKind::IndexNotFound => (StatusCode::NOT_FOUND, "index_not_found_exception"),
             ErrorKind::SnapshotLost => (StatusCode::NOT_FOUND, "search_context_missing_exception"),
+            ErrorKind::UnmappedField => (StatusCode::BAD_REQUEST, UNMAPPED_FIELD_TYPE),
+            ErrorKind::AliasNotFound => (StatusCode::NOT_FOUND, "aliases_not_found_exception"),
+            ErrorKind::TemplateNotFound => {
+                (StatusCode::NOT_FOUND, "index_template_missing_exception")
+            }
             ErrorKind::IndexAlreadyExists => {
                 (StatusCode::BAD_REQUEST, "resource_already_exists_exception")
             }

@@ -24,14 +24,14 @@ pub fn check_hint(endpoint: Endpoint, name: &str, value: &JsonValue<'_>) -> Resu
             .flat_map(|element| element.get_scalar_text().unwrap_or_default().split(','))
             .any(|state| matches!(state, "open" | "all")),
         "format" => {
-            matches!(endpoint, Endpoint::CatIndices | Endpoint::CatShards)
-                || text.eq_ignore_ascii_case("json")
+            matches!(
+                endpoint,
+                Endpoint::CatIndices | Endpoint::CatShards | Endpoint::CatAliases
+            ) || text.eq_ignore_ascii_case("json")
         }
         "level" => text == "cluster",
         "ignore_unavailable" => !(parse_flag(name, value)? && endpoint.is_read()),
-        "require_alias" | "flat_settings" | "include_defaults" | "include_type_name" => {
-            !parse_flag(name, value)?
-        }
+        "flat_settings" | "include_defaults" | "include_type_name" => !parse_flag(name, value)?,
         "allow_no_indices"
         | "allow_partial_search_results"
         | "ccs_minimize_roundtrips"

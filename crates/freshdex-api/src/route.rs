@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 
+use freshdex_core::catalog::TemplateKind;
 use http::StatusCode;
 use smallvec::SmallVec;
 
@@ -44,6 +45,16 @@ pub enum Endpoint {
     DeleteIndex,
     GetIndex,
     GetMapping,
+    UpdateMapping,
+    GetAliases,
+    PutAlias,
+    DeleteAlias,
+    UpdateAliases,
+    CatAliases,
+    GetTemplates(TemplateKind),
+    PutTemplate(TemplateKind),
+    DeleteTemplates(TemplateKind),
+    GetIndexStatistics,
     GetSettings,
     UpdateSettings,
     Refresh,
@@ -125,6 +136,9 @@ fn match_segments<'a>(
         ["_freshdex", "export", id] if method == "DELETE" => {
             return Some((CloseExport, None, Some(id)));
         }
+        ["_cat", "aliases", alias_name] if method == "GET" => {
+            return Some((CatAliases, None, Some(alias_name)));
+        }
         ["_cluster" | "_cat", _, index_name] => (Some(*index_name), &segments[..2]),
         [first, rest @ ..] if !first.starts_with('_') || *first == "_all" => (Some(*first), rest),
         _ => (None, segments),
@@ -147,6 +161,25 @@ fn match_segments<'a>(
         ("DELETE", Some(_), []) => DeleteIndex,
         ("GET", Some(_), []) => GetIndex,
         ("GET", _, ["_mapping" | "_mappings"]) => GetMapping,
+        ("PUT" | "POST", Some(_), ["_mapping" | "_mappings"]) => UpdateMapping,
+        ("GET", _, ["_alias" | "_aliases"] | ["_alias", _]) => GetAliases,
+        ("PUT" | "POST", Some(_), ["_alias" | "_aliases", _]) => PutAlias,
+        ("DELETE", Some(_), ["_alias" | "_aliases", _]) => DeleteAlias,
+        ("POST", None, ["_aliases"]) => UpdateAliases,
+        ("GET", None, ["_cat", "aliases"]) => CatAliases,
+        (_, None, [path @ ("_index_template" | "_template"), name @ ..]) => {
+            let kind = match *path {
+                "_template" => TemplateKind::Legacy,
+                _ => TemplateKind::Composable,
+            };
+            match (method, name) {
+                ("GET", [] | [_]) => GetTemplates(kind),
+                ("PUT" | "POST", [_]) => PutTemplate(kind),
+                ("DELETE", [_]) => DeleteTemplates(kind),
+                _ => return None,
+            }
+        }
+        ("GET", _, ["_stats"] | ["_stats", _]) => GetIndexStatistics,
         ("GET", _, ["_settings"]) => GetSettings,
         ("PUT", _, ["_settings"]) => UpdateSettings,
         ("GET" | "POST", _, ["_refresh"]) => Refresh,
@@ -167,7 +200,19 @@ fn match_segments<'a>(
         ("GET", None, ["_freshdex", asset_path @ ..]) => GetAsset(find_asset(asset_path)?),
         _ => return None,
     };
-    let has_key = matches!(endpoint, WriteDocument(_) | GetDocument | GetSource);
+    let has_key = matches!(
+        endpoint,
+        WriteDocument(_)
+            | GetDocument
+            | GetSource
+            | GetAliases
+            | PutAlias
+            | DeleteAlias
+            | GetTemplates(_)
+            | PutTemplate(_)
+            | DeleteTemplates(_)
+            | GetIndexStatistics
+    );
     Some((
         endpoint,
         index_name,
@@ -189,6 +234,9 @@ impl Endpoint {
         use Endpoint::*;
         match self {
             Bulk | WriteDocument(_) => Role::Write,
+            UpdateMapping | PutAlias | DeleteAlias | UpdateAliases | PutTemplate(_)
+            | DeleteTemplates(_) => Role::Admin,
+            GetAliases | CatAliases | GetTemplates(_) | GetIndexStatistics => Role::Read,
             CreateIndex | DeleteIndex | UpdateSettings | Flush | ForceMerge
             | SetMergesPaused(_) => Role::Admin,
             GetDocument | GetSource | MultiGet | Search | MultiSearch | Count | GetIndex
@@ -268,7 +316,12 @@ impl Endpoint {
             }
             Flush | ForceMerge => &[INDEX_OPTIONS, MERGE_HINTS],
             GetHealth => &[HEALTH, ADMIN_HINTS],
-            CatIndices | CatShards => &[&["format", "v", "h", "bytes"], ADMIN_HINTS],
+            UpdateMapping | GetAliases | GetIndexStatistics => &[INDEX_OPTIONS, ADMIN_HINTS],
+            PutAlias | DeleteAlias | UpdateAliases | GetTemplates(_) | DeleteTemplates(_) => {
+                &[ADMIN_HINTS]
+            }
+            PutTemplate(_) => &[&["create", "cause"], ADMIN_HINTS],
+            CatIndices | CatShards | CatAliases => &[&["format", "v", "h", "bytes"], ADMIN_HINTS],
             OpenExport | ReadExportPage | CloseExport => &[],
             GetInfo | ListMethods | GetReadiness | GetShards | GetStatistics
             | GetClusterStatistics | GetMetrics | SetMergesPaused(_) | GetAsset(_) => &[],

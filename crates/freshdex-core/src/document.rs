@@ -7,23 +7,22 @@
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::json::{
     JsonMembers, JsonReader, JsonValue, check_unique_keys, create_duplicate_key_error, decode_text,
 };
-use crate::mapping::{MAX_FIELD_COUNT, METADATA_FIELDS};
+use crate::mapping::METADATA_FIELDS;
 use crate::operation::{MemberName, MembersEncoder, SemanticsVersion, SourceValue};
 use crate::schema::{FieldKind, MemberId};
-use crate::value::{
-    DOTTED_KEY_ERROR_SUFFIX, create_dotted_key_error, create_strict_error, extract_field_values,
-};
-use crate::{Error, Result, Schema};
+use crate::value::{DOTTED_KEY_ERROR_SUFFIX, create_dotted_key_error, extract_field_values};
+use crate::{Error, ErrorKind, Result, Schema};
 
 /// The longest JSON text of one document or patch.
 pub const MAX_DOCUMENT_BYTES: usize = 8 << 20;
 
-/// Encodes `json`, which is exactly one object.
+/// Encodes `json`, which is exactly one object. Unlike [`read_document`], it stores the new fields of a dynamic mapping
+/// without indexing them.
 pub fn encode_document(
     schema: &Schema,
     json: &[u8],
@@ -31,7 +30,7 @@ pub fn encode_document(
 ) -> Result<()> {
     let mut reader = JsonReader::new(decode_text(json)?);
     check_document_size(reader.get_remainder())?;
-    read_document(schema, &mut reader, encoder)?;
+    read_object(schema, &mut reader, encoder, true)?;
     Ok(reader.expect_end()?)
 }
 
@@ -47,14 +46,26 @@ pub fn check_document_size(json: &str) -> Result<()> {
 }
 
 /// Encodes the next value of `reader`, which is an object. The caller checks its size.
+///
+/// Fails with [`ErrorKind::UnmappedField`] if it needs [`Schema::add_fields_of`].
 pub fn read_document(
     schema: &Schema,
     reader: &mut JsonReader<'_>,
     encoder: &mut MembersEncoder<'_>,
 ) -> Result<()> {
+    read_object(schema, reader, encoder, false)
+}
+
+#[inline]
+fn read_object(
+    schema: &Schema,
+    reader: &mut JsonReader<'_>,
+    encoder: &mut MembersEncoder<'_>,
+    stores_new_fields: bool,
+) -> Result<()> {
     let start = reader.clone();
     encoder
-        .push_atomically(|encoder| read_members(schema, reader, encoder))
+        .push_atomically(|encoder| read_members(schema, reader, encoder, stores_new_fields))
         .or_else(|error| {
             // Dotted keys are rare, so the single pass refuses them, and the document is then rewritten and read again.
             if !error.message.ends_with(DOTTED_KEY_ERROR_SUFFIX) {
@@ -83,7 +94,12 @@ pub fn read_document(
             )? {
                 return Err(error);
             }
-            read_members(schema, &mut JsonReader::new(&document.to_string()), encoder)
+            read_members(
+                schema,
+                &mut JsonReader::new(&document.to_string()),
+                encoder,
+                stores_new_fields,
+            )
         })
 }
 
@@ -91,13 +107,20 @@ fn read_members(
     schema: &Schema,
     reader: &mut JsonReader<'_>,
     encoder: &mut MembersEncoder<'_>,
+    stores_new_fields: bool,
 ) -> Result<()> {
-    let mut seen_members = [0_u64; MAX_FIELD_COUNT.div_ceil(64)];
+    let check_unmapped_values =
+        |name: &str, value: SourceValue<'_>| match schema.check_unmapped_values(name, value) {
+            Err(error) if stores_new_fields && error.kind == ErrorKind::UnmappedField => Ok(()),
+            result => result,
+        };
+    let mut seen_members: SmallVec<[u64; 16]> = smallvec![0; schema.members.len().div_ceil(64)];
     let mut unmapped_names = SmallVec::<[Cow<'_, str>; 8]>::new();
     reader.read_object(|reader, name| {
         let Some(member_id) = schema.find_member(&name) else {
             check_unmapped_name(schema, &name)?;
             read_source_value(reader, |value| {
+                check_unmapped_values(&name, value)?;
                 encoder.push_member(MemberName::Unmapped(&name), value);
                 Ok(())
             })?;
@@ -113,13 +136,16 @@ fn read_members(
         }
         *word |= bit;
         let push_value = |value: SourceValue<'_>| {
-            extract_field_values(
+            let has_unmapped_part = extract_field_values(
                 schema,
                 member_id,
                 value,
                 SemanticsVersion::CURRENT,
                 |_, _| {},
             )?;
+            if has_unmapped_part {
+                check_unmapped_values(&name, value)?;
+            }
             encoder.push_member(MemberName::Mapped(member_id), value);
             Ok(())
         };
@@ -162,8 +188,6 @@ fn check_unmapped_name(schema: &Schema, name: &str) -> Result<()> {
         .is_some_and(|member_id| !schema.members[usize::from(member_id)].inputs.is_empty())
     {
         Err(create_dotted_key_error(name))
-    } else if schema.is_strict && parent_id.is_none() {
-        Err(create_strict_error(name, "_doc"))
     } else {
         Ok(())
     }

@@ -30,6 +30,14 @@ pub enum ErrorKind {
     /// The request was parsed with a definition that has been replaced. It is never applied; look the index up and
     /// parse it again.
     OutdatedDefinition,
+    /// A document has a field that must be added to its dynamic mapping first.
+    UnmappedField,
+    /// A valid mapping cannot be merged into the existing one, or exceeds its limit of fields. Nothing changed.
+    MappingConflict,
+    /// The alias does not exist. Nothing changed.
+    AliasNotFound,
+    /// The index template does not exist. Nothing changed.
+    TemplateNotFound,
 }
 
 /// A failed request.

@@ -4,6 +4,7 @@
 
 pub mod batch_header;
 pub mod bitmap;
+pub mod catalog;
 pub mod date;
 pub mod document;
 pub mod entry;
@@ -14,6 +15,7 @@ pub mod mapping;
 pub mod number;
 pub mod operation;
 pub mod pinned_index;
+pub mod placeholder;
 pub mod prefetch;
 pub mod query;
 pub mod schema;

@@ -1,11 +1,16 @@
 //! Index definitions and their fields. A change replaces the whole definition, under a higher version.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::catalog::Alias;
 use crate::date::DateFormat;
-use crate::mapping::restore_date_formats;
+use crate::mapping::{
+    DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, DynamicRules, complete_definition,
+};
+use crate::placeholder::find_placeholder;
 use crate::schema_history::SchemaChange;
 
 /// A shard's number within its index.
@@ -36,6 +41,8 @@ pub struct IndexDefinition {
     pub delete_retention: Duration,
     /// The same for any other delete. Its default is shorter, because a remembered delete occupies a row.
     pub plain_delete_retention: Duration,
+    #[serde(default)]
+    pub aliases: BTreeMap<String, Alias>,
     pub schema: Schema,
     /// The `mappings` object as `GET /{index}/_mapping` returns it.
     pub mappings_json: String,
@@ -50,7 +57,7 @@ impl Serialize for IndexDefinition {
 impl<'de> Deserialize<'de> for IndexDefinition {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut definition = Self::deserialize(deserializer)?;
-        restore_date_formats(&mut definition).map_err(serde::de::Error::custom)?;
+        complete_definition(&mut definition).map_err(serde::de::Error::custom)?;
         Ok(definition)
     }
 }
@@ -114,16 +121,91 @@ pub struct Schema {
     pub members: Vec<Member>,
     /// `index.sort.field`: the fields of the composite attribute index, most significant first.
     pub sort_fields: Vec<FieldId>,
-    /// `dynamic: strict` refuses unmapped members; otherwise they are stored and not indexed.
-    pub is_strict: bool,
+    /// Every mapped object by its dotted path. The root has the empty one.
+    #[serde(default)]
+    pub objects: BTreeMap<String, ObjectMapping>,
+    #[serde(default)]
+    pub dynamic_rules: DynamicRules,
+    #[serde(default)]
+    pub limits: IndexLimits,
     /// Oldest first.
     #[serde(default)]
     pub changes: Vec<SchemaChange>,
 }
 
+/// What happens to an unmapped member of an object.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, strum::EnumString)]
+#[strum(serialize_all = "snake_case", ascii_case_insensitive)]
+pub enum Dynamic {
+    /// It is added to the mapping.
+    True,
+    /// It is stored and not indexed.
+    False,
+    /// The document is refused.
+    Strict,
+    /// It is added if a dynamic template matches, and refused otherwise.
+    StrictAllowTemplates,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ObjectMapping {
+    /// `None` is that of the parent, or [`Dynamic::True`] for the root.
+    pub dynamic: Option<Dynamic>,
+    /// A disabled object stores any value, and has no fields.
+    pub is_enabled: bool,
+}
+
+impl Default for ObjectMapping {
+    fn default() -> Self {
+        Self {
+            dynamic: None,
+            is_enabled: true,
+        }
+    }
+}
+
+/// The settings that bound a mapping and the searches on it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct IndexLimits {
+    /// `index.mapping.total_fields.limit`: the highest [`Schema::count_mappings`].
+    pub field_count: u32,
+    /// `index.max_result_window`: the highest `from + size`.
+    pub result_window: u32,
+}
+
+impl Default for IndexLimits {
+    fn default() -> Self {
+        Self {
+            field_count: DEFAULT_FIELD_LIMIT,
+            result_window: DEFAULT_RESULT_WINDOW,
+        }
+    }
+}
+
 impl Schema {
+    /// `field_id` is that of a mapped field or of a [placeholder](crate::placeholder).
+    #[inline]
     pub fn get_field(&self, field_id: FieldId) -> &Field {
-        &self.fields[usize::from(field_id)]
+        self.find_field_by_id(field_id)
+            .expect("the field id is from this schema")
+    }
+
+    #[inline]
+    pub fn find_field_by_id(&self, field_id: FieldId) -> Option<&Field> {
+        self.fields
+            .get(usize::from(field_id))
+            .or_else(|| find_placeholder(field_id))
+    }
+
+    /// Returns the number of fields and objects, without the root.
+    pub fn count_mappings(&self) -> u32 {
+        (self.fields.len() + self.objects.len().saturating_sub(1)) as u32
+    }
+
+    pub fn get_root_dynamic(&self) -> Dynamic {
+        let root = self.objects.first_key_value();
+        root.and_then(|(_, root)| root.dynamic)
+            .unwrap_or(Dynamic::True)
     }
 
     /// Finds a field by its full dotted name.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::schema::{FieldKind, MemberId};
+use crate::schema::{FieldKind, MemberId, ObjectMapping};
 use crate::{FieldId, Schema};
 
 /// The number of changes since the index was created.
@@ -22,6 +22,8 @@ pub struct SchemaChange {
     pub input_counts: BTreeMap<MemberId, usize>,
     /// The fields that got another `ignore_above`.
     pub field_kinds: BTreeMap<FieldId, FieldKind>,
+    /// The objects that were added, or got another `dynamic`.
+    pub objects: BTreeMap<String, Option<ObjectMapping>>,
 }
 
 impl Schema {
@@ -39,7 +41,21 @@ impl Schema {
         }
     }
 
-    /// Restores the fields and members of `version`.
+    /// Runs `change` as the schema's next version. There is none if it fails or alters nothing.
+    pub fn apply_change<T, E>(
+        &mut self,
+        change: impl FnOnce(&mut Self) -> Result<T, E>,
+    ) -> Result<T, E> {
+        let version = self.get_version();
+        self.changes.push(self.create_empty_change());
+        let result = change(self);
+        if result.is_err() || self.changes.last() == Some(&self.create_empty_change()) {
+            self.revert_to_version(version);
+        }
+        result
+    }
+
+    /// Restores the fields, members and objects of `version`, which are all that applying an operation depends on.
     pub fn revert_to_version(&mut self, version: SchemaVersion) {
         for change in self.changes.drain(version as usize..).rev() {
             self.fields.truncate(change.field_count);
@@ -51,6 +67,12 @@ impl Schema {
             }
             for (field_id, kind) in change.field_kinds {
                 self.fields[usize::from(field_id)].kind = kind;
+            }
+            for (path, object) in change.objects {
+                match object {
+                    Some(object) => self.objects.insert(path, object),
+                    None => self.objects.remove(&path),
+                };
             }
         }
     }

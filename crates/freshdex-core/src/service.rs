@@ -8,8 +8,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::{Access, CatalogChange, Templates};
 use crate::export::{Export, ExportCursor, ExportId, ExportPage};
-use crate::mapping::SettingsUpdate;
+use crate::mapping::{NewField, SettingsUpdate};
 use crate::operation::OperationResult;
 use crate::pinned_index::PinnedIndex;
 use crate::search::{Document, SearchRequest, SearchResponse, SourceFilter};
@@ -42,13 +43,42 @@ pub trait Service: Send + Sync + 'static {
 
     async fn delete_index(&self, index_name: &str) -> Result<()>;
 
-    /// Returns the index that has the name at some moment during the call.
+    /// Returns the index that has the name, or is the only one with that alias, at some moment during the call.
     async fn find_index(&self, index_name: &str) -> Result<Index>;
 
     /// Like [`Self::find_index`], but may return an index that has since been deleted or changed, and so need not
     /// wait. Only a successful read or write, or [`Self::confirm_index`], shows that its definition applies.
     async fn find_cached_index(&self, index_name: &str) -> Result<Index> {
         self.find_index(index_name).await
+    }
+
+    /// Like [`Self::find_index`] or [`Self::find_cached_index`]. For [`Access::Write`], an alias stands for its write index.
+    async fn resolve_index(
+        &self,
+        name: &str,
+        _access: Access,
+        may_be_cached: bool,
+    ) -> Result<Index> {
+        match may_be_cached {
+            true => self.find_cached_index(name).await,
+            false => self.find_index(name).await,
+        }
+    }
+
+    /// Applies `change` at most once, and returns when every node uses its result.
+    async fn change_catalog(&self, change: CatalogChange) -> Result<()>;
+
+    /// Sends [`CatalogChange::AddNewFields`], possibly together with those of concurrent calls.
+    async fn add_new_fields(&self, index_id: IndexId, documents: Vec<Vec<NewField>>) -> Result<()> {
+        self.change_catalog(CatalogChange::AddNewFields {
+            index_id,
+            documents,
+        })
+        .await
+    }
+
+    async fn get_templates(&self) -> Result<Arc<Templates>> {
+        Ok(Arc::default())
     }
 
     /// Fails with [`ErrorKind::OutdatedDefinition`] unless `index` is current at some moment during the call.
@@ -58,7 +88,14 @@ pub trait Service: Send + Sync + 'static {
             Ok(current) if current.id == index.id && current.definition.version == *version => {
                 Ok(())
             }
-            Err(error) if error.kind != ErrorKind::IndexNotFound => Err(error),
+            Err(error)
+                if !matches!(
+                    error.kind,
+                    ErrorKind::IndexNotFound | ErrorKind::InvalidRequest
+                ) =>
+            {
+                Err(error)
+            }
             _ => Err(Error::outdated_definition(name)),
         }
     }

@@ -61,6 +61,8 @@ impl FieldValue<'_> {
 /// A field receives its `null_value` or nothing for `null`, and several values for an array. A vector field is always
 /// a whole member, whose value is [`SourceValue::Vector`] or `null`. In an index that has logged operations of an
 /// earlier `semantics`, each later one accepts their values too.
+///
+/// Returns whether the value may have a part that no field takes.
 #[inline]
 pub fn extract_field_values<'a>(
     schema: &Schema,
@@ -68,7 +70,7 @@ pub fn extract_field_values<'a>(
     value: SourceValue<'a>,
     semantics: SemanticsVersion,
     mut sink: impl FnMut(FieldId, FieldValue<'a>),
-) -> Result<()> {
+) -> Result<bool> {
     let Some(member) = schema.members.get(usize::from(member_id)) else {
         return Err(Error::internal(format!(
             "member id {member_id} is not in the schema"
@@ -115,7 +117,7 @@ pub fn extract_field_values<'a>(
             sink(input.field_id, field_value);
         }
     }
-    Ok(())
+    Ok(member.inputs.is_empty())
 }
 
 /// Like [`extract_field_values`], for a value that was accepted before its fields were mapped. It skips what does not
@@ -190,10 +192,11 @@ fn extract_json_values<'a>(
     value: &JsonValue<'a>,
     semantics: SemanticsVersion,
     sink: &mut dyn FnMut(FieldId, FieldValue<'a>),
-) -> Result<()> {
+) -> Result<bool> {
     let Some(first_input) = inputs.first() else {
-        return Ok(());
+        return Ok(true);
     };
+    let mut has_unmapped_part = false;
     let text = match value {
         JsonValue::Null => {
             for input in inputs.iter().filter(|input| input.path.len() == depth) {
@@ -201,7 +204,7 @@ fn extract_json_values<'a>(
                     sink(input.field_id, value);
                 }
             }
-            return Ok(());
+            return Ok(false);
         }
         JsonValue::Array(elements)
             if !matches!(
@@ -209,9 +212,11 @@ fn extract_json_values<'a>(
                 FieldKind::Vector { .. }
             ) =>
         {
-            return elements.iter().try_for_each(|value| {
-                extract_json_values(schema, name, inputs, depth, value, semantics, sink)
-            });
+            for value in elements {
+                has_unmapped_part |=
+                    extract_json_values(schema, name, inputs, depth, value, semantics, sink)?;
+            }
+            return Ok(has_unmapped_part);
         }
         JsonValue::Object(members) if first_input.path.len() > depth => {
             for (key, value) in members {
@@ -224,14 +229,13 @@ fn extract_json_values<'a>(
                 };
                 let children: SmallVec<[&FieldInput; 8]> =
                     inputs.iter().copied().filter(is_below_key).collect();
-                if children.is_empty() && schema.is_strict {
-                    return Err(create_strict_error(key, name));
-                } else if !children.is_empty() && first_segment != key {
+                if !children.is_empty() && first_segment != key {
                     return Err(create_dotted_key_error(key));
                 }
-                extract_json_values(schema, key, &children, depth + 1, value, semantics, sink)?;
+                has_unmapped_part |=
+                    extract_json_values(schema, key, &children, depth + 1, value, semantics, sink)?;
             }
-            return Ok(());
+            return Ok(has_unmapped_part);
         }
         _ if first_input.path.len() > depth => return Err(create_object_error(name)),
         JsonValue::Array(_) | JsonValue::Object(_) => {
@@ -256,7 +260,7 @@ fn extract_json_values<'a>(
             sink(input.field_id, field_value);
         }
     }
-    Ok(())
+    Ok(false)
 }
 
 fn coerce_null_value<'a>(field: &Field) -> Result<Option<FieldValue<'a>>> {
@@ -500,7 +504,7 @@ pub fn create_value_error(field: &Field, text: &str) -> Error {
 }
 
 #[cold]
-fn create_object_error(name: &str) -> Error {
+pub(crate) fn create_object_error(name: &str) -> Error {
     Error::invalid_request(format!(
         "failed to parse field [{name}]: expected an object, found a concrete value"
     ))

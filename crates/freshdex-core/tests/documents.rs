@@ -197,7 +197,7 @@ fn merge_of_any_two_valid_values_is_valid() {
             SemanticsVersion::CURRENT,
             |_, _| {},
         );
-        assert_eq!(result, Ok(()), "{merged}");
+        assert_eq!(result.map(drop), Ok(()), "{merged}");
     }
 }
 
@@ -269,13 +269,13 @@ fn unsupported_mapping_is_refused_by_name() {
             r#""a":{"properties":{"b":{"type":"long"}}},"a.b":{"type":"long"}"#,
             "twice",
         ),
-        (r#""a":{"dynamic":"strict"}"#, "[dynamic]"),
+        (r#""a":{"dynamic":"runtime"}"#, "[dynamic]"),
         (r#""_id":{"type":"keyword"}"#, "reserved"),
-        (&many_fields.join(","), "limit of 1000"),
+        (&many_fields.join(","), "Limit of total fields [1000]"),
     ] {
         assert_error(parse_schema("false", &format!("{{{properties}}}")), cause);
     }
-    assert_error(parse_schema("true", "{}"), "[dynamic]");
+    assert_error(parse_schema("runtime", "{}"), "[dynamic]");
 }
 
 #[test]
@@ -355,6 +355,7 @@ fn stored_definition_without_date_formats_gets_them_and_still_accepts_the_defaul
         .fields
         .iter_mut()
         .for_each(|field| field.date_format = None);
+    definition.schema.objects.clear();
     let restored = reload_definition(&definition);
     assert_eq!(reload_definition(&restored), restored);
     let schema = &restored.schema;

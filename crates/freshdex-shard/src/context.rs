@@ -1,12 +1,13 @@
 //! One version of a shard's schema, with the directory in its layout.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use freshdex_core::placeholder::{FIRST_PLACEHOLDER_ID, get_placeholder_schema};
 use freshdex_core::schema_history::SchemaVersion;
-use freshdex_core::{Error, IndexDefinition, Result, Schema};
+use freshdex_core::{Error, FieldId, IndexDefinition, Result, Schema, Timestamp};
 use parking_lot::Mutex;
 
-use crate::directory::Directory;
+use crate::directory::{AttributeColumn, CommitPoint, Directory, DirectoryWriter};
 use crate::layout::Layout;
 
 /// What every snapshot of a shard refers to.
@@ -15,6 +16,8 @@ pub(crate) struct ShardContext {
     pub directory: Arc<Directory>,
     /// The last result of [`Self::extend_schema`].
     successor: Mutex<Option<Arc<ShardContext>>>,
+    /// A directory without rows, with the attributes of the placeholder fields.
+    placeholders: OnceLock<CommitPoint>,
 }
 
 impl ShardContext {
@@ -23,7 +26,19 @@ impl ShardContext {
             definition,
             directory,
             successor: Mutex::default(),
+            placeholders: OnceLock::new(),
         })
+    }
+
+    /// Returns an empty column if `field_id` is that of a placeholder.
+    #[cold]
+    pub fn find_placeholder_column(&self, field_id: FieldId) -> Option<AttributeColumn<'_>> {
+        let attribute_id = field_id.checked_sub(FIRST_PLACEHOLDER_ID)?;
+        let point = self.placeholders.get_or_init(|| {
+            let layout = Arc::new(Layout::new(get_placeholder_schema()));
+            DirectoryWriter::new(layout, 0).finish_batch(Timestamp::ZERO, 0)
+        });
+        Some(point.get_view().get_attribute(attribute_id.into()))
     }
 
     /// Returns the context for a later `version` of the schema, which `newest_schema` includes.

@@ -137,7 +137,7 @@ async fn import_and_export_keep_their_guarantees() {
 }
 
 async fn check_round_trip(cluster: &Cluster) {
-    let definition = r#"{"settings":{"number_of_shards":5,"index.sort.field":"price","gc_deletes":"45s"},"mappings":{"properties":{
+    let definition = r#"{"settings":{"number_of_shards":5,"index.sort.field":"price","gc_deletes":"45s"},"mappings": {"dynamic": false, "properties":{
         "title":{"type":"text"},"price":{"type":"float"},"tags":{"type":"keyword"},"day":{"type":"date"},
         "size":{"properties":{"width":{"type":"integer"}}},"vector":{"type":"knn_vector","dimension":2}}}}"#;
     cluster

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use freshdex_core::catalog::CatalogChange;
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
 use freshdex_core::mapping::SettingsUpdate;
 use freshdex_core::operation::{OperationResult, OperationStatus};
@@ -85,6 +86,10 @@ impl Service for NullService {
 
     async fn create_index(&self, _: IndexDefinition) -> Result<Index> {
         refuse_request()
+    }
+
+    async fn change_catalog(&self, _: CatalogChange) -> Result<()> {
+        Ok(())
     }
 
     async fn delete_index(&self, _: &str) -> Result<()> {

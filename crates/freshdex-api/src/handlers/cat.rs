@@ -2,12 +2,14 @@
 
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::service::{Health, Index, ShardStatus};
-use futures::future::join_all;
+
 use http::StatusCode;
 use serde_json::{Value, json};
 
 use super::Request;
+use super::aliases::{list_matches, parse_patterns};
 use super::cluster::fetch_status_as_member;
+use super::statistics::{get_stored_bytes, read_shards};
 use crate::error::ApiError;
 use crate::limits::{MAX_PATTERN_COUNT, check_limit};
 use crate::response::{Response, create_json_response, create_response};
@@ -24,6 +26,14 @@ const INDEX_COLUMNS: [&str; 8] = [
     "store.size",
 ];
 const SHARD_COLUMNS: [&str; 7] = ["index", "shard", "prirep", "state", "docs", "store", "node"];
+const ALIAS_COLUMNS: [&str; 6] = [
+    "alias",
+    "index",
+    "filter",
+    "routing.index",
+    "routing.search",
+    "is_write_index",
+];
 const SIZE_UNITS: [&str; 5] = ["b", "kb", "mb", "gb", "tb"];
 
 pub async fn list_table(request: &mut Request<'_>) -> Result<Response, ApiError> {
@@ -35,11 +45,11 @@ pub async fn list_table(request: &mut Request<'_>) -> Result<Response, ApiError>
             .ok_or_else(|| create_unsupported_error(name, "bytes"))
     });
     let size_unit = size_unit.transpose()?;
-    let is_index_table = request.route.endpoint == Endpoint::CatIndices;
-    let all_columns: &[&str] = if is_index_table {
-        &INDEX_COLUMNS
-    } else {
-        &SHARD_COLUMNS
+    let endpoint = request.route.endpoint;
+    let all_columns: &[&str] = match endpoint {
+        Endpoint::CatIndices => &INDEX_COLUMNS,
+        Endpoint::CatAliases => &ALIAS_COLUMNS,
+        _ => &SHARD_COLUMNS,
     };
     let columns: Vec<&str> = parameters
         .find_text("h")
@@ -57,30 +67,26 @@ pub async fn list_table(request: &mut Request<'_>) -> Result<Response, ApiError>
         .collect::<Result<Vec<_>, _>>()?;
 
     let indexes = request.list_indexes().await?;
-    let service = &request.api.service;
-    let mut status = fetch_status_as_member(request).await?;
     let mut rows = Vec::new();
-    for index in &indexes {
-        let shards = status
-            .shards
-            .iter_mut()
-            .filter(|shard| shard.index == index.definition.name);
-        let shards = join_all(shards.map(|shard| async move {
-            shard.tiers = service
-                .read_shard_tiers(index, shard.shard)
-                .await
-                .unwrap_or(shard.tiers);
-            &*shard
-        }))
-        .await;
-        if is_index_table {
-            rows.push(create_index_row(index, &shards, size_unit));
-        } else {
-            rows.extend(
-                shards
-                    .iter()
-                    .flat_map(|shard| create_shard_rows(shard, size_unit)),
-            );
+    if endpoint == Endpoint::CatAliases {
+        let patterns = parse_patterns(request)?;
+        rows.extend(
+            indexes
+                .iter()
+                .flat_map(|index| create_alias_rows(index, &patterns)),
+        );
+    } else {
+        let status = fetch_status_as_member(request).await?;
+        for index in &indexes {
+            let shards = read_shards(&*request.api.service, &status, index).await;
+            match endpoint {
+                Endpoint::CatIndices => rows.push(create_index_row(index, &shards, size_unit)),
+                _ => rows.extend(
+                    shards
+                        .iter()
+                        .flat_map(|shard| create_shard_rows(shard, size_unit)),
+                ),
+            }
         }
     }
     let mut rows: Vec<Vec<&str>> = rows
@@ -116,7 +122,7 @@ pub async fn list_table(request: &mut Request<'_>) -> Result<Response, ApiError>
 
 fn create_index_row(
     index: &Index,
-    shards: &[&ShardStatus],
+    shards: &[ShardStatus],
     size_unit: Option<usize>,
 ) -> Vec<String> {
     let health = shards
@@ -136,10 +142,7 @@ fn create_index_row(
             .map(|shard| shard.tiers.row_count)
             .sum::<u64>()
             .to_string(),
-        format_size(
-            shards.iter().map(|shard| get_stored_bytes(shard)).sum(),
-            size_unit,
-        ),
+        format_size(shards.iter().map(get_stored_bytes).sum(), size_unit),
     ]
 }
 
@@ -179,8 +182,15 @@ fn create_shard_rows(
         })
 }
 
-fn get_stored_bytes(shard: &ShardStatus) -> u64 {
-    shard.tiers.run_bytes + shard.tiers.base_bytes
+fn create_alias_rows(index: &Index, patterns: &[&str]) -> impl Iterator<Item = Vec<String>> {
+    list_matches(index, patterns).map(|(name, alias)| {
+        let is_write_index = alias
+            .is_write_index
+            .map_or("-".to_owned(), |flag| flag.to_string());
+        [name, &index.definition.name, "-", "-", "-", &is_write_index]
+            .map(str::to_owned)
+            .into()
+    })
 }
 
 /// Formats a count of `SIZE_UNITS[unit]`, or without `unit` a size with the largest unit that fits.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
 use freshdex_core::export::{ExportPage, OVERSIZED_PARAMETER};
+use freshdex_core::json::JsonValue;
 use freshdex_core::service::Index;
 use http::StatusCode;
 use serde_json::{Value, json};
@@ -48,6 +49,9 @@ pub async fn open_export(request: &mut Request<'_>) -> Result<Response, ApiError
     output
         .push_raw(r#","multi_valued_fields":"#)
         .push_raw(json!(field_names).to_string());
+    // An import's default is `false`.
+    let mut mappings = JsonValue::parse_text(&index.definition.mappings_json)?;
+    mappings.get_or_insert_member("dynamic", JsonValue::Boolean(true));
     let fields = &index.definition.schema.fields;
     let has_lenient_dates = fields
         .iter()
@@ -60,7 +64,7 @@ pub async fn open_export(request: &mut Request<'_>) -> Result<Response, ApiError
         .push_raw(describe_explicit_settings(&index).to_string());
     output
         .push_raw(r#","mappings":"#)
-        .push_raw(&index.definition.mappings_json)
+        .push_raw(mappings.to_string())
         .push_raw("}");
     Ok(output.into_response(StatusCode::OK))
 }

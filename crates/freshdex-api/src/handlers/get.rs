@@ -78,7 +78,7 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
     let url_filter = parse_source_parameters(request)?;
     let default_name = request.route.index_name.as_deref().map(str::to_owned);
     let body = std::mem::take(&mut request.body);
-    let entries = api
+    let mut entries = api
         .body_reader
         .run_sized_work(body.len(), move || {
             parse_entries(&body, default_name.as_deref())
@@ -93,7 +93,7 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
         false => entries[0].filter.as_ref().unwrap_or(&url_filter).clone(),
     };
     let mut quota = SourceQuota::new(&api.response_budget, entries.len())?;
-    let results = fetch_entries(api, &entries, &shared_filter, &mut quota).await?;
+    let results = fetch_entries(api, &mut entries, &shared_filter, &mut quota).await?;
     let size_bytes = results
         .iter()
         .map(|result| estimate_size(result.as_ref().ok().and_then(Option::as_ref)))
@@ -161,9 +161,10 @@ async fn fetch_documents(
 }
 
 /// Returns one result per entry. An unsupported entry or a missing index fails alone, and any other error fails all.
+/// An entry that names an alias gets the name of its index.
 async fn fetch_entries(
     api: &Api,
-    entries: &[Entry],
+    entries: &mut [Entry],
     filter: &SourceFilter,
     quota: &mut SourceQuota<'_>,
 ) -> Result<Vec<EntryResult>, ApiError> {
@@ -180,6 +181,7 @@ async fn fetch_entries(
             .push(position);
     }
     let mut used_bytes = 0;
+    let mut resolved_names = Vec::new();
     for (index_name, positions) in positions_by_index {
         let keys: Vec<_> = positions
             .iter()
@@ -192,13 +194,25 @@ async fn fetch_entries(
                 result => result?,
             };
             match fetch_documents(api, &index, &keys, filter, quota, &mut used_bytes).await {
-                Ok(documents) => break documents.into_iter().map(Ok).collect(),
+                Ok(documents) => {
+                    if index.definition.name != index_name {
+                        resolved_names.extend(
+                            positions
+                                .iter()
+                                .map(|&position| (position, index.definition.name.clone())),
+                        );
+                    }
+                    break documents.into_iter().map(Ok).collect();
+                }
                 Err(error) => lookup.check_failure(api, &index, error).await?,
             }
         };
         for (position, result) in positions.into_iter().zip(index_results) {
             results[position] = result;
         }
+    }
+    for (position, index_name) in resolved_names {
+        entries[position].index_name = index_name;
     }
     Ok(results)
 }

@@ -1,7 +1,9 @@
 //! Creates, describes, maintains and deletes indexes.
 
+use freshdex_core::catalog::CatalogChange;
+use freshdex_core::json::decode_text;
 use freshdex_core::mapping::{
-    SettingsError, SettingsUpdate, parse_index_definition, validate_index_name,
+    DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, SettingsError, SettingsUpdate, validate_index_name,
 };
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind};
@@ -10,6 +12,7 @@ use serde_json::{Value, json};
 
 use super::Request;
 use super::active_shards::{ActiveShards, wait_for_each_shard};
+use super::aliases::describe_aliases;
 use crate::error::ApiError;
 use crate::response::{JsonBuffer, Response, create_json_response};
 use crate::route::Endpoint;
@@ -26,14 +29,22 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
     let body = std::mem::take(&mut request.body);
     let size_bytes = body.len();
     let parsed_name = name.clone();
+    let templates = request.api.service.get_templates().await?;
     let parse = move || {
-        parse_index_definition(&parsed_name, &body)
+        templates
+            .parse_index_definition(&parsed_name, &body)
             .map_err(|error| ApiError::with_type("mapper_parsing_exception", error))
     };
     let api = request.api;
     let definition = match api.body_reader.run_sized_work(size_bytes, parse).await {
         // Connectors create their index at every start, and continue only after this error.
-        Err(_) if api.service.find_index(&name).await.is_ok() => {
+        Err(_)
+            if api
+                .service
+                .find_index(&name)
+                .await
+                .is_ok_and(|index| index.definition.name == name) =>
+        {
             let reason = format!("index [{name}] already exists");
             return Err(Error::new(ErrorKind::IndexAlreadyExists, reason).into());
         }
@@ -67,7 +78,24 @@ pub async fn delete_indexes(request: &mut Request<'_>) -> Result<Response, ApiEr
             "deleting indexes by wildcard or [_all] is not supported; name each one",
         ));
     }
-    for index in request.list_indexes().await? {
+    let indexes = request.list_indexes().await?;
+    let mut names = request
+        .route
+        .index_name
+        .as_deref()
+        .unwrap_or_default()
+        .split(',');
+    let is_alias = |name: &&str| {
+        indexes
+            .iter()
+            .any(|index| index.definition.aliases.contains_key(*name))
+    };
+    if let Some(name) = names.find(is_alias) {
+        return Err(ApiError::illegal_argument(format!(
+            "[{name}] is an alias; name its indexes instead"
+        )));
+    }
+    for index in indexes {
         request
             .api
             .service
@@ -88,7 +116,10 @@ pub async fn describe_indexes(request: &mut Request<'_>) -> Result<Response, Api
             .push_string(&index.definition.name)
             .push_raw(":{");
         if endpoint == Endpoint::GetIndex {
-            output.push_raw(r#""aliases":{}"#);
+            let aliases = describe_aliases(index.definition.aliases.iter());
+            output
+                .push_raw(r#""aliases":"#)
+                .push_raw(aliases.to_string());
         }
         if endpoint != Endpoint::GetSettings {
             output
@@ -120,6 +151,12 @@ pub(super) fn describe_settings(Index { id, definition }: &Index) -> Value {
         settings["refresh_interval"] = json!(interval);
     }
     let schema = &definition.schema;
+    if schema.limits.result_window != DEFAULT_RESULT_WINDOW {
+        settings["max_result_window"] = schema.limits.result_window.to_string().into();
+    }
+    if schema.limits.field_count != DEFAULT_FIELD_LIMIT {
+        settings["mapping"]["total_fields"]["limit"] = schema.limits.field_count.to_string().into();
+    }
     if !schema.sort_fields.is_empty() {
         let names: Vec<&str> = schema
             .sort_fields
@@ -132,6 +169,42 @@ pub(super) fn describe_settings(Index { id, definition }: &Index) -> Value {
 }
 
 /// Changes no index unless the update is valid for all.
+pub async fn update_mapping(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let body = request.body.clone();
+    if body.is_empty() {
+        return Err(ApiError::missing_body());
+    }
+    let indexes = request.list_indexes().await?;
+    // The coordinator merges again, because a mapping may change meanwhile.
+    let validate = move || {
+        let mappings_json = decode_text(&body)?.to_owned();
+        let mut index_names = Vec::new();
+        for Index { definition, .. } in indexes {
+            let merged = definition.merge_mappings(&mappings_json);
+            if merged.map_err(|error| ApiError::with_type("mapper_parsing_exception", error))?
+                != *definition
+            {
+                index_names.push(definition.name.clone());
+            }
+        }
+        Ok(
+            (!index_names.is_empty()).then_some(CatalogChange::MergeMappings {
+                index_names,
+                mappings_json,
+            }),
+        )
+    };
+    match request
+        .api
+        .body_reader
+        .run_sized_work(usize::MAX, validate)
+        .await?
+    {
+        Some(change) => request.change_catalog(change).await,
+        None => Ok(create_json_response(&json!({"acknowledged": true}))),
+    }
+}
+
 pub async fn update_settings(request: &mut Request<'_>) -> Result<Response, ApiError> {
     if request.body.is_empty() {
         return Err(ApiError::missing_body());

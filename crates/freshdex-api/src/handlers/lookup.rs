@@ -5,6 +5,7 @@
 
 use std::time::{Duration, Instant};
 
+use freshdex_core::catalog::Access;
 use freshdex_core::service::Index;
 
 use super::parse_index_name;
@@ -21,13 +22,26 @@ pub struct IndexLookup {
 }
 
 impl IndexLookup {
-    /// Finds the one index that a data request addresses.
+    pub fn may_be_cached(self) -> bool {
+        self.first_failure_time.is_none()
+    }
+
+    /// Finds the one index that a read addresses.
     pub async fn find_index(self, api: &Api, name: Option<&str>) -> Result<Index, ApiError> {
+        self.resolve_index(api, name, Access::Read).await
+    }
+
+    pub async fn resolve_index(
+        self,
+        api: &Api,
+        name: Option<&str>,
+        access: Access,
+    ) -> Result<Index, ApiError> {
         let name = parse_index_name(name)?;
-        Ok(match self.first_failure_time {
-            None => api.service.find_cached_index(name).await?,
-            Some(_) => api.service.find_index(name).await?,
-        })
+        Ok(api
+            .service
+            .resolve_index(name, access, self.may_be_cached())
+            .await?)
     }
 
     /// Records that an attempt has used an outdated definition. Returns whether there is time for another.

@@ -1,6 +1,7 @@
 //! One function per endpoint. Each parses its request completely before it calls the service.
 
 mod active_shards;
+mod aliases;
 mod cat;
 mod cluster;
 mod export;
@@ -8,16 +9,19 @@ mod get;
 mod index;
 mod lookup;
 mod search;
+mod statistics;
+mod templates;
 mod write;
 
 use std::time::Instant;
 
 use bytes::Bytes;
 use freshdex_core::Error;
+use freshdex_core::catalog::CatalogChange;
 use freshdex_core::mapping::validate_index_name;
 use freshdex_core::service::Index;
 use freshdex_core::source_filter::matches_wildcard;
-use http::StatusCode;
+use serde_json::json;
 
 pub use self::lookup::IndexLookup;
 pub use self::write::check_write_prefix;
@@ -27,7 +31,7 @@ use crate::filter_path::FilterPath;
 use crate::limits::{MAX_PATTERN_COUNT, check_limit};
 use crate::metrics::RequestClass;
 use crate::parameters::Parameters;
-use crate::response::Response;
+use crate::response::{Response, create_json_response};
 use crate::route::{Endpoint, Route};
 
 /// An admitted request.
@@ -77,7 +81,20 @@ async fn run_endpoint(request: &mut Request<'_>) -> Result<Response, ApiError> {
         Endpoint::Refresh | Endpoint::Flush | Endpoint::ForceMerge => {
             Box::pin(index::maintain_indexes(request)).await
         }
-        Endpoint::CatIndices | Endpoint::CatShards => Box::pin(cat::list_table(request)).await,
+        Endpoint::UpdateMapping => Box::pin(index::update_mapping(request)).await,
+        Endpoint::GetAliases => Box::pin(aliases::get_aliases(request)).await,
+        Endpoint::PutAlias | Endpoint::DeleteAlias | Endpoint::UpdateAliases => {
+            Box::pin(aliases::update_aliases(request)).await
+        }
+        Endpoint::GetTemplates(kind) => Box::pin(templates::get_templates(request, kind)).await,
+        Endpoint::PutTemplate(kind) => Box::pin(templates::put_template(request, kind)).await,
+        Endpoint::DeleteTemplates(kind) => {
+            Box::pin(templates::delete_templates(request, kind)).await
+        }
+        Endpoint::GetIndexStatistics => Box::pin(statistics::get_index_statistics(request)).await,
+        Endpoint::CatIndices | Endpoint::CatShards | Endpoint::CatAliases => {
+            Box::pin(cat::list_table(request)).await
+        }
         Endpoint::OpenExport => Box::pin(export::open_export(request)).await,
         Endpoint::ReadExportPage => Box::pin(export::read_export_page(request)).await,
         Endpoint::CloseExport => Box::pin(export::close_export(request)).await,
@@ -111,13 +128,6 @@ fn parse_index_name(name: Option<&str>) -> Result<&str, ApiError> {
     Ok(name)
 }
 
-impl Api {
-    /// Finds the one index that a data request addresses.
-    async fn find_index(&self, name: Option<&str>) -> Result<Index, ApiError> {
-        Ok(self.service.find_index(parse_index_name(name)?).await?)
-    }
-}
-
 impl Request<'_> {
     /// Finds the index that the path names, without waiting for the cluster. [`run_handler`] may repeat the caller, which
     /// must therefore leave the body and the parameters in the request.
@@ -128,7 +138,12 @@ impl Request<'_> {
         Ok(index)
     }
 
-    /// Returns the indexes that the path names, by a comma-separated list with wildcards, or all of them.
+    async fn change_catalog(&self, change: CatalogChange) -> Result<Response, ApiError> {
+        self.api.service.change_catalog(change).await?;
+        Ok(create_json_response(&json!({"acknowledged": true})))
+    }
+
+    /// Returns the indexes that the path names, by a comma-separated list of names, aliases and patterns, or all of them.
     async fn list_indexes(&self) -> Result<Vec<Index>, ApiError> {
         let expression = self
             .route
@@ -143,23 +158,25 @@ impl Request<'_> {
             expression.split(',').count(),
             MAX_PATTERN_COUNT,
         )?;
+        let all_indexes = self.api.service.list_indexes().await?;
         for pattern in expression.split(',') {
-            if pattern.contains('*') {
-                let is_match = |index: &Index| matches_wildcard(pattern, &index.definition.name);
-                let mut matches = self.api.service.list_indexes().await?;
-                matches.retain(is_match);
-                if matches.is_empty()
-                    && self.parameters.find_flag("allow_no_indices")? == Some(false)
-                {
-                    return Err(Error::index_not_found(&format!("{pattern:.300}")).into());
-                }
-                indexes.extend(matches);
-                continue;
+            let is_match = |index: &&Index| {
+                let mut names = index
+                    .definition
+                    .aliases
+                    .keys()
+                    .chain([&index.definition.name]);
+                names.any(|name| matches_wildcard(pattern, name))
+            };
+            let mut matches = all_indexes.iter().filter(is_match).cloned().peekable();
+            let may_be_absent = match pattern.contains('*') {
+                true => self.parameters.find_flag("allow_no_indices")? != Some(false),
+                false => ignores_missing,
+            };
+            if matches.peek().is_none() && !may_be_absent {
+                return Err(Error::index_not_found(&format!("{pattern:.300}")).into());
             }
-            match self.api.find_index(Some(pattern)).await {
-                Err(error) if ignores_missing && error.status == StatusCode::NOT_FOUND => {}
-                result => indexes.push(result?),
-            }
+            indexes.extend(matches);
         }
         indexes.sort_by(|left, right| left.definition.name.cmp(&right.definition.name));
         indexes.dedup_by_key(|index| index.id);

@@ -5,6 +5,8 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use freshdex_core::Error;
+use freshdex_core::catalog::Access;
 use freshdex_core::json::decode_text;
 use freshdex_core::service::Index;
 use futures::future::join_all;
@@ -12,6 +14,7 @@ use http::StatusCode;
 
 use super::active_shards::{ActiveShards, wait_for_each_shard};
 use super::lookup::confirm_error;
+use super::templates::create_from_templates;
 use super::{IndexLookup, Request};
 use crate::dispatch::Api;
 use crate::error::ApiError;
@@ -39,7 +42,10 @@ pub async fn check_write_prefix(
         _ => return Ok(()),
     };
     let lookup = IndexLookup::default();
-    if let Ok(index) = lookup.find_index(api, index_name.as_deref()).await {
+    if let Ok(index) = lookup
+        .resolve_index(api, index_name.as_deref(), Access::Write)
+        .await
+    {
         api.service.check_write_admission(&index, prefix.len())?;
     }
     Ok(())
@@ -63,7 +69,7 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
         let mut commits = Vec::with_capacity(indexes.len());
         for (batch, index) in bulk.batches[results.len()..].iter_mut().zip(indexes) {
             let batch_bytes = body.len() * batch.get_item_count() / item_count;
-            commits.push(async move { commit_batch(request, &index?, batch, batch_bytes).await });
+            commits.push(commit_batch(request, lookup, index, batch, batch_bytes));
         }
         results.extend(join_all(commits).await);
         if !results.iter().any(is_outdated) || !lookup.start_repetition() {
@@ -100,6 +106,7 @@ async fn parse_bulk(
     let default_name: Option<Arc<str>> = request.route.index_name.as_deref().map(Arc::from);
     // A refusal of the whole request means that none of it is applied.
     let may_refuse_request = bulk.batches.is_empty();
+    bulk.requires_alias = request.parameters.get_flag("require_alias")?;
     let mut indexes = Vec::new();
     loop {
         // The first step ends at the first action line.
@@ -111,22 +118,22 @@ async fn parse_bulk(
         let next_name;
         (next_name, bulk) = api.body_reader.run_sized_work(size_bytes, parse).await?;
         let Some(name) = next_name else { break };
-        let index = lookup.find_index(api, Some(&name)).await;
+        let index = lookup.resolve_index(api, Some(&name), Access::Write).await;
         if let Ok(index) = &index
             && bulk.batches.is_empty()
         {
             api.service.check_write_admission(index, body.len())?;
         }
-        let target = match &index {
-            Ok(index) => Target::Index(index.definition.clone()),
-            Err(error) if may_refuse_request && !error.is_permanent() => return Err(error.clone()),
-            Err(error) => Target::Unresolved {
-                name: name.clone(),
-                error: Box::new(error.clone()),
-            },
-        };
-        bulk.add_target(name, target, body.len());
-        indexes.push(index);
+        if let Err(error) = &index
+            && may_refuse_request
+            && !error.is_permanent()
+        {
+            return Err(error.clone());
+        }
+        let target = create_target(&name, &index);
+        if bulk.add_target(name, target, body.len()) {
+            indexes.push(index);
+        }
     }
     if indexes.is_empty() {
         return Err(ApiError::missing_body());
@@ -169,34 +176,83 @@ pub async fn write_document(
     if action != Action::Delete && body_bytes == 0 {
         return Err(ApiError::missing_body());
     }
+    let name = request.route.index_name.as_deref().unwrap_or_default();
+    let requires_alias = request.parameters.get_flag("require_alias")?;
     let mut lookup = IndexLookup::default();
     loop {
-        let index = lookup
-            .find_index(api, request.route.index_name.as_deref())
-            .await?;
-        api.service.check_write_admission(&index, body_bytes)?;
-        let mut batch = Batch::new(Target::Index(index.definition.clone()), body_bytes, 1);
+        let index = lookup.resolve_index(api, Some(name), Access::Write).await;
+        if let Ok(index) = &index {
+            api.service.check_write_admission(index, body_bytes)?;
+        }
+        let mut batch = Batch::new(create_target(name, &index), body_bytes, 1);
+        if let Err(error) = metadata.check_alias(requires_alias, name, batch.get_index_name()) {
+            metadata.set_error(error);
+        }
         let body = body.clone();
         let parse = move || {
             batch.push_item(&metadata, decode_text(&body))?;
             Ok((batch, metadata))
         };
         (batch, metadata) = api.body_reader.run_sized_work(body_bytes, parse).await?;
-        let result = commit_batch(request, &index, &mut batch, body_bytes).await;
+        let result = commit_batch(request, lookup, index, &mut batch, body_bytes).await;
         if !is_outdated(&result) || !lookup.start_repetition() {
             return batch.write_single_response(&result, format);
         }
+        metadata.error = None;
     }
 }
 
-/// `index` may be a cached one. If it has made an item invalid, it is confirmed before the others are committed.
+fn create_target(name: &str, index: &Result<Index, ApiError>) -> Target {
+    match index {
+        Ok(index) => Target::Index(index.definition.clone()),
+        Err(error) => Target::Unresolved {
+            name: name.to_owned(),
+            error: Box::new(error.clone()),
+        },
+    }
+}
+
+/// Returns the index that `batch` can be committed to. If its index or one of its fields is missing, that is created
+/// instead, which makes the batch outdated.
+///
+/// A cached definition is confirmed before it makes an item invalid or decides the type of a field.
+async fn prepare_index(
+    api: &Api,
+    lookup: IndexLookup,
+    index: Result<Index, ApiError>,
+    batch: &mut Batch,
+) -> Result<Index, ApiError> {
+    let documents = std::mem::take(&mut batch.new_fields.documents);
+    let name = batch.get_index_name();
+    match index {
+        Ok(index) => {
+            if lookup.may_be_cached() && (batch.has_invalid_items() || !documents.is_empty()) {
+                api.service.confirm_index(&index).await?;
+            }
+            if documents.is_empty() {
+                return Ok(index);
+            }
+            api.service.add_new_fields(index.id, documents).await?;
+        }
+        Err(error) => {
+            let may_create = error.status == StatusCode::NOT_FOUND && batch.needs_index;
+            if !may_create || !Box::pin(create_from_templates(api, name)).await? {
+                return Err(error);
+            }
+        }
+    }
+    Err(Error::outdated_definition(name).into())
+}
+
 async fn commit_batch(
     request: &Request<'_>,
-    index: &Index,
+    lookup: IndexLookup,
+    index: Result<Index, ApiError>,
     batch: &mut Batch,
     body_bytes: usize,
 ) -> BatchResult {
     let api = request.api;
+    let index = &prepare_index(api, lookup, index, batch).await?;
     let shards = batch.take_operations();
     let operation_count = shards
         .iter()

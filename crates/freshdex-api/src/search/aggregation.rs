@@ -70,6 +70,11 @@ fn parse_level(
         let (field_id, field) = find_column(
             schema,
             options.take_required("field")?.expect_text("field")?,
+            if *aggregation_type == "terms" {
+                "keyword"
+            } else {
+                "double"
+            },
         )?;
         if matches!(field.kind, FieldKind::Keyword { .. }) && *aggregation_type != "terms" {
             return Err(create_unsupported_error(

@@ -174,6 +174,18 @@ pub(super) fn find_field<'a>(schema: &'a Schema, name: &str) -> Result<(FieldId,
     Ok((field_id, schema.get_field(field_id)))
 }
 
+/// Like [`find_field`], but returns a placeholder of `type_name` for a field that a dynamic mapping does not have yet.
+pub(super) fn find_field_or_placeholder<'a>(
+    schema: &'a Schema,
+    name: &str,
+    type_name: &str,
+) -> Result<(FieldId, &'a Field)> {
+    find_field(schema, name).or_else(|error| {
+        let field_id = schema.choose_placeholder(name, type_name).ok_or(error)?;
+        Ok((field_id, schema.get_field(field_id)))
+    })
+}
+
 pub(super) fn is_searchable(field: &Field) -> bool {
     field.is_indexed || field.has_doc_values
 }
@@ -326,7 +338,7 @@ impl<'a> QueryParser<'a> {
 
     /// Finds a field that has an index or doc values.
     pub fn find_searchable_field(&self, name: &str) -> Result<(FieldId, &'a Field)> {
-        let (field_id, field) = find_field(self.schema, name)?;
+        let (field_id, field) = find_field_or_placeholder(self.schema, name, "keyword")?;
         if !is_searchable(field) {
             return Err(Error::invalid_request(format!(
                 "field [{name}] is not searchable: it is not indexed"

@@ -71,9 +71,10 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
         }
     }
     let request = &mut search.request;
-    if request.offset + request.limit > MAX_RESULT_WINDOW {
+    let result_window = schema.limits.result_window;
+    if request.offset + request.limit > result_window {
         return Err(Error::invalid_request(format!(
-            "[from] + [size] is {}, above the result window of {MAX_RESULT_WINDOW}; page with [search_after]",
+            "[from] + [size] is {}, above the result window of {result_window}; page with [search_after], or raise [index.max_result_window]",
             request.offset + request.limit
         )));
     }

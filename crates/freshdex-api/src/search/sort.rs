@@ -13,13 +13,17 @@ use freshdex_core::{Error, FieldId, Result, Schema};
 
 use super::date_math::RequestClock;
 use super::operand::OperandParser;
-use super::query::{Options, find_field};
+use super::query::{Options, find_field_or_placeholder};
 use crate::limits::{MAX_SORT_KEY_COUNT, check_limit};
 use crate::response::JsonBuffer;
 
-/// Finds a field that can be sorted and aggregated.
-pub(super) fn find_column<'a>(schema: &'a Schema, name: &str) -> Result<(FieldId, &'a Field)> {
-    let (field_id, field) = find_field(schema, name)?;
+/// Finds a field that can be sorted and aggregated. Unless `unmapped_type` is empty, it may be a placeholder.
+pub(super) fn find_column<'a>(
+    schema: &'a Schema,
+    name: &str,
+    unmapped_type: &str,
+) -> Result<(FieldId, &'a Field)> {
+    let (field_id, field) = find_field_or_placeholder(schema, name, unmapped_type)?;
     if !field.has_doc_values {
         return Err(Error::invalid_request(format!(
             "field [{name}] cannot be sorted or aggregated: it has no doc_values; for text, use a keyword multi-field"
@@ -60,10 +64,11 @@ pub(super) fn parse_sort_parameter(schema: &Schema, text: &str) -> Result<Vec<So
 }
 
 fn parse_sort_key(schema: &Schema, name: &str, body: Option<&JsonValue<'_>>) -> Result<SortKey> {
+    let unmapped_type = body.and_then(|body| body.find_member("unmapped_type")?.get_scalar_text());
     let target = match name {
         "_score" => SortTarget::Score,
         "_id" | "_doc" => SortTarget::Key,
-        _ => SortTarget::Field(find_column(schema, name)?.0),
+        _ => SortTarget::Field(find_column(schema, name, unmapped_type.unwrap_or_default())?.0),
     };
     let mut key = SortKey {
         target,

@@ -124,7 +124,13 @@ impl QueryParser<'_> {
                 let fields = fields.filter(|field| {
                     is_searchable(field) && !matches!(field.kind, FieldKind::Vector { .. })
                 });
-                fields.for_each(|field| add_field(&field.name));
+                let mut names = fields.map(|field| field.name.as_str()).peekable();
+                if names.peek().is_none()
+                    && self.schema.choose_placeholder(pattern, "keyword").is_some()
+                {
+                    add_field(pattern);
+                }
+                names.for_each(add_field);
             } else {
                 add_field(pattern);
             }

@@ -2,7 +2,7 @@
 
 use freshdex_core::Result;
 use freshdex_core::json::JsonValue;
-use freshdex_core::mapping::{MAX_RESULT_WINDOW, parse_vector_space};
+use freshdex_core::mapping::{DEFAULT_RESULT_WINDOW, parse_vector_space};
 use freshdex_core::query::Query;
 use freshdex_core::schema::{Field, FieldKind};
 use freshdex_core::value::validate_vector;
@@ -29,13 +29,14 @@ impl QueryParser<'_> {
     pub(super) fn parse_knn(&mut self, body: &JsonValue<'_>) -> Result<Query> {
         self.raise_class(RequestClass::Vector);
         let (name, body) = expect_single_member(body, "knn")?;
+        find_field(self.schema, name)?;
         let (field_id, field) = self.find_searchable_field(name)?;
         let mut options = Options::new("knn", body)?;
         options.take_hints(&["method_parameters", "rescore"]);
         let vector = parse_vector(field, "vector", options.take_required("vector")?)?;
         let neighbor_count = options
             .take_required("k")?
-            .expect_integer("k", 1..=MAX_RESULT_WINDOW)?;
+            .expect_integer("k", 1..=DEFAULT_RESULT_WINDOW)?;
         let filter = options
             .take_optional("filter")
             .map(|filter| self.parse_query(filter).map(Box::new))

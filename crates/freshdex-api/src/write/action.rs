@@ -7,7 +7,8 @@ use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::operation::Condition;
 use freshdex_core::search::SourceFilter;
-use freshdex_core::{Error, Result};
+
+use freshdex_core::{Error, ErrorKind, Result};
 
 use crate::error::ApiError;
 use crate::search::apply_source_option;
@@ -41,6 +42,7 @@ pub struct ActionMetadata<'a> {
     pub allows_oversized_source: bool,
     /// The part of `_source` that the response to an update has.
     pub source_filter: Option<Box<SourceFilter>>,
+    requires_alias: Option<bool>,
     if_sequence_number: Option<u64>,
     if_primary_term: Option<u64>,
     version: Option<u64>,
@@ -71,6 +73,7 @@ impl<'a> ActionMetadata<'a> {
             error: None,
             allows_oversized_source: false,
             source_filter: None,
+            requires_alias: None,
             if_sequence_number: None,
             if_primary_term: None,
             version: None,
@@ -119,6 +122,21 @@ impl<'a> ActionMetadata<'a> {
         self.error = Some(Box::new(error.into()));
     }
 
+    /// Applies `require_alias`, whose value in the URL is `default`, to an item that names `name` and goes to `index_name`.
+    #[inline]
+    pub fn check_alias(&self, default: bool, name: &str, index_name: &str) -> Result<()> {
+        if self.requires_alias.unwrap_or(default)
+            && self.action != Action::Delete
+            && name == index_name
+        {
+            let message = format!(
+                "no such index [{name}] and [require_alias] request flag is [true] and [{name}] is not an alias"
+            );
+            return Err(Error::new(ErrorKind::IndexNotFound, message));
+        }
+        Ok(())
+    }
+
     /// Sets a parameter other than the index name and the key.
     pub fn set_parameter(&mut self, name: &str, value: &JsonValue<'_>) -> Result<()> {
         match name {
@@ -164,8 +182,8 @@ impl<'a> ActionMetadata<'a> {
             }
             // A patch or a script is evaluated at apply, so it never conflicts with a concurrent one.
             "retry_on_conflict" => drop(value.expect_integer(name, 0..=u32::MAX)?),
-            "require_alias" if !value.expect_boolean(name)? => {}
-            "require_alias" | "routing" | "pipeline" => {
+            "require_alias" => self.requires_alias = Some(value.expect_boolean(name)?),
+            "routing" | "pipeline" => {
                 self.set_error(create_unsupported_error(name, self.action.get_name()));
             }
             _ => return Err(create_unsupported_error(name, self.action.get_name())),

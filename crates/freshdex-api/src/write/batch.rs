@@ -13,6 +13,7 @@ use freshdex_core::operation::{Condition, OperationKind, encode_operation};
 use freshdex_core::service::ShardOperations;
 use freshdex_core::{Error, IndexDefinition, Schema, ShardId};
 
+use super::new_fields::NewFields;
 use super::update::encode_update;
 use super::{Action, ActionMetadata};
 use crate::error::ApiError;
@@ -54,6 +55,9 @@ pub struct Batch {
     pub(super) shard_positions: Vec<u32>,
     buffers: Vec<ShardBuffer>,
     buffer_capacity_bytes: usize,
+    pub new_fields: NewFields,
+    /// Whether an item would write a document to a [`Target::Unresolved`].
+    pub needs_index: bool,
 }
 
 pub(super) enum SourceError {
@@ -92,6 +96,8 @@ impl Batch {
             items: Vec::with_capacity(item_count),
             keys: String::with_capacity(item_count * 20),
             shard_positions: Vec::new(),
+            new_fields: NewFields::default(),
+            needs_index: false,
             buffers: vec![ShardBuffer::default(); shard_count],
             buffer_capacity_bytes: body_bytes / shard_count.min(item_count).max(1) * 5 / 4 + 128,
         }
@@ -103,6 +109,10 @@ impl Batch {
             Target::Index(definition) => &definition.name,
             Target::Unresolved { name, .. } => name,
         }
+    }
+
+    pub fn writes_to(&self, index_name: &str) -> bool {
+        matches!(&self.target, Target::Index(definition) if definition.name == index_name)
     }
 
     pub fn get_item_count(&self) -> usize {
@@ -163,6 +173,7 @@ impl Batch {
     ) -> Result<ShardId, SourceError> {
         let definition = match (&self.target, &metadata.error) {
             (_, Some(error)) | (Target::Unresolved { error, .. }, _) => {
+                self.needs_index |= metadata.error.is_none() && metadata.action != Action::Delete;
                 return Err(SourceError::Item(ApiError::clone(error)));
             }
             (Target::Index(definition), None) => definition,
@@ -179,14 +190,18 @@ impl Batch {
         if buffer.encoded.capacity() == 0 {
             buffer.encoded.reserve_exact(self.buffer_capacity_bytes);
         }
-        encode_item(
-            &mut buffer.encoded,
-            &definition.schema,
-            metadata,
-            condition,
-            key,
-            source,
-        )?;
+        let encode = |schema: &Schema| {
+            encode_item(
+                &mut buffer.encoded,
+                schema,
+                metadata,
+                condition,
+                key,
+                source,
+            )
+        };
+        self.new_fields
+            .encode_item(&definition.schema, metadata.action, source, encode)?;
         buffer.operation_count += 1;
         Ok(shard_id)
     }

@@ -26,6 +26,8 @@ pub(super) struct ItemRun {
 #[derive(Default)]
 pub struct Bulk {
     pub batches: Vec<Batch>,
+    /// The URL's `require_alias`.
+    pub requires_alias: bool,
     /// The order of the items in the request.
     pub(super) runs: Vec<ItemRun>,
     /// The position in `batches` for each index name of the request.
@@ -57,8 +59,18 @@ impl Bulk {
         self.item_count
     }
 
-    /// Adds the batch for the `index_name` that [`Self::parse_items`] returned.
-    pub fn add_target(&mut self, index_name: String, target: Target, body_bytes: usize) {
+    /// Adds the batch for the `index_name` that [`Self::parse_items`] returned. Returns false if that is another name of an
+    /// index that has one.
+    pub fn add_target(&mut self, index_name: String, target: Target, body_bytes: usize) -> bool {
+        if let Target::Index(definition) = &target
+            && let Some(offset) = self.batches[self.kept_batch_count..]
+                .iter()
+                .position(|batch| batch.writes_to(&definition.name))
+        {
+            self.batch_indexes
+                .insert(index_name, self.kept_batch_count + offset);
+            return false;
+        }
         // Most bulks have one index.
         let expected_bytes = if self.batches.is_empty() {
             body_bytes
@@ -70,6 +82,7 @@ impl Bulk {
         let batch = Batch::new(target, expected_bytes, expected_item_count);
         self.batch_indexes.insert(index_name, self.batches.len());
         self.batches.push(batch);
+        true
     }
 
     /// Drops the batches whose position fails `is_kept`, so that their items are parsed again.
@@ -120,7 +133,7 @@ impl Bulk {
                 MAX_ACTION_LINE_BYTES,
             )?;
             let lossy_line;
-            let metadata = match decode_text(action_line) {
+            let mut metadata = match decode_text(action_line) {
                 Ok(text) => ActionMetadata::parse_line(text)?,
                 Err(error) => {
                     lossy_line = String::from_utf8_lossy(action_line);
@@ -151,7 +164,13 @@ impl Bulk {
                 _ => self.position.read_source(body),
             };
             if batch_index >= self.kept_batch_count {
-                self.batches[batch_index].push_item(&metadata, source)?;
+                let batch = &mut self.batches[batch_index];
+                if let Err(error) =
+                    metadata.check_alias(self.requires_alias, index_name, batch.get_index_name())
+                {
+                    metadata.set_error(error);
+                }
+                batch.push_item(&metadata, source)?;
             }
             match self.runs.last_mut() {
                 Some(run) if run.batch_index == batch_index => run.item_count += 1,

@@ -3,6 +3,7 @@
 mod action;
 mod batch;
 mod bulk;
+mod new_fields;
 mod response;
 mod script;
 mod update;

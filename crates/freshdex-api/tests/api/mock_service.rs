@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use freshdex_core::catalog::CatalogChange;
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
 use freshdex_core::mapping::SettingsUpdate;
 use freshdex_core::operation::{
@@ -143,6 +144,26 @@ impl Service for MockService {
         };
         indexes.insert(index.definition.name.clone(), index.clone());
         Ok(index)
+    }
+
+    async fn change_catalog(&self, change: CatalogChange) -> Result<()> {
+        let CatalogChange::AddNewFields {
+            index_id,
+            documents,
+        } = change
+        else {
+            return self.record_admin_call(format!("{change:?}"));
+        };
+        for index in self
+            .state
+            .lock()
+            .indexes
+            .values_mut()
+            .filter(|index| index.id == index_id)
+        {
+            index.definition = Arc::new(index.definition.add_new_fields(&documents)?);
+        }
+        Ok(())
     }
 
     async fn delete_index(&self, index_name: &str) -> Result<()> {

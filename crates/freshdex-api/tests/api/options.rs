@@ -28,7 +28,11 @@ async fn option_that_would_change_an_answer_is_refused_by_name() {
         ),
         ("GET /_cluster/health?level=shards", "", "level"),
         ("GET /?format=yaml", "", "format"),
-        ("PUT /shop/_doc/a?require_alias=true", "{}", "require_alias"),
+        (
+            "PUT /shop/_doc/a?require_alias=maybe",
+            "{}",
+            "require_alias",
+        ),
         ("PUT /shop/_doc/a?timeout=5", "{}", "timeout"),
         (
             "PUT /shop/_doc/a?wait_for_active_shards=most",

@@ -13,7 +13,7 @@ use crate::query::{Answer, Hit, Predicate, PriceAggregations, Query};
 pub fn build_index_definition(shard_count: u32) -> Value {
     json!({
         "settings": {"number_of_shards": shard_count, "index.sort.field": ["group", "price"]},
-        "mappings": {"properties": {
+        "mappings": {"dynamic": false, "properties": {
             "group": {"type": "keyword"},
             "price": {"type": "integer"},
             "title": {"type": "text"},

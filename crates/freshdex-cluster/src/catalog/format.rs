@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use freshdex_core::catalog::Templates;
 use freshdex_core::schema::HashRange;
 use freshdex_core::service::{Index, IndexId};
 use freshdex_core::{Error, IndexDefinition, Result, ShardId};
@@ -177,6 +178,10 @@ pub(super) struct StoredCatalog {
     /// Deleted ones included.
     created_index_count: u64,
     deleted_tokens: VecDeque<u64>,
+    #[serde(default)]
+    change_tokens: VecDeque<u64>,
+    #[serde(default)]
+    templates: Arc<Templates>,
     indexes: Vec<StoredIndex>,
 }
 
@@ -207,6 +212,8 @@ impl From<&ClusterState> for StoredCatalog {
             version: state.catalog_version,
             created_index_count: state.created_index_count,
             deleted_tokens: state.deleted_tokens.clone(),
+            change_tokens: state.change_tokens.clone(),
+            templates: state.templates.clone(),
             indexes: state.indexes.values().map(store_index).collect(),
         }
     }
@@ -265,6 +272,8 @@ impl LeaseRecord {
             catalog_version: catalog.version,
             created_index_count: catalog.created_index_count,
             deleted_tokens: catalog.deleted_tokens,
+            change_tokens: catalog.change_tokens,
+            templates: catalog.templates,
             indexes,
             ..ClusterState::default()
         }))

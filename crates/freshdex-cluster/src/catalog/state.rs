@@ -6,8 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use freshdex_core::ShardId;
+use freshdex_core::catalog::Templates;
 use freshdex_core::service::{Index, IndexId};
 use freshdex_wal::Epoch;
 use serde::{Deserialize, Serialize};
@@ -81,12 +83,15 @@ pub(crate) struct ClusterState {
     /// The members that are shutting down.
     pub draining: BTreeSet<NodeId>,
     pub indexes: BTreeMap<IndexId, IndexState>,
-    /// Grows whenever the set of indexes or a definition changes.
+    /// Grows whenever the set of indexes, a definition or a template changes.
     pub catalog_version: u64,
     /// Deleted ones included.
     pub created_index_count: u64,
     /// The creation tokens of the latest deleted indexes, so that a delayed copy of a request creates none again.
     pub deleted_tokens: VecDeque<u64>,
+    /// The tokens of the latest catalog changes, so that a repeated request is not applied again.
+    pub change_tokens: VecDeque<u64>,
+    pub templates: Arc<Templates>,
     pub merges_paused: bool,
 }
 
@@ -160,6 +165,11 @@ impl ClusterState {
         }
         self.members.insert(member.id, member.clone());
         self.revision += 1;
+    }
+
+    /// Iterates over the indexes that clients can name.
+    pub(crate) fn list_named_indexes(&self) -> impl Iterator<Item = &Index> + Clone {
+        self.indexes.values().map(|state| &state.index)
     }
 
     pub(crate) fn find_index(&self, name: &str) -> Option<&IndexState> {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::catalog::CatalogChange;
 use freshdex_core::service::{Index, IndexId};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
 use freshdex_runtime::Time;
@@ -35,6 +36,10 @@ pub(crate) enum Administration {
     ReplaceDefinition {
         expected: Index,
         definition: Arc<IndexDefinition>,
+    },
+    ChangeCatalog {
+        change: CatalogChange,
+        token: u64,
     },
     SetMergesPaused(bool),
     GetStatus,
@@ -112,6 +117,9 @@ impl Coordinator {
                 expected,
                 definition,
             } => self.change_definition(&expected, &definition),
+            Administration::ChangeCatalog { change, token } => self
+                .change_catalog(change, token)
+                .map(|()| AdministrationReply::Done),
             Administration::SetMergesPaused(is_paused) => {
                 self.state.merges_paused = is_paused;
                 Ok(AdministrationReply::Done)
@@ -172,7 +180,7 @@ impl Coordinator {
     }
 
     /// Returns whether the index existed.
-    fn delete_index(&mut self, index_id: IndexId) -> bool {
+    pub(super) fn delete_index(&mut self, index_id: IndexId) -> bool {
         let Some(index) = self.state.indexes.remove(&index_id) else {
             return false;
         };
@@ -206,6 +214,7 @@ impl Coordinator {
             }
             None => {}
         }
+        self.admit_aliases(definition)?;
         let default_shard_count = self.state.members.len().max(MIN_DEFAULT_SHARD_COUNT) as u32;
         let shard_count = definition.shard_count.unwrap_or(default_shard_count);
         let definition = Arc::new(IndexDefinition {

@@ -1,6 +1,7 @@
 //! The coordinator: the leased role that detects failures, places shards and publishes read timestamps.
 
 pub(crate) mod administration;
+mod catalog_changes;
 mod collector;
 mod election;
 mod health;

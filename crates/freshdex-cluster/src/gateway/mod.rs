@@ -8,6 +8,7 @@ mod export;
 pub(crate) mod forwarding;
 mod inbox;
 pub(crate) mod monitoring;
+mod new_fields;
 mod pinned_index;
 mod scatter;
 mod schema_versions;
@@ -46,6 +47,7 @@ pub(crate) struct Gateway {
     read_window: ReadWindow,
     adopted_versions: schema_versions::AdoptedVersions,
     pub call_handler: Arc<OnceLock<CallHandler>>,
+    field_queues: new_fields::FieldQueues,
     pub report_source: Arc<OnceLock<ReportSource>>,
 }
 
@@ -71,6 +73,7 @@ impl Gateway {
             read_window: ReadWindow::new(),
             adopted_versions: Default::default(),
             call_handler: Arc::default(),
+            field_queues: Default::default(),
             report_source: Arc::default(),
         }
     }

@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use freshdex_core::catalog::{Access, CatalogChange, Templates, resolve_name};
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
-use freshdex_core::mapping::SettingsUpdate;
+use freshdex_core::mapping::{NewField, SettingsUpdate};
 use freshdex_core::operation::OperationResult;
 use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::{
-    CallHandler, ClusterStatus, Index, NodeStatistics, ProcessId, ReportSource, Service,
+    CallHandler, ClusterStatus, Index, IndexId, NodeStatistics, ProcessId, ReportSource, Service,
     ShardOperations, TierStatistics,
 };
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
@@ -176,6 +177,9 @@ impl Service for Gateway {
 
     async fn delete_index(&self, index_name: &str) -> Result<()> {
         let index = self.find_index(index_name).await?;
+        if index.definition.name != index_name {
+            return Err(Error::index_not_found(index_name));
+        }
         self.change_cluster(Administration::DeleteIndex {
             index_id: index.id,
             is_repeated: false,
@@ -185,18 +189,45 @@ impl Service for Gateway {
     }
 
     async fn find_index(&self, index_name: &str) -> Result<Index> {
-        let state = self.load_current_state().await?;
-        let index = state
-            .find_index(index_name)
-            .map(|state| state.index.clone());
-        index.ok_or_else(|| Error::index_not_found(index_name))
+        self.resolve_index(index_name, Access::Read, false).await
     }
 
     async fn find_cached_index(&self, index_name: &str) -> Result<Index> {
-        if let Some(state) = self.endpoint.state.load().find_index(index_name) {
-            return Ok(state.index.clone());
+        self.resolve_index(index_name, Access::Read, true).await
+    }
+
+    async fn resolve_index(
+        &self,
+        name: &str,
+        access: Access,
+        may_be_cached: bool,
+    ) -> Result<Index> {
+        if may_be_cached
+            && let Ok(index) = resolve_name(
+                self.endpoint.state.load().list_named_indexes(),
+                name,
+                access,
+            )
+        {
+            return Ok(index.clone());
         }
-        self.find_index(index_name).await
+        let state = Box::pin(self.load_current_state()).await?;
+        resolve_name(state.list_named_indexes(), name, access).cloned()
+    }
+
+    async fn change_catalog(&self, change: CatalogChange) -> Result<()> {
+        let token = self.runtime.generate_random();
+        self.change_cluster(Administration::ChangeCatalog { change, token })
+            .await
+            .map(drop)
+    }
+
+    async fn add_new_fields(&self, index_id: IndexId, documents: Vec<Vec<NewField>>) -> Result<()> {
+        self.send_new_fields(index_id, documents).await
+    }
+
+    async fn get_templates(&self) -> Result<Arc<Templates>> {
+        Ok(self.load_current_state().await?.templates.clone())
     }
 
     async fn list_indexes(&self) -> Result<Vec<Index>> {

@@ -148,6 +148,52 @@ impl<'a> JsonValue<'a> {
             .map(|(_, value)| value)
     }
 
+    pub fn find_member_mut(&mut self, key: &str) -> Option<&mut Self> {
+        let Self::Object(members) = self else {
+            return None;
+        };
+        Some(&mut members.iter_mut().find(|(name, _)| name == key)?.1)
+    }
+
+    /// Returns the value of `key`, which is first set to `default` if it is absent.
+    ///
+    /// # Panics
+    /// If this is not an object.
+    pub fn get_or_insert_member(
+        &mut self,
+        key: impl Into<Cow<'a, str>>,
+        default: Self,
+    ) -> &mut Self {
+        let Self::Object(members) = self else {
+            panic!("only an object has members");
+        };
+        let key = key.into();
+        let position = members
+            .iter()
+            .position(|(name, _)| *name == key)
+            .unwrap_or(members.len());
+        if position == members.len() {
+            members.push((key, default));
+        }
+        &mut members[position].1
+    }
+
+    pub fn remove_member(&mut self, key: &str) -> Option<Self> {
+        let Self::Object(members) = self else {
+            return None;
+        };
+        let position = members.iter().position(|(name, _)| name == key)?;
+        Some(members.remove(position).1)
+    }
+
+    /// Like [`Self::expect_object`], but takes the members.
+    pub fn into_members(self, parameter: &str) -> Result<JsonMembers<'a>> {
+        match self {
+            Self::Object(members) => Ok(members),
+            _ => Err(self.create_type_error(parameter, "an object")),
+        }
+    }
+
     /// Returns the elements of an array, or any other value as a list of one.
     pub fn list_elements(&self) -> &[Self] {
         if let Self::Array(elements) = self {

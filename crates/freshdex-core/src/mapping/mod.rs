@@ -1,22 +1,36 @@
 //! Parses the body of `PUT /{index}`. A parameter is implemented, a tuning hint without effect, or refused by name.
 
+mod dynamic;
+mod field;
+mod new_fields;
 mod properties;
 mod settings;
+mod update;
+mod version_1;
 
 use std::time::Duration;
 
-pub use self::properties::parse_vector_space;
-pub(crate) use self::properties::restore_date_formats;
+pub use self::dynamic::DynamicRules;
+pub use self::field::parse_vector_space;
+pub use self::new_fields::NewField;
+use self::properties::SchemaBuilder;
+pub use self::settings::flatten_settings;
 pub use self::settings::{SettingsError, SettingsUpdate};
+pub(crate) use self::update::nest_dotted_names;
+pub(crate) use self::version_1::complete_definition;
+use crate::catalog::parse_aliases;
 use crate::json::{JsonValue, decode_text};
-use crate::{Error, IndexDefinition, Result};
+use crate::{Error, ErrorKind, IndexDefinition, Result, Schema};
 
-/// The most fields, and the most top-level members, of one mapping.
-pub const MAX_FIELD_COUNT: usize = 1000;
+/// The default of `index.mapping.total_fields.limit`.
+pub const DEFAULT_FIELD_LIMIT: u32 = 1000;
+pub const MAX_FIELD_LIMIT: u32 = 10_000;
+const MAX_MAPPINGS_BYTES: usize = 2 << 20;
 pub const MAX_VECTOR_DIMENSION: u32 = 16_000;
 pub const MAX_REPLICA_COUNT: u32 = 127;
-/// The largest `from + size` of a search.
-pub const MAX_RESULT_WINDOW: u32 = 10_000;
+/// The default of `index.max_result_window`.
+pub const DEFAULT_RESULT_WINDOW: u32 = 10_000;
+pub const MAX_RESULT_WINDOW: u32 = 1_000_000;
 const MAX_INDEX_NAME_BYTES: usize = 255;
 const DEFAULT_DELETE_RETENTION: Duration = Duration::from_secs(3600);
 const DEFAULT_PLAIN_DELETE_RETENTION: Duration = Duration::from_secs(60);
@@ -34,20 +48,28 @@ pub(crate) const METADATA_FIELDS: [&str; 7] = [
 
 /// Validates `name` and parses the settings and mappings in `body`, which may be empty.
 pub fn parse_index_definition(name: &str, body: &[u8]) -> Result<IndexDefinition> {
-    validate_index_name(name)?;
+    create_definition(name, &parse_optional_body(body)?)
+}
+
+pub(crate) fn parse_optional_body(body: &[u8]) -> Result<JsonValue<'_>> {
     let text = decode_text(body)?;
-    let body = JsonValue::parse_request(if text.trim_ascii().is_empty() {
+    JsonValue::parse_request(if text.trim_ascii().is_empty() {
         "{}"
     } else {
         text
-    })?;
+    })
+}
+
+pub(crate) fn create_definition(name: &str, body: &JsonValue<'_>) -> Result<IndexDefinition> {
+    validate_index_name(name)?;
     let mut settings = Vec::new();
     let mut mappings = &JsonValue::Object(Vec::new());
+    let mut aliases = Default::default();
     for (key, value) in body.expect_object("request body")? {
         match key {
-            "settings" => settings.extend(settings::flatten_settings(value)?),
+            "settings" => settings = flatten_settings(value)?,
             "mappings" => mappings = value,
-            "aliases" if value.expect_object(key)?.len() == 0 => {}
+            "aliases" => aliases = parse_aliases(name, value)?,
             _ => return Err(create_unsupported_error(key, "create index")),
         }
     }
@@ -59,13 +81,44 @@ pub fn parse_index_definition(name: &str, body: &[u8]) -> Result<IndexDefinition
         refresh_interval: None,
         delete_retention: DEFAULT_DELETE_RETENTION,
         plain_delete_retention: DEFAULT_PLAIN_DELETE_RETENTION,
-        schema: properties::parse_schema(mappings)?,
+        aliases,
+        schema: Schema::default(),
         mappings_json: mappings.to_string(),
     };
+    // The mapping depends on the other settings, and the sort fields on the mapping.
+    let (sort_settings, settings): (Vec<_>, _) = settings
+        .into_iter()
+        .partition(|(key, _)| key == "sort.field");
     for (key, value) in settings {
         settings::apply_initial_setting(&mut definition, &key, value)?;
     }
+    check_mappings_size(&definition.mappings_json)?;
+    SchemaBuilder::new(&mut definition.schema).add_mappings(mappings)?;
+    for (key, value) in sort_settings {
+        settings::apply_initial_setting(&mut definition, &key, value)?;
+    }
     Ok(definition)
+}
+
+pub(crate) fn check_mappings_size(json: &str) -> Result<()> {
+    if json.len() > MAX_MAPPINGS_BYTES {
+        return Err(Error::invalid_request(format!(
+            "mapping of {} bytes exceeds the limit of {MAX_MAPPINGS_BYTES} bytes",
+            json.len()
+        )));
+    }
+    Ok(())
+}
+
+fn join_path(parent_path: &str, key: &str) -> String {
+    match parent_path {
+        "" => key.to_owned(),
+        _ => format!("{parent_path}.{key}"),
+    }
+}
+
+fn create_conflict_error(message: String) -> Error {
+    Error::new(ErrorKind::MappingConflict, message)
 }
 
 /// Accepts only names that are safe as a segment of a URL, an object key and a file path.

@@ -1,132 +1,169 @@
-//! Turns `mappings` into a [`Schema`].
+//! Adds `mappings` to a [`Schema`].
 //!
 //! Invariants: a path is an object or a leaf, never both; and a vector field is a whole top-level member that
-//! neither feeds nor is fed by another field. Fields and members are numbered in the order of the mapping.
+//! neither feeds nor is fed by another field. Fields and members are numbered in the order in which they are added.
+//! Whatever is replaced is recorded in the schema's last change, if it has one.
 
-use super::{MAX_FIELD_COUNT, MAX_VECTOR_DIMENSION, METADATA_FIELDS, create_unsupported_error};
-use crate::date::DateFormat;
+use super::field::{create_field_error, parse_field};
+use super::{METADATA_FIELDS, create_conflict_error, create_unsupported_error, join_path};
 use crate::json::JsonValue;
-use crate::schema::{Analyzer, Field, FieldInput, FieldKind, Member, VectorSpace};
-use crate::value::coerce_scalar;
-use crate::{Error, FieldId, IndexDefinition, Result, Schema};
+use crate::schema::{Dynamic, Field, FieldInput, FieldKind, Member, MemberId, ObjectMapping};
+use crate::{Error, FieldId, Result, Schema};
 
 const MAX_PATH_LENGTH: usize = 20;
 const MAX_FIELD_NAME_BYTES: usize = 1024;
-const MAX_INPUT_COUNT: usize = 10_000;
+const MAX_INPUT_COUNT: usize = 20_000;
 
-/// A leaf of the source.
-struct Leaf {
-    name: String,
-    /// The leaf's own field, then its multi-fields.
-    field_ids: Vec<FieldId>,
-    copy_targets: Vec<String>,
+/// A leaf and one of its `copy_to` targets.
+struct CopyRule {
+    source: String,
+    target: String,
 }
 
-#[derive(Default)]
-struct SchemaBuilder {
-    schema: Schema,
-    leaves: Vec<Leaf>,
+pub(super) struct SchemaBuilder<'a> {
+    schema: &'a mut Schema,
+    /// The number of fields before the builder's first.
+    old_field_count: usize,
+    input_count: usize,
+    copies: Vec<CopyRule>,
 }
 
-pub(super) fn parse_schema(mappings: &JsonValue<'_>) -> Result<Schema> {
-    let mut builder = SchemaBuilder::default();
-    builder.schema.is_strict = mappings
-        .find_member("dynamic")
-        .map_or(Ok(false), parse_is_strict)?;
-    for (key, value) in mappings.expect_object("mappings")? {
-        match key {
-            "properties" => builder.add_properties("", value)?,
-            "dynamic" | "_meta" | "date_detection" | "numeric_detection" => {}
-            "_source" if matches!(value.to_string().as_str(), "{}" | r#"{"enabled":true}"#) => {}
-            _ => return Err(create_unsupported_error(key, "mappings")),
-        }
-    }
-    builder.connect_inputs()
-}
-
-fn parse_is_strict(dynamic: &JsonValue<'_>) -> Result<bool> {
-    match dynamic.get_scalar_text() {
-        Some("strict") => Ok(true),
-        Some("false") => Ok(false),
-        _ => {
-            Err(dynamic
-                .create_type_error("dynamic", "false or strict, because a mapping is immutable"))
-        }
+impl Dynamic {
+    pub(super) fn parse_value(value: &JsonValue<'_>) -> Result<Self> {
+        let dynamic = value.get_scalar_text().and_then(|text| text.parse().ok());
+        dynamic.ok_or_else(|| {
+            value.create_type_error("dynamic", "true, false, strict or strict_allow_templates")
+        })
     }
 }
 
-fn create_field_error(name: &str, problem: &str) -> Error {
-    Error::invalid_request(format!("field [{name:.300}] {problem}"))
+pub(super) fn get_type_name<'v>(mapping: &'v JsonValue<'_>) -> Result<&'v str> {
+    mapping
+        .find_member("type")
+        .map_or(Ok("object"), |value| value.expect_text("type"))
 }
 
-impl SchemaBuilder {
-    fn add_properties(&mut self, prefix: &str, properties: &JsonValue<'_>) -> Result<()> {
-        for (key, mapping) in properties.expect_object("properties")? {
-            let name = format!("{prefix}{key}");
-            if name.len() > MAX_FIELD_NAME_BYTES || name.split('.').count() > MAX_PATH_LENGTH {
-                let problem =
-                    format!("exceeds {MAX_FIELD_NAME_BYTES} bytes or {MAX_PATH_LENGTH} levels");
-                return Err(create_field_error(&name, &problem));
-            }
-            let member_name = name.split('.').next().unwrap_or_default();
-            if name.split('.').any(str::is_empty) || METADATA_FIELDS.contains(&member_name) {
-                return Err(create_field_error(&name, "has an empty or reserved name"));
-            }
-            if self.schema.find_member(member_name).is_none() {
-                check_count(
-                    "top-level fields",
-                    self.schema.members.len() + 1,
-                    MAX_FIELD_COUNT,
-                )?;
-                self.schema.members.push(Member {
-                    name: member_name.to_owned(),
-                    inputs: Vec::new(),
-                });
-            }
-            match mapping
-                .find_member("type")
-                .map_or(Ok("object"), |value| value.expect_text("type"))?
-            {
-                "object" => self.add_object(&name, mapping)?,
-                _ => self.add_leaf(name, mapping)?,
-            }
+impl<'a> SchemaBuilder<'a> {
+    pub fn new(schema: &'a mut Schema) -> Self {
+        Self {
+            old_field_count: schema.fields.len(),
+            input_count: schema
+                .members
+                .iter()
+                .map(|member| member.inputs.len())
+                .sum(),
+            copies: Vec::new(),
+            schema,
         }
-        Ok(())
     }
 
-    fn add_object(&mut self, name: &str, mapping: &JsonValue<'_>) -> Result<()> {
-        let is_enabled = mapping
-            .find_member("enabled")
-            .map_or(Ok(true), |value| value.expect_boolean("enabled"))?;
-        let leaf_count = self.leaves.len();
-        for (key, value) in mapping.expect_object(name)? {
+    pub fn add_mappings(mut self, mappings: &JsonValue<'_>) -> Result<()> {
+        let mut root = self.schema.objects.get("").copied().unwrap_or_default();
+        root.dynamic = parse_dynamic(mappings)?.or(root.dynamic);
+        self.set_object("", root)?;
+        for (key, value) in mappings.expect_object("mappings")? {
             match key {
-                "properties" if is_enabled => self.add_properties(&format!("{name}."), value)?,
-                "type" | "enabled" | "properties" => {}
-                "dynamic" if parse_is_strict(value)? == self.schema.is_strict => {}
-                "dynamic" => {
-                    return Err(create_field_error(
-                        name,
-                        "must have the same [dynamic] as the mapping",
-                    ));
+                "properties" => self.add_properties("", value)?,
+                "dynamic" | "_meta" => {}
+                "_source" if matches!(value.to_string().as_str(), "{}" | r#"{"enabled":true}"#) => {
                 }
-                _ => return Err(create_unsupported_error(key, name)),
+                _ if self.schema.dynamic_rules.set_parameter(key, value)? => {}
+                _ => return Err(create_unsupported_error(key, "mappings")),
             }
         }
-        if self.schema.is_strict && name.contains('.') && self.leaves.len() == leaf_count {
-            return Err(create_field_error(
-                name,
-                "is an inner object without fields, which [dynamic: strict] excludes",
-            ));
+        self.add_copies()
+    }
+
+    pub fn add_one_property(mut self, path: &str, mapping: &JsonValue<'_>) -> Result<()> {
+        self.add_property(path, mapping)?;
+        self.add_copies()
+    }
+
+    fn add_properties(&mut self, parent_path: &str, properties: &JsonValue<'_>) -> Result<()> {
+        for (key, mapping) in properties.expect_object("properties")? {
+            self.add_property(&join_path(parent_path, key), mapping)?;
         }
         Ok(())
     }
 
-    fn add_leaf(&mut self, name: String, mapping: &JsonValue<'_>) -> Result<()> {
-        let mut field_ids = vec![self.add_field(parse_field(&name, mapping)?)?];
+    fn add_property(&mut self, path: &str, mapping: &JsonValue<'_>) -> Result<()> {
+        check_path_length(path)?;
+        let member_name = path.split('.').next().unwrap_or_default();
+        if path.split('.').any(str::is_empty) || METADATA_FIELDS.contains(&member_name) {
+            return Err(create_field_error(path, "has an empty or reserved name"));
+        }
+        if self.schema.find_member(member_name).is_none() {
+            self.schema.members.push(Member {
+                name: member_name.to_owned(),
+                inputs: Vec::new(),
+            });
+        }
+        for (length, _) in path.match_indices('.') {
+            match self.schema.objects.get(&path[..length]) {
+                Some(parent) if !parent.is_enabled => return Ok(()),
+                Some(_) => {}
+                None => self.set_object(&path[..length], ObjectMapping::default())?,
+            }
+        }
+        match get_type_name(mapping)? {
+            "object" => self.add_object(path, mapping),
+            _ => self.add_leaf(path, mapping),
+        }
+    }
+
+    fn add_object(&mut self, path: &str, mapping: &JsonValue<'_>) -> Result<()> {
+        let mut object = self.schema.objects.get(path).copied().unwrap_or_default();
+        object.dynamic = parse_dynamic(mapping)?.or(object.dynamic);
+        for (key, value) in mapping.expect_object(path)? {
+            match key {
+                "enabled" => object.is_enabled = value.expect_boolean(key)?,
+                "type" | "dynamic" | "properties" => {}
+                _ => return Err(create_unsupported_error(key, path)),
+            }
+        }
+        self.set_object(path, object)?;
+        match mapping.find_member("properties") {
+            Some(properties) if object.is_enabled => self.add_properties(path, properties),
+            _ => Ok(()),
+        }
+    }
+
+    fn set_object(&mut self, path: &str, object: ObjectMapping) -> Result<()> {
+        if self.schema.find_field(path).is_some() {
+            return Err(create_shape_error(path));
+        }
+        let previous = self.schema.objects.insert(path.to_owned(), object);
+        if previous != Some(object)
+            && let Some(change) = self.schema.changes.last_mut()
+        {
+            change.objects.entry(path.to_owned()).or_insert(previous);
+        }
+        if previous.is_none() {
+            self.check_field_limit()?;
+        }
+        Ok(())
+    }
+
+    fn check_field_limit(&self) -> Result<()> {
+        let limit = self.schema.limits.field_count;
+        if self.schema.count_mappings() > limit {
+            return Err(create_conflict_error(format!(
+                "Limit of total fields [{limit}] has been exceeded"
+            )));
+        }
+        Ok(())
+    }
+
+    fn add_leaf(&mut self, path: &str, mapping: &JsonValue<'_>) -> Result<()> {
+        let (field_id, is_new) = self.add_field(parse_field(path, mapping)?)?;
+        let sources = match is_new {
+            true => vec![self.locate_leaf(path)],
+            false => self.list_sources(field_id),
+        };
+        self.add_inputs(&sources, field_id)?;
         if let Some(multi_fields) = mapping.find_member("fields") {
             for (key, mapping) in multi_fields.expect_object("fields")? {
-                let field = parse_field(&format!("{name}.{key}"), mapping)?;
+                let field = parse_field(&join_path(path, key), mapping)?;
                 if mapping
                     .find_member("fields")
                     .or(mapping.find_member("copy_to"))
@@ -137,268 +174,198 @@ impl SchemaBuilder {
                         "is a multi-field with [fields] or [copy_to]",
                     ));
                 }
-                field_ids.push(self.add_field(field)?);
+                let (field_id, _) = self.add_field(field)?;
+                self.add_inputs(&sources, field_id)?;
             }
         }
-        let copy_targets = mapping
+        for target in mapping
             .find_member("copy_to")
             .map_or(&[][..], JsonValue::list_elements)
-            .iter();
-        let copy_targets = copy_targets.map(|target| Ok(target.expect_text("copy_to")?.to_owned()));
-        self.leaves.push(Leaf {
-            name,
-            field_ids,
-            copy_targets: copy_targets.collect::<Result<_>>()?,
-        });
+        {
+            check_input_count(self.copies.len())?;
+            let target = target.expect_text("copy_to")?.to_owned();
+            self.copies.push(CopyRule {
+                source: path.to_owned(),
+                target,
+            });
+        }
         Ok(())
     }
 
-    fn add_field(&mut self, field: Field) -> Result<FieldId> {
-        check_count("fields", self.schema.fields.len() + 1, MAX_FIELD_COUNT)?;
-        if self.schema.find_field(&field.name).is_some() {
+    /// Returns the id of `field`, and whether it is new. An existing field takes only another `ignore_above`, so it
+    /// keeps the version of its analyzer.
+    fn add_field(&mut self, field: Field) -> Result<(FieldId, bool)> {
+        if self.schema.objects.contains_key(&field.name) {
+            return Err(create_shape_error(&field.name));
+        }
+        let Some(field_id) = self.schema.find_field(&field.name) else {
+            self.schema.fields.push(field);
+            self.check_field_limit()?;
+            return Ok(((self.schema.fields.len() - 1) as FieldId, true));
+        };
+        if usize::from(field_id) >= self.old_field_count {
             return Err(create_field_error(&field.name, "is defined twice"));
         }
-        self.schema.fields.push(field);
-        Ok((self.schema.fields.len() - 1) as FieldId)
-    }
-
-    fn connect_inputs(self) -> Result<Schema> {
-        let Self { mut schema, leaves } = self;
-        let mut input_count = 0;
-        for leaf in &leaves {
-            let is_child = |other: &Leaf| {
-                other
-                    .name
-                    .strip_prefix(&leaf.name)
-                    .is_some_and(|rest| rest.starts_with('.'))
-            };
-            if leaves.iter().any(is_child) {
-                return Err(create_field_error(
-                    &leaf.name,
-                    "is both an object and a leaf field",
-                ));
+        let old_kind = self.schema.get_field(field_id).kind;
+        if let (FieldKind::Keyword { .. }, FieldKind::Keyword { .. }) = (old_kind, field.kind)
+            && old_kind != field.kind
+        {
+            self.schema.fields[usize::from(field_id)].kind = field.kind;
+            for (member_id, _) in self.list_sources(field_id) {
+                self.record_member_change(member_id);
             }
-            let mut field_ids = leaf.field_ids.clone();
-            for target_name in &leaf.copy_targets {
-                let target = leaves.iter().find(|target| target.name == *target_name);
-                let target = target.filter(|target| !field_ids.contains(&target.field_ids[0])).ok_or_else(|| {
-                    let problem =
-                        format!("has [copy_to] target [{target_name:.100}], expected another mapped leaf, once");
-                    create_field_error(&leaf.name, &problem)
-                })?;
-                if matches!(
-                    schema.get_field(target.field_ids[0]).kind,
-                    FieldKind::Vector { .. }
-                ) {
-                    return Err(create_field_error(
-                        target_name,
-                        "is a [knn_vector], which cannot be a [copy_to] target",
-                    ));
-                }
-                field_ids.extend(&target.field_ids);
-            }
-            input_count += field_ids.len();
-            check_count("fields and [copy_to] targets", input_count, MAX_INPUT_COUNT)?;
-            let mut segments = leaf.name.split('.');
-            let member_name = segments.next().unwrap_or_default();
-            let path: Vec<String> = segments.map(str::to_owned).collect();
-            for member in schema
-                .members
-                .iter_mut()
-                .filter(|member| member.name == member_name)
-            {
-                member
-                    .inputs
-                    .extend(field_ids.iter().map(|&field_id| FieldInput {
-                        path: path.clone(),
-                        field_id,
-                    }));
+            if let Some(change) = self.schema.changes.last_mut() {
+                change.field_kinds.entry(field_id).or_insert(old_kind);
             }
         }
-        Ok(schema)
+        Ok((field_id, false))
+    }
+
+    /// Returns the member of a mapped leaf, and the keys from there to the leaf.
+    fn locate_leaf(&self, path: &str) -> (MemberId, Vec<String>) {
+        let mut segments = path.split('.');
+        let member_id = segments
+            .next()
+            .and_then(|name| self.schema.find_member(name));
+        (
+            member_id.expect("a property's member is added first"),
+            segments.map(str::to_owned).collect(),
+        )
+    }
+
+    /// Returns the location of each leaf that feeds a field.
+    fn list_sources(&self, field_id: FieldId) -> Vec<(MemberId, Vec<String>)> {
+        let mut sources = Vec::new();
+        for (member_id, member) in (0..).zip(&self.schema.members) {
+            let inputs = member
+                .inputs
+                .iter()
+                .filter(|input| input.field_id == field_id);
+            sources.extend(inputs.map(|input| (member_id, input.path.clone())));
+        }
+        sources
+    }
+
+    fn add_inputs(&mut self, sources: &[(MemberId, Vec<String>)], field_id: FieldId) -> Result<()> {
+        for (member_id, path) in sources.iter().cloned() {
+            let input = FieldInput { path, field_id };
+            if !self.schema.members[usize::from(member_id)]
+                .inputs
+                .contains(&input)
+            {
+                self.input_count += 1;
+                check_input_count(self.input_count)?;
+                self.record_member_change(member_id);
+                self.schema.members[usize::from(member_id)]
+                    .inputs
+                    .push(input);
+            }
+        }
+        Ok(())
+    }
+
+    fn record_member_change(&mut self, member_id: MemberId) {
+        let input_count = self.schema.members[usize::from(member_id)].inputs.len();
+        if let Some(change) = self.schema.changes.last_mut()
+            && usize::from(member_id) < change.member_count
+        {
+            change.input_counts.entry(member_id).or_insert(input_count);
+        }
+    }
+
+    fn add_copies(mut self) -> Result<()> {
+        for CopyRule { source, target } in std::mem::take(&mut self.copies) {
+            let is_multi_field = (target.rsplit_once('.'))
+                .is_some_and(|(parent, _)| !self.schema.objects.contains_key(parent));
+            let target_id = self
+                .schema
+                .find_field(&target)
+                .filter(|_| !is_multi_field && target != source)
+                .ok_or_else(|| {
+                    create_field_error(
+                        &source,
+                        &format!(
+                            "has [copy_to] target [{target:.100}], expected another mapped leaf"
+                        ),
+                    )
+                })?;
+            if matches!(
+                self.schema.get_field(target_id).kind,
+                FieldKind::Vector { .. }
+            ) {
+                return Err(create_field_error(
+                    &target,
+                    "is a [knn_vector], which cannot be a [copy_to] target",
+                ));
+            }
+            let source = [self.locate_leaf(&source)];
+            let multi_field_prefix = format!("{target}.");
+            for field_id in target_id..self.schema.fields.len() as FieldId {
+                if field_id == target_id
+                    || self
+                        .schema
+                        .get_field(field_id)
+                        .name
+                        .starts_with(&multi_field_prefix)
+                {
+                    self.check_copy_target(field_id)?;
+                    self.add_inputs(&source, field_id)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// An existing row may store a top-level leaf only in the column of its field, which must then have no other source.
+    fn check_copy_target(&self, field_id: FieldId) -> Result<()> {
+        let field = self.schema.get_field(field_id);
+        let is_stored = (self.schema.changes.last())
+            .is_some_and(|change| usize::from(field_id) < change.field_count);
+        if !is_stored || !field.is_attribute() {
+            return Ok(());
+        }
+        let is_text = |member_id: MemberId| {
+            let own_field = self
+                .schema
+                .get_field(self.schema.members[usize::from(member_id)].inputs[0].field_id);
+            own_field.is_indexed && matches!(own_field.kind, FieldKind::Text { .. })
+        };
+        match &self.list_sources(field_id)[..] {
+            [(member_id, path)] if path.is_empty() && !is_text(*member_id) => {
+                Err(create_field_error(
+                    &field.name,
+                    "cannot become a [copy_to] target after it was mapped, because it is a top-level field other than [text]",
+                ))
+            }
+            _ => Ok(()),
+        }
     }
 }
 
-fn check_count(description: &str, count: usize, limit: usize) -> Result<()> {
-    if count > limit {
-        return Err(Error::invalid_request(format!(
-            "mapping exceeds the limit of {limit} {description}"
-        )));
+pub(super) fn check_path_length(path: &str) -> Result<()> {
+    if path.len() > MAX_FIELD_NAME_BYTES || path.split('.').count() > MAX_PATH_LENGTH {
+        let problem = format!("exceeds {MAX_FIELD_NAME_BYTES} bytes or {MAX_PATH_LENGTH} levels");
+        return Err(create_field_error(path, &problem));
     }
     Ok(())
 }
 
-fn parse_field(name: &str, mapping: &JsonValue<'_>) -> Result<Field> {
-    let kind = parse_field_kind(name, mapping)?;
-    let is_vector = matches!(kind, FieldKind::Vector { .. });
-    if is_vector && name.contains('.') {
-        return Err(create_field_error(
-            name,
-            "is a [knn_vector], which must be a top-level field",
-        ));
-    }
-    // A `binary` is a string that is only stored.
-    let is_binary = mapping
-        .find_member("type")
-        .and_then(JsonValue::get_scalar_text)
-        == Some("binary");
-    let supports_doc_values = !is_vector && !is_binary && !matches!(kind, FieldKind::Text { .. });
-    let mut field = Field {
-        name: name.to_owned(),
-        kind,
-        is_indexed: !is_binary,
-        has_doc_values: supports_doc_values,
-        date_format: None,
-        null_value: None,
-    };
-    for (key, value) in mapping.expect_object(name)? {
-        match (key, kind) {
-            ("index", _) if !is_binary => field.is_indexed = value.expect_boolean(key)?,
-            ("doc_values", _) if supports_doc_values => {
-                field.has_doc_values = value.expect_boolean(key)?
-            }
-            ("doc_values", _) if is_vector || !value.expect_boolean(key)? => {}
-            ("fields" | "copy_to", _) if !is_vector => {}
-            ("type" | "meta" | "store" | "eager_global_ordinals", _)
-            | ("ignore_above" | "norms", FieldKind::Keyword { .. })
-            | ("analyzer" | "index_prefixes" | "term_vector", FieldKind::Text { .. })
-            | ("scaling_factor", FieldKind::ScaledFloat { .. })
-            | (
-                "dimension" | "space_type" | "method" | "mode" | "compression_level",
-                FieldKind::Vector { .. },
-            ) => {}
-            ("search_analyzer", FieldKind::Text { analyzer })
-                if parse_analyzer(value)? == analyzer => {}
-            ("index_options", FieldKind::Text { .. }) if value.expect_text(key)? != "docs" => {}
-            ("data_type", FieldKind::Vector { .. }) if value.expect_text(key)? == "float" => {}
-            // OpenSearch would score a phrase by its pairs of words.
-            ("index_phrases", FieldKind::Text { .. }) if !value.expect_boolean(key)? => {}
-            ("null_value", _) if supports_doc_values => field.null_value = parse_null_value(value)?,
-            ("coerce", _) if value.expect_boolean(key)? => {}
-            ("ignore_malformed", _) if !value.expect_boolean(key)? => {}
-            ("format", FieldKind::Date) => {
-                field.date_format =
-                    Some(Box::new(DateFormat::compile_text(value.expect_text(key)?)?));
-            }
-            _ => return Err(create_unsupported_error(&format!("{key}: {value}"), name)),
-        }
-    }
-    if let Some(json) = &field.null_value {
-        coerce_scalar(&field, &JsonValue::parse_text(json)?)?;
-    }
-    Ok(field)
+fn parse_dynamic(mapping: &JsonValue<'_>) -> Result<Option<Dynamic>> {
+    mapping
+        .find_member("dynamic")
+        .map(Dynamic::parse_value)
+        .transpose()
 }
 
-fn parse_null_value(value: &JsonValue<'_>) -> Result<Option<String>> {
-    match value {
-        JsonValue::Null => Ok(None),
-        _ => value
-            .expect_text("null_value")
-            .map(|_| Some(value.to_string())),
-    }
+fn create_shape_error(path: &str) -> Error {
+    create_field_error(path, "is both an object and a leaf field")
 }
 
-fn parse_field_kind(name: &str, mapping: &JsonValue<'_>) -> Result<FieldKind> {
-    let get_required = |key| {
-        mapping
-            .find_member(key)
-            .ok_or_else(|| create_field_error(name, &format!("needs [{key}]")))
-    };
-    Ok(match get_required("type")?.expect_text("type")? {
-        "keyword" => {
-            let limit = mapping.find_member("ignore_above");
-            let limit = limit.map(|value| value.expect_integer("ignore_above", 0..=u32::MAX));
-            FieldKind::Keyword {
-                ignore_above: limit.transpose()?,
-            }
-        }
-        "text" => FieldKind::Text {
-            analyzer: mapping
-                .find_member("analyzer")
-                .map_or(Ok(Analyzer::Standard), parse_analyzer)?,
-        },
-        "integer" | "short" | "byte" => FieldKind::Integer,
-        "binary" => FieldKind::Keyword { ignore_above: None },
-        "long" => FieldKind::Long,
-        "float" => FieldKind::Float,
-        "double" => FieldKind::Double,
-        "boolean" => FieldKind::Boolean,
-        "date" => FieldKind::Date,
-        "scaled_float" => match get_required("scaling_factor")?.expect_float("scaling_factor")? {
-            scaling_factor if scaling_factor > 0.0 => FieldKind::ScaledFloat { scaling_factor },
-            _ => {
-                return Err(create_field_error(
-                    name,
-                    "needs a positive [scaling_factor]",
-                ));
-            }
-        },
-        "knn_vector" => {
-            let method_space = mapping
-                .find_member("method")
-                .and_then(|method| method.find_member("space_type"));
-            let space = mapping.find_member("space_type").or(method_space);
-            if method_space.is_some() && method_space != space {
-                return Err(create_field_error(
-                    name,
-                    "has a different [space_type] in its [method]",
-                ));
-            }
-            FieldKind::Vector {
-                dimension: get_required("dimension")?
-                    .expect_integer("dimension", 1..=MAX_VECTOR_DIMENSION)?,
-                space: space.map_or(Ok(VectorSpace::L2), parse_vector_space)?,
-            }
-        }
-        other => return Err(create_unsupported_error(&format!("type: {other}"), name)),
-    })
-}
-
-fn parse_analyzer(value: &JsonValue<'_>) -> Result<Analyzer> {
-    match value.get_scalar_text() {
-        Some("standard" | "default") => Ok(Analyzer::Standard),
-        Some("english") => Ok(Analyzer::English),
-        _ => Err(value.create_type_error("analyzer", "standard or english")),
-    }
-}
-
-/// Parses a `space_type`.
-pub fn parse_vector_space(value: &JsonValue<'_>) -> Result<VectorSpace> {
-    match value.get_scalar_text() {
-        Some("l2") => Ok(VectorSpace::L2),
-        Some("cosinesimil") => Ok(VectorSpace::Cosine),
-        Some("innerproduct") => Ok(VectorSpace::InnerProduct),
-        _ => Err(value.create_type_error("space_type", "l2, cosinesimil or innerproduct")),
-    }
-}
-
-/// Completes a definition of format version 1, which has the `format` of a date only in its `mappings_json`.
-pub(crate) fn restore_date_formats(definition: &mut IndexDefinition) -> Result<()> {
-    let fields = &definition.schema.fields;
-    let has_formats = fields.iter().any(|field| field.date_format.is_some());
-    if has_formats || !definition.mappings_json.contains(r#""format":""#) {
-        return Ok(());
-    }
-    let mappings = JsonValue::parse_text(&definition.mappings_json)?;
-    restore_formats_below(&mut definition.schema, "", &mappings)
-}
-
-fn restore_formats_below(schema: &mut Schema, prefix: &str, parent: &JsonValue<'_>) -> Result<()> {
-    let children = parent
-        .find_member("properties")
-        .or(parent.find_member("fields"));
-    let Some(JsonValue::Object(children)) = children else {
-        return Ok(());
-    };
-    for (key, mapping) in children {
-        let name = format!("{prefix}{key}");
-        if let Some(field_id) = schema.find_field(&name)
-            && let Some(JsonValue::String(text)) = mapping.find_member("format")
-        {
-            let format = DateFormat::compile_with_default_forms(text)?;
-            schema.fields[usize::from(field_id)].date_format = Some(Box::new(format));
-        }
-        restore_formats_below(schema, &format!("{name}."), mapping)?;
+fn check_input_count(input_count: usize) -> Result<()> {
+    if input_count > MAX_INPUT_COUNT {
+        return Err(Error::invalid_request(format!(
+            "mapping exceeds the limit of {MAX_INPUT_COUNT} fields and [copy_to] targets"
+        )));
     }
     Ok(())
 }

@@ -1,6 +1,9 @@
 //! The settings of an index, at its creation and in `PUT /{index}/_settings`.
 
-use super::{MAX_REPLICA_COUNT, MAX_RESULT_WINDOW, create_unsupported_error, parse_duration};
+use super::{
+    DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, MAX_FIELD_LIMIT, MAX_REPLICA_COUNT,
+    MAX_RESULT_WINDOW, create_unsupported_error, parse_duration,
+};
 use crate::json::{JsonValue, decode_text};
 use crate::timestamp::MAX_SHARD_COUNT;
 use crate::{Error, IndexDefinition, Result, Schema};
@@ -47,7 +50,14 @@ fn apply_dynamic_setting(
             definition.shard_count = parse_integer(1..=MAX_SHARD_COUNT)?.or(definition.shard_count)
         }
         "number_of_replicas" => definition.replica_count = parse_integer(0..=MAX_REPLICA_COUNT)?,
-        "max_result_window" => _ = parse_integer(MAX_RESULT_WINDOW..=MAX_RESULT_WINDOW)?,
+        "max_result_window" => {
+            definition.schema.limits.result_window =
+                parse_integer(1..=MAX_RESULT_WINDOW)?.unwrap_or(DEFAULT_RESULT_WINDOW)
+        }
+        "mapping.total_fields.limit" => {
+            definition.schema.limits.field_count =
+                parse_integer(0..=MAX_FIELD_LIMIT)?.unwrap_or(DEFAULT_FIELD_LIMIT)
+        }
         "refresh_interval" => {
             let text = value.map(|value| value.expect_text(key)).transpose()?;
             if let Some(interval) = text.filter(|text| *text != "-1") {
@@ -105,7 +115,7 @@ fn add_sort_fields(schema: &mut Schema, names: &JsonValue<'_>) -> Result<()> {
 /// A dotted key without `index.`, and its value unless that is `null`.
 type Setting<'v, 'a> = (String, Option<&'v JsonValue<'a>>);
 
-pub(super) fn flatten_settings<'v, 'a>(object: &'v JsonValue<'a>) -> Result<Vec<Setting<'v, 'a>>> {
+pub fn flatten_settings<'v, 'a>(object: &'v JsonValue<'a>) -> Result<Vec<Setting<'v, 'a>>> {
     let mut settings = Vec::new();
     collect_settings("", object, &mut settings)?;
     Ok(settings)

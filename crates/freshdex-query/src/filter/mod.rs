@@ -21,7 +21,7 @@ use crate::span::{SpanMasks, combine_masks, filter_blocks};
 
 /// Returns a field of the snapshot's schema, or an error for an id that another schema resolved.
 pub(crate) fn get_field(snapshot: &Snapshot, field_id: FieldId) -> Result<&Field> {
-    (snapshot.get_schema().fields.get(usize::from(field_id))).ok_or_else(|| {
+    (snapshot.get_schema().find_field_by_id(field_id)).ok_or_else(|| {
         Error::invalid_request(format!("field_id {field_id} is not in the index's mapping"))
     })
 }

@@ -158,7 +158,7 @@ impl Snapshot {
     /// Returns `None` unless the field is an attribute.
     pub fn get_attribute(&self, field_id: FieldId) -> Option<AttributeColumn<'_>> {
         let FieldTarget::Attribute(attribute_id) = self.get_target(field_id) else {
-            return None;
+            return self.context.find_placeholder_column(field_id);
         };
         Some(self.get_view().get_attribute(attribute_id))
     }

@@ -169,8 +169,22 @@ impl<'a> CurrentRow<'a, '_> {
     }
 
     fn read_member(&mut self, name: &'a str) -> Result<Option<SourceValue<'a>>> {
-        let name = (self.get_schema().find_member(name))
-            .map_or(MemberName::Unmapped(name), MemberName::Mapped);
+        let schema = self.get_schema();
+        if let Some(member_id) = schema.find_member(name) {
+            let value = self.read_stored_member(MemberName::Mapped(member_id))?;
+            // A row that precedes the member's mapping stores it by name.
+            let is_added = schema
+                .changes
+                .first()
+                .is_some_and(|change| usize::from(member_id) >= change.member_count);
+            if value.is_some() || !is_added {
+                return Ok(value);
+            }
+        }
+        self.read_stored_member(MemberName::Unmapped(name))
+    }
+
+    fn read_stored_member(&mut self, name: MemberName<'a>) -> Result<Option<SourceValue<'a>>> {
         match self.delta.members.get(&name) {
             Some(node) => {
                 let arena = self.stored.arena;

@@ -220,13 +220,28 @@ async fn create_index_if_absent(
         }
         return Ok(());
     }
-    let body = choose_index_body(args, sources).await?;
+    let body = disable_dynamic_by_default(choose_index_body(args, sources).await?)?;
     println!("creating index [{name}] with\n{body}");
     let response = client.send_request(Method::PUT, &path, body.into()).await?;
     response
         .check_status()
         .with_context(|| format!("cannot create index [{name}]"))?;
     Ok(())
+}
+
+/// Returns `body` with `dynamic: false` unless it has a `dynamic`, so that an import indexes only the fields of its mapping.
+fn disable_dynamic_by_default(body: String) -> Result<String> {
+    let mut value = JsonValue::parse_text(&body)?;
+    drop(value.expect_object("mapping")?);
+    let mappings = value.get_or_insert_member("mappings", JsonValue::Object(Vec::new()));
+    if mappings
+        .expect_object("mappings")?
+        .any(|(key, _)| key == "dynamic" || key == "dynamic_templates")
+    {
+        return Ok(body);
+    }
+    mappings.get_or_insert_member("dynamic", JsonValue::Boolean(false));
+    Ok(value.to_string())
 }
 
 async fn fetch_schema(client: &Client, name: &str) -> Result<Schema> {

@@ -10,11 +10,13 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use freshdex_core::json::{JsonValue, write_string};
-use freshdex_core::mapping::{MAX_FIELD_COUNT, MAX_VECTOR_DIMENSION};
+use freshdex_core::mapping::{DEFAULT_FIELD_LIMIT, MAX_VECTOR_DIMENSION};
 use indexmap::IndexMap;
 
 use self::kinds::*;
 use super::row::Row;
+
+const MAX_FIELD_COUNT: usize = DEFAULT_FIELD_LIMIT as usize;
 
 /// Shorter arrays of numbers are values of a numeric field, such as sizes or coordinates.
 const MIN_VECTOR_DIMENSION: usize = 8;
@@ -294,7 +296,7 @@ impl Shape {
             .map(|property| format!("\n  {property}"))
             .collect();
         format!(
-            "{{\"mappings\": {{\"properties\": {{{}\n}}}}}}",
+            "{{\"mappings\": {{\"dynamic\": false, \"properties\": {{{}\n}}}}}}",
             lines.join(",")
         )
     }

@@ -1,0 +1,185 @@
+//! Reads and changes aliases.
+
+use freshdex_core::catalog::{Alias, AliasAction, AliasOperation, CatalogChange};
+use freshdex_core::json::{JsonValue, decode_text};
+use freshdex_core::mapping::create_unsupported_error;
+use freshdex_core::service::Index;
+use freshdex_core::source_filter::matches_wildcard;
+use freshdex_core::{Error, Result};
+use http::StatusCode;
+use serde_json::{Value, json};
+
+use super::Request;
+use crate::error::ApiError;
+use crate::limits::{MAX_NAME_BYTES, MAX_PATTERN_COUNT, check_limit};
+use crate::response::{Response, create_json_response};
+use crate::route::Endpoint;
+
+/// Bounds the time that one request takes on the coordinator.
+const MAX_NAME_COUNT: usize = 1000;
+const MAX_BODY_BYTES: usize = 256 << 10;
+
+pub(super) fn describe_aliases<'a>(
+    aliases: impl Iterator<Item = (&'a String, &'a Alias)>,
+) -> Value {
+    let describe_alias = |alias: &Alias| {
+        alias
+            .is_write_index
+            .map_or(json!({}), |flag| json!({"is_write_index": flag}))
+    };
+    aliases
+        .map(|(name, alias)| (name, describe_alias(alias)))
+        .collect()
+}
+
+/// Returns the alias patterns of the path.
+pub(super) fn parse_patterns<'r>(request: &'r Request<'_>) -> Result<Vec<&'r str>> {
+    let expression = request.route.key.as_deref().filter(|name| *name != "_all");
+    let patterns: Vec<_> = expression.unwrap_or("*").split(',').collect();
+    check_limit("alias names", patterns.len(), MAX_PATTERN_COUNT)?;
+    Ok(patterns)
+}
+
+pub(super) fn list_matches<'a>(
+    index: &'a Index,
+    patterns: &[&str],
+) -> impl Iterator<Item = (&'a String, &'a Alias)> {
+    let aliases = index.definition.aliases.iter();
+    aliases.filter(|(name, _)| {
+        patterns
+            .iter()
+            .any(|pattern| matches_wildcard(pattern, name))
+    })
+}
+
+pub async fn get_aliases(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let patterns = parse_patterns(request)?;
+    let indexes = request.list_indexes().await?;
+    let mut body = json!({});
+    for index in &indexes {
+        if request.route.key.is_none() || list_matches(index, &patterns).next().is_some() {
+            body[&index.definition.name]["aliases"] =
+                describe_aliases(list_matches(index, &patterns));
+        }
+    }
+    let is_missing = |name: &&str| {
+        !name.contains('*')
+            && indexes
+                .iter()
+                .all(|index| !index.definition.aliases.contains_key(*name))
+    };
+    let mut missing_names: Vec<_> = patterns.iter().copied().filter(is_missing).collect();
+    if missing_names.is_empty() {
+        return Ok(create_json_response(&body));
+    }
+    missing_names.sort_unstable();
+    let noun = if missing_names.len() == 1 {
+        "alias"
+    } else {
+        "aliases"
+    };
+    body["error"] = format!("{noun} [{}] missing", missing_names.join(",")).into();
+    body["status"] = StatusCode::NOT_FOUND.as_u16().into();
+    let mut response = create_json_response(&body);
+    response.status = StatusCode::NOT_FOUND;
+    Ok(response)
+}
+
+/// `POST /_aliases`, and `PUT` or `DELETE /{index}/_alias/{name}`.
+pub async fn update_aliases(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    check_limit(
+        "bytes in a change of aliases",
+        request.body.len(),
+        MAX_BODY_BYTES,
+    )?;
+    let text = decode_text(&request.body)?.trim_ascii();
+    let body = JsonValue::parse_request(if text.is_empty() { "{}" } else { text })?;
+    let split_names = |names: Option<&str>| {
+        names
+            .unwrap_or_default()
+            .split(',')
+            .map(str::to_owned)
+            .collect()
+    };
+    let parse_path_action = |operation| {
+        let action = AliasAction {
+            indexes: split_names(request.route.index_name.as_deref()),
+            aliases: split_names(request.route.key.as_deref()),
+            operation,
+        };
+        parse_action(action, &body)
+    };
+    let actions = match request.route.endpoint {
+        Endpoint::PutAlias => vec![parse_path_action(AliasOperation::Add(Alias::default()))?],
+        Endpoint::DeleteAlias => vec![parse_path_action(AliasOperation::Remove {
+            must_exist: None,
+        })?],
+        _ => parse_actions(&body)?,
+    };
+    let names = actions
+        .iter()
+        .flat_map(|action| action.indexes.iter().chain(&action.aliases));
+    for (position, name) in names.enumerate() {
+        check_limit("names in a change of aliases", position + 1, MAX_NAME_COUNT)?;
+        check_limit("bytes in a name", name.len(), MAX_NAME_BYTES)?;
+    }
+    request
+        .change_catalog(CatalogChange::UpdateAliases(actions))
+        .await
+}
+
+fn parse_actions(body: &JsonValue<'_>) -> Result<Vec<AliasAction>> {
+    let mut actions = Vec::new();
+    for (key, elements) in body.expect_object("request body")? {
+        if key != "actions" {
+            return Err(create_unsupported_error(key, "_aliases"));
+        }
+        for element in elements.expect_array(key)? {
+            for (name, parameters) in element.expect_object(key)? {
+                let operation = match name {
+                    "add" => AliasOperation::Add(Alias::default()),
+                    "remove" => AliasOperation::Remove { must_exist: None },
+                    "remove_index" => AliasOperation::RemoveIndex,
+                    _ => return Err(create_unsupported_error(name, key)),
+                };
+                let action = AliasAction {
+                    indexes: Vec::new(),
+                    aliases: Vec::new(),
+                    operation,
+                };
+                actions.push(parse_action(action, parameters)?);
+            }
+        }
+    }
+    if actions.is_empty() {
+        return Err(Error::invalid_request("[actions] must not be empty"));
+    }
+    Ok(actions)
+}
+
+fn parse_action(mut action: AliasAction, parameters: &JsonValue<'_>) -> Result<AliasAction> {
+    let needs_alias = action.operation != AliasOperation::RemoveIndex;
+    for (key, value) in parameters.expect_object("alias action")? {
+        let names = value
+            .list_elements()
+            .iter()
+            .map(|name| name.expect_text(key).map(str::to_owned));
+        match (key, &mut action.operation) {
+            ("index" | "indices", _) => action.indexes = names.collect::<Result<_>>()?,
+            ("alias" | "aliases", _) if needs_alias => {
+                action.aliases = names.collect::<Result<_>>()?
+            }
+            ("must_exist", AliasOperation::Remove { must_exist }) => {
+                *must_exist = Some(value.expect_boolean(key)?)
+            }
+            (_, AliasOperation::Add(alias)) => alias.set_parameter(key, value)?,
+            _ => return Err(create_unsupported_error(key, "alias action")),
+        }
+    }
+    if action.indexes.is_empty() || (needs_alias && action.aliases.is_empty()) {
+        return Err(Error::invalid_request(
+            "an alias action needs [index] and, except for [remove_index], [alias]",
+        ));
+    }
+    Ok(action)
+}

@@ -1,0 +1,89 @@
+//! `_stats`: the row counts and the stored sizes of indexes.
+
+use freshdex_core::mapping::create_unsupported_error;
+use freshdex_core::service::{ClusterStatus, Index, Service, ShardStatus};
+use futures::future::join_all;
+use serde_json::{Value, json};
+
+use super::Request;
+use super::cluster::fetch_status_as_member;
+use crate::error::ApiError;
+use crate::response::{Response, create_json_response};
+
+const METRICS: [&str; 2] = ["docs", "store"];
+
+/// Returns the shards of `index`, with the current sizes of those whose owner answers.
+pub(super) async fn read_shards(
+    service: &dyn Service,
+    status: &ClusterStatus,
+    index: &Index,
+) -> Vec<ShardStatus> {
+    let shards = status
+        .shards
+        .iter()
+        .filter(|shard| shard.index == index.definition.name);
+    join_all(shards.cloned().map(|mut shard| async move {
+        let tiers = service.read_shard_tiers(index, shard.shard).await;
+        shard.tiers = tiers.unwrap_or(shard.tiers);
+        shard
+    }))
+    .await
+}
+
+pub(super) fn get_stored_bytes(shard: &ShardStatus) -> u64 {
+    shard.tiers.run_bytes + shard.tiers.base_bytes
+}
+
+pub async fn get_index_statistics(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let metrics = match request.route.key.as_deref() {
+        None | Some("_all") => METRICS.to_vec(),
+        Some(names) => names.split(',').collect(),
+    };
+    if let Some(name) = metrics.iter().find(|name| !METRICS.contains(name)) {
+        return Err(create_unsupported_error(name, "_stats").into());
+    }
+    let indexes = request.list_indexes().await?;
+    let status = fetch_status_as_member(request).await?;
+    let mut body = json!({"indices": {}});
+    let mut all_shards = Vec::new();
+    for index in &indexes {
+        let shards = read_shards(&*request.api.service, &status, index).await;
+        let mut summary = summarize_shards(&shards, &metrics);
+        summary["uuid"] = index.id.to_string().into();
+        body["indices"][&index.definition.name] = summary;
+        all_shards.extend(shards);
+    }
+    let replica_count: u64 = all_shards.iter().map(count_replicas).sum();
+    let failed_count = all_shards
+        .iter()
+        .filter(|shard| shard.owner.is_none())
+        .count() as u64;
+    body["_shards"] = json!({"total": replica_count + failed_count, "successful": replica_count, "failed": failed_count});
+    body["_all"] = summarize_shards(&all_shards, &metrics);
+    Ok(create_json_response(&body))
+}
+
+fn count_replicas(shard: &ShardStatus) -> u64 {
+    u64::from(shard.owner.is_some()) + shard.standbys.len() as u64
+}
+
+fn summarize_shards(shards: &[ShardStatus], metrics: &[&str]) -> Value {
+    let sum_copies = |count_copies: fn(&ShardStatus) -> u64| -> Value {
+        let sum_values = |get_value: fn(&ShardStatus) -> u64| -> u64 {
+            shards
+                .iter()
+                .map(|shard| get_value(shard) * count_copies(shard))
+                .sum()
+        };
+        let sections = [
+            json!({"count": sum_values(|shard| shard.tiers.row_count), "deleted": 0}),
+            json!({"size_in_bytes": sum_values(get_stored_bytes), "reserved_in_bytes": 0}),
+        ];
+        METRICS
+            .into_iter()
+            .zip(sections)
+            .filter(|(name, _)| metrics.contains(name))
+            .collect()
+    };
+    json!({"primaries": sum_copies(|_| 1), "total": sum_copies(count_replicas)})
+}

@@ -1,0 +1,145 @@
+//! `_index_template` and the legacy `_template`.
+
+use freshdex_core::catalog::{CatalogChange, IndexTemplate, TemplateKind};
+use freshdex_core::json::JsonValue;
+use freshdex_core::mapping::flatten_settings;
+use freshdex_core::{Error, ErrorKind, Result};
+use http::StatusCode;
+use serde_json::{Value, json};
+
+use super::Request;
+use crate::dispatch::Api;
+use crate::error::ApiError;
+use crate::response::{Response, create_json_response};
+
+pub async fn put_template(
+    request: &mut Request<'_>,
+    kind: TemplateKind,
+) -> Result<Response, ApiError> {
+    let name = request.route.key.as_deref().unwrap_or_default().to_owned();
+    let body = request.body.clone();
+    if body.is_empty() {
+        return Err(ApiError::missing_body());
+    }
+    let parse = move || {
+        IndexTemplate::parse_body(kind, &name, &body)
+            .map_err(|error| ApiError::with_type("mapper_parsing_exception", error))
+    };
+    let change = CatalogChange::PutTemplate {
+        template: request
+            .api
+            .body_reader
+            .run_sized_work(request.body.len(), parse)
+            .await?,
+        must_be_new: request.parameters.get_flag("create")?,
+    };
+    request.change_catalog(change).await
+}
+
+pub async fn delete_templates(
+    request: &mut Request<'_>,
+    kind: TemplateKind,
+) -> Result<Response, ApiError> {
+    let pattern = request.route.key.as_deref().unwrap_or_default().to_owned();
+    request
+        .change_catalog(CatalogChange::DeleteTemplates { kind, pattern })
+        .await
+}
+
+pub async fn get_templates(
+    request: &mut Request<'_>,
+    kind: TemplateKind,
+) -> Result<Response, ApiError> {
+    let pattern = request.route.key.as_deref();
+    let templates = request.api.service.get_templates().await?;
+    let mut descriptions = Vec::new();
+    for template in templates.list_named(kind, pattern.unwrap_or("*")) {
+        descriptions.push((&template.name, describe_template(template)?));
+    }
+    let missing_name = pattern.filter(|_| descriptions.is_empty());
+    let mut response = create_json_response(&match (kind, missing_name) {
+        (TemplateKind::Legacy, _) => descriptions.into_iter().collect(),
+        (TemplateKind::Composable, Some(name)) if !name.contains('*') => {
+            let reason = format!("index template matching [{name:.300}] not found");
+            return Err(ApiError::new(
+                StatusCode::NOT_FOUND,
+                "resource_not_found_exception",
+                reason,
+            ));
+        }
+        (TemplateKind::Composable, _) => {
+            let create_entry = |(name, template)| json!({"name": name, "index_template": template});
+            json!({"index_templates": Value::from_iter(descriptions.into_iter().map(create_entry))})
+        }
+    });
+    if missing_name.is_some() {
+        response.status = StatusCode::NOT_FOUND;
+    }
+    Ok(response)
+}
+
+fn describe_template(template: &IndexTemplate) -> Result<Value> {
+    let parse_json = |json| {
+        serde_json::from_str::<Value>(json).map_err(|error| Error::internal(error.to_string()))
+    };
+    let mut body = parse_json(&template.index_json)?;
+    if let Some(settings) = JsonValue::parse_text(&template.index_json)?.find_member("settings") {
+        body["settings"] = nest_settings(settings)?;
+    }
+    if template.kind == TemplateKind::Legacy {
+        for key in ["settings", "mappings", "aliases"] {
+            body[key] = body.get(key).cloned().unwrap_or(json!({}));
+        }
+        body["order"] = template.priority.unwrap_or(0).into();
+    } else {
+        let meta = template.meta_json.as_deref().map(parse_json).transpose()?;
+        let index_body = Some(body).filter(|body| *body != json!({}));
+        body = json!({"template": index_body, "composed_of": [], "priority": template.priority, "_meta": meta});
+    }
+    body["index_patterns"] = json!(template.patterns);
+    body["version"] = json!(template.version);
+    if let Value::Object(members) = &mut body {
+        members.retain(|_, value| !value.is_null());
+    }
+    Ok(body)
+}
+
+/// Returns `settings` as OpenSearch shows them: strings in nested objects below `index`.
+fn nest_settings(settings: &JsonValue<'_>) -> Result<Value> {
+    let mut nested = json!({});
+    for (key, value) in flatten_settings(settings)? {
+        let mut target = &mut nested["index"];
+        for segment in key.split('.') {
+            if !target.is_object() {
+                *target = json!({});
+            }
+            target = &mut target[segment];
+        }
+        *target = match value {
+            Some(JsonValue::Array(elements)) => {
+                elements.iter().map(JsonValue::get_scalar_text).collect()
+            }
+            _ => value.and_then(JsonValue::get_scalar_text).into(),
+        };
+    }
+    Ok(nested)
+}
+
+/// Creates the missing index `name` for a write, if a template matches. Returns whether the index should exist now.
+pub(super) async fn create_from_templates(api: &Api, name: &str) -> Result<bool, ApiError> {
+    let templates = api.service.get_templates().await?;
+    if templates.list_matching(name).is_empty() {
+        return Ok(false);
+    }
+    let name = name.to_owned();
+    let parse = move || Ok(templates.parse_index_definition(&name, b"")?);
+    let definition = api.body_reader.run_sized_work(usize::MAX, parse).await?;
+    match api.service.create_index(definition).await {
+        // Whatever has become of the index, the write has not been sent.
+        Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
+            Err(Error::unavailable(error.message).into())
+        }
+        Err(error) if error.kind != ErrorKind::IndexAlreadyExists => Err(error.into()),
+        _ => Ok(true),
+    }
+}

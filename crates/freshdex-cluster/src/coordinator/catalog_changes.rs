@@ -1,0 +1,117 @@
+//! Applies changes of mappings, aliases and templates. Each is validated completely before the state changes.
+
+use std::sync::Arc;
+
+use freshdex_core::catalog::{Access, AliasAction, AliasTable, CatalogChange, resolve_name};
+use freshdex_core::service::Index;
+use freshdex_core::{IndexDefinition, Result};
+
+use super::Coordinator;
+
+/// A gateway repeats a request for at most its query timeout.
+const MAX_TOKEN_COUNT: usize = 1000;
+
+impl Coordinator {
+    pub(super) fn change_catalog(&mut self, change: CatalogChange, token: u64) -> Result<()> {
+        if self.state.change_tokens.contains(&token) {
+            return Ok(());
+        }
+        match change {
+            CatalogChange::AddNewFields {
+                index_id,
+                documents,
+            } => {
+                if let Some(index) = self
+                    .state
+                    .indexes
+                    .get(&index_id)
+                    .map(|state| state.index.clone())
+                {
+                    self.update_definition(&index, index.definition.add_new_fields(&documents)?);
+                }
+                // A repetition has no effect.
+                return Ok(());
+            }
+            CatalogChange::MergeMappings {
+                index_names,
+                mappings_json,
+            } => self.merge_mappings(&index_names, &mappings_json)?,
+            CatalogChange::UpdateAliases(actions) => self.update_aliases(&actions)?,
+            CatalogChange::PutTemplate {
+                template,
+                must_be_new,
+            } => {
+                self.state.templates =
+                    Arc::new(self.state.templates.put_template(template, must_be_new)?);
+            }
+            CatalogChange::DeleteTemplates { kind, pattern } => {
+                self.state.templates =
+                    Arc::new(self.state.templates.delete_templates(kind, &pattern)?);
+            }
+        }
+        self.state.change_tokens.push_front(token);
+        self.state.change_tokens.truncate(MAX_TOKEN_COUNT);
+        self.state.catalog_version += 1;
+        Ok(())
+    }
+
+    fn find_named_index(&self, name: &str) -> Result<Index> {
+        resolve_name(self.state.list_named_indexes(), name, Access::Read).cloned()
+    }
+
+    fn update_definition(&mut self, index: &Index, definition: IndexDefinition) {
+        if definition != *index.definition {
+            self.replace_definition(index.id, definition);
+        }
+    }
+
+    fn merge_mappings(&mut self, index_names: &[String], mappings_json: &str) -> Result<()> {
+        let mut updates = Vec::new();
+        for name in index_names {
+            let index = self.find_named_index(name)?;
+            updates.push((index.definition.merge_mappings(mappings_json)?, index));
+        }
+        for (definition, index) in updates {
+            self.update_definition(&index, definition);
+        }
+        Ok(())
+    }
+
+    fn create_alias_table(&self) -> AliasTable {
+        AliasTable::new(
+            self.state
+                .list_named_indexes()
+                .map(|index| &*index.definition),
+        )
+    }
+
+    fn update_aliases(&mut self, actions: &[AliasAction]) -> Result<()> {
+        let previous = self.create_alias_table();
+        let next = previous.apply_actions(actions)?;
+        for name in previous.0.keys().filter(|name| !next.0.contains_key(*name)) {
+            self.delete_index(self.find_named_index(name)?.id);
+        }
+        self.install_aliases(&previous, &next)
+    }
+
+    /// Fails if the name or the aliases of a new index conflict with those of the others, and prepares those for it.
+    pub(super) fn admit_aliases(&mut self, definition: &IndexDefinition) -> Result<()> {
+        let previous = self.create_alias_table();
+        let mut next = previous.clone();
+        next.0
+            .insert(definition.name.clone(), definition.aliases.clone());
+        next.check_invariants()?;
+        self.install_aliases(&previous, &next)
+    }
+
+    fn install_aliases(&mut self, previous: &AliasTable, next: &AliasTable) -> Result<()> {
+        let names = previous.list_affected_indexes(next).into_iter();
+        for name in names.filter(|name| previous.0.contains_key(*name)) {
+            let index = self.find_named_index(name)?;
+            let mut definition = IndexDefinition::clone(&index.definition);
+            definition.aliases = next.0[name].clone();
+            self.replace_definition(index.id, definition);
+        }
+        Ok(())
+    }
+}

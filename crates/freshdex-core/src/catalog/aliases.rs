@@ -1,0 +1,275 @@
+//! Aliases: further names of indexes.
+//!
+//! Invariants: no alias has the name of an index, and at most one of an alias's indexes has `is_write_index: true`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use crate::json::JsonValue;
+use crate::mapping::{create_unsupported_error, validate_index_name};
+use crate::service::Index;
+use crate::source_filter::matches_wildcard;
+use crate::{Error, ErrorKind, IndexDefinition, Result};
+
+/// The most pairs of an index and an alias in a cluster.
+const MAX_ALIAS_COUNT: usize = 10_000;
+
+/// The properties of an alias on one index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Alias {
+    pub is_write_index: Option<bool>,
+}
+
+impl Alias {
+    pub fn set_parameter(&mut self, key: &str, value: &JsonValue<'_>) -> Result<()> {
+        match key {
+            _ if *value == JsonValue::Null => {}
+            "is_write_index" => self.is_write_index = Some(value.expect_boolean(key)?),
+            "is_hidden" if !value.expect_boolean(key)? => {}
+            _ => return Err(create_unsupported_error(key, "alias")),
+        }
+        Ok(())
+    }
+}
+
+/// Parses the `aliases` of a new index.
+pub(crate) fn parse_aliases(
+    index_name: &str,
+    aliases: &JsonValue<'_>,
+) -> Result<BTreeMap<String, Alias>> {
+    let parse_alias = |(name, parameters): (&str, &JsonValue<'_>)| {
+        let name = name.replace("{index}", index_name);
+        validate_index_name(&name)?;
+        let mut alias = Alias::default();
+        for (key, value) in parameters.expect_object(&name)? {
+            alias.set_parameter(key, value)?;
+        }
+        Ok((name, alias))
+    };
+    aliases.expect_object("aliases")?.map(parse_alias).collect()
+}
+
+/// What a request does with the index that it names.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Access {
+    Read,
+    Write,
+}
+
+/// Returns the one of `indexes` that has `name` as its name or as an alias.
+pub fn resolve_name<'a>(
+    indexes: impl Iterator<Item = &'a Index> + Clone,
+    name: &str,
+    access: Access,
+) -> Result<&'a Index> {
+    if let Some(index) = indexes.clone().find(|index| index.definition.name == name) {
+        return Ok(index);
+    }
+    let mut targets = indexes
+        .filter_map(|index| Some((index, index.definition.aliases.get(name)?.is_write_index)));
+    let target_count = targets.clone().count();
+    let problem = match access {
+        _ if target_count == 0 => return Err(Error::index_not_found(name)),
+        Access::Read => "has more than one index, and a read must name exactly one",
+        Access::Write => "has no write index; set [is_write_index] for exactly one of its indexes",
+    };
+    let is_target = |is_write_index: Option<bool>| {
+        is_write_index
+            .filter(|_| access == Access::Write)
+            .unwrap_or(target_count == 1)
+    };
+    let target = targets.find(|(_, is_write_index)| is_target(*is_write_index));
+    target
+        .map(|(index, _)| index)
+        .ok_or_else(|| Error::invalid_request(format!("alias [{name}] {problem}")))
+}
+
+/// One action of `POST /_aliases`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AliasAction {
+    /// Names or patterns of indexes.
+    pub indexes: Vec<String>,
+    /// Names of aliases, or patterns in a removal.
+    pub aliases: Vec<String>,
+    pub operation: AliasOperation,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AliasOperation {
+    Add(Alias),
+    /// Unless `must_exist` is set, an absent alias is an error only if the whole request has no effect.
+    Remove {
+        must_exist: Option<bool>,
+    },
+    RemoveIndex,
+}
+
+/// The aliases of every index, by the index's name.
+#[derive(Clone, Debug, PartialEq)]
+pub struct AliasTable(pub BTreeMap<String, BTreeMap<String, Alias>>);
+
+impl AliasTable {
+    pub fn new<'a>(definitions: impl Iterator<Item = &'a IndexDefinition>) -> Self {
+        Self(
+            definitions
+                .map(|definition| (definition.name.clone(), definition.aliases.clone()))
+                .collect(),
+        )
+    }
+
+    /// Returns the table after all `actions`. Their patterns refer to this table.
+    pub fn apply_actions(&self, actions: &[AliasAction]) -> Result<Self> {
+        let mut table = self.clone();
+        let mut change_count = 0;
+        let mut absent_pattern = None;
+        let (deletions, changes): (Vec<_>, _) = actions
+            .iter()
+            .partition(|action| action.operation == AliasOperation::RemoveIndex);
+        for action in deletions.into_iter().chain(changes) {
+            let index_names = self.match_indexes(&action.indexes)?;
+            match action.operation {
+                AliasOperation::RemoveIndex => {
+                    table.0.retain(|name, _| !index_names.contains(name));
+                    change_count += index_names.len();
+                }
+                AliasOperation::Add(alias) => {
+                    change_count += index_names.len() * action.aliases.len();
+                    check_alias_count(change_count)?;
+                    action
+                        .aliases
+                        .iter()
+                        .try_for_each(|name| validate_index_name(name))?;
+                    for name in index_names {
+                        let aliases = table
+                            .0
+                            .get_mut(name)
+                            .ok_or_else(|| Error::index_not_found(name))?;
+                        aliases.extend(action.aliases.iter().map(|name| (name.clone(), alias)));
+                    }
+                }
+                AliasOperation::Remove { must_exist } => {
+                    for pattern in &action.aliases {
+                        let removed_count = table.remove_aliases(self, &index_names, pattern);
+                        change_count += removed_count;
+                        match (removed_count, must_exist) {
+                            (0, Some(true)) => return Err(create_absent_error(pattern)),
+                            (0, None) => absent_pattern = Some(pattern),
+                            _ => {}
+                        }
+                    }
+                }
+            }
+        }
+        if let (0, Some(pattern)) = (change_count, absent_pattern) {
+            return Err(create_absent_error(pattern));
+        }
+        table.check_invariants()?;
+        Ok(table)
+    }
+
+    /// Removes the aliases of `previous` that match `pattern`, and returns their number.
+    fn remove_aliases(
+        &mut self,
+        previous: &Self,
+        index_names: &BTreeSet<&String>,
+        pattern: &str,
+    ) -> usize {
+        let mut removed_count = 0;
+        for &index_name in index_names {
+            for name in previous.0[index_name]
+                .keys()
+                .filter(|name| matches_name(pattern, name))
+            {
+                removed_count += 1;
+                self.0
+                    .get_mut(index_name)
+                    .map(|aliases| aliases.remove(name));
+            }
+        }
+        removed_count
+    }
+
+    fn match_indexes(&self, patterns: &[String]) -> Result<BTreeSet<&String>> {
+        let mut names = BTreeSet::new();
+        for pattern in patterns {
+            if self.0.values().any(|aliases| aliases.contains_key(pattern)) {
+                return Err(Error::invalid_request(format!(
+                    "[{pattern}] is an alias; name its indexes instead"
+                )));
+            }
+            let mut matches = self
+                .0
+                .keys()
+                .filter(|name| matches_name(pattern, name))
+                .peekable();
+            matches
+                .peek()
+                .ok_or_else(|| Error::index_not_found(pattern))?;
+            names.extend(matches);
+        }
+        Ok(names)
+    }
+
+    pub fn check_invariants(&self) -> Result<()> {
+        check_alias_count(self.0.values().map(BTreeMap::len).sum())?;
+        let mut writable_names = BTreeSet::new();
+        for (name, alias) in self.0.values().flatten() {
+            if self.0.contains_key(name) {
+                return Err(Error::invalid_request(format!(
+                    "[{name}] cannot be the name of both an index and an alias"
+                )));
+            }
+            if alias.is_write_index == Some(true) && !writable_names.insert(name) {
+                return Err(Error::invalid_request(format!(
+                    "alias [{name}] has more than one write index"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the indexes of `next` that have, here or there, an alias that differs on any index.
+    ///
+    /// Each needs a new version of its definition, because a request through that alias may now address another index.
+    pub fn list_affected_indexes<'a>(&self, next: &'a Self) -> Vec<&'a String> {
+        let mut changed_names = BTreeSet::new();
+        for (table, other) in [(self, next), (next, self)] {
+            for (index_name, aliases) in &table.0 {
+                let find_other = |name| other.0.get(index_name)?.get(name);
+                let changes = aliases
+                    .iter()
+                    .filter(|&(name, alias)| find_other(name) != Some(alias));
+                changed_names.extend(changes.map(|(name, _)| name));
+            }
+        }
+        let is_affected = |index_name: &&String| {
+            let mut aliases = [self, next]
+                .into_iter()
+                .filter_map(|table| table.0.get(*index_name))
+                .flatten();
+            aliases.any(|(name, _)| changed_names.contains(name))
+        };
+        next.0.keys().filter(is_affected).collect()
+    }
+}
+
+fn matches_name(pattern: &str, name: &str) -> bool {
+    pattern == "_all" || matches_wildcard(pattern, name)
+}
+
+fn create_absent_error(pattern: &str) -> Error {
+    Error::new(
+        ErrorKind::AliasNotFound,
+        format!("aliases [{pattern}] missing"),
+    )
+}
+
+fn check_alias_count(count: usize) -> Result<()> {
+    if count > MAX_ALIAS_COUNT {
+        return Err(Error::invalid_request(format!(
+            "the indexes exceed the limit of {MAX_ALIAS_COUNT} aliases"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,35 @@
+//! The changes of mappings, aliases and templates. The coordinator applies each atomically.
+
+mod aliases;
+mod templates;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::aliases::parse_aliases;
+pub use self::aliases::{Access, Alias, AliasAction, AliasOperation, AliasTable, resolve_name};
+pub use self::templates::{IndexTemplate, TemplateKind, Templates};
+use crate::mapping::NewField;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CatalogChange {
+    /// See [`crate::IndexDefinition::merge_mappings`].
+    MergeMappings {
+        index_names: Vec<String>,
+        mappings_json: String,
+    },
+    UpdateAliases(Vec<AliasAction>),
+    /// Replaces a template of the same kind and name, unless `must_be_new`.
+    PutTemplate {
+        template: IndexTemplate,
+        must_be_new: bool,
+    },
+    DeleteTemplates {
+        kind: TemplateKind,
+        pattern: String,
+    },
+    /// See [`crate::IndexDefinition::add_new_fields`]. It has no effect if the index no longer exists.
+    AddNewFields {
+        index_id: crate::service::IndexId,
+        documents: Vec<Vec<NewField>>,
+    },
+}

@@ -1,0 +1,199 @@
+//! Finds the values of a document that its schema does not map, and applies `dynamic` to them.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+use super::join_path;
+use super::properties::SchemaBuilder;
+use crate::json::JsonValue;
+use crate::operation::SourceValue;
+use crate::schema::Dynamic;
+use crate::value::{create_object_error, create_strict_error};
+use crate::{Error, ErrorKind, Result, Schema};
+
+/// A field or an object that a document adds to a dynamic mapping.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewField {
+    pub path: String,
+    pub mapping_json: String,
+}
+
+impl Schema {
+    /// Maps the new fields of `document` as part of the current change, and appends them to `new_fields`.
+    pub fn add_fields_of(
+        &mut self,
+        document: &JsonValue<'_>,
+        new_fields: &mut Vec<NewField>,
+    ) -> Result<()> {
+        let mut visitor = Visitor {
+            schema: Cow::Owned(std::mem::take(self)),
+            new_fields: Some(new_fields),
+        };
+        let result = visitor.visit_object("", visitor.schema.get_root_dynamic(), document);
+        *self = visitor.schema.into_owned();
+        result
+    }
+
+    /// Adds `field`, unless its path or that of a parent has been given another meaning. Returns whether it was added.
+    pub(super) fn add_new_field(&mut self, field: &NewField) -> Result<bool> {
+        let parent_path = field.path.rsplit_once('.').map_or("", |(parent, _)| parent);
+        let has_parent = self
+            .objects
+            .get(parent_path)
+            .is_some_and(|parent| parent.is_enabled);
+        if !has_parent
+            || self.objects.contains_key(&field.path)
+            || self.find_field(&field.path).is_some()
+        {
+            return Ok(false);
+        }
+        let mapping = JsonValue::parse_request(&field.mapping_json)?;
+        SchemaBuilder::new(self).add_one_property(&field.path, &mapping)?;
+        Ok(true)
+    }
+
+    /// Fails if the member `name` has a value that the mapping refuses, or with [`ErrorKind::UnmappedField`] if it has
+    /// one that the mapping must be extended for.
+    #[inline(never)]
+    pub(crate) fn check_unmapped_values(&self, name: &str, value: SourceValue<'_>) -> Result<()> {
+        let is_disabled = self
+            .objects
+            .get(name)
+            .is_some_and(|object| !object.is_enabled);
+        let mut modes = self.objects.values().filter_map(|object| object.dynamic);
+        if is_disabled
+            || (self.get_root_dynamic() == Dynamic::False
+                && modes.all(|mode| mode == Dynamic::False))
+        {
+            return Ok(());
+        }
+        let value = match value {
+            SourceValue::Json(json) => JsonValue::parse_text(json)?,
+            // Only its shape matters.
+            _ => JsonValue::Boolean(true),
+        };
+        let mut visitor = Visitor {
+            schema: Cow::Borrowed(self),
+            new_fields: None,
+        };
+        visitor.visit_member("", self.get_root_dynamic(), name, &value)
+    }
+}
+
+struct Visitor<'a> {
+    schema: Cow<'a, Schema>,
+    /// `None` if the first new field is an error.
+    new_fields: Option<&'a mut Vec<NewField>>,
+}
+
+impl Visitor<'_> {
+    fn visit_object(&mut self, path: &str, dynamic: Dynamic, value: &JsonValue<'_>) -> Result<()> {
+        match value {
+            JsonValue::Object(members) => members
+                .iter()
+                .try_for_each(|(key, value)| self.visit_member(path, dynamic, key, value)),
+            JsonValue::Array(elements) => elements
+                .iter()
+                .try_for_each(|element| self.visit_object(path, dynamic, element)),
+            JsonValue::Null => Ok(()),
+            _ if dynamic == Dynamic::False => Ok(()),
+            _ => Err(create_object_error(path)),
+        }
+    }
+
+    /// `key` may be dotted. `dynamic` is that of the object at `parent_path`.
+    fn visit_member(
+        &mut self,
+        parent_path: &str,
+        dynamic: Dynamic,
+        key: &str,
+        value: &JsonValue<'_>,
+    ) -> Result<()> {
+        let (name, remainder) = key
+            .split_once('.')
+            .map_or((key, None), |(name, remainder)| (name, Some(remainder)));
+        if name.is_empty() {
+            return match dynamic {
+                Dynamic::False => Ok(()),
+                _ => Err(Error::invalid_request(format!(
+                    "field name [{key:.100}] in [{parent_path}] has an empty part"
+                ))),
+            };
+        }
+        let path = join_path(parent_path, name);
+        if dynamic != Dynamic::False
+            && !self.schema.objects.contains_key(&path)
+            && self.schema.find_field(&path).is_none()
+        {
+            let implied_object = JsonValue::Object(Vec::new());
+            let first_value = remainder.map_or(value, |_| &implied_object);
+            if !self.map_value(&path, dynamic, first_value)? {
+                let parent_name = parent_path
+                    .rsplit('.')
+                    .next()
+                    .filter(|name| !name.is_empty());
+                return Err(create_strict_error(name, parent_name.unwrap_or("_doc")));
+            }
+        }
+        let Some(object) = self
+            .schema
+            .objects
+            .get(&path)
+            .filter(|object| object.is_enabled)
+        else {
+            return Ok(());
+        };
+        let dynamic = object.dynamic.unwrap_or(dynamic);
+        match remainder {
+            Some(key) => self.visit_member(&path, dynamic, key, value),
+            None => self.visit_object(&path, dynamic, value),
+        }
+    }
+
+    /// Maps `path`, unless `value` has only `null`. Returns false if `dynamic` refuses the field.
+    fn map_value(&mut self, path: &str, dynamic: Dynamic, value: &JsonValue<'_>) -> Result<bool> {
+        if dynamic == Dynamic::Strict {
+            return Ok(false);
+        }
+        let mut values = Vec::new();
+        collect_values(value, &mut values);
+        let Some((first_value, later_values)) = values.split_first() else {
+            return Ok(true);
+        };
+        let Some(new_fields) = &mut self.new_fields else {
+            let message = format!("field [{path:.300}] is not in the mapping");
+            return Err(Error::new(ErrorKind::UnmappedField, message));
+        };
+        let rules = &self.schema.dynamic_rules;
+        let mapping_json = match (value, rules.choose_vector_mapping(path)?) {
+            (JsonValue::Array(_), Some(json)) => Some(json),
+            _ => rules.choose_common_mapping(
+                path,
+                first_value,
+                later_values,
+                dynamic == Dynamic::StrictAllowTemplates,
+            )?,
+        };
+        let Some(mapping_json) = mapping_json else {
+            return Ok(false);
+        };
+        let field = NewField {
+            path: path.to_owned(),
+            mapping_json,
+        };
+        self.schema.to_mut().add_new_field(&field)?;
+        new_fields.push(field);
+        Ok(true)
+    }
+}
+
+fn collect_values<'v, 'a>(value: &'v JsonValue<'a>, values: &mut Vec<&'v JsonValue<'a>>) {
+    match value {
+        JsonValue::Null => {}
+        JsonValue::Array(elements) => elements
+            .iter()
+            .for_each(|element| collect_values(element, values)),
+        _ => values.push(value),
+    }
+}

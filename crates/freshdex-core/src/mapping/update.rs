@@ -1,0 +1,271 @@
+//! Extends the mapping of an existing index, with OpenSearch's rules for what may change.
+
+use std::collections::BTreeMap;
+
+use super::properties::{SchemaBuilder, get_type_name};
+use super::{NewField, check_mappings_size, create_conflict_error, join_path};
+use crate::date::DateFormat;
+use crate::json::{JsonMembers, JsonValue};
+use crate::{IndexDefinition, Result};
+
+/// Parameters of a leaf that an update replaces. The others must stay as they are.
+const UPDATABLE_PARAMETERS: [&str; 8] = [
+    "print_format",
+    "ignore_above",
+    "search_analyzer",
+    "meta",
+    "eager_global_ordinals",
+    "coerce",
+    "ignore_malformed",
+    "norms",
+];
+
+impl IndexDefinition {
+    /// Returns the definition after `PUT _mapping` with the body `mappings_json`.
+    pub fn merge_mappings(&self, mappings_json: &str) -> Result<Self> {
+        check_mappings_size(mappings_json)?;
+        let mut update = JsonValue::parse_request(mappings_json)?;
+        drop(update.expect_object("mappings")?);
+        nest_dotted_names("", &mut update)?;
+        let mut definition = self.clone();
+        definition.mappings_json = self.merge_json(vec![update.clone()])?;
+        definition
+            .schema
+            .apply_change(|schema| SchemaBuilder::new(schema).add_mappings(&update))?;
+        Ok(definition)
+    }
+
+    /// Returns the definition with the new fields of each document.
+    ///
+    /// The first mapping of a path wins, and a document whose fields exceed a limit adds none. Its sender notices either
+    /// when it parses the document again.
+    pub fn add_new_fields(&self, documents: &[Vec<NewField>]) -> Result<Self> {
+        let mut definition = self.clone();
+        let mut updates = Vec::new();
+        for new_fields in documents {
+            let update_count = updates.len();
+            let result: Result<()> = definition.schema.apply_change(|schema| {
+                for field in new_fields {
+                    if schema.add_new_field(field)? {
+                        updates.push(wrap_property(
+                            &field.path,
+                            JsonValue::parse_request(&field.mapping_json)?,
+                        ));
+                    }
+                }
+                Ok(())
+            });
+            if result.is_err() {
+                updates.truncate(update_count);
+            }
+        }
+        if !updates.is_empty() {
+            definition.mappings_json = self.merge_json(updates)?;
+        }
+        Ok(definition)
+    }
+
+    fn merge_json(&self, updates: Vec<JsonValue<'_>>) -> Result<String> {
+        let mut mappings = JsonValue::parse_text(&self.mappings_json)?;
+        nest_dotted_names("", &mut mappings)?;
+        for update in updates {
+            merge_object("", &mut mappings, update)?;
+        }
+        let json = mappings.to_string();
+        check_mappings_size(&json)?;
+        Ok(json)
+    }
+}
+
+/// Returns the mapping of an object that has only `mapping`, at the dotted `path` below it.
+fn wrap_property<'a>(path: &str, mapping: JsonValue<'a>) -> JsonValue<'a> {
+    path.rsplit('.').fold(mapping, |mapping, name| {
+        let properties = JsonValue::Object(vec![(name.to_owned().into(), mapping)]);
+        JsonValue::Object(vec![("properties".into(), properties)])
+    })
+}
+
+/// Replaces each property `a.b` below the object `mapping` by an object `a` with the property `b`.
+pub(crate) fn nest_dotted_names(path: &str, mapping: &mut JsonValue<'_>) -> Result<()> {
+    let Some(JsonValue::Object(properties)) = mapping.find_member_mut("properties") else {
+        return Ok(());
+    };
+    let mut nested = JsonMembers::new();
+    for (key, mut child) in std::mem::take(properties) {
+        let child_path = join_path(path, &key);
+        super::properties::check_path_length(&child_path)?;
+        nest_dotted_names(&child_path, &mut child)?;
+        nested.push(match key.split_once('.') {
+            Some((name, remainder)) => (name.to_owned().into(), wrap_property(remainder, child)),
+            None => (key, child),
+        });
+    }
+    merge_properties(path, properties, nested)
+}
+
+fn merge_properties<'a>(
+    parent_path: &str,
+    properties: &mut JsonMembers<'a>,
+    updates: JsonMembers<'a>,
+) -> Result<()> {
+    let mut positions: BTreeMap<_, Option<usize>> = updates
+        .iter()
+        .map(|(name, _)| (name.clone(), None))
+        .collect();
+    for (position, (name, _)) in properties.iter().enumerate() {
+        positions
+            .entry(name.clone())
+            .and_modify(|entry| *entry = Some(position));
+    }
+    for (name, update) in updates {
+        match positions[&name] {
+            Some(position) => merge_property(
+                &join_path(parent_path, &name),
+                &mut properties[position].1,
+                update,
+            )?,
+            None => {
+                positions.insert(name.clone(), Some(properties.len()));
+                properties.push((name, update));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn merge_property<'a>(
+    path: &str,
+    mapping: &mut JsonValue<'a>,
+    update: JsonValue<'a>,
+) -> Result<()> {
+    let message = match (get_type_name(mapping)?, get_type_name(&update)?) {
+        ("object", "object") => return merge_object(path, mapping, update),
+        (old_type, new_type) if old_type == new_type => return merge_leaf(path, mapping, update),
+        ("object", _) => {
+            format!("can't merge a non object mapping [{path}] with an object mapping")
+        }
+        (old_type, "object") => {
+            format!("mapper [{path}] cannot be changed from type [{old_type}] to [ObjectMapper]")
+        }
+        (old_type, new_type) => {
+            format!("mapper [{path}] cannot be changed from type [{old_type}] to [{new_type}]")
+        }
+    };
+    Err(create_conflict_error(message))
+}
+
+/// Merges `update` into the `properties` or the `fields` of `mapping`.
+fn merge_children<'a>(
+    path: &str,
+    mapping: &mut JsonValue<'a>,
+    key: &'static str,
+    update: JsonValue<'a>,
+) -> Result<()> {
+    let children = mapping.get_or_insert_member(key, JsonValue::Object(Vec::new()));
+    let mut members = std::mem::take(children).into_members(key)?;
+    merge_properties(path, &mut members, update.into_members(key)?)?;
+    *children = JsonValue::Object(members);
+    Ok(())
+}
+
+fn merge_object<'a>(path: &str, mapping: &mut JsonValue<'a>, update: JsonValue<'a>) -> Result<()> {
+    drop(mapping.expect_object(path)?);
+    if update.find_member("enabled").is_some()
+        && get_parameter(mapping, "enabled") != get_parameter(&update, "enabled")
+    {
+        return Err(create_conflict_error(format!(
+            "the [enabled] parameter can't be updated for the object mapping [{path}]"
+        )));
+    }
+    for (key, value) in update.into_members(path)? {
+        match key.as_ref() {
+            "type" if !path.is_empty() => {}
+            "properties" if value == JsonValue::Object(Vec::new()) => {}
+            "properties" => {
+                merge_children(path, mapping, "properties", value)?;
+                mapping.remove_member("type");
+            }
+            _ => *mapping.get_or_insert_member(key, JsonValue::Null) = value,
+        }
+    }
+    Ok(())
+}
+
+fn merge_leaf<'a>(
+    path: &str,
+    mapping: &mut JsonValue<'a>,
+    mut update: JsonValue<'a>,
+) -> Result<()> {
+    for (key, _) in mapping
+        .expect_object(path)?
+        .chain(update.expect_object(path)?)
+    {
+        let is_allowed = match key {
+            "fields" => true,
+            "copy_to" => list_copy_targets(mapping)
+                .iter()
+                .all(|target| list_copy_targets(&update).contains(target)),
+            _ => {
+                UPDATABLE_PARAMETERS.contains(&key)
+                    || get_parameter(mapping, key) == get_parameter(&update, key)
+            }
+        };
+        if !is_allowed {
+            let [old_value, new_value] =
+                [&*mapping, &update].map(|mapping| get_parameter(mapping, key));
+            return Err(create_conflict_error(format!(
+                "Mapper for [{path}] conflicts with existing mapper:\n\tCannot update parameter [{key:.100}] from [{old_value:.300}] to [{new_value:.300}]"
+            )));
+        }
+    }
+    if let Some(multi_fields) = update.remove_member("fields") {
+        merge_children(path, mapping, "fields", multi_fields)?;
+    }
+    for key in UPDATABLE_PARAMETERS.into_iter().chain(["copy_to"]) {
+        match update.remove_member(key) {
+            Some(value) => *mapping.get_or_insert_member(key, JsonValue::Null) = value,
+            None => drop(mapping.remove_member(key)),
+        }
+    }
+    Ok(())
+}
+
+fn list_copy_targets<'v, 'a>(mapping: &'v JsonValue<'a>) -> &'v [JsonValue<'a>] {
+    mapping
+        .find_member("copy_to")
+        .map_or(&[], JsonValue::list_elements)
+}
+
+/// Returns the effective value of a parameter, in a form that is equal for equal values.
+fn get_parameter(mapping: &JsonValue<'_>, key: &str) -> String {
+    let type_name = get_type_name(mapping).unwrap_or_default();
+    let default = match (key, type_name) {
+        ("doc_values", "text" | "binary")
+        | ("index", "binary")
+        | ("store" | "index_phrases", _) => "false",
+        ("index" | "doc_values" | "enabled", _) => "true",
+        ("analyzer", _) => "default",
+        ("index_options", _) => "positions",
+        ("term_vector", _) => "no",
+        ("format", _) => DateFormat::get_default().get_text(),
+        ("data_type", _) => "float",
+        _ => "null",
+    };
+    mapping
+        .find_member(key)
+        .map_or(default.to_owned(), format_canonically)
+}
+
+fn format_canonically(value: &JsonValue<'_>) -> String {
+    match (value, value.get_scalar_text()) {
+        (JsonValue::Object(members), _) => {
+            let format_member =
+                |(key, value): &(_, _)| format!("{key}={}", format_canonically(value));
+            let mut members: Vec<_> = members.iter().map(format_member).collect();
+            members.sort_unstable();
+            format!("{{{}}}", members.join(", "))
+        }
+        (_, Some(text)) => text.strip_suffix(".0").unwrap_or(text).to_owned(),
+        _ => value.to_string(),
+    }
+}

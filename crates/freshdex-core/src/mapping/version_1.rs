@@ -1,0 +1,61 @@
+//! Completes a definition of format version 1, which has its objects and date formats only in `mappings_json`.
+
+use super::join_path;
+use crate::date::DateFormat;
+use crate::json::JsonValue;
+use crate::schema::{Dynamic, ObjectMapping};
+use crate::{IndexDefinition, Result, Schema};
+
+pub(crate) fn complete_definition(definition: &mut IndexDefinition) -> Result<()> {
+    let schema = &mut definition.schema;
+    if !schema.objects.is_empty() {
+        return Ok(());
+    }
+    let mut mappings = JsonValue::parse_text(&definition.mappings_json)?;
+    // The default of that version.
+    let dynamic = mappings.get_or_insert_member("dynamic", JsonValue::String("false".into()));
+    let root = ObjectMapping {
+        dynamic: Some(Dynamic::parse_value(dynamic)?),
+        is_enabled: true,
+    };
+    schema.objects.insert(String::new(), root);
+    restore_children(schema, "", &mappings)?;
+    definition.mappings_json = mappings.to_string();
+    schema.limits.field_count = schema.limits.field_count.max(schema.count_mappings());
+    Ok(())
+}
+
+fn restore_children(schema: &mut Schema, parent_path: &str, parent: &JsonValue<'_>) -> Result<()> {
+    let children = parent
+        .find_member("properties")
+        .or(parent.find_member("fields"));
+    let Some(JsonValue::Object(children)) = children else {
+        return Ok(());
+    };
+    for (key, mapping) in children {
+        let path = join_path(parent_path, key);
+        for (length, _) in key.match_indices('.') {
+            schema
+                .objects
+                .entry(join_path(parent_path, &key[..length]))
+                .or_default();
+        }
+        let is_enabled = mapping
+            .find_member("enabled")
+            .is_none_or(|value| value.expect_boolean("enabled") != Ok(false));
+        match (schema.find_field(&path), mapping.find_member("format")) {
+            (Some(field_id), Some(JsonValue::String(text))) => {
+                let format = DateFormat::compile_with_default_forms(text)?;
+                schema.fields[usize::from(field_id)]
+                    .date_format
+                    .get_or_insert(Box::new(format));
+            }
+            (Some(_), _) => {}
+            (None, _) => schema.objects.entry(path.clone()).or_default().is_enabled = is_enabled,
+        }
+        if is_enabled {
+            restore_children(schema, &path, mapping)?;
+        }
+    }
+    Ok(())
+}
