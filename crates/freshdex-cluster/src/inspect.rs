@@ -1,5 +1,6 @@
 //! Reads a cluster's store as a recovery would, without changing it.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use freshdex_core::service::Index;
@@ -44,7 +45,7 @@ pub async fn inspect_catalog(store: &Store) -> Result<CatalogInspection> {
             .values()
             .map(|member| member.name.clone())
             .collect(),
-        indexes: state.indexes.values().map(create_inspector).collect(),
+        indexes: state.list_visible_indexes().map(create_inspector).collect(),
     })
 }
 
@@ -132,13 +133,18 @@ impl IndexInspector {
         reads_files: bool,
         inspection: &mut ShardInspection,
     ) {
-        let listing = self.store.list_objects(&key.to_files_directory()).await;
-        let sizes = listing.into_iter().collect();
+        let locations = manifest.locate_files(key);
+        let mut sizes = BTreeMap::new();
+        for key in locations.list_ancestors().chain([key]) {
+            sizes.extend(self.store.list_objects(&key.to_files_directory()).await);
+        }
         let verified_files = std::mem::take(&mut inspection.intact_files);
         for file in manifest.table.list_files() {
             let result = match verified_files.contains(file) {
                 true => Ok(()),
-                false => verify_stored_file(&self.store, key, file, &sizes, reads_files).await,
+                false => {
+                    verify_stored_file(&self.store, &locations, file, &sizes, reads_files).await
+                }
             };
             match result {
                 Ok(()) => inspection.intact_files.push(file.clone()),
@@ -176,6 +182,7 @@ impl fmt::Display for ShardInspection {
             revision,
             epoch,
             replay_point,
+            ancestors,
             ..
         }) = &self.manifest
         {
@@ -184,6 +191,9 @@ impl fmt::Display for ShardInspection {
                 "manifest: revision {revision}, epoch {epoch}, replay from epoch {} sequence {}",
                 replay_point.epoch, replay_point.sequence
             )?;
+            for ancestor in ancestors {
+                writeln!(formatter, "split from {}", ancestor.key.to_directory())?;
+            }
         }
         for line in &self.log_lines {
             writeln!(formatter, "{line}")?;

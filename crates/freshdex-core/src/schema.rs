@@ -12,6 +12,7 @@ use crate::mapping::{
 };
 use crate::placeholder::find_placeholder;
 use crate::schema_history::SchemaChange;
+use crate::service::IndexId;
 
 /// A shard's number within its index.
 pub type ShardId = u32;
@@ -32,6 +33,9 @@ pub struct IndexDefinition {
     pub version: u64,
     /// `None` until the cluster chooses a count at creation; see [`Self::get_shard_count`].
     pub shard_count: Option<u32>,
+    /// The ids that the index had before each of its splits, oldest first.
+    #[serde(default)]
+    pub ancestor_ids: Vec<IndexId>,
     /// Standbys per shard. `None` means one, where the cluster has a second node.
     pub replica_count: Option<u32>,
     /// Has no effect. Bulk loaders read it, change it and restore it.

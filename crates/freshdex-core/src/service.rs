@@ -16,7 +16,7 @@ use crate::pinned_index::PinnedIndex;
 use crate::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use crate::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
 
-/// Identifies one incarnation of an index name. Never reused.
+/// Identifies one incarnation of an index name, with one set of shards. Never reused.
 pub type IndexId = u64;
 
 /// An existing index.
@@ -24,6 +24,13 @@ pub type IndexId = u64;
 pub struct Index {
     pub id: IndexId,
     pub definition: Arc<IndexDefinition>,
+}
+
+impl Index {
+    /// Returns the id that the index was created with, which a split does not change.
+    pub fn get_original_id(&self) -> IndexId {
+        *self.definition.ancestor_ids.first().unwrap_or(&self.id)
+    }
 }
 
 /// The operations of one request that belong to one shard.
@@ -138,7 +145,8 @@ pub trait Service: Send + Sync + 'static {
     /// Releases the snapshots of an export. An unknown id has no effect.
     async fn close_export(&self, export_id: ExportId);
 
-    /// Returns the updated index once every node uses its settings. Standbys are added and removed afterward.
+    /// Returns the updated index once every node uses its settings, and after a split its new shards. Standbys are added
+    /// and removed afterward.
     async fn update_settings(&self, index_name: &str, update: &SettingsUpdate) -> Result<Index>;
 
     /// Returns when all earlier writes are in runs.

@@ -134,7 +134,7 @@ fn create_index_row(
         json!(health).as_str().unwrap_or_default().to_owned(),
         "open".to_owned(),
         index.definition.name.clone(),
-        index.id.to_string(),
+        index.get_original_id().to_string(),
         index.definition.get_shard_count().to_string(),
         index.definition.replica_count.unwrap_or(1).to_string(),
         shards

@@ -139,10 +139,11 @@ pub async fn describe_indexes(request: &mut Request<'_>) -> Result<Response, Api
     Ok(output.into_response(StatusCode::OK))
 }
 
-pub(super) fn describe_settings(Index { id, definition }: &Index) -> Value {
+pub(super) fn describe_settings(index: &Index) -> Value {
+    let definition = &index.definition;
     let mut settings = json!({
         "provided_name": definition.name,
-        "uuid": id.to_string(),
+        "uuid": index.get_original_id().to_string(),
         "number_of_shards": definition.get_shard_count().to_string(),
         "number_of_replicas": definition.replica_count.unwrap_or(1).to_string(),
         "gc_deletes": format!("{}ms", definition.delete_retention.as_millis()),

@@ -67,6 +67,7 @@ async fn refused_update_changes_no_setting() {
         (r#""color":1"#, "unknown setting [index.color]"),
         (r#""color":null"#, "settings_exception"),
         (r#""refresh_interval":"soon""#, "[refresh_interval]"),
+        (r#""number_of_shards":1"#, "must be a factor of [1]"),
         (r#""number_of_shards":1025"#, "[number_of_shards]"),
     ] {
         let body = format!(r#"{{"number_of_replicas":5,{setting}}}"#);

@@ -14,7 +14,7 @@ use freshdex_wal::Epoch;
 use freshdex_wal::envelope::{Format, Record};
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, IndexState, NodeDescriptor, NodeId, Placement};
+use super::{ClusterState, IndexState, NodeDescriptor, NodeId, Placement, Split};
 
 /// How long a holder of a version 1 record serves after a renewal.
 const VERSION_1_LEASE_MS: u64 = 1400;
@@ -198,6 +198,8 @@ struct StoredIndex {
     creation_token: u64,
     definition: Arc<IndexDefinition>,
     hash_ranges: BTreeMap<ShardId, HashRange>,
+    #[serde(default)]
+    split: Option<Split>,
 }
 
 impl From<&ClusterState> for StoredCatalog {
@@ -207,6 +209,7 @@ impl From<&ClusterState> for StoredCatalog {
             creation_token: state.creation_token,
             definition: state.index.definition.clone(),
             hash_ranges: state.index.definition.list_hash_ranges().collect(),
+            split: state.split,
         };
         Self {
             version: state.catalog_version,
@@ -244,6 +247,7 @@ impl LeaseRecord {
             creation_token,
             definition,
             hash_ranges,
+            split,
         } in catalog.indexes
         {
             let placements = stored.placements.remove(&id).unwrap_or_default();
@@ -262,6 +266,7 @@ impl LeaseRecord {
                     index,
                     creation_token,
                     shards,
+                    split,
                 },
             );
         }
@@ -370,6 +375,7 @@ impl LeaseRecordV1 {
                 },
                 creation_token: stored.creation_token,
                 shards: stored.shards.into_iter().map(convert_placement).collect(),
+                split: None,
             };
             (id, state)
         };

@@ -4,6 +4,7 @@ mod format;
 mod identity;
 mod persistence;
 mod progress;
+mod split;
 mod state;
 
 pub(crate) use self::format::{LeaseRecord, StateReference, StoredNode};
@@ -13,6 +14,7 @@ pub(crate) use self::persistence::{
     load_state, replace_record,
 };
 pub(crate) use self::progress::{IndexPublication, Watermark};
+pub(crate) use self::split::{Split, SplitPhase};
 pub(crate) use self::state::{
     ClusterState, INDEXES_DIRECTORY, IndexState, Placement, SUPPORTED_CLUSTER_VERSIONS, ShardKey,
 };

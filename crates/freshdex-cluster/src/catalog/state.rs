@@ -14,6 +14,8 @@ use freshdex_core::service::{Index, IndexId};
 use freshdex_wal::Epoch;
 use serde::{Deserialize, Serialize};
 
+use super::Split;
+
 /// The directory that holds every index's objects.
 pub(crate) const INDEXES_DIRECTORY: &str = "indexes";
 
@@ -101,6 +103,7 @@ pub(crate) struct IndexState {
     /// Lets a repeated creation request recognize its own index.
     pub creation_token: u64,
     pub shards: Vec<Placement>,
+    pub split: Option<Split>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -137,7 +140,7 @@ impl Placement {
 }
 
 impl ClusterState {
-    /// Returns the ids of all indexes so far. Each one that is not in `indexes` is permanently deleted.
+    /// Returns the ids of all indexes so far. Each one that is not in `indexes` is permanently deleted or split.
     pub(crate) fn get_assigned_index_ids(&self) -> Range<IndexId> {
         let first_id = u64::from(self.incarnation) * INDEX_IDS_PER_INCARNATION;
         first_id..first_id + self.created_index_count
@@ -173,8 +176,7 @@ impl ClusterState {
     }
 
     pub(crate) fn find_index(&self, name: &str) -> Option<&IndexState> {
-        self.indexes
-            .values()
+        self.list_visible_indexes()
             .find(|state| state.index.definition.name == name)
     }
 

@@ -98,6 +98,7 @@ pub(crate) struct ShardParticipant {
     watermark: Option<Timestamp>,
     watermark_time: Time,
     resolution_timer: ResolutionTimer,
+    has_final_freeze: bool,
 }
 
 impl ShardParticipant {
@@ -131,6 +132,7 @@ impl ShardParticipant {
             watermark: None,
             watermark_time: Time::ZERO,
             resolution_timer: ResolutionTimer::default(),
+            has_final_freeze: false,
         };
         context.observe_clock(highest_prepare_timestamp.to_micros());
         for ReplayedPrepare {
@@ -232,6 +234,7 @@ impl ShardParticipant {
             (participant.shard_id, participant.epoch) == (self.key.shard_id, self.epoch)
         };
         if self.watermark.is_none()
+            || self.has_final_freeze
             || !batch.participants.iter().any(is_named)
             || self.refusals.contains_key(&batch.id)
             || prepare_timestamp.duration_since(not_before) > MAX_PREPARE_AGE
@@ -282,6 +285,15 @@ impl ShardParticipant {
             payload: Payload::Freeze,
         };
         self.log_prepare(context, not_before, batch)
+    }
+
+    /// Logs the last batch of this epoch: a freeze that commits after all others. Returns its timestamp, once.
+    pub(crate) fn log_final_freeze(&mut self, context: &mut Context) -> Option<Timestamp> {
+        if !self.undecided.is_empty() || !self.log_freeze(context) {
+            return None;
+        }
+        self.has_final_freeze = true;
+        Some(self.highest_prepare_timestamp)
     }
 
     pub(crate) fn poll_segment(&mut self, context: &mut Context) -> Option<SegmentUpload> {

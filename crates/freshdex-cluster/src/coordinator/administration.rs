@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 
 use super::progress::IndexProgress;
 use super::{Coordinator, CoordinatorEvent, CoordinatorHost};
-use crate::catalog::{IndexState, Placement};
+use crate::catalog::{IndexState, Placement, Split};
 use crate::rpc::{Context, Request, RequestKind};
 
 /// Bounds the size of the catalog and of every publication.
@@ -32,7 +32,7 @@ pub(crate) enum Administration {
         /// An earlier attempt may have deleted the index.
         is_repeated: bool,
     },
-    /// Changes nothing unless the index still equals `expected`.
+    /// Changes nothing unless the index still equals `expected`. Another shard count only starts a split.
     ReplaceDefinition {
         expected: Index,
         definition: Arc<IndexDefinition>,
@@ -41,6 +41,7 @@ pub(crate) enum Administration {
         change: CatalogChange,
         token: u64,
     },
+    CancelSplit(Split),
     SetMergesPaused(bool),
     GetStatus,
 }
@@ -103,7 +104,7 @@ impl Coordinator {
                 index_id,
                 is_repeated,
             } => {
-                let is_deleted = self.delete_index(index_id);
+                let is_deleted = self.delete_with_descendants(index_id);
                 (is_deleted || is_repeated)
                     .then_some(AdministrationReply::Done)
                     .ok_or_else(|| {
@@ -116,10 +117,13 @@ impl Coordinator {
             Administration::ReplaceDefinition {
                 expected,
                 definition,
-            } => self.change_definition(&expected, &definition),
+            } => self.change_definition(context, &expected, &definition),
             Administration::ChangeCatalog { change, token } => self
                 .change_catalog(change, token)
                 .map(|()| AdministrationReply::Done),
+            Administration::CancelSplit(split) => {
+                self.cancel_split(split).map(|()| AdministrationReply::Done)
+            }
             Administration::SetMergesPaused(is_paused) => {
                 self.state.merges_paused = is_paused;
                 Ok(AdministrationReply::Done)
@@ -153,13 +157,24 @@ impl Coordinator {
 
     fn change_definition(
         &mut self,
+        context: &Context,
         expected: &Index,
         definition: &IndexDefinition,
     ) -> Result<AdministrationReply> {
         if self.state.find_definition_version(expected.id) != Some(expected.definition.version) {
             return Ok(AdministrationReply::Conflict);
         }
-        self.replace_definition(expected.id, definition.clone());
+        let shard_count = expected.definition.shard_count;
+        if definition.shard_count != shard_count {
+            self.start_split(context, expected.id, definition.get_shard_count())?;
+        }
+        let definition = IndexDefinition {
+            shard_count,
+            ..definition.clone()
+        };
+        if definition != *expected.definition {
+            self.replace_definition(expected.id, definition);
+        }
         Ok(AdministrationReply::Index(
             self.state.indexes[&expected.id].index.clone(),
         ))
@@ -176,6 +191,7 @@ impl Coordinator {
             self.state.catalog_version += 1;
             definition.version = self.state.catalog_version;
             state.index.definition = Arc::new(definition);
+            self.update_successor_definition(index_id);
         }
     }
 
@@ -217,14 +233,24 @@ impl Coordinator {
         self.admit_aliases(definition)?;
         let default_shard_count = self.state.members.len().max(MIN_DEFAULT_SHARD_COUNT) as u32;
         let shard_count = definition.shard_count.unwrap_or(default_shard_count);
-        let definition = Arc::new(IndexDefinition {
+        let definition = IndexDefinition {
             shard_count: Some(shard_count),
-            version: self.state.catalog_version + 1,
             ..definition.clone()
-        });
+        };
+        Ok(self.insert_index(definition, creation_token))
+    }
+
+    /// Adds an index under the next id.
+    pub(super) fn insert_index(
+        &mut self,
+        mut definition: IndexDefinition,
+        creation_token: u64,
+    ) -> Index {
+        let shard_count = definition.get_shard_count();
+        definition.version = self.state.catalog_version + 1;
         let index = Index {
             id: self.state.get_assigned_index_ids().end,
-            definition,
+            definition: Arc::new(definition),
         };
         let shards = vec![Placement::default(); shard_count as usize];
         self.state.created_index_count += 1;
@@ -237,8 +263,9 @@ impl Coordinator {
                 index: index.clone(),
                 creation_token,
                 shards,
+                split: None,
             },
         );
-        Ok(index)
+        index
     }
 }

@@ -1,5 +1,6 @@
-//! Deletes the objects of deleted indexes, replaced states and registrations.
+//! Deletes the objects of deleted and split indexes, replaced states and registrations.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,6 +8,7 @@ use freshdex_core::service::IndexId;
 use freshdex_runtime::{Executor, TaskHandle, Time};
 use freshdex_wal::Store;
 
+use super::ancestors::collect_ancestors;
 use super::registry::delete_registrations;
 use crate::catalog::{
     ClusterState, DurableState, INDEXES_DIRECTORY, StateReference, collect_state_objects,
@@ -14,7 +16,7 @@ use crate::catalog::{
 use crate::rpc::Context;
 
 /// A replaced state is kept at least this long, for a copy of the prefix that is in progress.
-const COLLECTION_INTERVAL: Duration = Duration::from_secs(120);
+pub(super) const COLLECTION_INTERVAL: Duration = Duration::from_secs(120);
 
 pub(super) struct Collector {
     deleted_index_count: u64,
@@ -23,6 +25,8 @@ pub(super) struct Collector {
     oldest_kept: StateReference,
     index_task: Option<TaskHandle>,
     state_task: Option<TaskHandle>,
+    /// One for each index that has been split.
+    ancestor_tasks: BTreeMap<IndexId, TaskHandle>,
 }
 
 impl Collector {
@@ -33,6 +37,7 @@ impl Collector {
             oldest_kept: durable.record.value.state,
             index_task: None,
             state_task: None,
+            ancestor_tasks: BTreeMap::new(),
         }
     }
 
@@ -53,6 +58,18 @@ impl Collector {
             let task = delete_indexes(store.clone(), durable.state.clone());
             self.index_task = Some(context.runtime.spawn(Executor::Transfer, task));
         }
+        let indexes = &durable.state.indexes;
+        self.ancestor_tasks
+            .retain(|index_id, _| indexes.contains_key(index_id));
+        for (&index_id, index) in indexes {
+            if index.split.is_none() && !index.index.definition.ancestor_ids.is_empty() {
+                self.ancestor_tasks.entry(index_id).or_insert_with(|| {
+                    let task =
+                        collect_ancestors(context.runtime.clone(), store.clone(), index.clone());
+                    context.runtime.spawn(Executor::Transfer, task)
+                });
+            }
+        }
         if is_period_over {
             self.last_period_time = context.now;
             let oldest_kept = std::mem::replace(&mut self.oldest_kept, durable.record.value.state);
@@ -68,7 +85,11 @@ impl Collector {
 
 async fn delete_indexes(store: Store, state: Arc<ClusterState>) {
     let assigned_ids = state.get_assigned_index_ids();
-    let is_deleted = |id: &IndexId| assigned_ids.contains(id) && !state.indexes.contains_key(id);
+    let is_deleted = |id: &IndexId| {
+        assigned_ids.contains(id)
+            && !state.indexes.contains_key(id)
+            && state.find_descendant(*id).is_none()
+    };
     let names = store.list_directories(INDEXES_DIRECTORY).await;
     for index_id in names
         .iter()

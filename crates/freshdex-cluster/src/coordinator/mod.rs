@@ -1,6 +1,7 @@
 //! The coordinator: the leased role that detects failures, places shards and publishes read timestamps.
 
 pub(crate) mod administration;
+mod ancestors;
 mod catalog_changes;
 mod collector;
 mod election;
@@ -18,6 +19,7 @@ mod registry;
 mod renewal;
 mod results;
 mod schedule;
+mod split;
 mod status;
 mod store_task;
 mod subscriber;
@@ -46,6 +48,7 @@ use self::progress::IndexProgress;
 use self::publisher::Publisher;
 use self::renewal::LeaseRenewal;
 use self::results::ResultRelay;
+use self::split::SplitTimers;
 use self::view::Routing;
 use crate::catalog::{ClusterState, NodeId, Placement, ShardKey};
 use crate::flow::pacer::Pacer;
@@ -83,6 +86,7 @@ pub(crate) struct Coordinator {
     result_relay: ResultRelay,
     deferred_replies: Vec<DeferredReply>,
     collector: Collector,
+    split_timers: SplitTimers,
 }
 
 impl Coordinator {
@@ -146,6 +150,7 @@ impl Coordinator {
             publisher: Publisher::new(&state, term_start),
             result_relay: ResultRelay::default(),
             deferred_replies: Vec::new(),
+            split_timers: SplitTimers::new(),
             state,
         }
     }
@@ -390,7 +395,14 @@ impl Coordinator {
                 Self::get_shard_condition(&self.progress[&key.index_id], key, placement)
             },
         };
+        let hidden_indexes: Vec<_> = self
+            .state
+            .indexes
+            .extract_if(.., |_, index| index.is_hidden())
+            .collect();
         placement::update_placement(&mut self.state, &input);
+        self.state.indexes.extend(hidden_indexes);
+        self.advance_splits(context);
     }
 
     /// Returns whether a read timestamp has advanced.
@@ -408,6 +420,7 @@ impl Coordinator {
                 health,
                 limit,
             );
+            progress.publication.is_writable &= !durable.state.is_index_closed(*index_id);
             progress.publication.definition_version = durable
                 .state
                 .find_definition_version(*index_id)

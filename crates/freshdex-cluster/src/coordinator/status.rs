@@ -13,7 +13,7 @@ use crate::catalog::{IndexState, NodeId, Placement, ShardKey};
 impl Coordinator {
     pub(super) fn get_status(&self, now: Time) -> ClusterStatus {
         let mut shards = Vec::new();
-        for index in self.state.indexes.values() {
+        for index in self.state.list_visible_indexes() {
             shards.extend(
                 index
                     .list_placements()
@@ -151,6 +151,9 @@ impl Coordinator {
         if let Some(failure) = self.find_failure(key, placement.list_replicas()) {
             return Some(failure);
         }
+        if let Some(failure) = self.find_child_failure(index, key) {
+            return Some(format!("the split is delayed: {failure}"));
+        }
         let is_behind = |replica: &NodeId| !condition.serving_replicas.contains(replica);
         if let Some(replica) = placement.list_replicas().find(is_behind) {
             let name = self.get_member_name(replica);
@@ -174,6 +177,14 @@ impl Coordinator {
         replicas
             .into_iter()
             .find_map(|replica| failures.get(&replica).cloned())
+    }
+
+    fn find_child_failure(&self, index: &IndexState, key: ShardKey) -> Option<String> {
+        let successor = &self.state.indexes[&index.find_own_split()?.successor_id];
+        successor
+            .list_placements()
+            .filter(|(child_key, _)| self.state.find_parent(*child_key) == Some(key))
+            .find_map(|(child_key, child)| self.find_failure(child_key, child.list_replicas()))
     }
 
     fn get_member_name(&self, node_id: NodeId) -> String {

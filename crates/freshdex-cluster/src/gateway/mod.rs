@@ -16,6 +16,7 @@ mod scoring;
 mod scroll;
 mod search;
 mod service;
+mod settings;
 mod view;
 pub(crate) mod write;
 

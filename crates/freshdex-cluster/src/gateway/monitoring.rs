@@ -59,18 +59,21 @@ impl Gateway {
 
     /// Returns the status while this node has no coordinator: the shards of `state` exist, and none can be used.
     pub(super) fn create_outage_status(&self, state: &ClusterState) -> ClusterStatus {
-        let shards = state.list_placements().map(|(key, placement)| ShardStatus {
-            index: state.indexes[&key.index_id].index.definition.name.clone(),
-            shard: key.shard_id,
-            health: Health::Red,
-            reason: None,
-            epoch: placement.epoch,
-            owner: None,
-            standbys: Vec::new(),
-            recovering_standbys: Vec::new(),
-            read_timestamp: Timestamp::ZERO,
-            tiers: TierStatistics::default(),
-        });
+        let shards = state
+            .list_visible_indexes()
+            .flat_map(|index| index.list_placements())
+            .map(|(key, placement)| ShardStatus {
+                index: state.indexes[&key.index_id].index.definition.name.clone(),
+                shard: key.shard_id,
+                health: Health::Red,
+                reason: None,
+                epoch: placement.epoch,
+                owner: None,
+                standbys: Vec::new(),
+                recovering_standbys: Vec::new(),
+                read_timestamp: Timestamp::ZERO,
+                tiers: TierStatistics::default(),
+            });
         ClusterStatus {
             health: Health::Red,
             reason: Some(self.coordinator.explain_outage().to_string()),

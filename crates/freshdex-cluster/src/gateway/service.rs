@@ -101,8 +101,18 @@ impl Gateway {
         })
     }
 
-    /// Freezes every shard, and waits until each owner has flushed that far or, with `is_merge`, merged that far.
+    /// Starts again on the children if the index is split meanwhile.
     async fn run_maintenance(&self, index: &Index, is_merge: bool) -> Result<()> {
+        let mut index = index.clone();
+        while let Err(error) = self.maintain_shards(&index, is_merge).await {
+            let state = self.endpoint.state.load();
+            index = state.find_descendant(index.id).ok_or(error)?.index.clone();
+        }
+        Ok(())
+    }
+
+    /// Freezes every shard, and waits until each owner has flushed that far or, with `is_merge`, merged that far.
+    async fn maintain_shards(&self, index: &Index, is_merge: bool) -> Result<()> {
         let freeze_timestamp = self.submit_write(index, None).await?.commit_timestamp;
         let merge_through = if is_merge {
             freeze_timestamp
@@ -234,8 +244,7 @@ impl Service for Gateway {
         Ok(self
             .load_current_state()
             .await?
-            .indexes
-            .values()
+            .list_visible_indexes()
             .map(|state| state.index.clone())
             .collect())
     }
@@ -292,11 +301,7 @@ impl Service for Gateway {
     }
 
     async fn update_settings(&self, index_name: &str, update: &SettingsUpdate) -> Result<Index> {
-        self.change_definition(
-            index_name,
-            |definition| Ok(update.apply_update(definition)?),
-        )
-        .await
+        self.change_settings(index_name, update).await
     }
 
     async fn flush_index(&self, index: &Index) -> Result<()> {

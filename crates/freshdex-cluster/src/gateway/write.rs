@@ -232,6 +232,9 @@ impl WriteDispatcher {
         let state = context.state.clone();
         self.indexes.retain(|index_id, index| {
             let Some(index_state) = state.indexes.get(index_id) else {
+                if state.find_descendant(*index_id).is_some() {
+                    index.abandon_batches();
+                }
                 index.fail_all_requests();
                 return false;
             };
@@ -483,6 +486,15 @@ impl IndexDispatcher {
                     "a shard of the index accepted no write for {timeout:?}"
                 )),
             });
+        }
+    }
+
+    /// The children have the batches that were committed, so their requests must not be repeated.
+    fn abandon_batches(&mut self) {
+        for batch in std::mem::take(&mut self.batches).into_values() {
+            batch.fail_as_unknown(
+                "the index was split before the outcome of the write was known".to_owned(),
+            );
         }
     }
 

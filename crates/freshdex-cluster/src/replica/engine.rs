@@ -156,6 +156,8 @@ impl Engine {
             .record_read_timestamp(context.now, publication.read_timestamp);
         let sources = self.storage.shard.release_snapshots_before(oldest_snapshot);
         self.storage.signals.lock().settled_through = publication.settled_through;
+        let split_phase = context.state.find_split_phase(self.events.key.index_id);
+        self.storage.signals.lock().is_splitting = split_phase.is_some();
         self.history
             .forget_outcomes(context.now, publication.settled_through);
         let flushed_timestamp = self.storage.get_manifest().table.get_flushed_timestamp();
@@ -208,11 +210,12 @@ impl Engine {
         let source_fraction = self.statistics.source_count as f64 / f64::from(MAX_SOURCE_COUNT);
         let memtable_level = memtable_count + 4.0 - MEMTABLES_WITHOUT_PRESSURE as f64;
         let merge_level = run_fraction.max(source_fraction) * 12.0 - 4.0;
-        let min_level = if self.storage.is_merge_forced() {
-            4.0
-        } else {
-            0.0
-        };
+        let min_level =
+            if self.storage.is_merge_forced() || self.storage.signals.lock().is_splitting {
+                4.0
+            } else {
+                0.0
+            };
         memtable_level.max(merge_level).clamp(min_level, 8.0)
     }
 

@@ -20,6 +20,7 @@ use super::recovery::MAX_CONCURRENT_DOWNLOAD_MIB;
 use super::retained_snapshots::RetainedSnapshots;
 use super::storage::ReplicaStorage;
 use super::storage::cache::Cache;
+use super::storage::preload::Preloads;
 use crate::catalog::{IndexState, NodeId, ShardKey};
 use crate::config::NodeConfig;
 use crate::flow::throttle::TransferThrottle;
@@ -37,6 +38,7 @@ pub(crate) struct ReplicaHost {
     /// Of the open replicas.
     pub storages: ArcSwap<BTreeMap<ShardKey, Arc<ReplicaStorage>>>,
     pub pins: Pins,
+    pub(super) preloads: Preloads,
     pub(super) retained_snapshots: RetainedSnapshots,
     pub query_permits: Semaphore,
     pub download_permits: Semaphore,
@@ -67,6 +69,7 @@ impl ReplicaHost {
             cache,
             storages: ArcSwap::default(),
             pins: Pins::default(),
+            preloads: Preloads::default(),
             retained_snapshots: RetainedSnapshots::default(),
             query_permits: Semaphore::new(MAX_PENDING_QUERIES),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),

@@ -17,6 +17,7 @@ use super::owner::Owner;
 use super::recovery::{OpenReplica, OpenStorage, Takeover, open_standby, take_over_shard};
 use super::storage::ReplicaStorage;
 use super::storage::maintenance::{follow_manifests, maintain_storage};
+use super::storage::preload::Preloader;
 use super::stream::StreamReceiver;
 use super::{
     EventSender, OwnerReport, ReplicaEvent, ReplicaHost, ReplicaReport, ReplicaState, Replication,
@@ -35,6 +36,8 @@ pub(super) struct Replica {
     /// The newest epoch that this replica has had a WAL writer for. No epoch gets a second one.
     last_writer_epoch: Epoch,
     engine: Option<Engine>,
+    /// Of the child of a split, until it is open.
+    preloader: Option<Preloader>,
     role: Role,
     /// Why the replica last failed, until it has taken up its role.
     failure: Option<String>,
@@ -77,6 +80,10 @@ impl Replica {
             owned_epoch: None,
             last_writer_epoch: 0,
             engine: None,
+            preloader: context
+                .state
+                .find_parent(key)
+                .map(|parent_key| Preloader::start(host, key, parent_key)),
             role: Role::New,
             failure: None,
             events,
@@ -146,6 +153,7 @@ impl Replica {
 
     fn open_engine(&mut self, context: &mut Context, (storage, writer): OpenStorage) {
         self.close_engine(context);
+        self.preloader = None;
         let key = self.events.key;
         update_storages(&self.events.host, |storages| {
             drop(storages.insert(key, storage.clone()))
@@ -368,9 +376,11 @@ impl Replica {
         let (applied, pressure) = engine.map_or((None, 0.0), |engine| {
             (engine.applied, engine.get_pressure())
         });
+        let preload = self.preloader.as_ref().and_then(Preloader::get_outcome);
         let state = match (engine, &self.role) {
             (Some(_), _) => ReplicaState::Open,
             (None, Role::Failed { .. }) => ReplicaState::Failed,
+            (None, _) if preload == Some(Ok(())) => ReplicaState::Preloaded,
             (None, _) => ReplicaState::Opening,
         };
         ReplicaReport {
@@ -379,7 +389,10 @@ impl Replica {
             applied,
             pressure,
             owner,
-            failure: self.failure.clone(),
+            failure: self
+                .failure
+                .clone()
+                .or_else(|| Some(preload?.err()?.message)),
         }
     }
 

@@ -27,6 +27,8 @@ const VERSION_1_SEGMENT_COUNT: usize = 256;
 pub(crate) struct ReplicaPosition {
     pub received_through: Timestamp,
     pub replay_point: LogPosition,
+    /// The batches up to here were in the logs of ancestors.
+    pub inherited_through: Timestamp,
 }
 
 impl ReplicaPosition {
@@ -34,6 +36,7 @@ impl ReplicaPosition {
         Self {
             received_through: manifest.table.get_flushed_timestamp(),
             replay_point: manifest.replay_point,
+            inherited_through: manifest.get_inherited_timestamp(),
         }
     }
 }
@@ -85,7 +88,9 @@ impl LogRequirements {
         Ok(Self {
             committed_batches: committed_batches.collect(),
             bounds: log.bounds,
-            flushed_through: manifest.table.get_flushed_timestamp(),
+            flushed_through: Some(manifest.table.get_flushed_timestamp())
+                .filter(|timestamp| *timestamp > manifest.get_inherited_timestamp())
+                .unwrap_or_default(),
         })
     }
 
@@ -121,7 +126,7 @@ impl LogRequirements {
             .epochs
             .first()
             .is_some_and(|epoch| epoch.end > start);
-        if position.received_through > Timestamp::ZERO && !has_first_segment {
+        if position.received_through > position.inherited_through && !has_first_segment {
             return Err(create_error(start, "it is the replay point"));
         }
         let open_epoch = content.epochs.iter().find(|epoch| !epoch.is_sealed);

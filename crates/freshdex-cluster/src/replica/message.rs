@@ -69,6 +69,8 @@ pub(crate) struct ReplicaReport {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum ReplicaState {
     Opening,
+    /// The child of a split has loaded a recent manifest of its parent.
+    Preloaded,
     /// It waits before it tries to open again.
     Failed,
     /// It has loaded the shard, whether or not it is caught up.

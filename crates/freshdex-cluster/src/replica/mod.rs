@@ -16,6 +16,7 @@ mod recovery;
 pub(crate) mod requests;
 mod retained_snapshots;
 mod retention;
+mod split;
 pub(crate) mod storage;
 mod stream;
 
@@ -238,6 +239,7 @@ impl ReplicaSet {
                 let is_current =
                     context.state.find_definition_version(key.index_id) == Some(definition_version);
                 let is_logged = is_current
+                    && !context.state.is_index_closed(key.index_id)
                     && self.find_owner(key).is_some_and(|(owner, _)| {
                         if matches!(batch.payload, Payload::Operations(_)) {
                             owner.schedule_freeze(context);

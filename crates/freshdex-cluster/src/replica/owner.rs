@@ -112,6 +112,12 @@ impl Owner {
 
     /// Logs a freeze if one is due. `engine.statistics` must be fresh.
     pub(super) fn check_freeze(&mut self, context: &mut Context, engine: &Engine) {
+        if context.state.is_index_closed(self.events.key.index_id) {
+            if let Some(timestamp) = self.participant.log_final_freeze(context) {
+                engine.storage.signals.lock().final_freeze = Some(timestamp);
+            }
+            return;
+        }
         if engine
             .applied
             .is_none_or(|applied| applied.timestamp < self.freeze_prepare_timestamp)
@@ -127,6 +133,8 @@ impl Owner {
             || self
                 .freeze_deadline
                 .is_some_and(|deadline| context.now >= deadline)
+            || (engine.statistics.active_memtable_since.is_some()
+                && engine.storage.needs_freeze_for_split())
             || engine.storage.is_freeze_requested();
         if is_due && self.participant.log_freeze(context) {
             (self.freeze_prepare_timestamp, self.freeze_deadline) =

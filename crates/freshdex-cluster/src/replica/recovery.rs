@@ -44,6 +44,7 @@ impl OpenReplica {
             position: ReplicaPosition {
                 received_through: engine.history.get_last_timestamp(),
                 replay_point: engine.history.get_replay_point(),
+                inherited_through: engine.storage.get_manifest().get_inherited_timestamp(),
             },
             has_been_active: engine.applied.is_some(),
         }
@@ -56,8 +57,10 @@ impl OpenReplica {
 pub(super) async fn open_standby(events: &EventSender) -> Result<OpenStorage> {
     let (host, key) = (&events.host, events.key);
     host.check_quarantine(key).await?;
+    host.wait_for_stored_manifest(key).await?;
     let index = host.find_index(key)?;
-    let object = ManifestObject::new(&host.transfer_store, &index, key);
+    let mut object = ManifestObject::new(&host.transfer_store, &index, key);
+    object.must_exist |= !index.index.definition.ancestor_ids.is_empty();
     let manifest = object.read_manifest().await?;
     let size_mib = manifest
         .table
@@ -83,6 +86,7 @@ pub(super) async fn take_over_shard(
 ) -> Result<Option<Takeover>> {
     let (host, key) = (&events.host, events.key);
     host.check_quarantine(key).await?;
+    let initial = host.wait_for_initial_manifest(key).await?;
     let store = &host.control_store.with_class(RequestClass::Recovery);
     let index = host.find_index(key)?;
     let is_failover = replica
@@ -99,7 +103,7 @@ pub(super) async fn take_over_shard(
     let mut object = ManifestObject::new(store, &index, key);
     object.must_exist |= requirements.requires_manifests() || installed.revision > 0;
     // From here on no former owner can commit a manifest, so the replay point and the files stay where they are.
-    let claim = object.claim_manifest(host.endpoint.member.id, epoch, &installed);
+    let claim = object.claim_manifest(host.endpoint.member.id, epoch, &installed, &initial);
     let Some(manifest) = claim.await? else {
         return Ok(None);
     };

@@ -77,6 +77,7 @@ pub(crate) fn create_definition(name: &str, body: &JsonValue<'_>) -> Result<Inde
         name: name.to_owned(),
         version: 0,
         shard_count: None,
+        ancestor_ids: Vec::new(),
         replica_count: None,
         refresh_interval: None,
         delete_retention: DEFAULT_DELETE_RETENTION,

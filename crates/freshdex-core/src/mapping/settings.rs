@@ -206,12 +206,13 @@ impl SettingsUpdate {
                 return Err(SettingsError::Unknown(key));
             }
         }
-        if updated.shard_count != definition.shard_count {
-            let index_name = updated.name;
-            return Err(SettingsError::Static {
-                key: "number_of_shards".to_owned(),
-                index_name,
-            });
+        let current_count = definition.get_shard_count();
+        let requested_count = updated.get_shard_count();
+        if !requested_count.is_multiple_of(current_count) {
+            return Err(SettingsError::Invalid(Error::invalid_request(format!(
+                "the number of source shards [{current_count}] of index [{}] must be a factor of [{requested_count}]",
+                definition.name
+            ))));
         }
         Ok(updated)
     }

@@ -18,7 +18,8 @@ use crate::stored::StoredSegmentWriter;
 use crate::table::Table;
 
 impl JobPlanner {
-    /// Returns the next inherited file and its rewrite. Indexes come first, because queries pass their dead entries.
+    /// Returns the next inherited file and its rewrite. Indexes come first, because queries pass their dead entries,
+    /// and then the lowest numbers in the name, because the oldest files have the most.
     pub fn plan_inherited_rewrite(
         &self,
         name_prefix: &str,
@@ -39,10 +40,9 @@ impl JobPlanner {
                 source.is_inherited && !self.reservations.is_reserved(&source.file.name)
             })
             .min_by_key(|&(family_id, _, source)| {
-                (
-                    self.get_index_limits(family_id).is_none(),
-                    &source.file.name,
-                )
+                let is_stored = self.get_index_limits(family_id).is_none();
+                let numbers = source.file.name.split('-').map(|part| (part.len(), part));
+                (is_stored, numbers.collect::<Vec<_>>())
             })?;
         let file = source.file.clone();
         let kind = JobKind::Merge {

@@ -17,6 +17,7 @@ fn create_state(shard_count: usize) -> ClusterState {
         index,
         creation_token: 0,
         shards: vec![Placement::default(); shard_count],
+        split: None,
     };
     ClusterState {
         indexes: [(0, index)].into(),

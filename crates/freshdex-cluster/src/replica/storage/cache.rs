@@ -28,6 +28,13 @@ pub trait Cache: Send + Sync + 'static {
     fn open_directory(&self, name: &str) -> io::Result<Arc<dyn CacheDirectory>>;
     fn list_directories(&self) -> Vec<String>;
     fn remove_directory(&self, name: &str);
+    /// Makes the file `name` of one directory a file of another one too, without taking space.
+    fn link_file(
+        &self,
+        name: &str,
+        source_directory: &str,
+        target_directory: &str,
+    ) -> io::Result<()>;
     /// Returns how many more bytes fit.
     fn get_free_bytes(&self) -> u64;
     /// Returns how often creating or writing a table file has failed.
@@ -192,6 +199,20 @@ impl Cache for DiskCache {
 
     fn list_directories(&self) -> Vec<String> {
         list_names(&self.root)
+    }
+
+    fn link_file(
+        &self,
+        name: &str,
+        source_directory: &str,
+        target_directory: &str,
+    ) -> io::Result<()> {
+        let target_directory = self.root.join(target_directory);
+        fs::create_dir_all(&target_directory)?;
+        fs::hard_link(
+            self.root.join(source_directory).join(name),
+            target_directory.join(name),
+        )
     }
 
     fn remove_directory(&self, name: &str) {
@@ -410,6 +431,24 @@ impl Cache for MemoryCache {
 
     fn list_directories(&self) -> Vec<String> {
         self.directories.lock().keys().cloned().collect()
+    }
+
+    fn link_file(
+        &self,
+        name: &str,
+        source_directory: &str,
+        target_directory: &str,
+    ) -> io::Result<()> {
+        let mut directories = self.directories.lock();
+        let source = directories
+            .get(source_directory)
+            .ok_or(io::ErrorKind::NotFound)?;
+        let content = source.open_file(name)?;
+        directories
+            .entry(target_directory.to_owned())
+            .or_default()
+            .insert_file(name, content);
+        Ok(())
     }
 
     fn remove_directory(&self, name: &str) {

@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use freshdex_core::{Result, Timestamp};
+use freshdex_shard::FileReference;
 use freshdex_wal::{Epoch, list_obsolete_segments};
 use parking_lot::Mutex;
 
@@ -21,7 +22,7 @@ const LATE_COLLECTION_DELAY: Duration = Duration::from_secs(60);
 /// No deletion starts later than this after the confirmation of the manifest.
 const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(5);
 
-/// A job's files are named `<epoch>-<job number>-...`, so no name is ever used twice.
+/// A job's files are named `<file epoch>-<job number>-...`, so no name is ever used twice.
 #[derive(Clone, Default)]
 pub(super) struct JobNumbers {
     pub next: u64,
@@ -100,13 +101,14 @@ async fn collect_garbage(
         .list_files()
         .map(|file| file.name.as_str())
         .collect();
-    let is_garbage =
-        |name: &str| !used_names.contains(name) && jobs.is_finished(manifest.epoch, name);
+    let is_garbage = |name: &str| {
+        !used_names.contains(name) && jobs.is_finished(manifest.get_file_epoch(), name)
+    };
     let mut cached_names = files.cache.list_cached_files();
     cached_names.retain(|name| is_garbage(name));
     files.remove_cached_files(cached_names).await;
 
-    let chunks = files.list_stored_chunks().await;
+    let mut chunks = files.list_stored_chunks(storage.key).await;
     let mut paths = list_obsolete_segments(
         store,
         &storage.key.to_wal_directory(),
@@ -115,6 +117,10 @@ async fn collect_garbage(
     .await;
     let unused_chunks = chunks.iter().filter(|(_, name)| is_garbage(name));
     paths.extend(unused_chunks.map(|(path, _)| path.clone()));
+    // The coordinator deletes in these directories.
+    for key in files.list_used_ancestors(&manifest) {
+        chunks.extend(files.list_stored_chunks(key).await);
+    }
 
     let deadline = host.runtime.get_time() + CONFIRMATION_VALIDITY;
     let stored = storage
@@ -126,7 +132,13 @@ async fn collect_garbage(
         return Ok(CollectionOutcome::Fenced);
     }
     let is_complete = store.delete_objects_before(&paths, deadline).await;
-    for file in manifest.table.list_files().collect::<Vec<_>>() {
+    let is_listed = |file: &&FileReference| used_names.contains(file.name.as_str());
+    for file in stored
+        .table
+        .list_files()
+        .filter(is_listed)
+        .collect::<Vec<_>>()
+    {
         files.repair_stored_file(host, file, &chunks).await?;
     }
     Ok(match is_complete {

@@ -15,6 +15,7 @@ use freshdex_wal::Store;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::cache::CacheDirectory;
+use super::lineage::FileLocations;
 use crate::catalog::ShardKey;
 use crate::flow::throttle::{Direction, TransferLimit};
 use crate::metrics::Counter;
@@ -33,7 +34,7 @@ const CHUNK_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) struct ShardFiles {
     store: Store,
     runtime: Runtime,
-    key: ShardKey,
+    pub locations: FileLocations,
     pub cache: Arc<dyn CacheDirectory>,
 }
 
@@ -49,27 +50,31 @@ fn count_chunks(file: &FileReference) -> usize {
     (file.size_bytes as usize).div_ceil(CHUNK_BYTES)
 }
 
-fn create_corruption_error(key: ShardKey, file: &FileReference) -> Error {
-    let directory = key.to_files_directory();
+fn create_corruption_error(locations: &FileLocations, file: &FileReference) -> Error {
+    let directory = locations.find_writer(&file.name).to_files_directory();
     Error::internal(format!(
         "file {directory}/{} is corrupt: its size or checksum is wrong",
         file.name
     ))
 }
 
-fn get_chunk_path(key: ShardKey, file: &FileReference, chunk_index: usize) -> String {
-    format!("{}/{}/{chunk_index}", key.to_files_directory(), file.name)
+impl FileLocations {
+    pub(crate) fn list_chunk_paths(&self, file: &FileReference) -> Vec<String> {
+        let directory = self.find_writer(&file.name).to_files_directory();
+        let format_path = |chunk_index| format!("{directory}/{}/{chunk_index}", file.name);
+        (0..count_chunks(file)).map(format_path).collect()
+    }
 }
 
 /// Checks a file against the `sizes` of the stored objects, and if `reads_content` against its checksum.
 pub(crate) async fn verify_stored_file(
     store: &Store,
-    key: ShardKey,
+    locations: &FileLocations,
     file: &FileReference,
     sizes: &BTreeMap<String, u64>,
     reads_content: bool,
 ) -> Result<()> {
-    let paths = (0..count_chunks(file)).map(|chunk_index| get_chunk_path(key, file, chunk_index));
+    let paths = locations.list_chunk_paths(file).into_iter();
     let get_size = |path: String| sizes.get(&path).ok_or_else(|| create_missing_error(&path));
     let mut is_intact = paths.clone().map(get_size).sum::<Result<u64>>()? == file.size_bytes;
     if reads_content {
@@ -90,15 +95,16 @@ pub(crate) async fn verify_stored_file(
     }
     is_intact
         .then_some(())
-        .ok_or_else(|| create_corruption_error(key, file))
+        .ok_or_else(|| create_corruption_error(locations, file))
 }
 
 impl ShardFiles {
-    pub(super) fn new(host: &ReplicaHost, key: ShardKey) -> Result<Self> {
+    pub(super) fn new(host: &ReplicaHost, locations: FileLocations) -> Result<Self> {
+        let key = locations.key;
         Ok(Self {
             store: host.transfer_store.clone(),
             runtime: host.runtime.clone(),
-            key,
+            locations,
             cache: host
                 .cache
                 .open_directory(&key.to_cache_name())
@@ -122,11 +128,8 @@ impl ShardFiles {
                 .await
                 .map_err(convert_cache_error)?;
             contents.push((file.clone(), content.clone()));
-            for chunk_index in 0..count_chunks(file) {
-                chunks.push((
-                    get_chunk_path(self.key, file, chunk_index),
-                    content.split_to(content.len().min(CHUNK_BYTES)),
-                ));
+            for path in self.locations.list_chunk_paths(file) {
+                chunks.push((path, content.split_to(content.len().min(CHUNK_BYTES))));
             }
         }
         let upload_chunk = |(path, content): (String, _)| async move {
@@ -153,8 +156,10 @@ impl ShardFiles {
         file: &FileReference,
         stored_chunks: &BTreeMap<String, String>,
     ) -> Result<()> {
-        let missing_path = (0..count_chunks(file))
-            .map(|chunk_index| get_chunk_path(self.key, file, chunk_index))
+        let missing_path = self
+            .locations
+            .list_chunk_paths(file)
+            .into_iter()
             .find(|path| !stored_chunks.contains_key(path));
         let Some(path) = missing_path else {
             return Ok(());
@@ -205,7 +210,7 @@ impl ShardFiles {
                 return Ok(());
             }
             host.metrics.add_count(Counter::CorruptObjects, 1);
-            Err(create_corruption_error(self.key, &file))
+            Err(create_corruption_error(&self.locations, &file))
         };
         // The owner replaces small files soonest. One that is gone must not cancel the downloads of the large ones,
         // which the next manifest still names, or a replica that lags would never finish them.
@@ -249,8 +254,7 @@ impl ShardFiles {
             .cache
             .create_file(&file.name)
             .map_err(convert_cache_error)?;
-        let download_chunk = |chunk_index| async move {
-            let path = get_chunk_path(self.key, file, chunk_index);
+        let download_chunk = |path: String| async move {
             let deadline = self.runtime.get_time() + upload_timeout;
             loop {
                 let store = self.store.with_pacing_rate(limit.get_pacing_rate());
@@ -264,7 +268,7 @@ impl ShardFiles {
                 }
             }
         };
-        let mut chunks = stream::iter(0..count_chunks(file))
+        let mut chunks = stream::iter(self.locations.list_chunk_paths(file))
             .map(download_chunk)
             .buffered(CONCURRENT_CHUNKS_PER_FILE);
         while let Some(chunk) = chunks.try_next().await? {
@@ -281,12 +285,9 @@ impl ShardFiles {
             .map_err(convert_cache_error)
     }
 
-    /// Returns the path of every stored chunk, with the name of its file.
-    pub(super) async fn list_stored_chunks(&self) -> BTreeMap<String, String> {
-        let objects = self
-            .store
-            .list_objects(&self.key.to_files_directory())
-            .await;
+    /// Returns the path of every chunk in the directory of `key`, with the name of its file.
+    pub(super) async fn list_stored_chunks(&self, key: ShardKey) -> BTreeMap<String, String> {
+        let objects = self.store.list_objects(&key.to_files_directory()).await;
         objects
             .into_iter()
             .filter_map(|(path, _)| Some((path.clone(), path.rsplit('/').nth(1)?.to_owned())))
@@ -311,6 +312,7 @@ mod tests {
 
     use super::*;
     use crate::flow::throttle::TransferThrottle;
+    use crate::replica::storage::manifest::Manifest;
 
     #[tokio::test(start_paused = true)]
     async fn upload_fails_if_the_cache_has_altered_the_file() {
@@ -323,10 +325,10 @@ mod tests {
                 Arc::default(),
             ),
             runtime,
-            key: ShardKey {
+            locations: Manifest::default().locate_files(ShardKey {
                 index_id: 0,
                 shard_id: 0,
-            },
+            }),
             cache: cache.clone(),
         };
         let references = [FileReference {

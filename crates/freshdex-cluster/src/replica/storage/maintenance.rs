@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 
 use super::ReplicaStorage;
 use super::collection::{JobNumbers, collect_garbage_forever};
+use super::inherited::RewriteWindow;
 use super::manifest::Manifest;
 use crate::flow::throttle::TransferLimit;
 use crate::metrics::Counter;
@@ -56,7 +57,8 @@ pub(crate) async fn maintain_storage(
         events: &events,
         host,
         storage: &storage,
-        epoch: claimed.value.epoch,
+        file_epoch: claimed.value.get_file_epoch(),
+        rewrite_window: RewriteWindow::default(),
         committed: tokio::sync::Mutex::new(claimed),
         jobs: Mutex::default(),
         upload_limits: std::array::from_fn(|_| {
@@ -65,7 +67,14 @@ pub(crate) async fn maintain_storage(
     };
     let kinds = [JobKind::Flush]
         .into_iter()
-        .chain([JobKind::Merge; CONCURRENT_MERGES]);
+        .chain([JobKind::Merge; CONCURRENT_MERGES])
+        .chain(
+            storage
+                .get_manifest()
+                .table
+                .has_inherited_files()
+                .then_some(JobKind::InheritedRewrite),
+        );
     let workers =
         futures::future::select_all(kinds.map(|kind| Box::pin(maintainer.run_jobs(kind))));
     tokio::select! {
@@ -79,6 +88,7 @@ pub(crate) async fn maintain_storage(
 enum JobKind {
     Flush,
     Merge,
+    InheritedRewrite,
 }
 
 enum JobError {
@@ -98,26 +108,38 @@ struct Maintainer<'a> {
     events: &'a EventSender,
     host: &'a Arc<ReplicaHost>,
     storage: &'a Arc<ReplicaStorage>,
-    epoch: Epoch,
+    file_epoch: Epoch,
+    rewrite_window: RewriteWindow,
     committed: tokio::sync::Mutex<Versioned<Manifest>>,
     jobs: Mutex<JobNumbers>,
     /// Per [`JobKind`], so that a flush never waits behind merges.
-    upload_limits: [TransferLimit; 2],
+    upload_limits: [TransferLimit; 3],
 }
 
 impl Maintainer<'_> {
     /// Returns the event that ends the owner's epoch.
     async fn run_jobs(&self, kind: JobKind) -> ReplicaEvent {
         loop {
+            if kind == JobKind::InheritedRewrite {
+                self.rewrite_window
+                    .wait_for_space(self.host, self.storage)
+                    .await;
+            }
             let Some((job_number, job)) = self.plan_job(kind) else {
                 self.host.runtime.sleep(POLL_INTERVAL).await;
                 continue;
             };
             let _running_job = match kind {
                 JobKind::Flush => self.host.metrics.running_flushes.track_job(),
-                JobKind::Merge => self.host.metrics.running_merges.track_job(),
+                _ => self.host.metrics.running_merges.track_job(),
             };
-            match self.prepare_edit(kind, job).await {
+            let result = tokio::select! {
+                biased;
+                result = self.prepare_edit(kind, job) => result,
+                // Its upload would delay the last flush.
+                () = wait_until(self.host, || self.is_closed()), if kind != JobKind::Flush => continue,
+            };
+            match result {
                 Ok(edit) => {
                     if let Err(event) = self.commit_edit(kind, &edit).await {
                         return event;
@@ -133,12 +155,31 @@ impl Maintainer<'_> {
         }
     }
 
+    fn is_closed(&self) -> bool {
+        self.host
+            .endpoint
+            .state
+            .load()
+            .is_index_closed(self.storage.key.index_id)
+    }
+
+    /// The children of a split would rewrite the output again.
+    fn are_large_merges_deferred(&self) -> bool {
+        self.host.endpoint.state.load().merges_paused || self.storage.signals.lock().is_splitting
+    }
+
     fn plan_job(&self, kind: JobKind) -> Option<(u64, Job)> {
         let mut jobs = self.jobs.lock();
         let (job_number, shard) = (jobs.next, &self.storage.shard);
-        let prefix = format!("{}-{job_number}-", self.epoch);
+        let prefix = format!("{}-{job_number}-", self.file_epoch);
         let job = match kind {
             JobKind::Flush => shard.plan_flush(&prefix),
+            _ if self.is_closed() => None,
+            JobKind::InheritedRewrite if self.are_large_merges_deferred() => None,
+            JobKind::InheritedRewrite => {
+                self.rewrite_window
+                    .plan_rewrite(self.host, self.storage, &prefix)
+            }
             JobKind::Merge => self
                 .list_merge_goals()
                 .into_iter()
@@ -166,7 +207,7 @@ impl Maintainer<'_> {
                 through: merge_through,
             }),
             is_backlogged.then_some(MergeGoal::Base { through: now }),
-            Some(if is_paused {
+            Some(if self.are_large_merges_deferred() {
                 MergeGoal::RunsOnly
             } else {
                 MergeGoal::Background { now }
@@ -184,8 +225,9 @@ impl Maintainer<'_> {
             {
                 Pool::UrgentFlush
             }
+            JobKind::Flush if self.storage.signals.lock().is_splitting => Pool::UrgentFlush,
             JobKind::Flush => Pool::Flush,
-            JobKind::Merge => Pool::Merge,
+            JobKind::Merge | JobKind::InheritedRewrite => Pool::Merge,
         }
     }
 
@@ -220,10 +262,16 @@ impl Maintainer<'_> {
     async fn commit_edit(&self, kind: JobKind, edit: &TableEdit) -> Result<(), ReplicaEvent> {
         let (host, storage) = (self.host, self.storage);
         let mut committed = self.committed.lock().await;
+        // Children depend on the files of a terminal manifest.
+        if committed.value.is_terminal && kind != JobKind::Flush {
+            return Ok(());
+        }
         let mut value = committed.value.clone();
         value.revision += 1;
         value.table = value.table.apply_edit(edit).map_err(ReplicaEvent::Failed)?;
         let flushed_timestamp = value.table.get_flushed_timestamp();
+        let final_freeze = storage.signals.lock().final_freeze;
+        value.is_terminal = final_freeze.is_some_and(|timestamp| flushed_timestamp >= timestamp);
         if let Some(replay_point) = storage.signals.lock().freeze_points.get(&flushed_timestamp) {
             value.replay_point = value.replay_point.max(*replay_point);
         }

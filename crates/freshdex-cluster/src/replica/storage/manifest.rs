@@ -9,6 +9,7 @@ use freshdex_wal::store::PutOutcome;
 use freshdex_wal::{Epoch, LogPosition, Store, Versioned};
 use serde::{Deserialize, Serialize};
 
+use super::lineage::Ancestor;
 use crate::catalog::{IndexState, NodeId, ShardKey};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +24,12 @@ pub(crate) struct Manifest {
     /// The log from here on holds every batch that committed after the table's flushed timestamp.
     pub replay_point: LogPosition,
     pub table: TableManifest,
+    /// The shard is closed for a split, and `table` has all its operations. A claim resets this.
+    #[serde(default)]
+    pub is_terminal: bool,
+    /// The shards that this one was split from, oldest first.
+    #[serde(default)]
+    pub ancestors: Vec<Ancestor>,
 }
 
 impl Record for Manifest {
@@ -41,6 +48,8 @@ impl Default for Manifest {
             index_token: None,
             replay_point: LogPosition::START,
             table: TableManifest::default(),
+            is_terminal: false,
+            ancestors: Vec::new(),
         }
     }
 }
@@ -138,22 +147,24 @@ impl ManifestObject {
 
     /// Raises the manifest's epoch to `epoch`. Returns `None` if another process has claimed it or a higher one.
     ///
-    /// `installed` is the manifest that the claimant has open.
+    /// `installed` is the manifest that the claimant has open, and `initial` stands for an absent one.
     pub(crate) async fn claim_manifest(
         &self,
         owner: NodeId,
         epoch: Epoch,
         installed: &Manifest,
+        initial: &Manifest,
     ) -> Result<Option<Versioned<Manifest>>> {
         let mut current = self.find_manifest().await?;
         loop {
             let (previous, version) = current.map(|stored| (stored.value, stored.version)).unzip();
-            let previous = previous.unwrap_or_default();
+            let previous = previous.unwrap_or_else(|| initial.clone());
             let value = Manifest {
                 revision: previous.revision.max(installed.revision) + 1,
                 epoch,
                 owner: Some(owner),
                 index_token: Some(self.index_token),
+                is_terminal: false,
                 ..previous.clone()
             };
             if previous.has_same_claim(&value) {

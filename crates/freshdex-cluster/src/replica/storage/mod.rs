@@ -4,10 +4,13 @@ pub(crate) mod cache;
 mod collection;
 mod deletion;
 pub(crate) mod files;
+mod inherited;
+mod lineage;
 pub(crate) mod maintenance;
 pub(crate) mod manifest;
 mod memory;
 mod prefetch;
+pub(super) mod preload;
 pub(super) mod scrubber;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,12 +21,13 @@ use arc_swap::ArcSwap;
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Result, Timestamp};
 use freshdex_runtime::{Pool, Time};
-use freshdex_shard::{Shard, ShardOpener, ShardWriter, Snapshot, TableManifest};
+use freshdex_shard::{PreloadedShard, Shard, ShardOpener, ShardWriter, Snapshot, TableManifest};
 use freshdex_wal::LogPosition;
 use parking_lot::Mutex;
 
 use self::files::ShardFiles;
 use self::manifest::{Manifest, ManifestObject};
+use self::preload::Preload;
 use super::ReplicaHost;
 use super::quarantine::ApplyMarker;
 use crate::catalog::ShardKey;
@@ -56,6 +60,10 @@ pub(crate) struct Signals {
     pub settled_through: Timestamp,
     /// `_forcemerge` waits for everything up to here.
     pub merge_through: Timestamp,
+    /// The shard is a parent in a split, so writes may be waiting for its flushes.
+    pub is_splitting: bool,
+    /// The manifest that is flushed up to here is terminal.
+    pub final_freeze: Option<Timestamp>,
     /// The replay point of each freeze that is not flushed.
     freeze_points: BTreeMap<Timestamp, LogPosition>,
     frozen_through: Timestamp,
@@ -71,6 +79,7 @@ pub(crate) struct CachedManifest {
     manifest: Manifest,
     manifest_object: ManifestObject,
     files: ShardFiles,
+    preload: Preload,
 }
 
 impl CachedManifest {
@@ -82,10 +91,12 @@ impl CachedManifest {
         mut manifest: Manifest,
     ) -> Result<Self> {
         let (files, limit) = (
-            ShardFiles::new(host, key)?,
+            ShardFiles::new(host, manifest.locate_files(key))?,
             TransferLimit::for_recovery(&host.transfer_throttle),
         );
-        let (mut verified_files, mut previous_bytes) = (Vec::new(), u64::MAX);
+        let mut preload = host.preloads.take_preload(key).await;
+        let mut verified_files = std::mem::take(&mut preload.verified_files);
+        let mut previous_bytes = u64::MAX;
         loop {
             files
                 .remove_cached_files(list_unused_names(
@@ -100,6 +111,7 @@ impl CachedManifest {
                 .cloned()
                 .collect();
             let new_bytes: u64 = new_files.iter().map(|file| file.size_bytes).sum();
+            files.link_inherited_files(host, &new_files).await;
             files.check_cache_space(host, &new_files).await?;
             let result = files.fetch_files(host, new_files.clone(), &limit).await;
             if result.is_ok() {
@@ -126,6 +138,7 @@ impl CachedManifest {
             manifest,
             manifest_object,
             files,
+            preload,
         })
     }
 }
@@ -139,9 +152,15 @@ impl ReplicaStorage {
             manifest,
             manifest_object,
             files,
+            mut preload,
         }: CachedManifest,
     ) -> Result<(Arc<Self>, Box<ShardWriter>)> {
-        let (shard, writer) = open_shard(host, index, &files, manifest.table.clone()).await?;
+        // Outside the idle scheduling class, because a failover may wait for it.
+        let pool = Pool::UrgentFlush;
+        let loaded = preload
+            .take_shard(host, index, &files, &manifest.table, pool)
+            .await?;
+        let (shard, writer) = loaded.start_shard();
         let flushed_timestamp = manifest.table.get_flushed_timestamp();
         let storage = Self {
             shard,
@@ -197,6 +216,12 @@ impl ReplicaStorage {
     pub(crate) fn is_freeze_requested(&self) -> bool {
         let signals = self.signals.lock();
         signals.requested_freeze > signals.frozen_through
+    }
+
+    /// A parent freezes whenever it has nothing to flush, which keeps its last flush small.
+    pub(crate) fn needs_freeze_for_split(&self) -> bool {
+        let signals = self.signals.lock();
+        signals.is_splitting && signals.freeze_points.is_empty()
     }
 
     pub(crate) fn announce_manifest(&self, revision: u64) {
@@ -289,21 +314,21 @@ impl ReplicaStorage {
     }
 }
 
-/// Rebuilds the row directory on several threads, outside the idle scheduling class: a failover may wait for it.
-async fn open_shard(
+/// Rebuilds the row directory on several threads of `pool`.
+async fn load_shard(
     host: &ReplicaHost,
     index: &Index,
     files: &ShardFiles,
     manifest: TableManifest,
-) -> Result<(Arc<Shard>, ShardWriter)> {
+    pool: Pool,
+) -> Result<PreloadedShard> {
     /// More threads would wait for the lock of the key table.
     const MAX_LOAD_JOB_COUNT: usize = 8;
-    const POOL: Pool = Pool::UrgentFlush;
     let (definition, options) = (index.definition.clone(), host.config.shard_options.clone());
     let (cache, runtime) = (files.cache.clone(), &host.runtime);
     let opener = Arc::new(
         runtime
-            .run_job(POOL, move || {
+            .run_job(pool, move || {
                 ShardOpener::new(definition, options, cache, &manifest)
             })
             .await?,
@@ -313,12 +338,12 @@ async fn open_shard(
         opener.get_max_concurrency().min(MAX_LOAD_JOB_COUNT),
     );
     futures::future::join_all(
-        openers.map(|opener| runtime.run_job(POOL, move || opener.load_rows())),
+        openers.map(|opener| runtime.run_job(pool, move || opener.load_rows())),
     )
     .await;
     let opener =
         Arc::into_inner(opener).expect("a job drops its captures before it returns its result");
-    runtime.run_job(POOL, move || opener.finish_open()).await
+    runtime.run_job(pool, move || opener.finish_load()).await
 }
 
 fn list_unused_names(mut names: Vec<String>, manifest: &Manifest) -> Vec<String> {

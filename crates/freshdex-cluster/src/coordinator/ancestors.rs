@@ -1,0 +1,67 @@
+//! Deletes what a split index no longer needs from the directories of its ancestors.
+//!
+//! Invariant: a manifest only loses inherited files, and a later split inherits only what it names. So a file that none
+//! of the index's manifests names is never needed again, whenever each was read.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use freshdex_core::Result;
+use freshdex_runtime::Runtime;
+use freshdex_wal::{Store, is_seal_size};
+use futures::future::try_join_all;
+
+use super::collector::COLLECTION_INTERVAL;
+use crate::catalog::{INDEXES_DIRECTORY, IndexState};
+use crate::replica::storage::manifest::ManifestObject;
+
+/// While the shards rewrite inherited files, they wait for each other's progress through these deletions.
+const MIN_INTERVAL: Duration = Duration::from_secs(1);
+const INTERVAL_PER_SHARD: Duration = Duration::from_millis(100);
+
+/// `index` is visible, and its source has left the catalog.
+pub(super) async fn collect_ancestors(runtime: Runtime, store: Store, index: IndexState) {
+    let short_interval = MIN_INTERVAL + INTERVAL_PER_SHARD * index.shards.len() as u32;
+    loop {
+        // An unreadable manifest may name any file, and its owner reports it.
+        let is_rewriting = delete_unused_objects(&store, &index).await.unwrap_or(true);
+        runtime
+            .sleep(if is_rewriting {
+                short_interval
+            } else {
+                COLLECTION_INTERVAL
+            })
+            .await;
+    }
+}
+
+/// Returns whether a shard has inherited files left to rewrite.
+async fn delete_unused_objects(store: &Store, index: &IndexState) -> Result<bool> {
+    let keys: Vec<_> = index.list_placements().map(|(key, _)| key).collect();
+    let read_manifest = |&key| async move {
+        ManifestObject::new(store, index, key)
+            .read_existing_manifest()
+            .await
+    };
+    let manifests = try_join_all(keys.iter().map(read_manifest)).await?;
+    let mut used_paths = BTreeSet::new();
+    for (&key, manifest) in keys.iter().zip(&manifests) {
+        let locations = manifest.value.locate_files(key);
+        for file in manifest.value.table.list_files() {
+            used_paths.extend(locations.list_chunk_paths(file));
+        }
+    }
+    for ancestor_id in &index.index.definition.ancestor_ids {
+        let mut objects = store
+            .list_objects(&format!("{INDEXES_DIRECTORY}/{ancestor_id}"))
+            .await;
+        // A seal keeps fencing a paused owner.
+        objects.retain(|(path, size_bytes)| !(path.contains("/wal/") && is_seal_size(*size_bytes)));
+        objects.retain(|(path, _)| !used_paths.contains(path));
+        let paths: Vec<_> = objects.into_iter().map(|(path, _)| path).collect();
+        store.delete_objects(&paths).await;
+    }
+    Ok(manifests
+        .iter()
+        .any(|manifest| manifest.value.table.has_inherited_files()))
+}

@@ -1,0 +1,57 @@
+//! What the replicas of a split's children wait for before they open. See `journal/splits.md`.
+
+use std::time::Duration;
+
+use freshdex_core::Result;
+
+use super::ReplicaHost;
+use super::storage::manifest::{Manifest, ManifestObject};
+use crate::catalog::ShardKey;
+
+/// Writes wait meanwhile.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const STORE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl ReplicaHost {
+    /// Returns the parent of a child whose manifest is not known to exist.
+    fn find_pending_parent(&self, key: ShardKey) -> Option<ShardKey> {
+        let state = self.endpoint.state.load();
+        state
+            .find_placement(key)
+            .filter(|placement| !placement.has_manifest)?;
+        state.find_parent(key)
+    }
+
+    /// For an owner: returns what its shard starts from if no manifest is stored. This node owns the parent too.
+    pub(super) async fn wait_for_initial_manifest(&self, key: ShardKey) -> Result<Manifest> {
+        while let Some(parent_key) = self.find_pending_parent(key) {
+            let parent = self
+                .find_storage(parent_key)
+                .map(|storage| storage.get_manifest());
+            if let Some(parent) = parent.ok().filter(|manifest| manifest.is_terminal) {
+                return Ok(parent.create_child(parent_key, &self.find_index(key)?.index, key));
+            }
+            self.runtime.sleep(POLL_INTERVAL).await;
+        }
+        Ok(Manifest::default())
+    }
+
+    /// For a standby, which would otherwise open a child as an empty shard.
+    pub(super) async fn wait_for_stored_manifest(&self, key: ShardKey) -> Result<()> {
+        while let Some(parent_key) = self.find_pending_parent(key) {
+            if self
+                .endpoint
+                .state
+                .load()
+                .is_index_closed(parent_key.index_id)
+            {
+                let object = ManifestObject::new(&self.transfer_store, &self.find_index(key)?, key);
+                if object.read_existing_manifest().await.is_ok() {
+                    break;
+                }
+            }
+            self.runtime.sleep(STORE_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,175 @@
+//! Loads the child of a split while its parent still serves, and keeps it at the parent's installed manifest.
+//!
+//! This only shortens the child's first open. Nothing durable depends on it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use freshdex_core::Result;
+use freshdex_core::service::Index;
+use freshdex_runtime::{Executor, Pool, Runtime, TaskHandle};
+use freshdex_shard::{FileReference, PreloadedShard, TableManifest};
+use parking_lot::Mutex;
+
+use super::files::ShardFiles;
+use super::manifest::Manifest;
+use super::{list_unused_names, load_shard};
+use crate::catalog::ShardKey;
+use crate::flow::throttle::TransferLimit;
+use crate::replica::ReplicaHost;
+use crate::replica::split::POLL_INTERVAL;
+
+const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Preload {
+    pub verified_files: Vec<FileReference>,
+    shard: Option<PreloadedShard>,
+}
+
+impl Preload {
+    /// Returns the shard at `manifest`. It is loaded on `pool` unless the preloaded one can advance to that.
+    pub(super) async fn take_shard(
+        &mut self,
+        host: &ReplicaHost,
+        index: &Index,
+        files: &ShardFiles,
+        manifest: &TableManifest,
+        pool: Pool,
+    ) -> Result<PreloadedShard> {
+        if let Some(shard) = self.shard.take() {
+            let manifest = manifest.clone();
+            let advance = move || shard.advance_to_manifest(&manifest);
+            match host.runtime.run_job(Pool::UrgentFlush, advance).await {
+                Ok(shard) => return Ok(shard),
+                Err(error) => {
+                    tracing::info!(shard = ?files.locations.key, %error, "loading the child again")
+                }
+            }
+        }
+        load_shard(host, index, files, manifest.clone(), pool).await
+    }
+
+    async fn load_manifest(
+        &mut self,
+        host: &ReplicaHost,
+        key: ShardKey,
+        parent_key: ShardKey,
+        parent: &Manifest,
+    ) -> Result<()> {
+        let index = host.find_index(key)?.index;
+        let manifest = parent.create_child(parent_key, &index, key);
+        let files = ShardFiles::new(host, manifest.locate_files(key))?;
+        let all_files: Vec<_> = manifest.table.list_files().cloned().collect();
+        let mut new_files = all_files.clone();
+        new_files.retain(|file| !self.verified_files.contains(file));
+        files.link_inherited_files(host, &new_files).await;
+        // A lack of space empties the directory.
+        files
+            .check_cache_space(host, &new_files)
+            .await
+            .inspect_err(|_| self.verified_files.clear())?;
+        let limit = TransferLimit::for_recovery(&host.transfer_throttle);
+        files.fetch_files(host, new_files, &limit).await?;
+        // If loading fails, all files are verified again.
+        self.verified_files.clear();
+        self.shard = Some(
+            self.take_shard(host, &index, &files, &manifest.table, Pool::Merge)
+                .await?,
+        );
+        self.verified_files = all_files;
+        let unused_names = list_unused_names(files.cache.list_cached_files(), &manifest);
+        files.remove_cached_files(unused_names).await;
+        Ok(())
+    }
+}
+
+struct SharedState {
+    /// `None` once the child has taken it.
+    preload: tokio::sync::Mutex<Option<Preload>>,
+    outcome: Mutex<Option<Result<()>>>,
+    runtime: Runtime,
+}
+
+impl Drop for SharedState {
+    fn drop(&mut self) {
+        if let Some(preload) = self.preload.get_mut().take() {
+            self.runtime.drop_in_background(preload);
+        }
+    }
+}
+
+/// Of the children on one node.
+#[derive(Default)]
+pub(crate) struct Preloads(Mutex<BTreeMap<ShardKey, Weak<SharedState>>>);
+
+impl Preloads {
+    /// Ends the shard's preloading after its current step. The result is empty for any other shard.
+    pub(super) async fn take_preload(&self, key: ShardKey) -> Preload {
+        let state = self.0.lock().get(&key).and_then(Weak::upgrade);
+        match state {
+            Some(state) => state.preload.lock().await.take().unwrap_or_default(),
+            None => Preload::default(),
+        }
+    }
+}
+
+pub(crate) struct Preloader {
+    state: Arc<SharedState>,
+    _task: TaskHandle,
+}
+
+impl Preloader {
+    pub(crate) fn start(host: &Arc<ReplicaHost>, key: ShardKey, parent_key: ShardKey) -> Self {
+        let state = Arc::new(SharedState {
+            preload: Some(Preload::default()).into(),
+            outcome: Mutex::default(),
+            runtime: host.runtime.clone(),
+        });
+        let mut states = host.preloads.0.lock();
+        states.retain(|_, state| state.strong_count() > 0);
+        states.insert(key, Arc::downgrade(&state));
+        let task = follow_parent(host.clone(), key, parent_key, state.clone());
+        Self {
+            state,
+            _task: host.runtime.spawn(Executor::Transfer, task),
+        }
+    }
+
+    /// Returns `None` until the child has caught up with the manifests of its first load, or has failed.
+    pub(crate) fn get_outcome(&self) -> Option<Result<()>> {
+        self.state.outcome.lock().clone()
+    }
+}
+
+async fn follow_parent(
+    host: Arc<ReplicaHost>,
+    key: ShardKey,
+    parent_key: ShardKey,
+    state: Arc<SharedState>,
+) {
+    let mut loaded_revision = None;
+    loop {
+        host.runtime.sleep(POLL_INTERVAL).await;
+        let Ok(parent) = host
+            .find_storage(parent_key)
+            .map(|storage| storage.get_manifest())
+        else {
+            continue;
+        };
+        let result = match &mut *state.preload.lock().await {
+            None => return,
+            Some(_) if loaded_revision == Some(parent.revision) => Ok(()),
+            Some(preload) => preload.load_manifest(&host, key, parent_key, &parent).await,
+        };
+        if let Err(error) = result {
+            tracing::warn!(shard = ?key, %error, "cannot load the child of a split; retrying");
+            *state.outcome.lock() = Some(Err(error));
+            loaded_revision = None;
+            host.runtime.sleep(FAILURE_RETRY_DELAY).await;
+        } else if loaded_revision.replace(parent.revision).is_some() {
+            *state.outcome.lock() = Some(Ok(()));
+        }
+    }
+}
