@@ -41,7 +41,7 @@ pub fn create_node_config() -> NodeConfig {
 #[derive(Clone)]
 pub struct NodeHandle {
     pub process: Arc<Process>,
-    node: Arc<Node>,
+    pub(crate) node: Arc<Node>,
 }
 
 impl NodeHandle {

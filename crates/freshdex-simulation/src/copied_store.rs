@@ -7,7 +7,7 @@ use freshdex_core::ErrorKind;
 use tokio::time::{Instant, sleep};
 
 use crate::store::SimulatedStore;
-use crate::workload::{Workload, read_keys};
+use crate::workload::{Workload, read_named_keys};
 
 const COPY_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -40,15 +40,15 @@ pub async fn check_copied_store(workload: &Workload, duration: Duration) -> Resu
         staging.start_node(machine);
         sleep(COPY_INTERVAL).await;
     }
-    let index = workload.index.clone();
+    let name = workload.index.definition.name.clone();
     let check = staging.choose_gateway().await.call_node(|node| async move {
-        let mut receipts = read_keys(&node, &index, receipt_keys.clone()).await;
+        let mut receipts = read_named_keys(&node, &name, &receipt_keys).await;
         // One query timeout does not cover both the lease's grace and the recovery of a long log.
         if receipts
             .as_ref()
             .is_err_and(|error| error.kind == ErrorKind::Unavailable)
         {
-            receipts = read_keys(&node, &index, receipt_keys.clone()).await;
+            receipts = read_named_keys(&node, &name, &receipt_keys).await;
         }
         let missing_count = receipt_keys.len() - receipts?.len();
         ensure!(
@@ -57,7 +57,7 @@ pub async fn check_copied_store(workload: &Workload, duration: Duration) -> Resu
         );
         let nodes = node.get_cluster_status().await?.nodes;
         ensure!(nodes == [machine.to_string()], "its members are {nodes:?}");
-        Ok(node.delete_index(&index.definition.name).await?)
+        Ok(node.delete_index(&name).await?)
     });
     let result = check.await.context("the staging node was killed")?;
     staging.kill_all_nodes();

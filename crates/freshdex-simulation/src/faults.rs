@@ -121,7 +121,7 @@ impl Injector {
     }
 
     async fn run_fault(self, kind: FaultKind, workload: Workload) -> Result<()> {
-        let index = workload.index.clone();
+        let index = workload.find_cached_index();
         let Self {
             cluster,
             random,

@@ -18,6 +18,7 @@ pub mod network;
 mod object_loss;
 pub mod process;
 pub mod random;
+pub mod resizing;
 pub mod runner;
 pub mod scenario;
 pub mod store;

@@ -6,6 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use freshdex_cluster::NodeConfig;
 use freshdex_core::ErrorKind;
+use freshdex_core::service::IndexId;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, create_node_config};
@@ -39,7 +41,7 @@ pub struct RunSummary {
 /// Runs the random scenario of `seed`.
 pub fn run_seed(seed: u64) -> Result<RunSummary> {
     run_simulation(seed, |random| {
-        run_scenario(random, seed % 8 == 7, seed % 9 == 4)
+        run_scenario(random, seed % 8 == 7, seed % 9 == 4, seed % 5 < 2)
     })
 }
 
@@ -47,6 +49,7 @@ async fn run_scenario(
     random: Random,
     duplicates_wal_puts: bool,
     is_wide: bool,
+    is_resized: bool,
 ) -> Result<RunSummary> {
     let (start_time, node_count) = (
         Instant::now(),
@@ -79,15 +82,32 @@ async fn run_scenario(
 
     let cluster = Cluster::start(random.clone(), config, node_count);
     let mut workload = Workload::create(cluster.clone(), shard_count, standby_count).await?;
+    let mut resizer = JoinSet::new();
+    if is_resized {
+        let factor = if is_wide {
+            2
+        } else {
+            random.choose_element(&[2, 3, 4, 4, 6])
+        };
+        workload = workload.with_split_factor(factor);
+        resizer.spawn(
+            workload
+                .clone()
+                .resize_randomly(node_count.min(3) as u32 - 1),
+        );
+    }
     workload.large_write_probability = if random.draw_bool(0.03) { 0.3 } else { 0.0 };
     let clients = workload.start_clients(
         random.draw_value(1..=3),
         random.choose_element(&[60, 250, 250, 800]),
     );
     let fault_counts = inject_faults(&workload, duration).await?;
-    drop(clients);
+    drop((clients, resizer));
     tracing::info!("faults have ended");
     check_liveness(&workload).await?;
+    if is_resized {
+        workload.finish_splits().await?;
+    }
     if random.draw_bool(0.02) {
         check_garbage_collection(&workload).await?;
     }
@@ -174,15 +194,18 @@ pub async fn check_garbage_collection(workload: &Workload) -> Result<()> {
         else {
             continue;
         };
-        ensure!(
-            indexes
-                .iter()
-                .any(|index| index.id.to_string() == *index_id),
-            "leak: {path} is of a deleted index"
-        );
+        let index_id: IndexId = index_id.parse()?;
+        let index = indexes
+            .iter()
+            .find(|index| index.id == index_id || index.definition.ancestor_ids.contains(&index_id))
+            .with_context(|| format!("leak: {path} is of a deleted index"))?;
         match ObjectKind::classify_object(path, content.len()) {
+            kind if index.id != index_id => ensure!(
+                kind == ObjectKind::Seal || path.contains("-quantizer/"),
+                "leak: {path} is of a shard that has been split"
+            ),
             ObjectKind::Segment => {
-                let segment_count = segment_counts.entry((*index_id, *shard_id)).or_default();
+                let segment_count = segment_counts.entry((index_id, *shard_id)).or_default();
                 *segment_count += 1;
                 ensure!(
                     *segment_count <= MAX_SEGMENT_COUNT,

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use freshdex_cluster::Node;
-use freshdex_core::Error;
 use freshdex_core::search::{Document, Hit, SearchResponse};
 use freshdex_core::service::Index;
+use freshdex_core::{Error, ErrorKind, IndexDefinition};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -16,6 +17,7 @@ use crate::checker::check_history;
 use crate::cluster::{Cluster, NodeHandle};
 use crate::history::{Call, History};
 use crate::model::{Batch, ReadKind, create_definition};
+use crate::resizing::write_parts;
 
 /// A client leaves a slower request running and sends its next one.
 const CLIENT_TIMEOUT: Duration = Duration::from_millis(400);
@@ -23,7 +25,10 @@ const CLIENT_TIMEOUT: Duration = Duration::from_millis(400);
 #[derive(Clone)]
 pub struct Workload {
     pub cluster: Arc<Cluster>,
+    /// As it was created.
     pub index: Index,
+    /// Has the highest shard count that splits can give the index. The history is checked per shard of it.
+    pub(crate) final_definition: Arc<IndexDefinition>,
     pub history: Arc<Mutex<History>>,
     pub(crate) large_write_probability: f64,
 }
@@ -44,16 +49,34 @@ impl Workload {
         let index = creation.await.context("the gateway was killed")??;
         Ok(Self {
             cluster,
+            final_definition: index.definition.clone(),
             index,
             history: Arc::default(),
             large_write_probability: 0.0,
         })
     }
 
+    /// Lets the index be split to `factor` times its shards. No request has been sent yet.
+    pub fn with_split_factor(mut self, factor: u32) -> Self {
+        let shard_count = self.index.definition.get_shard_count() * factor;
+        Arc::make_mut(&mut self.final_definition).shard_count = Some(shard_count);
+        self
+    }
+
+    /// Returns the index as some node knows it.
+    pub(crate) fn find_cached_index(&self) -> Index {
+        let name = &self.index.definition.name;
+        let gateways = self.cluster.list_gateways();
+        let index = gateways
+            .iter()
+            .find_map(|gateway| gateway.node.find_cached_index(name).now_or_never()?.ok());
+        index.unwrap_or_else(|| self.index.clone())
+    }
+
     /// Starts a random write. The result tells whether it was acknowledged.
     pub fn send_write(&self, gateway: &NodeHandle) -> impl Future<Output = bool> + use<> {
         let mut history = self.history.lock();
-        let (write_id, definition) = (history.writes.len(), &self.index.definition);
+        let (write_id, definition) = (history.writes.len(), &self.final_definition);
         let mut request = Batch::generate_batch(&self.cluster.random, definition, write_id);
         if self.cluster.random.draw_bool(self.large_write_probability) {
             request.inflate_batch(definition);
@@ -71,12 +94,10 @@ impl Workload {
             response: None,
         });
         let (history, name) = (self.history.clone(), definition.name.clone());
+        let shard_count = definition.get_shard_count();
         let call = gateway.call_node(move |node| async move {
-            let response = async {
-                node.write_batch(&node.find_cached_index(&name).await?, operations)
-                    .await
-            }
-            .await;
+            let write = |index| write_parts(&node, index, shard_count, &operations);
+            let response = run_with_index(&node, &name, write).await;
             tracing::debug!(write_id, error = ?response.as_ref().err(), "write ended");
             let (mut history, is_success) = (history.lock(), response.is_ok());
             history.writes[write_id].response = Some((history.record_event(), response));
@@ -108,9 +129,11 @@ impl Workload {
             start,
             response: None,
         });
-        let (history, name) = (self.history.clone(), self.index.definition.name.clone());
+        let history = self.history.clone();
+        let definition = self.final_definition.clone();
         let call = gateway.call_node(move |node| async move {
-            let response = execute_read(&node, &name, kind).await;
+            let read = |index| execute_read(&node, index, &definition, kind);
+            let response = run_with_index(&node, &definition.name, read).await;
             tracing::debug!(read_id, error = ?response.as_ref().err(), "read ended");
             let (mut history, is_success) = (history.lock(), response.is_ok());
             history.reads[read_id].response = Some((history.record_event(), response));
@@ -190,17 +213,43 @@ impl Workload {
             })
             .collect();
         let name = self.index.definition.name.clone();
-        let receipts = gateway.call_node(|node| async move {
-            read_keys(&node, &node.find_index(&name).await?, receipt_keys).await
-        });
+        let receipts = gateway
+            .call_node(|node| async move { read_named_keys(&node, &name, &receipt_keys).await });
         let receipts = receipts.await.context("the gateway was killed")??;
         check_history(
-            &self.index.definition,
+            &self.final_definition,
             &self.history.lock(),
             &receipts,
             &cluster.store.list_stored_segments(),
         )
     }
+}
+
+/// Like the REST layer, repeats `attempt` while it fails on a definition that has been replaced.
+pub(crate) async fn run_with_index<T, F: Future<Output = Result<T, Error>>>(
+    node: &Node,
+    index_name: &str,
+    attempt: impl Fn(Index) -> F,
+) -> Result<T, Error> {
+    let mut index = node.find_cached_index(index_name).await?;
+    loop {
+        match attempt(index).await {
+            Err(Error {
+                kind: ErrorKind::OutdatedDefinition | ErrorKind::IndexNotFound,
+                ..
+            }) => index = node.find_index(index_name).await?,
+            result => return result,
+        }
+    }
+}
+
+pub(crate) async fn read_named_keys(
+    node: &Node,
+    index_name: &str,
+    keys: &[String],
+) -> Result<Vec<Document>, Error> {
+    let read = |index| async move { read_keys(node, &index, keys.to_vec()).await };
+    run_with_index(node, index_name, read).await
 }
 
 pub(crate) async fn read_keys(
@@ -219,14 +268,14 @@ pub(crate) async fn read_keys(
 /// Returns the rows of a read by key as hits.
 async fn execute_read(
     node: &Node,
-    index_name: &str,
+    index: Index,
+    final_definition: &IndexDefinition,
     kind: ReadKind,
 ) -> Result<SearchResponse, Error> {
-    let index = node.find_cached_index(index_name).await?;
-    if let Some(request) = kind.create_search(&index.definition) {
+    if let Some(request) = kind.create_search(final_definition) {
         return node.search(&index, request).await;
     }
-    let documents = read_keys(node, &index, ReadKind::list_keys(&index.definition)).await?;
+    let documents = read_keys(node, &index, ReadKind::list_keys(final_definition)).await?;
     let create_hit = |document| Hit {
         document,
         score: None,
