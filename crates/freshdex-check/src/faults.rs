@@ -4,12 +4,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use anyhow::Context;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
+use reqwest::Method;
 use serde_json::{Value, json};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use crate::client::Failure;
 use crate::cluster::{CacheFault, Cluster, Cut, CutMode, Endpoint, Signal};
 use crate::workload::Workload;
 
@@ -52,7 +56,13 @@ pub enum FaultKind {
     StoreErrors,
     /// An outage of the store
     StoreOutage,
+    /// Twice the shards, in the background. Only the first split goes beyond 32
+    Split,
+    /// Another number of standbys, in the background
+    StandbyChange,
 }
+
+const MAX_SHARD_COUNT: u32 = 32;
 
 /// Injects faults into a cluster while a workload runs.
 pub struct FaultInjector<'a> {
@@ -66,6 +76,8 @@ pub struct FaultInjector<'a> {
     /// SIGTERM waits for this, because a process that has just started has no signal handler yet.
     has_recovered: bool,
     has_store_faults: bool,
+    shard_count: u32,
+    settings_updates: JoinSet<anyhow::Result<()>>,
     /// The number of injected faults of each kind.
     pub fault_counts: BTreeMap<FaultKind, u32>,
     /// The longest time from a heal until the cluster was green and served requests through all nodes.
@@ -84,6 +96,8 @@ impl<'a> FaultInjector<'a> {
             paused_nodes: Vec::new(),
             has_recovered: true,
             has_store_faults: false,
+            shard_count: workload.get_options().shard_count,
+            settings_updates: JoinSet::new(),
             fault_counts: BTreeMap::new(),
             longest_recovery: Duration::ZERO,
         }
@@ -226,8 +240,54 @@ impl<'a> FaultInjector<'a> {
                 let outage = ["error", "disconnect", "hang"].choose(&mut self.random);
                 self.set_store_faults(json!({"outage": outage})).await?;
             }
+            FaultKind::Split => {
+                if self.shard_count * 2 <= MAX_SHARD_COUNT || self.fault_counts[&kind] == 1 {
+                    self.shard_count *= 2;
+                    self.update_setting("number_of_shards", self.shard_count);
+                }
+            }
+            FaultKind::StandbyChange => {
+                let standby_count = self.random.random_range(0..nodes.len().min(3));
+                self.update_setting("number_of_replicas", standby_count as u32);
+            }
         }
         Ok(())
+    }
+
+    /// Repeats the request until a node acknowledges it, or a later split has overtaken it.
+    fn update_setting(&mut self, key: &str, value: u32) {
+        self.workload.log_event(format_args!("{key} of {value}"));
+        let path = format!("/{}/_settings", self.workload.get_index());
+        let body = json!({key: value});
+        let clients = self.cluster.get_clients().to_vec();
+        let timeout = self.workload.get_options().recovery_timeout;
+        self.settings_updates.spawn(async move {
+            for client in clients.iter().cycle() {
+                match client
+                    .with_timeout(timeout)
+                    .send_request(Method::PUT, &path, &body)
+                    .await
+                {
+                    Ok(_) => break,
+                    Err(Failure::Invalid(reason)) if reason.contains("must be a factor") => break,
+                    Err(Failure::Invalid(reason)) if !reason.contains("is being split") => {
+                        anyhow::bail!("PUT {path} with {body} failed: {reason}")
+                    }
+                    Err(_) => sleep(Duration::from_millis(100)).await,
+                }
+            }
+            Ok(())
+        });
+    }
+
+    async fn finish_settings_updates(&mut self) -> anyhow::Result<()> {
+        let timeout = self.workload.get_options().recovery_timeout;
+        let updates = std::mem::take(&mut self.settings_updates).join_all();
+        let results = tokio::time::timeout(timeout, updates).await;
+        results
+            .context("an update of the settings does not end")?
+            .into_iter()
+            .collect()
     }
 
     fn is_running(&self, node: usize) -> bool {
@@ -355,7 +415,8 @@ impl<'a> FaultInjector<'a> {
         Ok(())
     }
 
-    async fn wait_until_available(&self) -> anyhow::Result<()> {
+    async fn wait_until_available(&mut self) -> anyhow::Result<()> {
+        self.finish_settings_updates().await?;
         let timeout = self.workload.get_options().recovery_timeout;
         tokio::try_join!(
             self.cluster.wait_until_green(timeout),

@@ -25,6 +25,7 @@ pub(crate) enum Counter {
     Elections,
     /// Members that this node, as the coordinator, found far slower than the others.
     Stragglers,
+    Splits,
     CorruptObjects,
     QueryRetries,
     /// Queries that had to wait for a publication of the coordinator.

@@ -99,6 +99,7 @@ pub fn get_help(name: &str) -> &str {
         "shard_tier_entries" => "Index entries per tier, live or not.",
         "stage_requests" => "Requests that passed each stage.",
         "stage_seconds" => "Time that requests spent in each stage.",
+        "splits" => "Splits that this coordinator has switched to their new shards.",
         "store_failed_requests" => "Store requests that failed.",
         "store_get_bytes" => "Bytes read from the store.",
         "store_get_requests" => "GET requests, with retries and hedges.",

@@ -12,6 +12,7 @@ use freshdex_runtime::Time;
 
 use super::Coordinator;
 use crate::catalog::{IndexState, Placement, Split, SplitPhase};
+use crate::metrics::Counter;
 use crate::replica::ReplicaState;
 use crate::rpc::Context;
 
@@ -161,6 +162,7 @@ impl Coordinator {
                 }
                 SplitPhase::Closed if self.are_children_serving(split) => {
                     tracing::info!(?split, "switching to the children");
+                    context.metrics.add_count(Counter::Splits, 1);
                     // The new version makes gateways look the name up again, from the moment that it is durable.
                     let definition = &self.state.indexes[&split.source_id].index.definition;
                     self.replace_definition(split.source_id, IndexDefinition::clone(definition));
