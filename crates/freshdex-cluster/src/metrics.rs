@@ -28,6 +28,8 @@ pub(crate) enum Counter {
     Splits,
     CorruptObjects,
     QueryRetries,
+    /// Reads that were also sent to a second replica.
+    HedgedReads,
     /// Queries that had to wait for a publication of the coordinator.
     QueriesWithoutView,
     /// Searches across nodes whose final hits were not all prefetched.

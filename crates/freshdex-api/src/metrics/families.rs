@@ -84,6 +84,7 @@ pub fn get_help(name: &str) -> &str {
         "queries_deprioritized" => "Restarts of a query at a lower priority.",
         "queries_without_view" => "Queries that waited for the coordinator.",
         "query_cpu_seconds" => "CPU time of queries on this node's shards.",
+        "hedged_reads" => "Reads that were also sent to a second replica.",
         "query_retries" => "Repetitions of a query.",
         "resident_bytes" => "Resident memory, with mapped cache files.",
         "running_flushes" => "Flushes that are being written or uploaded.",

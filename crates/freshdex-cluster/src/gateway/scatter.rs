@@ -67,6 +67,8 @@ pub(super) struct Assignment {
     pub node_id: NodeId,
     pub shard_ids: Vec<ShardId>,
     alternative: Alternative,
+    /// A third node that has all of `shard_ids`.
+    hedge_node_id: Option<NodeId>,
 }
 
 impl Gateway {
@@ -182,10 +184,22 @@ impl Gateway {
             } else {
                 Alternative::None
             };
+            let can_hedge = |other_id: &NodeId| {
+                *other_id != node_id
+                    && shard_ids
+                        .iter()
+                        .all(|id| routes[*id as usize].contains(other_id))
+            };
+            let hedge_node_id = replicas
+                .iter()
+                .copied()
+                .find(can_hedge)
+                .filter(|_| has_alternative && !is_local(&shard_id));
             assignments.push(Assignment {
                 node_id,
                 shard_ids,
                 alternative,
+                hedge_node_id,
             });
         }
         // The local read runs inline, so it comes last: the other nodes then work meanwhile.
@@ -212,8 +226,24 @@ impl Gateway {
             pin_id: plan.pin_id,
             read,
         };
-        self.replicas
-            .call_node(assignment.node_id, request, assignment.alternative)
+        // A later phase expects retained snapshots on the assigned node.
+        let Some(hedge_node_id) = assignment
+            .hedge_node_id
+            .filter(|_| !request.read.retains_snapshots())
+        else {
+            return self
+                .replicas
+                .call_node(assignment.node_id, request, assignment.alternative)
+                .await;
+        };
+        let choose_second = || {
+            let is_usable = !self.endpoint.is_suspected(hedge_node_id);
+            self.metrics
+                .add_count(Counter::HedgedReads, is_usable.into());
+            is_usable.then_some(hedge_node_id)
+        };
+        self.endpoint
+            .call_with_hedge(assignment.node_id, request, choose_second)
             .await
     }
 

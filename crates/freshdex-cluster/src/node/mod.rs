@@ -217,6 +217,7 @@ impl MessageReceiver for Node {
             Header::PartReceipt { call_id, .. } => {
                 self.endpoint.receive_part_receipt(from, call_id)
             }
+            Header::Cancellation { call_id, .. } => self.endpoint.end_incoming_call(from, call_id),
             Header::Probe { call_id, lane } => self.endpoint.answer_probe(from, call_id, lane),
             Header::ProbeReply {
                 call_id,

@@ -69,7 +69,7 @@ impl ReplicaHost {
             let key = ShardKey { index_id, shard_id };
             let snapshot = self.find_snapshot(key, timestamp)?;
             let snapshot = self.extend_schema(key, snapshot, schema_version)?;
-            if matches!(&read, ShardRead::Rank { options, .. } if options.retains_snapshots) {
+            if read.retains_snapshots() {
                 self.retain_snapshot(key, timestamp, &snapshot);
             }
             Ok(snapshot)

@@ -14,7 +14,7 @@ use super::ReplicaHost;
 use super::pins::PinId;
 use crate::rpc::{Request, RequestKind};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ReadRequest {
     pub index_id: IndexId,
     /// The version that the fields of `read` were resolved with.
@@ -27,6 +27,7 @@ pub(crate) struct ReadRequest {
 
 impl Request for ReadRequest {
     const KIND: RequestKind = RequestKind::Read;
+    const IS_READ_ONLY: bool = true;
     type Reply = ReadReply;
     type Server = ReplicaHost;
 
@@ -96,6 +97,12 @@ pub(crate) enum ShardRead {
         shard_count: u32,
         request: Arc<SearchRequest>,
     },
+}
+
+impl ShardRead {
+    pub(crate) fn retains_snapshots(&self) -> bool {
+        matches!(self, Self::Rank { options, .. } if options.retains_snapshots)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

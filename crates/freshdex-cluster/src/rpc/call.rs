@@ -3,10 +3,13 @@
 //! A call has no timeout of its own. While it is slow the caller probes the callee, and gives up only if the probe is
 //! not answered, so an expensive query is never duplicated and a dead node is left within two probe intervals.
 //!
+//! The callee of a read-only request reports at once that it will take long, and stops when the caller has left.
+//!
 //! A large reply is encoded and decoded on a pool, and sent in parts, so that the lane's other calls and probes pass it.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::marker::PhantomData;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,6 +19,7 @@ use bytes::Bytes;
 use freshdex_core::{Error, Result};
 use freshdex_runtime::{Pool, Time};
 use futures::FutureExt;
+use futures::future::{Either, poll_immediate, select};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -25,7 +29,7 @@ use super::message::BodyValue;
 use super::{Body, Endpoint, Header, Lane, Message, RequestKind};
 use crate::catalog::NodeId;
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(60);
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(60);
 
 /// A node that is the only one to ask gets this many probe intervals to answer.
 const MAX_UNANSWERED_PROBES: u32 = 24;
@@ -38,6 +42,8 @@ const PART_RECEIPT_TIMEOUT: Duration = PROBE_INTERVAL.saturating_mul(MAX_UNANSWE
 /// A message that is answered by a handler outside the control loop.
 pub(crate) trait Request: Serialize + DeserializeOwned + Send + 'static {
     const KIND: RequestKind;
+    /// Whether the handler may be cancelled at any point.
+    const IS_READ_ONLY: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
     /// The part of a node that answers.
     type Server: Send + Sync + 'static;
@@ -62,8 +68,11 @@ pub(super) struct Calls {
     suspects: Mutex<BTreeMap<NodeId, Suspicion>>,
 }
 
+/// Removing it cancels the call.
 #[derive(Default)]
 struct IncomingCall {
+    /// Set while a read-only handler waits, and never used to send.
+    cancellation: Option<oneshot::Sender<()>>,
     /// Set while a part of the reply is on its way.
     part_receipt: Option<oneshot::Sender<()>>,
 }
@@ -77,8 +86,11 @@ struct OutgoingCall {
     reply: oneshot::Sender<ReplyBody>,
     reply_parts: Vec<Bytes>,
     unanswered_probe_count: u32,
+    /// The callee has reported that it works on the call.
+    is_running: bool,
 }
 
+#[derive(Default)]
 struct Suspicion {
     last_probe_time: Time,
 }
@@ -93,17 +105,91 @@ pub(crate) enum Alternative {
     None,
 }
 
-/// Removes an outgoing call when its caller finishes or is cancelled.
-struct CallGuard<'a> {
-    calls: &'a Calls,
+/// A request that was sent to another node. Dropping it ends the call.
+pub(super) struct Call<'a, R: Request> {
+    endpoint: &'a Endpoint,
     call_id: u64,
     to: NodeId,
+    reply: oneshot::Receiver<ReplyBody>,
+    request_type: PhantomData<fn() -> R>,
 }
 
-impl Drop for CallGuard<'_> {
+impl<R: Request> Call<'_, R> {
+    /// Returns `None` if there is no reply within `timeout`.
+    pub(super) async fn receive_reply(&mut self, timeout: Duration) -> Option<Result<R::Reply>> {
+        let runtime = &self.endpoint.runtime;
+        let reply = match runtime.run_with_timeout(timeout, &mut self.reply).await? {
+            Ok(ReplyBody::Whole(body)) => body.decode_value(),
+            Ok(ReplyBody::Parts(parts)) => {
+                let decode = move || Body::Encoded(parts.concat().into()).decode_value();
+                runtime.run_job(Pool::Query, decode).await
+            }
+            Err(_) => Err(Error::unavailable("a message between nodes was lost")),
+        };
+        Some(reply.flatten())
+    }
+
+    pub(super) fn is_running(&self) -> bool {
+        let outgoing = self.endpoint.calls.outgoing.lock();
+        outgoing
+            .get(&self.call_id)
+            .is_some_and(|call| call.is_running)
+    }
+
+    /// Waits for as long as the callee answers probes.
+    pub(super) async fn wait_for_reply(&mut self, alternative: Alternative) -> Result<R::Reply> {
+        let Self {
+            endpoint,
+            call_id,
+            to,
+            ..
+        } = *self;
+        let probe_limit = if alternative == Alternative::Replica {
+            1
+        } else {
+            MAX_UNANSWERED_PROBES
+        };
+        loop {
+            if let Some(reply) = self.receive_reply(PROBE_INTERVAL).await {
+                return reply;
+            }
+            let count_probe = |call: &mut OutgoingCall| {
+                call.unanswered_probe_count += 1;
+                call.unanswered_probe_count
+            };
+            let probe_count = endpoint
+                .calls
+                .outgoing
+                .lock()
+                .get_mut(&call_id)
+                .map(count_probe);
+            let state = endpoint.state.load();
+            let is_replaced = alternative == Alternative::Successor && state.coordinator != to;
+            if probe_count > Some(probe_limit) || is_replaced || !state.members.contains_key(&to) {
+                endpoint.suspect_node(to);
+                let name = state.members.get(&to).map_or("", |member| &member.name);
+                return Err(Error::unavailable(format!("node [{name}] does not answer")));
+            }
+            let lane = R::KIND.get_lane();
+            endpoint.send_call_message(to, Header::Probe { call_id, lane }, ());
+        }
+    }
+}
+
+impl<R: Request> Drop for Call<'_, R> {
     fn drop(&mut self) {
-        self.calls.outgoing.lock().remove(&self.call_id);
-        if let Entry::Occupied(mut count) = self.calls.pending_counts.lock().entry(self.to) {
+        let Self {
+            endpoint,
+            call_id,
+            to,
+            ..
+        } = *self;
+        let is_unanswered = endpoint.calls.outgoing.lock().remove(&call_id).is_some();
+        if is_unanswered && R::IS_READ_ONLY {
+            let lane = R::KIND.get_lane();
+            endpoint.send_call_message(to, Header::Cancellation { call_id, lane }, ());
+        }
+        if let Entry::Occupied(mut count) = endpoint.calls.pending_counts.lock().entry(to) {
             *count.get_mut() -= 1;
             if *count.get() == 0 {
                 count.remove();
@@ -160,78 +246,38 @@ impl Endpoint {
         if to == self.member.id {
             return request.handle_request(local_server).await;
         }
+        self.start_call(to, request)
+            .wait_for_reply(alternative)
+            .await
+    }
+
+    pub(super) fn start_call<R: Request>(&self, to: NodeId, request: R) -> Call<'_, R> {
         let call_id = self.calls.call_count.fetch_add(1, Relaxed) + 1;
-        let lane = R::KIND.get_lane();
-        let (reply, receiver) = oneshot::channel();
-        self.calls.outgoing.lock().insert(
-            call_id,
-            OutgoingCall {
-                reply,
-                reply_parts: Vec::new(),
-                unanswered_probe_count: 0,
-            },
-        );
+        let (sender, reply) = oneshot::channel();
+        let call = OutgoingCall {
+            reply: sender,
+            reply_parts: Vec::new(),
+            unanswered_probe_count: 0,
+            is_running: false,
+        };
+        self.calls.outgoing.lock().insert(call_id, call);
         *self.calls.pending_counts.lock().entry(to).or_default() += 1;
-        let _guard = CallGuard {
-            calls: &self.calls,
+        let kind = R::KIND;
+        self.send_call_message(to, Header::Request { call_id, kind }, request);
+        Call {
+            endpoint: self,
             call_id,
             to,
-        };
-        let mut receiver = pin!(receiver);
-        self.send_call_message(
-            to,
-            Header::Request {
-                call_id,
-                kind: R::KIND,
-            },
-            request,
-        );
-        let probe_limit = if alternative == Alternative::Replica {
-            1
-        } else {
-            MAX_UNANSWERED_PROBES
-        };
-        loop {
-            if let Some(reply) = self
-                .runtime
-                .run_with_timeout(PROBE_INTERVAL, &mut receiver)
-                .await
-            {
-                let body =
-                    reply.map_err(|_| Error::unavailable("a message between nodes was lost"))?;
-                return match body {
-                    ReplyBody::Whole(body) => body.decode_value()?,
-                    ReplyBody::Parts(parts) => {
-                        let decode = move || Body::Encoded(parts.concat().into()).decode_value();
-                        self.runtime.run_job(Pool::Query, decode).await?
-                    }
-                };
-            }
-            let has_given_up = self
-                .calls
-                .outgoing
-                .lock()
-                .get_mut(&call_id)
-                .is_some_and(|call| {
-                    call.unanswered_probe_count += 1;
-                    call.unanswered_probe_count > probe_limit
-                });
-            let state = self.state.load();
-            let is_replaced = alternative == Alternative::Successor && state.coordinator != to;
-            if has_given_up || is_replaced || !state.members.contains_key(&to) {
-                let mut suspects = self.calls.suspects.lock();
-                suspects.insert(
-                    to,
-                    Suspicion {
-                        last_probe_time: Time::ZERO,
-                    },
-                );
-                suspects.retain(|node_id, _| state.members.contains_key(node_id));
-                let name = state.members.get(&to).map_or("", |member| &member.name);
-                return Err(Error::unavailable(format!("node [{name}] does not answer")));
-            }
-            self.send_call_message(to, Header::Probe { call_id, lane }, ());
+            reply,
+            request_type: PhantomData,
         }
+    }
+
+    pub(super) fn suspect_node(&self, node_id: NodeId) {
+        let state = self.state.load();
+        let mut suspects = self.calls.suspects.lock();
+        suspects.entry(node_id).or_default();
+        suspects.retain(|node_id, _| state.members.contains_key(node_id));
     }
 
     pub(crate) fn receive_reply(&self, call_id: u64, body: Body) {
@@ -287,10 +333,10 @@ impl Endpoint {
             let part = remainder.split_to(remainder.len().min(REPLY_PART_BYTES));
             let is_last = remainder.is_empty();
             let (sender, receipt) = oneshot::channel();
-            let call = IncomingCall {
-                part_receipt: Some(sender),
-            };
-            self.calls.incoming.lock().insert((to, call_id), call);
+            match self.calls.incoming.lock().get_mut(&(to, call_id)) {
+                Some(call) => call.part_receipt = Some(sender),
+                None => return,
+            }
             self.send_call_message(
                 to,
                 Header::ReplyPart {
@@ -327,6 +373,40 @@ impl Endpoint {
             outgoing.remove(&call_id);
         } else if let Some(call) = outgoing.get_mut(&call_id) {
             call.unanswered_probe_count = 0;
+            call.is_running = true;
+        }
+    }
+
+    pub(crate) fn end_incoming_call(&self, from: NodeId, call_id: u64) {
+        self.calls.incoming.lock().remove(&(from, call_id));
+    }
+
+    /// Returns `None` if the caller has cancelled the call.
+    async fn run_handler<R: Request>(
+        &self,
+        server: &Arc<R::Server>,
+        from: NodeId,
+        call_id: u64,
+        request: R,
+    ) -> Option<Result<R::Reply>> {
+        self.calls.incoming.lock().get(&(from, call_id))?;
+        let mut handler = pin!(request.handle_request(server));
+        if !R::IS_READ_ONLY {
+            return Some(handler.await);
+        }
+        if let Some(reply) = poll_immediate(&mut handler).await {
+            return Some(reply);
+        }
+        let (sender, cancellation) = oneshot::channel();
+        self.calls
+            .incoming
+            .lock()
+            .get_mut(&(from, call_id))?
+            .cancellation = Some(sender);
+        self.answer_probe(from, call_id, R::KIND.get_lane());
+        match select(handler, cancellation).await {
+            Either::Left((reply, _)) => Some(reply),
+            Either::Right(_) => None,
         }
     }
 
@@ -346,7 +426,9 @@ impl Endpoint {
             .lock()
             .insert((from, call_id), IncomingCall::default());
         let call = async move {
-            let reply = request.handle_request(&server).await;
+            let Some(reply) = endpoint.run_handler(&server, from, call_id, request).await else {
+                return;
+            };
             if reply.as_ref().map_or(0, R::estimate_reply_bytes) > REPLY_PART_BYTES {
                 endpoint
                     .send_reply_in_parts(from, call_id, lane, reply)
@@ -354,7 +436,7 @@ impl Endpoint {
             } else {
                 endpoint.send_call_message(from, Header::Reply { call_id, lane }, reply);
             }
-            endpoint.calls.incoming.lock().remove(&(from, call_id));
+            endpoint.end_incoming_call(from, call_id);
         };
         self.runtime.spawn_task(lane.get_executor(), call.boxed());
         Ok(())

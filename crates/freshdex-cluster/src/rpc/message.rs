@@ -164,6 +164,11 @@ pub(crate) enum Header {
         lane: Lane,
         is_running: bool,
     },
+    /// The caller no longer waits for the reply.
+    Cancellation {
+        call_id: u64,
+        lane: Lane,
+    },
 }
 
 pub(crate) trait BodyValue: Any + Send {
@@ -212,13 +217,18 @@ impl Message {
             Header::Reply { lane, .. }
             | Header::ReplyPart { lane, .. }
             | Header::PartReceipt { lane, .. }
+            | Header::Cancellation { lane, .. }
             | Header::Probe { lane, .. }
             | Header::ProbeReply { lane, .. } => lane,
         }
     }
 
-    pub(crate) fn is_notification(&self) -> bool {
-        matches!(self.header, Header::Notification(_) | Header::Relay { .. })
+    /// Returns whether a query's thread sends the message. A cancellation may be sent outside of any executor.
+    pub(crate) fn is_written_by_sender(&self) -> bool {
+        !matches!(
+            self.header,
+            Header::Notification(_) | Header::Relay { .. } | Header::Cancellation { .. }
+        )
     }
 
     /// Appends the header and the body, each encoded with postcard.

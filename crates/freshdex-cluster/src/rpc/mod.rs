@@ -3,6 +3,7 @@
 mod call;
 mod clock;
 mod context;
+mod hedge;
 mod message;
 mod peers;
 mod transport;
@@ -15,6 +16,7 @@ use freshdex_runtime::Runtime;
 use self::call::Calls;
 pub(crate) use self::call::{Alternative, Request, create_reply_error};
 pub(crate) use self::context::{Context, EventSink};
+use self::hedge::HedgeDelay;
 pub(crate) use self::message::{Body, Header, Lane, Notification, NotificationKind, RequestKind};
 pub use self::message::{Message, MessageReceiver, Network, SegmentCounts};
 pub(crate) use self::peers::PathMessage;
@@ -29,6 +31,7 @@ pub(crate) struct Endpoint {
     pub state: ArcSwap<ClusterState>,
     runtime: Runtime,
     calls: Calls,
+    hedge_delay: HedgeDelay,
 }
 
 impl Endpoint {
@@ -39,6 +42,7 @@ impl Endpoint {
             state: ArcSwap::default(),
             runtime,
             calls: Calls::default(),
+            hedge_delay: HedgeDelay::default(),
         }
     }
 }

@@ -75,7 +75,7 @@ impl Link {
             return;
         }
         drop(state);
-        if message.is_notification() {
+        if !message.is_written_by_sender() {
             // The writer task shares the control loop's thread, so it combines the messages of a whole poll.
             self.has_work.notify_one();
         } else {
