@@ -146,7 +146,10 @@ impl KnnSearch<'_, '_> {
             &self.index,
             &scorer,
             matches,
-            |row_id, score| best.offer_item((score, row_id), compare),
+            |row_id, score| {
+                best.offer_item((score, row_id), compare);
+                best.get_threshold().map(|(score, _)| *score)
+            },
         )?;
         Ok(best.into_sorted_items(compare))
     }

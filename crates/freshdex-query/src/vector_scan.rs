@@ -15,13 +15,17 @@ use crate::row_set::{BATCH_ROW_COUNT, RowSet};
 /// Skipping this many entries in file order costs as much as finding one vector by its row.
 const SKIPPED_ENTRIES_PER_LOOKUP: usize = 8;
 
+/// After a batch of which pruning has removed less than half, this many are scored without it.
+const PRUNING_PAUSE_BATCH_COUNT: usize = 15;
+
 /// Calls `visit` with each of `rows` that has a vector and with its [`ExactScorer::compute_score`], in any order.
+/// `visit` may return a score below which it needs no further rows.
 pub(crate) fn score_rows(
     context: SearchContext<'_>,
     index: &VectorIndex<'_>,
     scorer: &ExactScorer,
     rows: &RowSet,
-    mut visit: impl FnMut(RowId, f32),
+    mut visit: impl FnMut(RowId, f32) -> Option<f32>,
 ) -> Result<()> {
     let SearchContext {
         snapshot, budget, ..
@@ -34,7 +38,7 @@ pub(crate) fn score_rows(
     ) {
         let _ = rows.visit_batches(|row_ids| {
             visit_row_vectors(index, row_ids, |position, vector| {
-                visit(row_ids[position], scorer.compute_score(vector))
+                visit(row_ids[position], scorer.compute_score(vector));
             });
             budget
                 .charge_work(estimate_nanos(row_ids.len()))
@@ -44,25 +48,40 @@ pub(crate) fn score_rows(
     }
 
     let (liveness, row_id_bound) = (index.get_liveness(), snapshot.get_row_id_bound());
-    let mut entries = index
+    let is_match = |entry: EntryId| entry.row_id < row_id_bound && rows.contains_row(entry.row_id);
+    // If most rows match, only the entries that survive pruning are decoded.
+    let is_dense = rows.get_row_count() * 2 > snapshot.get_row_count() as usize;
+    let mut vectors = index
         .scan_vectors()
-        .filter(|(entry, _)| entry.row_id < row_id_bound && rows.contains_row(entry.row_id));
+        .filter(|(position, _)| is_dense || is_match(position.get_entry()));
     let mut batch = Vec::with_capacity(BATCH_ROW_COUNT);
-    loop {
-        batch.extend(
-            entries
-                .by_ref()
-                .take(BATCH_ROW_COUNT)
-                .inspect(|(entry, _)| liveness.prefetch_row(entry.row_id)),
-        );
+    let mut candidates = Vec::with_capacity(BATCH_ROW_COUNT);
+    let mut min_score = None;
+    let mut next_pruned_index = 0;
+    for batch_index in 0.. {
+        batch.extend(vectors.by_ref().take(BATCH_ROW_COUNT));
         if batch.is_empty() {
-            return Ok(());
+            break;
         }
         budget.charge_work(estimate_nanos(batch.len()))?;
-        batch.retain(|&(entry, _)| liveness.is_live(entry));
-        scorer.score_vectors(&batch, |entry, score| visit(entry.row_id, score));
-        batch.clear();
+        if let Some(min_score) = min_score.filter(|_| batch_index >= next_pruned_index) {
+            scorer.prune_vectors(&mut batch, min_score);
+            if batch.len() > BATCH_ROW_COUNT / 2 {
+                next_pruned_index = batch_index + 1 + PRUNING_PAUSE_BATCH_COUNT;
+            }
+        }
+        let entries = batch
+            .drain(..)
+            .map(|(position, vector)| (position.get_entry(), vector));
+        let matches = entries.filter(|(entry, _)| is_match(*entry));
+        candidates.extend(matches.inspect(|(entry, _)| liveness.prefetch_row(entry.row_id)));
+        candidates.retain(|&(entry, _)| liveness.is_live(entry));
+        scorer.score_vectors(&candidates, |entry, score| {
+            min_score = visit(entry.row_id, score)
+        });
+        candidates.clear();
     }
+    Ok(())
 }
 
 /// Calls `visit` with the position in `row_ids` and the vector of each row that has one.

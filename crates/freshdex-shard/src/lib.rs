@@ -48,4 +48,5 @@ pub use read::{
     AttributeIndex, IndexRanges, IndexScan, Row, RowReader, Snapshot, TextIndex, VectorIndex,
 };
 pub use shard::{PreloadedShard, Shard, ShardOpener, ShardStatistics};
+pub use stored::EntryPosition;
 pub use write::{BatchTime, DirectoryRebuild, MaintenanceStep, ShardWriter};

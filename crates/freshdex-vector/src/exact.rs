@@ -2,6 +2,7 @@
 //!
 //! Invariant: a score depends only on the query and the vector, not on the tier, the plan or the processor.
 
+use freshdex_core::prefetch::CACHE_LINE_BYTES;
 use freshdex_core::schema::VectorSpace;
 
 use crate::kernels::distance::{
@@ -10,6 +11,12 @@ use crate::kernels::distance::{
 use crate::kernels::prefetch_bytes;
 use crate::kernels::select::clamp_key;
 use crate::store::compute_prefetch_distance;
+
+/// [`ExactScorer::prune_vectors`] reads a vector in this many parts, and leaves the last one to the score.
+const PRUNING_PART_COUNT: usize = 4;
+
+/// Exceeds the relative rounding error of a sum over the largest dimension, in any order.
+const PRUNING_MARGIN: f32 = 0.999;
 
 /// Scores stored vectors against one query.
 #[derive(Clone, Debug)]
@@ -63,6 +70,43 @@ impl ExactScorer {
                 .get(index + prefetch_distance)
                 .inspect(|(_, later_vector)| prefetch_bytes(later_vector));
             visit(label, self.compute_score(vector));
+        }
+    }
+
+    /// Removes vectors whose first components already prove a score below `min_score`, without reading the others.
+    /// Only a Euclidean distance has such a bound.
+    #[inline]
+    pub fn prune_vectors<T: Copy>(&self, vectors: &mut Vec<(T, &[u8])>, min_score: f32) {
+        let query: &[u8] = bytemuck::cast_slice(&self.query);
+        let part_bytes = (query.len() / PRUNING_PART_COUNT).next_multiple_of(CACHE_LINE_BYTES);
+        if self.space != VectorSpace::L2 || part_bytes >= query.len() {
+            return;
+        }
+        let prefetch_distance = compute_prefetch_distance(part_bytes / size_of::<f32>());
+        let mut distances = vec![0.0; vectors.len()];
+        for start in (0..query.len() - part_bytes).step_by(part_bytes) {
+            let range = start..start + part_bytes;
+            let prefetch_part = |(_, vector): &(T, &[u8])| {
+                prefetch_bytes(vector.get(range.clone()).unwrap_or_default())
+            };
+            vectors
+                .iter()
+                .take(prefetch_distance)
+                .for_each(prefetch_part);
+            let mut kept_count = 0;
+            for index in 0..vectors.len() {
+                vectors.get(index + prefetch_distance).map(prefetch_part);
+                let part = vectors[index].1.get(range.clone());
+                let part_distance = part.map_or(0.0, |part| {
+                    compute_squared_distance(&query[range.clone()], part)
+                });
+                let distance = distances[index] + part_distance;
+                vectors[kept_count] = vectors[index];
+                distances[kept_count] = distance;
+                let max_score = self.convert_to_score(clamp_key(distance) * PRUNING_MARGIN);
+                kept_count += usize::from(max_score >= min_score);
+            }
+            vectors.truncate(kept_count);
         }
     }
 
@@ -131,9 +175,48 @@ pub(crate) fn normalize_vector(vector: &mut [f32]) {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::kernels::testing::generate_values;
 
     fn compute_score(space: VectorSpace, query: [f32; 2], vector: [f32; 2]) -> f32 {
         ExactScorer::new(space, &query).compute_score(bytemuck::cast_slice(&vector))
+    }
+
+    #[test]
+    fn pruning_keeps_every_vector_that_reaches_the_score() {
+        for dimension in [3, 17, 100, 128, 768] {
+            let query = generate_values(0, dimension);
+            // Each vector differs from the query in another number of first components.
+            let create_vector = |index: usize| {
+                let mut vector = generate_values(index as _, index % dimension + 1);
+                vector.extend_from_slice(&query[vector.len()..]);
+                vector
+            };
+            let vectors: Vec<_> = (0..200).map(create_vector).collect();
+            let labelled: Vec<(usize, &[u8])> = vectors
+                .iter()
+                .map(|vector| bytemuck::cast_slice(vector))
+                .enumerate()
+                .collect();
+            for space in [
+                VectorSpace::L2,
+                VectorSpace::Cosine,
+                VectorSpace::InnerProduct,
+            ] {
+                let scorer = ExactScorer::new(space, &query);
+                let min_score = scorer.compute_score(labelled[5].1);
+                let list_competitive = |vectors: &[(usize, &[u8])]| {
+                    let competitive = vectors
+                        .iter()
+                        .filter(|(_, vector)| scorer.compute_score(vector) >= min_score);
+                    competitive.map(|(index, _)| *index).collect::<Vec<_>>()
+                };
+                let mut pruned = labelled.clone();
+                scorer.prune_vectors(&mut pruned, min_score);
+                assert_eq!(list_competitive(&pruned), list_competitive(&labelled));
+                let has_bound = space == VectorSpace::L2 && dimension > 16;
+                assert_eq!(pruned.len() < labelled.len(), has_bound);
+            }
+        }
     }
 
     #[test]

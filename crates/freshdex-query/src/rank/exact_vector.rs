@@ -25,6 +25,7 @@ pub(crate) fn rank_by_exact_vector(
     let rows = AccessPlan::new(context, &residual).collect_matches()?;
     score_rows(context, index, scorer, &rows, |row_id, score| {
         ranker.offer_scored_row(row_id, scorer.convert_to_script_score(score));
+        Some(ranker.get_min_score()? / scorer.convert_to_script_score(1.0))
     })?;
     Ok(true)
 }

@@ -236,16 +236,21 @@ impl<'a> Ranker<'a> {
     /// Like [`Self::offer_row`]; under a sort by score, one comparison rejects a row below the threshold.
     #[inline]
     pub(super) fn offer_scored_row(&mut self, row_id: RowId, score: f32) {
-        let is_sorted_by_score =
-            matches!(self.sources[0], SortSource::Score) && self.sort_keys[0].is_descending;
-        if !is_sorted_by_score
-            || self
-                .best
-                .get_threshold()
-                .is_none_or(|threshold| score >= threshold.score)
+        if self
+            .get_min_score()
+            .is_none_or(|min_score| score >= min_score)
         {
             self.offer_row(row_id, score, None);
         }
+    }
+
+    /// Returns a score below which no row becomes a hit.
+    #[inline]
+    pub(super) fn get_min_score(&self) -> Option<f32> {
+        let is_sorted_by_score =
+            matches!(self.sources[0], SortSource::Score) && self.sort_keys[0].is_descending;
+        let threshold = self.best.get_threshold().filter(|_| is_sorted_by_score)?;
+        Some(threshold.score)
     }
 
     /// Offers one matching row, and returns whether it follows `search_after`. `tie_rank` saves a lookup.

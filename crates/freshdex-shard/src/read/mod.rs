@@ -21,7 +21,7 @@ use crate::directory::{CommitPoint, DirectoryView, hash_key};
 use crate::layout::{FamilyId, FamilyKind, FieldTarget, Layout};
 use crate::memory::prefetch_bytes;
 use crate::sources::SourceLists;
-use crate::stored::StoredSources;
+use crate::stored::{EntryPosition, StoredSources};
 use crate::{AttributeColumn, BLOCK_ROW_COUNT, KeyRange, Liveness, MatchCache};
 
 /// The rows and indexes of a shard after one batch. It stays valid for as long as it is held, but meanwhile the
@@ -295,8 +295,8 @@ impl<'a> VectorIndex<'a> {
     }
 
     /// Iterates over all stored vectors in file order, including those that are not live in this snapshot.
-    pub fn scan_vectors(&self) -> impl Iterator<Item = (EntryId, &'a [u8])> + use<'a> {
-        self.vectors.scan_entries()
+    pub fn scan_vectors(&self) -> impl Iterator<Item = (EntryPosition<'a>, &'a [u8])> + use<'a> {
+        self.vectors.scan_payloads()
     }
 }
 

@@ -33,6 +33,20 @@ pub enum StoredSource {
     Segment(Arc<StoredSegment>),
 }
 
+/// An entry whose id is decoded only on demand.
+#[derive(Clone, Copy)]
+pub struct EntryPosition<'a> {
+    source: &'a StoredSource,
+    ordinal: u32,
+}
+
+impl EntryPosition<'_> {
+    #[inline]
+    pub fn get_entry(self) -> EntryId {
+        self.source.get_entry(self.ordinal)
+    }
+}
+
 impl StoredSource {
     #[inline]
     pub fn get_entry_count(&self) -> u32 {
@@ -82,6 +96,14 @@ impl StoredSource {
         &self,
         ordinals: impl Iterator<Item = u32>,
     ) -> impl Iterator<Item = (EntryId, &[u8])> {
+        let payloads = self.scan_payloads(ordinals);
+        payloads.map(|(position, payload)| (position.get_entry(), payload))
+    }
+
+    fn scan_payloads(
+        &self,
+        ordinals: impl Iterator<Item = u32>,
+    ) -> impl Iterator<Item = (EntryPosition<'_>, &[u8])> {
         let mut readahead = match self {
             Self::Memtable(_) => None,
             Self::Segment(segment) => Some(segment.start_readahead()),
@@ -91,7 +113,11 @@ impl StoredSource {
             if let Some(readahead) = &mut readahead {
                 readahead.announce_read(payload);
             }
-            (self.get_entry(ordinal), payload)
+            let position = EntryPosition {
+                source: self,
+                ordinal,
+            };
+            (position, payload)
         })
     }
 
@@ -276,9 +302,9 @@ impl StoredSources {
     }
 
     /// Iterates over all entries, dead ones included, in version order.
-    pub fn scan_entries(&self) -> impl Iterator<Item = (EntryId, &[u8])> {
+    pub fn scan_payloads(&self) -> impl Iterator<Item = (EntryPosition<'_>, &[u8])> {
         let sources = self.sources.iter();
-        sources.flat_map(|source| source.scan_entries(0..source.get_entry_count()))
+        sources.flat_map(|source| source.scan_payloads(0..source.get_entry_count()))
     }
 }
 

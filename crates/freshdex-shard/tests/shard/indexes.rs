@@ -229,6 +229,7 @@ fn verify_vector_index(snapshot: &Snapshot, expected: &BTreeMap<RowId, ExpectedV
     assert_eq!(vectors, expected);
     let scanned_vectors = index
         .scan_vectors()
+        .map(|(position, vector)| (position.get_entry(), vector))
         .filter(|(entry, _)| index.get_liveness().is_live(*entry));
     assert_eq!(
         scanned_vectors
