@@ -41,3 +41,16 @@ hundreds of milliseconds, so the tails show little. Separate machines, where pub
 A gateway kept its tightest clock samples for a whole term. After its clock had stopped for a second, the old sample stayed the tightest, so
 publications expired up to a second too late for the next 20 s, and a rate error above 5% grew without a bound. A review found this, not a run.
 Two samples that no permitted rates explain now discard the older one.
+
+## A lead that follows the round trip
+Between eight VMs at the full peak a round trip took 4 ms, and over half of the queries still waited. A gateway can only prove that a publication has not expired
+by the time of its own request, so a whole round trip comes off the lead, which was 2 ms. Medians of eight 10 s phases each within one run:
+
+| Interval / lead, ms | `control` cores | Keyword p50, ms | Write p50, ms |
+|---|---|---|---|
+| 2 / 2 | 2.42 | 18.7 | 155 |
+| 3 / 6 | 2.21 | 16.8 | 150 |
+| 5 / 12 | 2.17 | 15.9 | 159 |
+
+The interval is now one round trip and the lead two, up to 4 and 8 ms. The CPU gain recurred in a second run. The latencies differ by no more than the noise: a fourth setting with
+the first row's timing had 16.8 and 138 ms.

@@ -19,12 +19,16 @@ use super::{CoordinationMessage, Publication, Report};
 use crate::catalog::{ClusterState, IndexPublication, NodeId};
 use crate::rpc::Context;
 
-/// The time between two messages to a gateway with queries. It grows with the cluster from 20 nodes on.
+/// The time between two messages to a gateway with queries is a round trip, within these bounds. In a large cluster it
+/// is longer.
 const MIN_EXTENSION_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_EXTENSION_INTERVAL: Duration = Duration::from_millis(4);
 
-/// A publication stays valid this long after the next message is due, which covers that message's delay. An
-/// acknowledgement waits up to the interval plus this. See `journal/read-timestamps.md`.
-const VALIDITY_LEAD: Duration = Duration::from_millis(2);
+/// A publication stays valid for two round trips after the next message is due, within these bounds: one is lost to the
+/// gateway's uncertainty about the clock and to that message's delay. An acknowledgement waits up to the interval plus
+/// this. See `journal/read-timestamps.md`.
+const MIN_VALIDITY_LEAD: Duration = Duration::from_millis(2);
+const MAX_VALIDITY_LEAD: Duration = Duration::from_millis(8);
 
 /// Below this median round trip, extensions would cost a write far more than they save a query. A gateway then asks
 /// whenever its view has expired, and each answer holds for [`REQUESTED_VALIDITY`].
@@ -202,7 +206,10 @@ impl Publisher {
         if !is_broadcast && !is_extension && !self.has_waiting_receiver {
             return;
         }
-        let interval = context.get_progress_interval().max(MIN_EXTENSION_INTERVAL);
+        let interval = (self.median_round_trip)
+            .clamp(MIN_EXTENSION_INTERVAL, MAX_EXTENSION_INTERVAL)
+            .max(context.get_progress_interval());
+        let lead = (self.median_round_trip * 2).clamp(MIN_VALIDITY_LEAD, MAX_VALIDITY_LEAD);
         self.has_queries = self
             .receivers
             .values()
@@ -210,7 +217,7 @@ impl Publisher {
         let duration = match (self.has_queries, sends_extensions) {
             (false, _) => Duration::ZERO,
             (true, false) => REQUESTED_VALIDITY,
-            (true, true) => interval + VALIDITY_LEAD,
+            (true, true) => interval + lead,
         };
         let validity = self
             .schedule
