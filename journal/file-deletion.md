@@ -34,4 +34,9 @@ The set-up of [busy-threads](busy-threads.md), with three cycles of 60 s on and 
 | Freed at once | 150-171 | 212-262 | 17-19 | 47-82 |
 | Gradually | 127-142 | 186-231 | 14-16 | 36-67 |
 
-In that first phase the p99s were 386 and 180 ms. The allocator's purge once a minute frees memory in the same way, and was not examined.
+In that first phase the p99s were 386 and 180 ms. 
+
+## The allocator's purge
+It frees memory in the same way, once a minute. In two runs at the full peak, the two seconds after it had a mean write p99 of 421 and 296 ms, against about 220 in the others, and one
+node answered nothing for 0.5 s. The memtables took the memory back at once, for 0.1 cores of page faults. A process that uses half a core now purges every 15 minutes. Purging
+gradually would be better, but mimalloc has no call for a part of its free memory.

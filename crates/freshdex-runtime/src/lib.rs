@@ -22,7 +22,9 @@ use futures::future::{AbortHandle, BoxFuture, Either};
 
 pub use panic::{abort_on_panic, contain_panic, is_panic_contained};
 pub use simulated::SimulatedEnvironment;
-pub use threads::{ThreadEnvironment, Threads, get_thread_cpu_time, spawn_http_thread};
+pub use threads::{
+    ThreadEnvironment, Threads, get_process_cpu_time, get_thread_cpu_time, spawn_http_thread,
+};
 pub use usage::collect_thread_cpu_times;
 
 /// A reading of one node's monotonic clock, as the time since an arbitrary origin.

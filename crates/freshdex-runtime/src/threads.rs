@@ -152,6 +152,11 @@ pub fn get_thread_cpu_time() -> Duration {
     read_clock(ClockId::ThreadCPUTime)
 }
 
+/// Returns the CPU time of all threads.
+pub fn get_process_cpu_time() -> Duration {
+    read_clock(ClockId::ProcessCPUTime)
+}
+
 impl Environment for ThreadEnvironment {
     fn get_time(&self) -> Time {
         // A lease must expire during a suspension, which CLOCK_MONOTONIC does not count.

@@ -3,6 +3,7 @@
 //! A node frees and allocates whole memtables every second. With mimalloc's default purge delay of 1 s, the kernel
 //! unmaps that memory and zeroes it again. mimalloc also purges on whichever thread allocates after the delay, and a
 //! write waits for the slowest thread of every node. So a thread of its own purges before the delay expires.
+//! A busy node takes the purged memory back within seconds, and meanwhile answers more slowly, so it purges rarely.
 //! `journal/threads.md` has the measurements.
 
 mod thread_cache;
@@ -11,6 +12,7 @@ use std::ffi::c_long;
 use std::time::Duration;
 use std::{io, thread};
 
+use freshdex_runtime::get_process_cpu_time;
 use libmimalloc_sys::{mi_collect, mi_option_set_default, mi_option_t, mi_thread_init};
 
 #[global_allocator]
@@ -19,9 +21,14 @@ static ALLOCATOR: thread_cache::CachingAllocator = thread_cache::CachingAllocato
 /// `mi_option_purge_delay` of `mimalloc.h`, for which the bindings have no constant.
 const PURGE_DELAY_OPTION: mi_option_t = 15;
 const PURGE_INTERVAL: Duration = Duration::from_secs(60);
-const PURGE_DELAY_MILLIS: c_long = 2 * PURGE_INTERVAL.as_millis() as c_long;
+/// A process that uses this many cores purges only once in [`INTERVALS_PER_BUSY_PURGE`] intervals.
+const BUSY_CORE_COUNT: f64 = 0.5;
+const INTERVALS_PER_BUSY_PURGE: u32 = 15;
+const PURGE_DELAY_MILLIS: c_long = PURGE_INTERVAL
+    .saturating_mul(2 * INTERVALS_PER_BUSY_PURGE)
+    .as_millis() as c_long;
 
-/// Keeps freed memory for reuse for up to `PURGE_INTERVAL`, unless `MIMALLOC_PURGE_DELAY` is shorter or disables
+/// Keeps freed memory for reuse until the next purge, unless `MIMALLOC_PURGE_DELAY` is shorter or disables
 /// purging. Call it before any thread starts.
 pub fn start_background_purge() -> io::Result<()> {
     extend_purge_delay();
@@ -33,12 +40,25 @@ fn extend_purge_delay() {
     unsafe { mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MILLIS) }
 }
 
+/// `run_interval` returns the CPU time that the process has used during one `interval`.
+fn wait_for_purge(interval: Duration, mut run_interval: impl FnMut() -> Duration) {
+    for _interval in 0..INTERVALS_PER_BUSY_PURGE {
+        if run_interval() < interval.mul_f64(BUSY_CORE_COUNT) {
+            return;
+        }
+    }
+}
+
 fn spawn_purge_thread(interval: Duration) -> io::Result<()> {
     let run_thread = move || {
         // SAFETY: the call is idempotent. `mi_collect` does nothing on a thread that has not been initialized.
         unsafe { mi_thread_init() };
         loop {
-            thread::sleep(interval);
+            wait_for_purge(interval, || {
+                let start_cpu_time = get_process_cpu_time();
+                thread::sleep(interval);
+                get_process_cpu_time() - start_cpu_time
+            });
             // SAFETY: the call is thread-safe, and releases only memory that is not allocated.
             unsafe { mi_collect(true) };
         }
@@ -118,6 +138,18 @@ mod tests {
             thread::sleep(Duration::from_millis(10));
         }
         println!("before={was_resident} after={};", is_resident());
+    }
+
+    #[test]
+    fn purge_follows_the_first_idle_interval_or_the_last_busy_one() {
+        for (busy_count, expected_count) in [(0, 1), (3, 4), (100, INTERVALS_PER_BUSY_PURGE)] {
+            let mut interval_count = 0;
+            wait_for_purge(PURGE_INTERVAL, || {
+                interval_count += 1;
+                PURGE_INTERVAL * u32::from(interval_count <= busy_count)
+            });
+            assert_eq!(interval_count, expected_count);
+        }
     }
 
     #[test]
