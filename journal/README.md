@@ -55,6 +55,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [tokenizer](tokenizer.md) | The same tokens as OpenSearch for all of Unicode, and analyzer versions |
 | [vector-index](vector-index.md) | Quantized codes, when to stop probing, and retraining |
 | [search-fan-out](search-fan-out.md) | One set of `knn` rows, ties across shards, and shares of a page |
+| [hedged-reads](hedged-reads.md) | When a read goes to a second replica, and what that costs |
 | [vector-recall](vector-recall.md) | Recall after deletes, in new clusters and with grown norms |
 | [query-plans](query-plans.md) | The plans of filters, sorts and aggregations |
 | [workload-shapes](workload-shapes.md) | The slow cases outside the reference workload |

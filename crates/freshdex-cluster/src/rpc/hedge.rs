@@ -20,10 +20,10 @@ const MIN_DELAY_NANOS: u64 = 5_000_000;
 const MAX_DELAY_NANOS: u64 = PROBE_INTERVAL.as_nanos() as u64;
 
 /// A timely call shortens the delay by one part in this many.
-const DECREASE_DIVISOR: u64 = 1024;
+const DECREASE_DIVISOR: u64 = 2048;
 
 /// A late call lengthens the delay as much as this many timely ones shorten it.
-const CALLS_PER_HEDGE: u64 = 32;
+const CALLS_PER_HEDGE: u64 = 64;
 
 /// Follows the percentile of the calls' latency that one in [`CALLS_PER_HEDGE`] exceeds, and so is the budget too.
 pub(super) struct HedgeDelay {
@@ -126,11 +126,11 @@ mod tests {
     }
 
     #[test]
-    fn delay_settles_where_three_percent_of_the_calls_are_hedged() {
+    fn delay_settles_where_the_budget_is_spent() {
         let delay = HedgeDelay::default();
         let latencies = (0..100_000).map(|index| Duration::from_micros(index * 7919 % 20_000));
         let hedge_count = count_hedges(&delay, latencies);
-        assert!((2_900..3_200).contains(&hedge_count), "{hedge_count}");
+        assert!((1_450..1_600).contains(&hedge_count), "{hedge_count}");
         assert!((18..=20).contains(&delay.get_delay().as_millis()));
     }
 

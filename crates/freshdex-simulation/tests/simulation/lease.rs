@@ -40,7 +40,7 @@ fn create_config(store_grace: Duration) -> NodeConfig {
 
 impl Fixture {
     /// Reads through every node at `interval`, without waiting for replies.
-    async fn send_reads(&self, interval: Duration, duration: Duration) {
+    pub(crate) async fn send_reads(&self, interval: Duration, duration: Duration) {
         let end_time = Instant::now() + duration;
         while Instant::now() < end_time {
             for gateway in self.workload.cluster.list_gateways() {

@@ -8,6 +8,7 @@ mod corruption;
 mod degraded_nodes;
 mod delete_retention;
 mod fencing;
+mod hedged_reads;
 mod lease;
 mod message_counts;
 mod missing_objects;
