@@ -44,6 +44,7 @@ impl ReadPlan {
         self.pin_id = Some(pin_id);
         for assignment in &mut self.assignments {
             assignment.alternative = Alternative::None;
+            assignment.hedge_node_id = None;
         }
         self
     }
