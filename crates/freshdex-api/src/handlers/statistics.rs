@@ -49,7 +49,7 @@ pub async fn get_index_statistics(request: &mut Request<'_>) -> Result<Response,
     for index in &indexes {
         let shards = read_shards(&*request.api.service, &status, index).await;
         let mut summary = summarize_shards(&shards, &metrics);
-        summary["uuid"] = index.id.to_string().into();
+        summary["uuid"] = index.get_original_id().to_string().into();
         body["indices"][&index.definition.name] = summary;
         all_shards.extend(shards);
     }

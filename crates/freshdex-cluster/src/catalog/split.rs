@@ -41,7 +41,7 @@ impl IndexState {
 }
 
 impl ClusterState {
-    pub(crate) fn list_visible_indexes(&self) -> impl Iterator<Item = &IndexState> {
+    pub(crate) fn list_visible_indexes(&self) -> impl Iterator<Item = &IndexState> + Clone {
         self.indexes.values().filter(|index| !index.is_hidden())
     }
 

@@ -172,7 +172,7 @@ impl ClusterState {
 
     /// Iterates over the indexes that clients can name.
     pub(crate) fn list_named_indexes(&self) -> impl Iterator<Item = &Index> + Clone {
-        self.indexes.values().map(|state| &state.index)
+        self.list_visible_indexes().map(|state| &state.index)
     }
 
     pub(crate) fn find_index(&self, name: &str) -> Option<&IndexState> {

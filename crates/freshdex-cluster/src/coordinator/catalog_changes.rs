@@ -89,7 +89,7 @@ impl Coordinator {
         let previous = self.create_alias_table();
         let next = previous.apply_actions(actions)?;
         for name in previous.0.keys().filter(|name| !next.0.contains_key(*name)) {
-            self.delete_index(self.find_named_index(name)?.id);
+            self.delete_with_descendants(self.find_named_index(name)?.id);
         }
         self.install_aliases(&previous, &next)
     }

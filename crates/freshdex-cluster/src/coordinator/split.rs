@@ -128,6 +128,7 @@ impl Coordinator {
         let index = source.index.clone();
         if let Some(split) = source.find_own_split()
             && let Some(successor) = self.state.indexes.get_mut(&split.successor_id)
+            && successor.is_hidden()
         {
             let shard_count = successor.shards.len() as u32;
             successor.index.definition = Arc::new(create_successor_definition(&index, shard_count));
