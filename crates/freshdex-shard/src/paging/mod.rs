@@ -162,12 +162,20 @@ impl PageCache {
             capacity_bytes - (capacity_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
         let mut statistics = PageCacheStatistics::default();
         let mut first_paged_priority = NOTHING_PAGED;
+        // Shards that share a file have regions with the same address. The first one counts, and decides for all.
+        let mut decisions = foldhash::HashMap::default();
         state.entries.retain(|&(priority, _), entry| {
             let Some(region) = entry.region.upgrade() else {
                 return false;
             };
-            let size_bytes = region.get_size_bytes() as u64;
-            if statistics.resident_bytes + statistics.paged_bytes + size_bytes > budget_bytes {
+            let mut size_bytes = 0;
+            let exceeds_budget = decisions
+                .entry(region.get_bytes().as_ptr_range())
+                .or_insert_with(|| {
+                    size_bytes = region.get_size_bytes() as u64;
+                    statistics.resident_bytes + statistics.paged_bytes + size_bytes > budget_bytes
+                });
+            if *exceeds_budget {
                 entry.excluded_tick = state.tick;
                 if std::mem::take(&mut entry.resident_bytes) > 0 {
                     region.start_paging();

@@ -105,3 +105,15 @@ fn checksum_spans_the_regions_of_a_stored_file() {
         assert_eq!(checksum, crc32fast::hash(&content), "{split_offset}");
     }
 }
+
+#[test]
+fn regions_of_a_shared_mapping_count_once() {
+    let cache = PageCache::new(2 * MIB as u64);
+    let content = Bytes::from(vec![1; MIB]);
+    let files = [(); 3].map(|()| add_file(&cache, content.clone(), Priority::Text));
+    assert_eq!(cache.get_statistics().resident_bytes, MIB as u64);
+    assert!(!cache.is_paged(Priority::Vectors));
+    cache.run_tick(0);
+    assert_eq!(cache.get_statistics().paged_bytes, MIB as u64);
+    assert!(files.iter().all(|file| get_region(file).is_paged()));
+}

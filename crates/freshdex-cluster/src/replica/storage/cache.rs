@@ -13,7 +13,8 @@ use freshdex_shard::{FileStore, MemoryFileStore, PageCache};
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
-use super::deletion::{ContentGuard, DeletionQueue};
+use super::deletion::DeletionQueue;
+use super::mapping::FileMappings;
 use super::memory::start_page_cache;
 
 use crate::catalog::NodeId;
@@ -87,6 +88,7 @@ pub struct DiskCache {
     root: PathBuf,
     _lock: File,
     page_cache: Arc<PageCache>,
+    mappings: Arc<FileMappings>,
     deletions: Arc<DeletionQueue>,
     errors: ErrorCounter,
 }
@@ -117,6 +119,7 @@ impl DiskCache {
             page_cache: start_page_cache(&root, memory_limit_bytes)?,
             root,
             _lock: lock,
+            mappings: Arc::default(),
             deletions: DeletionQueue::start()?,
             errors: ErrorCounter::default(),
         })
@@ -192,6 +195,7 @@ impl Cache for DiskCache {
         Ok(Arc::new(DiskDirectory {
             path: self.root.join(name),
             page_cache: self.page_cache.clone(),
+            mappings: self.mappings.clone(),
             deletions: self.deletions.clone(),
             errors: self.errors.clone(),
         }))
@@ -237,6 +241,7 @@ fn read_free_bytes(path: &Path) -> u64 {
 struct DiskDirectory {
     path: PathBuf,
     page_cache: Arc<PageCache>,
+    mappings: Arc<FileMappings>,
     deletions: Arc<DeletionQueue>,
     errors: ErrorCounter,
 }
@@ -283,37 +288,8 @@ impl FileStore for DiskDirectory {
 
 impl DiskDirectory {
     fn map_file(&self, name: &str, options: &memmap2::MmapOptions) -> io::Result<Bytes> {
-        let (file, guard) = self.deletions.open_file(&self.path.join(name))?;
-        // SAFETY: a file gets its name only when it is complete, and is never written afterward. `guard` prevents its
-        // truncation, the cache's lock keeps other nodes out, and a mapping outlives the file's name.
-        let mapping = unsafe { options.map(&file)? };
-        Ok(Bytes::from_owner(FileMapping(Some((mapping, guard)))))
-    }
-}
-
-/// Unmaps on a thread of its own. Unmapping a large deleted file frees its pages, which takes up to hundreds of
-/// milliseconds, and the last reference is dropped by the apply loop or by a query.
-struct FileMapping(Option<(memmap2::Mmap, ContentGuard)>);
-
-impl AsRef<[u8]> for FileMapping {
-    fn as_ref(&self) -> &[u8] {
-        self.0.as_ref().map_or(&[], |(mapping, _)| mapping)
-    }
-}
-
-impl Drop for FileMapping {
-    fn drop(&mut self) {
-        const MAX_INLINE_UNMAP_BYTES: usize = 1 << 20;
-        if let Some(mapping) = self
-            .0
-            .take()
-            .filter(|(mapping, _)| mapping.len() > MAX_INLINE_UNMAP_BYTES)
-        {
-            // If no thread can start, the closure is dropped, which unmaps here.
-            _ = std::thread::Builder::new()
-                .name("unmap".to_owned())
-                .spawn(move || drop(mapping));
-        }
+        self.mappings
+            .map_file(&self.deletions, &self.path.join(name), options)
     }
 }
 

@@ -8,6 +8,7 @@ mod inherited;
 mod lineage;
 pub(crate) mod maintenance;
 pub(crate) mod manifest;
+mod mapping;
 mod memory;
 mod prefetch;
 pub(super) mod preload;

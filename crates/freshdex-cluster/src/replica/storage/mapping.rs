@@ -1,0 +1,110 @@
+//! Maps cached files. Shards that share a file since a split share its mapping too, so its pages count once.
+
+use std::collections::HashMap;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::deletion::{ContentGuard, DeletionQueue};
+
+/// One mapping of each mapped file, by inode number. The number is not reused while the mapping exists.
+#[derive(Default)]
+pub(super) struct FileMappings(Mutex<HashMap<u64, Weak<FileMapping>>>);
+
+impl FileMappings {
+    pub(super) fn map_file(
+        &self,
+        deletions: &DeletionQueue,
+        path: &Path,
+        options: &memmap2::MmapOptions,
+    ) -> io::Result<Bytes> {
+        let (file, guard) = deletions.open_file(path)?;
+        let metadata = file.metadata()?;
+        let existing = self.0.lock().get(&metadata.ino()).and_then(Weak::upgrade);
+        if let Some(mapping) = existing.filter(|_| metadata.nlink() > 1) {
+            return Ok(Bytes::from_owner(MappedBytes(mapping)));
+        }
+        // SAFETY: a file gets its name only when it is complete, and is never written afterward. `guard` prevents its
+        // truncation, the cache's lock keeps other nodes out, and a mapping outlives the file's name.
+        let memory = unsafe { options.map(&file)? };
+        let mapping = Arc::new(FileMapping(Some((memory, guard))));
+        let mut mappings = self.0.lock();
+        if mappings.len() == mappings.capacity() {
+            mappings.retain(|_, mapping| mapping.strong_count() > 0);
+        }
+        let entry = mappings.entry(metadata.ino()).or_default();
+        if entry.strong_count() == 0 {
+            *entry = Arc::downgrade(&mapping);
+        }
+        Ok(Bytes::from_owner(MappedBytes(mapping)))
+    }
+}
+
+struct MappedBytes(Arc<FileMapping>);
+
+impl AsRef<[u8]> for MappedBytes {
+    fn as_ref(&self) -> &[u8] {
+        let FileMapping(content) = &*self.0;
+        content.as_ref().map_or(&[], |(mapping, _)| mapping)
+    }
+}
+
+/// Unmaps on a thread of its own. Unmapping a large deleted file frees its pages, which takes up to hundreds of
+/// milliseconds, and the last reference is dropped by the apply loop or by a query.
+struct FileMapping(Option<(memmap2::Mmap, ContentGuard)>);
+
+impl Drop for FileMapping {
+    fn drop(&mut self) {
+        const MAX_INLINE_UNMAP_BYTES: usize = 1 << 20;
+        if let Some(mapping) = self
+            .0
+            .take()
+            .filter(|(mapping, _)| mapping.len() > MAX_INLINE_UNMAP_BYTES)
+        {
+            // If no thread can start, the closure is dropped, which unmaps here.
+            _ = std::thread::Builder::new()
+                .name("unmap".to_owned())
+                .spawn(move || drop(mapping));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use crate::replica::storage::cache::{Cache, DiskCache};
+
+    #[test]
+    fn linked_file_shares_its_mapping_and_survives_removal_of_its_first_name() {
+        let root = tempfile::tempdir().unwrap();
+        let cache = DiskCache::open(root.path(), 1, None).unwrap();
+        let parent = cache.open_directory("parent").unwrap();
+        let child = cache.open_directory("child").unwrap();
+        let expected = vec![7; 4 << 20];
+        let write_file = |name| {
+            let mut writer = parent.create_file(name).unwrap();
+            writer
+                .write_all(&expected)
+                .and_then(|()| writer.flush())
+                .unwrap();
+        };
+        write_file("shared");
+        let content = parent.open_file("shared").unwrap();
+        cache.link_file("shared", "parent", "child").unwrap();
+        assert_eq!(
+            child.open_file("shared").unwrap().as_ptr(),
+            content.as_ptr()
+        );
+
+        drop(content);
+        parent.remove_cached_file("shared");
+        // A write truncates the files that have been deleted.
+        write_file("other");
+        assert!(child.open_file("shared").unwrap() == expected);
+    }
+}
