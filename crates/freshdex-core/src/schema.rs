@@ -41,15 +41,25 @@ pub struct IndexDefinition {
     /// Has no effect. Bulk loaders read it, change it and restore it.
     #[serde(default)]
     pub refresh_interval: Option<String>,
-    /// How long a delete with an external version is remembered (`index.gc_deletes`).
+    /// How long a delete with an external version is remembered (`index.gc_deletes`), as set at creation.
     pub delete_retention: Duration,
     /// The same for any other delete. Its default is shorter, because a remembered delete occupies a row.
     pub plain_delete_retention: Duration,
+    /// Replaces those two for the batches that are logged with it.
+    #[serde(default)]
+    pub updated_delete_retention: Option<DeleteRetention>,
     #[serde(default)]
     pub aliases: BTreeMap<String, Alias>,
     pub schema: Schema,
     /// The `mappings` object as `GET /{index}/_mapping` returns it.
     pub mappings_json: String,
+}
+
+/// How long a delete with an external version, and any other, is remembered.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DeleteRetention {
+    pub external: Duration,
+    pub plain: Duration,
 }
 
 impl Serialize for IndexDefinition {
@@ -70,6 +80,18 @@ impl IndexDefinition {
     /// Returns the shard count of a created index.
     pub fn get_shard_count(&self) -> u32 {
         self.shard_count.unwrap_or(1)
+    }
+
+    /// Returns `updated`, or else the retention that the index was created with.
+    pub fn resolve_delete_retention(&self, updated: Option<DeleteRetention>) -> DeleteRetention {
+        updated.unwrap_or(DeleteRetention {
+            external: self.delete_retention,
+            plain: self.plain_delete_retention,
+        })
+    }
+
+    pub fn get_delete_retention(&self) -> DeleteRetention {
+        self.resolve_delete_retention(self.updated_delete_retention)
     }
 
     /// Returns, for each shard, the hashes that [`Self::route_key`] assigns to it.

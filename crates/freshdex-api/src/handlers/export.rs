@@ -74,7 +74,8 @@ fn describe_explicit_settings(index: &Index) -> Value {
     let definition = &index.definition;
     let mut settings = describe_settings(index);
     if let Some(settings) = settings["index"].as_object_mut() {
-        if definition.delete_retention != definition.plain_delete_retention {
+        let retention = definition.get_delete_retention();
+        if retention.external != retention.plain {
             settings.remove("gc_deletes");
         }
         if definition.replica_count.is_none() {

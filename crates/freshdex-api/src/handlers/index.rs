@@ -146,7 +146,7 @@ pub(super) fn describe_settings(index: &Index) -> Value {
         "uuid": index.get_original_id().to_string(),
         "number_of_shards": definition.get_shard_count().to_string(),
         "number_of_replicas": definition.replica_count.unwrap_or(1).to_string(),
-        "gc_deletes": format!("{}ms", definition.delete_retention.as_millis()),
+        "gc_deletes": format!("{}ms", definition.get_delete_retention().external.as_millis()),
     });
     if let Some(interval) = &definition.refresh_interval {
         settings["refresh_interval"] = json!(interval);

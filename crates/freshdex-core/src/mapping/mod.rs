@@ -20,6 +20,7 @@ pub(crate) use self::update::nest_dotted_names;
 pub(crate) use self::version_1::complete_definition;
 use crate::catalog::parse_aliases;
 use crate::json::{JsonValue, decode_text};
+use crate::schema::DeleteRetention;
 use crate::{Error, ErrorKind, IndexDefinition, Result, Schema};
 
 /// The default of `index.mapping.total_fields.limit`.
@@ -32,8 +33,10 @@ pub const MAX_REPLICA_COUNT: u32 = 127;
 pub const DEFAULT_RESULT_WINDOW: u32 = 10_000;
 pub const MAX_RESULT_WINDOW: u32 = 1_000_000;
 const MAX_INDEX_NAME_BYTES: usize = 255;
-const DEFAULT_DELETE_RETENTION: Duration = Duration::from_secs(3600);
-const DEFAULT_PLAIN_DELETE_RETENTION: Duration = Duration::from_secs(60);
+const DEFAULT_DELETE_RETENTION: DeleteRetention = DeleteRetention {
+    external: Duration::from_secs(3600),
+    plain: Duration::from_secs(60),
+};
 
 /// Names that neither a mapping nor a document may use at the top level.
 pub(crate) const METADATA_FIELDS: [&str; 7] = [
@@ -80,8 +83,9 @@ pub(crate) fn create_definition(name: &str, body: &JsonValue<'_>) -> Result<Inde
         ancestor_ids: Vec::new(),
         replica_count: None,
         refresh_interval: None,
-        delete_retention: DEFAULT_DELETE_RETENTION,
-        plain_delete_retention: DEFAULT_PLAIN_DELETE_RETENTION,
+        delete_retention: DEFAULT_DELETE_RETENTION.external,
+        plain_delete_retention: DEFAULT_DELETE_RETENTION.plain,
+        updated_delete_retention: None,
         aliases,
         schema: Schema::default(),
         mappings_json: mappings.to_string(),

@@ -1,10 +1,11 @@
 //! The settings of an index, at its creation and in `PUT /{index}/_settings`.
 
 use super::{
-    DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, MAX_FIELD_LIMIT, MAX_REPLICA_COUNT,
-    MAX_RESULT_WINDOW, create_unsupported_error, parse_duration,
+    DEFAULT_DELETE_RETENTION, DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, MAX_FIELD_LIMIT,
+    MAX_REPLICA_COUNT, MAX_RESULT_WINDOW, create_unsupported_error, parse_duration,
 };
 use crate::json::{JsonValue, decode_text};
+use crate::schema::DeleteRetention;
 use crate::timestamp::MAX_SHARD_COUNT;
 use crate::{Error, IndexDefinition, Result, Schema};
 
@@ -12,13 +13,7 @@ const MAX_KEY_BYTES: usize = 255;
 const MAX_UPDATE_BYTES: usize = 64 << 10;
 
 /// The settings that only the creation of an index accepts.
-const STATIC_SETTINGS: [&str; 5] = [
-    "sort.field",
-    "sort.order",
-    "sort.mode",
-    "sort.missing",
-    "gc_deletes",
-];
+const STATIC_SETTINGS: [&str; 4] = ["sort.field", "sort.order", "sort.mode", "sort.missing"];
 
 /// Prefixes of settings that only tune OpenSearch's implementation.
 const TUNING_SETTINGS: [&str; 8] = [
@@ -57,6 +52,18 @@ fn apply_dynamic_setting(
         "mapping.total_fields.limit" => {
             definition.schema.limits.field_count =
                 parse_integer(0..=MAX_FIELD_LIMIT)?.unwrap_or(DEFAULT_FIELD_LIMIT)
+        }
+        "gc_deletes" => {
+            let duration = value
+                .map(|value| parse_duration(key, value.expect_text(key)?))
+                .transpose()?;
+            let retention = duration.map_or(DEFAULT_DELETE_RETENTION, |duration| DeleteRetention {
+                external: duration,
+                plain: duration,
+            });
+            if retention != definition.get_delete_retention() {
+                definition.updated_delete_retention = Some(retention);
+            }
         }
         "refresh_interval" => {
             let text = value.map(|value| value.expect_text(key)).transpose()?;

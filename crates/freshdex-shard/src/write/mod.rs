@@ -29,6 +29,7 @@ use freshdex_core::batch_header::BatchHeader;
 use freshdex_core::operation::{
     Operation, OperationDecoder, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
 };
+use freshdex_core::schema::DeleteRetention;
 use freshdex_core::{EntryId, Error, IndexDefinition, Result, RowId, Timestamp, Version};
 
 pub(crate) use amplification::Amplification;
@@ -89,6 +90,7 @@ struct BatchContext<'a> {
 struct Batch<'a> {
     context: BatchContext<'a>,
     lookahead: Lookahead<'a>,
+    delete_retention: DeleteRetention,
     /// Whether the batch was encoded with an earlier schema than the shard has.
     is_outdated: bool,
     /// The buffers of the current operation.
@@ -187,6 +189,9 @@ impl ShardWriter {
                 context,
                 lookahead: Lookahead::new(encoded_operations),
                 is_outdated: header.schema_version < writer.schema.version,
+                delete_retention: context
+                    .definition
+                    .resolve_delete_retention(header.updated_delete_retention),
                 arena: Bump::new(),
                 payloads: Vec::with_capacity(MAX_SMALL_GROUP_BYTES),
                 detail_bytes: 0,
@@ -435,7 +440,7 @@ impl ShardWriter {
         });
         let entry = self.assign_version(row_id);
         if is_delete || existing_row_id.is_none() {
-            self.stage_delete_expiry(context.definition, operation, entry);
+            self.stage_delete_expiry(batch.delete_retention, operation, entry);
         }
         self.rows
             .directory
@@ -468,7 +473,7 @@ impl ShardWriter {
     /// Remembers a delete, or forgets the delete of a row that `operation` creates again.
     fn stage_delete_expiry(
         &mut self,
-        definition: &IndexDefinition,
+        retention: DeleteRetention,
         operation: &Operation<'_>,
         entry: EntryId,
     ) {
@@ -481,7 +486,7 @@ impl ShardWriter {
         }
         // A row record with the expiry zero is that of an existing row.
         let get_expiry = |retention| self.steady_time.saturating_add(retention).max(Timestamp(1));
-        let plain_expiry = get_expiry(definition.plain_delete_retention);
+        let plain_expiry = get_expiry(retention.plain);
         let is_inherited = old_expiry > plain_expiry && operation.semantics >= SemanticsVersion::V2;
         let mut expiry = if is_inherited {
             old_expiry
@@ -490,7 +495,7 @@ impl ShardWriter {
         };
         if operation.kind == OperationKind::Delete {
             expiry = expiry.max(match is_external(operation.condition) {
-                true => get_expiry(definition.delete_retention),
+                true => get_expiry(retention.external),
                 false => plain_expiry,
             });
             self.remembered_deletes

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::mapping::{SettingsUpdate, parse_index_definition};
 use freshdex_core::operation::{Condition, OperationKind, OperationStatus, encode_operation};
 use freshdex_core::service::ShardOperations;
 use freshdex_runtime::Environment;
@@ -14,6 +14,17 @@ use tokio::time::{Instant, sleep};
 use crate::{SECOND, assert_seeds_pass};
 
 const RETENTION: Duration = Duration::from_secs(120);
+
+async fn create_index(cluster: &Cluster, retention: Duration) -> Result<()> {
+    let seconds = retention.as_secs();
+    cluster.wait_until_green().await?;
+    let body = format!(r#"{{"settings": {{"number_of_shards": 1, "gc_deletes": "{seconds}s"}}}}"#);
+    let definition = parse_index_definition("changes", body.as_bytes())?;
+    let gateway = cluster.choose_gateway().await;
+    let creation = gateway.call_node(|node| async move { node.create_index(definition).await });
+    creation.await.context("the gateway was killed")??;
+    Ok(())
+}
 
 /// Sends one operation with an external version until it is acknowledged.
 async fn write_version(
@@ -30,15 +41,16 @@ async fn write_version(
             "key",
             |_| anyhow::Ok(()),
         )?;
-        let operations = vec![ShardOperations {
+        let mut operations = vec![ShardOperations {
             shard_id: 0,
             operation_count: 1,
             encoded: encoded.into(),
         }];
         let gateway = cluster.choose_gateway().await;
         let call = gateway.call_node(|node| async move {
-            node.write_batch(&node.find_index("changes").await?, operations)
-                .await
+            let index = node.find_index("changes").await?;
+            operations[0].shard_id = index.definition.route_key("key");
+            node.write_batch(&index, operations).await
         });
         if let Some(Ok(response)) = call.await {
             return Ok(response[0][0].status);
@@ -52,15 +64,7 @@ fn delete_outlives_elections_and_takeovers_with_wrong_wall_clocks_and_then_expir
     assert_seeds_pass(4, |seed| {
         run_simulation(seed, async |random| {
             let cluster = Cluster::start(random, create_node_config(), 3);
-            cluster.wait_until_green().await?;
-            let body = format!(
-                r#"{{"settings": {{"number_of_shards": 1, "gc_deletes": "{RETENTION:?}"}}}}"#
-            );
-            let definition = parse_index_definition("changes", body.as_bytes())?;
-            let gateway = cluster.choose_gateway().await;
-            let creation =
-                gateway.call_node(|node| async move { node.create_index(definition).await });
-            creation.await.context("the gateway was killed")??;
+            create_index(&cluster, RETENTION).await?;
             // A successor that restarted the shard's clock from zero would lose this time.
             sleep(RETENTION / 2).await;
 
@@ -101,6 +105,44 @@ fn delete_outlives_elections_and_takeovers_with_wrong_wall_clocks_and_then_expir
                 status == OperationStatus::Created,
                 "the delete did not expire: {status:?}"
             );
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn updated_retention_applies_to_later_deletes_also_after_a_split_and_a_replay() {
+    assert_seeds_pass(2, |seed| {
+        run_simulation(seed, async |random| {
+            let cluster = Cluster::start(random, create_node_config(), 3);
+            create_index(&cluster, Duration::ZERO).await?;
+            let update_settings = async |body: &str| {
+                let update = SettingsUpdate::parse_body(body.as_bytes())?;
+                let gateway = cluster.choose_gateway().await;
+                let call = gateway.call_node(|node| async move {
+                    node.update_settings("changes", &update).await
+                });
+                anyhow::Ok(call.await.context("the gateway was killed")??)
+            };
+            for (body, shard_count, expected) in [
+                (
+                    r#"{"gc_deletes": "20s"}"#,
+                    2,
+                    OperationStatus::VersionConflict,
+                ),
+                (r#"{"gc_deletes": "0s"}"#, 4, OperationStatus::Created),
+            ] {
+                update_settings(body).await?;
+                write_version(&cluster, OperationKind::Delete, 10 * shard_count).await?;
+                for machine in cluster.list_machines() {
+                    cluster.kill_node(machine);
+                    cluster.start_node(machine);
+                }
+                update_settings(&format!(r#"{{"number_of_shards": {shard_count}}}"#)).await?;
+                let status = write_version(&cluster, OperationKind::Index, 1).await?;
+                ensure!(status == expected, "wrong result: {status:?} with {body}");
+                sleep(25 * SECOND).await;
+            }
             Ok(())
         })
     });
