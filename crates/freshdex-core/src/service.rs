@@ -155,6 +155,9 @@ pub trait Service: Send + Sync + 'static {
     /// Returns when all earlier writes are in the base.
     async fn force_merge(&self, index: &Index) -> Result<()>;
 
+    /// Like [`Self::force_merge`], and no table file is left with a row or a value that an earlier write has removed.
+    async fn purge_index(&self, index: &Index) -> Result<()>;
+
     /// Pauses or resumes merges on every node.
     async fn set_merges_paused(&self, is_paused: bool) -> Result<()>;
 

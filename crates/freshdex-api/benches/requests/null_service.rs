@@ -118,6 +118,10 @@ impl Service for NullService {
         refuse_request()
     }
 
+    async fn purge_index(&self, index: &Index) -> Result<()> {
+        self.force_merge(index).await
+    }
+
     async fn force_merge(&self, _: &Index) -> Result<()> {
         refuse_request()
     }

@@ -241,10 +241,17 @@ fn convert_settings_error(error: SettingsError) -> ApiError {
 
 /// `_flush`, `_forcemerge`, and `_refresh`, which has nothing to do.
 pub async fn maintain_indexes(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    // Clients send -1 for no limit.
+    let has_segment_limit = request
+        .parameters
+        .find_text("max_num_segments")
+        .is_some_and(|count| count != "-1");
+    let is_purge = request.parameters.get_flag("only_expunge_deletes")? || has_segment_limit;
     let mut shard_count = 0;
     for index in request.list_indexes().await? {
         match request.route.endpoint {
             Endpoint::Flush => request.api.service.flush_index(&index).await?,
+            Endpoint::ForceMerge if is_purge => request.api.service.purge_index(&index).await?,
             Endpoint::ForceMerge => request.api.service.force_merge(&index).await?,
             _ => {}
         }

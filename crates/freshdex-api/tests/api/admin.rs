@@ -146,6 +146,8 @@ async fn maintenance_endpoints_call_service() {
         "shop/_refresh",
         "_flush",
         "sh*/_forcemerge?max_num_segments=1",
+        "shop/_forcemerge?only_expunge_deletes",
+        "shop/_forcemerge?only_expunge_deletes=false&max_num_segments=-1",
         "_freshdex/merges/pause",
         "_freshdex/merges/resume",
     ] {
@@ -156,7 +158,14 @@ async fn maintenance_endpoints_call_service() {
     }
     assert_eq!(
         server.lock_state().admin_calls,
-        ["flush shop", "merge shop", "paused true", "paused false"]
+        [
+            "flush shop",
+            "purge shop",
+            "purge shop",
+            "merge shop",
+            "paused true",
+            "paused false"
+        ]
     );
 }
 

@@ -299,6 +299,10 @@ impl Service for MockService {
         self.record_admin_call(format!("flush {}", index.definition.name))
     }
 
+    async fn purge_index(&self, index: &Index) -> Result<()> {
+        self.record_admin_call(format!("purge {}", index.definition.name))
+    }
+
     async fn force_merge(&self, index: &Index) -> Result<()> {
         self.record_admin_call(format!("merge {}", index.definition.name))
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freshdex_core::batch_header::BatchHeader;
 use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::{ShardId, Timestamp};
-use freshdex_shard::BatchTime;
+use freshdex_shard::{BatchTime, MaintenanceStep};
 use freshdex_wal::{Epoch, LogPosition};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,8 @@ pub(crate) enum Payload {
     Operations(Bytes),
     /// Freezes the memtables. Logging it makes every replica and every replay freeze at the same point.
     Freeze,
+    /// A change that the owner logs by itself.
+    Maintenance(MaintenanceStep),
 }
 
 impl Payload {
@@ -52,7 +54,7 @@ impl Payload {
     pub(crate) fn get_size_bytes(&self) -> usize {
         match self {
             Self::Operations(encoded) => encoded.len(),
-            Self::Freeze => 0,
+            Self::Freeze | Self::Maintenance(_) => 0,
         }
     }
 }

@@ -186,6 +186,10 @@ impl ShardParticipant {
             })
     }
 
+    pub(crate) fn read_steady_time(&self, context: &Context) -> Timestamp {
+        self.steady_clock.read_time(context)
+    }
+
     /// Makes later prepares continue from `steady_time`, which the shard's manifest or log holds.
     pub(crate) fn observe_steady_time(&mut self, context: &Context, steady_time: Timestamp) {
         self.steady_clock.observe_time(context, steady_time);
@@ -269,8 +273,8 @@ impl ShardParticipant {
         true
     }
 
-    /// Logs a freeze of this shard alone. It has no gateway, so it takes an id that no gateway uses.
-    pub(crate) fn log_freeze(&mut self, context: &mut Context) -> bool {
+    /// Logs a batch of this shard alone. It has no gateway, so it takes an id that no gateway uses.
+    pub(crate) fn log_own_batch(&mut self, context: &mut Context, payload: Payload) -> bool {
         let not_before = context.read_clock_timestamp();
         let batch = Batch {
             id: BatchId {
@@ -282,14 +286,14 @@ impl ShardParticipant {
                 epoch: self.epoch,
             }]
             .into(),
-            payload: Payload::Freeze,
+            payload,
         };
         self.log_prepare(context, not_before, batch)
     }
 
     /// Logs the last batch of this epoch: a freeze that commits after all others. Returns its timestamp, once.
     pub(crate) fn log_final_freeze(&mut self, context: &mut Context) -> Option<Timestamp> {
-        if !self.undecided.is_empty() || !self.log_freeze(context) {
+        if !self.undecided.is_empty() || !self.log_own_batch(context, Payload::Freeze) {
             return None;
         }
         self.has_final_freeze = true;

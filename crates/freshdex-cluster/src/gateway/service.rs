@@ -16,7 +16,7 @@ use freshdex_core::service::{
     CallHandler, ClusterStatus, Index, IndexId, NodeStatistics, ProcessId, ReportSource, Service,
     ShardOperations, TierStatistics,
 };
-use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
+use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId};
 use tokio::sync::oneshot;
 
 use super::Gateway;
@@ -25,7 +25,7 @@ use super::write::{WriteReply, WriteRequest};
 use crate::catalog::{NodeId, ShardKey};
 use crate::coordinator::administration::{Administration, AdministrationReply};
 use crate::replica::read::MAX_PENDING_QUERIES;
-use crate::replica::requests::{MaintenanceRequest, TiersRequest};
+use crate::replica::requests::{MaintenanceGoal, MaintenanceRequest, TiersRequest};
 use crate::rpc::{Alternative, create_reply_error};
 
 const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -102,23 +102,18 @@ impl Gateway {
     }
 
     /// Starts again on the children if the index is split meanwhile.
-    async fn run_maintenance(&self, index: &Index, is_merge: bool) -> Result<()> {
+    async fn run_maintenance(&self, index: &Index, goal: MaintenanceGoal) -> Result<()> {
         let mut index = index.clone();
-        while let Err(error) = self.maintain_shards(&index, is_merge).await {
+        while let Err(error) = self.maintain_shards(&index, goal).await {
             let state = self.endpoint.state.load();
             index = state.find_descendant(index.id).ok_or(error)?.index.clone();
         }
         Ok(())
     }
 
-    /// Freezes every shard, and waits until each owner has flushed that far or, with `is_merge`, merged that far.
-    async fn maintain_shards(&self, index: &Index, is_merge: bool) -> Result<()> {
+    /// Freezes every shard, and waits until each owner has reached `goal` that far.
+    async fn maintain_shards(&self, index: &Index, goal: MaintenanceGoal) -> Result<()> {
         let freeze_timestamp = self.submit_write(index, None).await?.commit_timestamp;
-        let merge_through = if is_merge {
-            freeze_timestamp
-        } else {
-            Timestamp::ZERO
-        };
         let wait_for_shard = |shard_id| async move {
             let key = ShardKey {
                 index_id: index.id,
@@ -135,20 +130,19 @@ impl Gateway {
                 self.replicas
                     .call_node(
                         owner,
-                        MaintenanceRequest { key, merge_through },
+                        MaintenanceRequest {
+                            key,
+                            goal,
+                            through: freeze_timestamp,
+                        },
                         Alternative::None,
                     )
                     .await
             };
-            loop {
-                let progress = self.retry_while_unavailable(get_progress).await?;
-                if progress.flushed_through >= freeze_timestamp
-                    && progress.merged_through >= merge_through
-                {
-                    return Ok(());
-                }
+            while !self.retry_while_unavailable(get_progress).await? {
                 self.runtime.sleep(PROGRESS_POLL_INTERVAL).await;
             }
+            Ok(())
         };
         futures::future::try_join_all((0..index.definition.get_shard_count()).map(wait_for_shard))
             .await
@@ -305,11 +299,16 @@ impl Service for Gateway {
     }
 
     async fn flush_index(&self, index: &Index) -> Result<()> {
-        self.run_maintenance(index, false).await
+        self.run_maintenance(index, MaintenanceGoal::Flush).await
     }
 
     async fn force_merge(&self, index: &Index) -> Result<()> {
-        self.run_maintenance(index, true).await
+        self.run_maintenance(index, MaintenanceGoal::Merge).await
+    }
+
+    async fn purge_index(&self, index: &Index) -> Result<()> {
+        self.run_maintenance(index, MaintenanceGoal::Fold).await?;
+        self.run_maintenance(index, MaintenanceGoal::Purge).await
     }
 
     async fn set_merges_paused(&self, is_paused: bool) -> Result<()> {

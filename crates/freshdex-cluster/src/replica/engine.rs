@@ -6,8 +6,9 @@ use std::time::Duration;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::{Result, Timestamp};
 use freshdex_runtime::{Executor, Pool, TaskHandle, Time, contain_panic};
-use freshdex_shard::{Priority, ShardStatistics, ShardWriter};
+use freshdex_shard::{MaintenanceStep, Priority, ShardStatistics, ShardWriter};
 
+use super::reclamation::Reclamation;
 use super::retention::SnapshotRetention;
 use super::storage::ReplicaStorage;
 use super::storage::scrubber::scrub_files;
@@ -49,6 +50,7 @@ pub(super) struct Engine {
     queued_watermark: Option<Watermark>,
     next_warning_time: Time,
     retention: SnapshotRetention,
+    reclamation: Reclamation,
     _scrubber: TaskHandle,
 }
 
@@ -82,6 +84,7 @@ impl Engine {
             queued_watermark: None,
             next_warning_time: Time::ZERO,
             retention: SnapshotRetention::default(),
+            reclamation: Reclamation::default(),
             _scrubber: context.runtime.spawn(Executor::Transfer, scrubber),
         }
     }
@@ -99,15 +102,23 @@ impl Engine {
     }
 
     pub(super) fn poll_engine(&mut self, context: &mut Context) {
-        if self.queue.is_empty() {
+        if self.queue.is_empty() && !self.reclamation.is_cleanup_due {
             if self.writer.is_some() {
                 self.record_watermark(context, self.queued_watermark);
             }
-        } else if let Some(writer) = self.take_ready_writer(context) {
+        } else if let Some(mut writer) = self.take_ready_writer(context) {
             let (batches, watermark) = (std::mem::take(&mut self.queue), self.queued_watermark);
             let (storage, events) = (self.storage.clone(), self.events.clone());
+            let is_cleanup_due = self.reclamation.start_apply_job(context.now);
             let job = move || {
-                if let Err(error) = apply_batches(&storage, writer, &batches, watermark, &events) {
+                let cleanup = if is_cleanup_due {
+                    writer.run_cleanup()
+                } else {
+                    Ok(())
+                };
+                if let Err(error) = cleanup
+                    .and_then(|()| apply_batches(&storage, writer, &batches, watermark, &events))
+                {
                     events.send_event(ReplicaEvent::Failed(error));
                 }
             };
@@ -172,6 +183,9 @@ impl Engine {
             .storage
             .shard
             .get_statistics(context.read_clock_timestamp());
+        if let Some(writer) = &mut self.writer {
+            self.reclamation.check_memory(context, writer);
+        }
         if self.get_pressure() > 0.0 && context.now >= self.next_warning_time {
             self.next_warning_time = context.now + PRESSURE_WARNING_INTERVAL;
             let ShardStatistics {
@@ -192,6 +206,25 @@ impl Engine {
                 "flushes or merges are behind; delaying writes"
             );
         }
+    }
+
+    /// Returns the step that the owner should log now. There is none during an apply job or under admission pressure.
+    pub(super) fn plan_maintenance(
+        &mut self,
+        context: &Context,
+        steady_time: Timestamp,
+    ) -> Option<MaintenanceStep> {
+        let writer = self
+            .writer
+            .as_ref()
+            .filter(|_| self.get_pressure() == 0.0)?;
+        self.reclamation.plan_step(
+            context,
+            &self.storage,
+            writer,
+            steady_time,
+            self.applied?.timestamp,
+        )
     }
 
     /// Returns whether the memtables exceed a standby's limit, and opening the announced manifest would replace some.
@@ -267,6 +300,15 @@ fn apply_batches(
                 batch.timestamp,
                 &events.host.apply_retry_lock,
                 || writer.apply_batch(batch.get_time(), encoded),
+            )?,
+            Payload::Maintenance(step) => storage.apply_marker.run_batch(
+                batch.timestamp,
+                &events.host.apply_retry_lock,
+                || {
+                    writer
+                        .apply_maintenance(batch.get_time(), *step)
+                        .map(|()| Vec::new())
+                },
             )?,
             Payload::Freeze => {
                 storage.freeze_memtables(&mut writer, batch);

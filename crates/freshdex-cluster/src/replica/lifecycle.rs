@@ -336,7 +336,7 @@ impl Replica {
                         .map_or(&[][..], |placement| &placement.standbys);
                     let stream_needed_after = owner.stream.retain_standbys(context.now, standbys);
                     engine.perform_housekeeping(context, stream_needed_after);
-                    owner.check_freeze(context, engine);
+                    owner.log_due_batch(context, engine);
                 }
                 owner.poll_owner(context, engine);
             }

@@ -12,6 +12,7 @@ pub(crate) mod pins;
 mod quarantine;
 pub(crate) mod read;
 pub(crate) mod read_request;
+mod reclamation;
 mod recovery;
 pub(crate) mod requests;
 mod retained_snapshots;

@@ -34,8 +34,8 @@ pub(super) struct Owner {
     pub relayed_results: Vec<BatchResults>,
     /// When the next freeze is due, however small the memtables are. `None` while the log has nothing to flush.
     freeze_deadline: Option<Time>,
-    /// The prepare timestamp of the newest freeze that this owner has logged.
-    freeze_prepare_timestamp: Timestamp,
+    /// The prepare timestamp of the newest freeze or maintenance step that this owner has logged.
+    own_prepare_timestamp: Timestamp,
     _maintenance: TaskHandle,
 }
 
@@ -54,7 +54,7 @@ impl Owner {
             commit_durations: VecDeque::new(),
             relayed_results: Vec::new(),
             freeze_deadline: None,
-            freeze_prepare_timestamp: Timestamp::ZERO,
+            own_prepare_timestamp: Timestamp::ZERO,
             _maintenance: maintenance,
         };
         owner.schedule_freeze(context);
@@ -110,8 +110,8 @@ impl Owner {
         }
     }
 
-    /// Logs a freeze if one is due. `engine.statistics` must be fresh.
-    pub(super) fn check_freeze(&mut self, context: &mut Context, engine: &Engine) {
+    /// Logs a freeze, or else a maintenance step, if one is due. `engine.statistics` must be fresh.
+    pub(super) fn log_due_batch(&mut self, context: &mut Context, engine: &mut Engine) {
         if context.state.is_index_closed(self.events.key.index_id) {
             if let Some(timestamp) = self.participant.log_final_freeze(context) {
                 engine.storage.signals.lock().final_freeze = Some(timestamp);
@@ -120,7 +120,7 @@ impl Owner {
         }
         if engine
             .applied
-            .is_none_or(|applied| applied.timestamp < self.freeze_prepare_timestamp)
+            .is_none_or(|applied| applied.timestamp < self.own_prepare_timestamp)
         {
             return;
         }
@@ -136,9 +136,17 @@ impl Owner {
             || (engine.statistics.active_memtable_since.is_some()
                 && engine.storage.needs_freeze_for_split())
             || engine.storage.is_freeze_requested();
-        if is_due && self.participant.log_freeze(context) {
-            (self.freeze_prepare_timestamp, self.freeze_deadline) =
-                (self.participant.get_highest_prepare_timestamp(), None);
+        let payload = match is_due {
+            true => Some(Payload::Freeze),
+            false => engine
+                .plan_maintenance(context, self.participant.read_steady_time(context))
+                .map(Payload::Maintenance),
+        };
+        if payload.is_some_and(|payload| self.participant.log_own_batch(context, payload)) {
+            self.own_prepare_timestamp = self.participant.get_highest_prepare_timestamp();
+            if is_due {
+                self.freeze_deadline = None;
+            }
         }
     }
 

@@ -11,33 +11,52 @@ use super::ReplicaHost;
 use crate::catalog::ShardKey;
 use crate::rpc::{Request, RequestKind};
 
-/// To the owner: reports progress, and merges everything up to `merge_through` into the base.
+/// What is to hold for all writes up to a timestamp.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum MaintenanceGoal {
+    /// They are in files.
+    Flush,
+    /// They are in the base.
+    Merge,
+    /// No delta holds their values.
+    Fold,
+    /// They are in the base, and no file has an entry that they have replaced or removed.
+    Purge,
+}
+
+/// To the owner: pursues `goal`, and replies whether it is reached.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct MaintenanceRequest {
     pub key: ShardKey,
-    pub merge_through: Timestamp,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct MaintenanceProgress {
-    pub flushed_through: Timestamp,
-    pub merged_through: Timestamp,
+    pub goal: MaintenanceGoal,
+    /// The timestamp of a freeze.
+    pub through: Timestamp,
 }
 
 impl Request for MaintenanceRequest {
     const KIND: RequestKind = RequestKind::Maintenance;
-    type Reply = MaintenanceProgress;
+    type Reply = bool;
     type Server = ReplicaHost;
 
-    async fn handle_request(self, host: &Arc<ReplicaHost>) -> Result<MaintenanceProgress> {
-        let storage = host.find_storage(self.key)?;
+    async fn handle_request(self, host: &Arc<ReplicaHost>) -> Result<bool> {
+        let Self { key, goal, through } = self;
+        let storage = host.find_storage(key)?;
         let mut signals = storage.signals.lock();
-        signals.merge_through = signals.merge_through.max(self.merge_through);
         let table = &storage.get_manifest().table;
-        Ok(MaintenanceProgress {
-            flushed_through: table.get_flushed_timestamp(),
-            merged_through: table.get_merged_timestamp(),
-        })
+        let mut is_reached = table.get_flushed_timestamp() >= through;
+        if goal == MaintenanceGoal::Fold {
+            signals.fold_through = signals.fold_through.max(through);
+            is_reached &= signals.folded_through >= through;
+        }
+        if matches!(goal, MaintenanceGoal::Merge | MaintenanceGoal::Purge) {
+            signals.merge_through = signals.merge_through.max(through);
+            is_reached &= table.get_merged_timestamp() >= through;
+        }
+        if goal == MaintenanceGoal::Purge {
+            signals.purge_through = signals.purge_through.max(through);
+            is_reached &= table.get_purged_timestamp() >= through;
+        }
+        Ok(is_reached)
     }
 }
 

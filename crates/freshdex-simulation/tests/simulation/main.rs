@@ -14,6 +14,7 @@ mod message_counts;
 mod missing_objects;
 mod protocol_rules;
 mod random_faults;
+mod reclamation;
 mod replication;
 mod search_phases;
 mod slow_nodes;

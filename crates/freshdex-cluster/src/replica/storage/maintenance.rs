@@ -192,10 +192,14 @@ impl Maintainer<'_> {
     }
 
     /// Returns the goals in order of urgency. `_forcemerge` works while merges are paused too.
-    fn list_merge_goals(&self) -> [Option<MergeGoal>; 3] {
-        let (now, merge_through) = {
+    fn list_merge_goals(&self) -> [Option<MergeGoal>; 5] {
+        let (now, merge_through, purge_through) = {
             let signals = self.storage.signals.lock();
-            (signals.settled_through, signals.merge_through)
+            (
+                signals.settled_through,
+                signals.merge_through,
+                signals.purge_through,
+            )
         };
         let is_forced = merge_through > self.storage.get_manifest().table.get_merged_timestamp();
         let is_paused = self.host.endpoint.state.load().merges_paused;
@@ -207,10 +211,16 @@ impl Maintainer<'_> {
                 through: merge_through,
             }),
             is_backlogged.then_some(MergeGoal::Base { through: now }),
+            (!is_forced && purge_through > Timestamp::ZERO).then_some(MergeGoal::Purge {
+                through: purge_through,
+            }),
             Some(if self.are_large_merges_deferred() {
                 MergeGoal::RunsOnly
             } else {
                 MergeGoal::Background { now }
+            }),
+            (!self.are_large_merges_deferred()).then(|| MergeGoal::Purge {
+                through: now.saturating_sub(self.storage.shard.get_purge_interval()),
             }),
         ]
     }

@@ -65,6 +65,12 @@ pub(crate) struct Signals {
     pub is_splitting: bool,
     /// The manifest that is flushed up to here is terminal.
     pub final_freeze: Option<Timestamp>,
+    /// A forced purge waits for the deltas up to here to be folded.
+    pub fold_through: Timestamp,
+    /// The last value of `fold_through` that has been reached.
+    pub folded_through: Timestamp,
+    /// A forced purge waits for the removal of the entries that were dead at this time.
+    pub purge_through: Timestamp,
     /// The replay point of each freeze that is not flushed.
     freeze_points: BTreeMap<Timestamp, LogPosition>,
     frozen_through: Timestamp,
@@ -211,7 +217,10 @@ impl ReplicaStorage {
     }
 
     pub(crate) fn is_merge_forced(&self) -> bool {
-        self.signals.lock().merge_through > self.get_manifest().table.get_merged_timestamp()
+        let table = &self.get_manifest().table;
+        let signals = self.signals.lock();
+        signals.merge_through > table.get_merged_timestamp()
+            || signals.purge_through > table.get_purged_timestamp()
     }
 
     pub(crate) fn is_freeze_requested(&self) -> bool {

@@ -1,0 +1,154 @@
+//! Deleted rows and replaced values leave the store of an idle index, and the other rows do not change.
+
+use anyhow::{Context, Result, ensure};
+use freshdex_cluster::NodeConfig;
+use freshdex_core::document::encode_document;
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::operation::{Condition, OperationKind, encode_operation};
+use freshdex_core::service::ShardOperations;
+use freshdex_simulation::cluster::{Cluster, create_node_config};
+use freshdex_simulation::runner::run_simulation;
+use tokio::time::sleep;
+
+use crate::{SECOND, assert_seeds_pass};
+
+const KEPT_ROW_COUNT: usize = 4;
+
+async fn write_rows(
+    cluster: &Cluster,
+    kind: OperationKind,
+    key_prefix: &str,
+    row_count: usize,
+    source: &str,
+) -> Result<()> {
+    let gateway = cluster.choose_gateway().await;
+    let lookup = gateway.call_node(|node| async move { node.find_index("pages").await });
+    let index = lookup.await.context("the gateway was killed")??;
+    let mut encoded = Vec::new();
+    for number in 0..row_count {
+        let key = format!("{key_prefix}-{number}");
+        encode_operation(&mut encoded, kind, Condition::None, &key, |members| {
+            encode_document(&index.definition.schema, source.as_bytes(), members)
+        })?;
+    }
+    let operations = vec![ShardOperations {
+        shard_id: 0,
+        operation_count: row_count as u32,
+        encoded: encoded.into(),
+    }];
+    let write = gateway.call_node(|node| async move { node.write_batch(&index, operations).await });
+    write.await.context("the gateway was killed")??;
+    Ok(())
+}
+
+/// Removes every value `secret`, and every key with the prefix `expired`.
+async fn create_dead_values(cluster: &Cluster) -> Result<()> {
+    use OperationKind::{Delete, Index, Update};
+    cluster.wait_until_green().await?;
+    let body = r#"{"settings": {"number_of_shards": 1, "gc_deletes": "3s"},
+        "mappings": {"dynamic": false, "properties": {"title": {"type": "text"}, "owner": {"type": "keyword"}}}}"#;
+    let definition = parse_index_definition("pages", body.as_bytes())?;
+    let gateway = cluster.choose_gateway().await;
+    let creation = gateway.call_node(|node| async move { node.create_index(definition).await });
+    creation.await.context("the gateway was killed")??;
+    write_rows(
+        cluster,
+        Index,
+        "expired",
+        20,
+        r#"{"title": "secret", "owner": "secret", "email": "secret"}"#,
+    )
+    .await?;
+    let html = "x".repeat(3000);
+    let large_source =
+        format!(r#"{{"title": "lamp", "owner": "north", "html": "{html}", "email": "secret"}}"#);
+    write_rows(cluster, Index, "kept", KEPT_ROW_COUNT, &large_source).await?;
+    let flush = gateway
+        .call_node(|node| async move { node.flush_index(&node.find_index("pages").await?).await });
+    flush.await.context("the gateway was killed")??;
+    write_rows(cluster, Delete, "expired", 20, "{}").await?;
+    write_rows(
+        cluster,
+        Update,
+        "kept",
+        KEPT_ROW_COUNT,
+        r#"{"email": "public"}"#,
+    )
+    .await
+}
+
+/// Returns the sources and the versions.
+async fn describe_kept_rows(cluster: &Cluster) -> Result<String> {
+    cluster.wait_until_green().await?;
+    let keys = (0..KEPT_ROW_COUNT)
+        .map(|number| format!("kept-{number}"))
+        .collect();
+    let read = cluster.choose_gateway().await.call_node(|node| async move {
+        node.get_documents(&node.find_index("pages").await?, keys, Default::default())
+            .await
+    });
+    let documents = read.await.context("the gateway was killed")??;
+    ensure!(documents.iter().all(Option::is_some), "lost row");
+    Ok(format!("{documents:?}"))
+}
+
+fn check_absence(cluster: &Cluster, text: &str) -> Result<()> {
+    for (path, content) in cluster.store.list_objects() {
+        let is_found = content
+            .windows(text.len())
+            .any(|bytes| bytes == text.as_bytes());
+        ensure!(!is_found, "object {path} contains {text}");
+    }
+    Ok(())
+}
+
+#[test]
+fn dead_values_and_expired_keys_leave_the_store_without_writes_while_nodes_restart() {
+    assert_seeds_pass(6, |seed| {
+        run_simulation(seed, async |random| {
+            let cluster = Cluster::start(random, create_node_config(), 2);
+            create_dead_values(&cluster).await?;
+            let expected_rows = describe_kept_rows(&cluster).await?;
+            for _ in 0..seed {
+                sleep(SECOND * 15 / (seed as u32 + 1)).await;
+                let machine = cluster.random.choose_element(&[0, 1]);
+                cluster.kill_node(machine);
+                cluster.start_node(machine);
+                ensure!(describe_kept_rows(&cluster).await? == expected_rows);
+            }
+            sleep(30 * SECOND).await;
+            check_absence(&cluster, "secret")?;
+            check_absence(&cluster, "expired")?;
+            cluster.kill_all_nodes();
+            for machine in cluster.list_machines() {
+                cluster.clear_cache(machine);
+                cluster.start_node(machine);
+            }
+            ensure!(describe_kept_rows(&cluster).await? == expected_rows);
+            Ok(())
+        })
+    });
+}
+
+#[test]
+fn forced_purge_removes_dead_values_before_the_purge_interval() {
+    let mut config: NodeConfig = create_node_config();
+    config.shard_options.purge_intervals = 3600 * SECOND..=3600 * SECOND;
+    config.shard_options.min_unused_id_count = 1000;
+    assert_seeds_pass(2, |seed| {
+        run_simulation(seed, async |random| {
+            let cluster = Cluster::start(random, config.clone(), 2);
+            create_dead_values(&cluster).await?;
+            let expected_rows = describe_kept_rows(&cluster).await?;
+            sleep(5 * SECOND).await;
+            ensure!(check_absence(&cluster, "secret").is_err());
+            let purge = cluster.choose_gateway().await.call_node(|node| async move {
+                node.purge_index(&node.find_index("pages").await?).await
+            });
+            purge.await.context("the gateway was killed")??;
+            sleep(5 * SECOND).await;
+            ensure!(describe_kept_rows(&cluster).await? == expected_rows);
+            check_absence(&cluster, "secret")
+        })
+    });
+}
