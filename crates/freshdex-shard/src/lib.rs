@@ -22,6 +22,7 @@ mod memory;
 mod merge;
 mod options;
 mod ordered;
+mod pack;
 mod packed_table;
 mod paging;
 mod read;

@@ -36,6 +36,9 @@ pub struct TableManifest {
     #[serde(default)]
     pub(crate) dropped_record_version: Version,
     pub(crate) families: BTreeMap<String, FamilyManifest>,
+    /// Oldest first.
+    #[serde(default)]
+    pub(crate) packs: Vec<FileReference>,
 }
 
 /// A point in the log at which the memtables were frozen.
@@ -103,6 +106,9 @@ pub(crate) struct SourceFile {
     /// The file precedes a split, so other shards share it.
     #[serde(default)]
     pub is_inherited: bool,
+    /// Set if the file is a part of its job's pack.
+    #[serde(default)]
+    pub pack_offset: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -185,6 +191,36 @@ pub(crate) enum TableChange {
         family: String,
         quantizer: FileReference,
     },
+    /// Applies `changes` together. Their outputs are in `pack`, if there is one. It replaces `first_input`, or is the newest.
+    Pack {
+        changes: Vec<TableChange>,
+        pack: Option<FileReference>,
+        first_input: Option<FileReference>,
+        is_base_merge: bool,
+    },
+}
+
+impl TableChange {
+    pub fn is_flush(&self) -> bool {
+        match self {
+            Self::Pack { changes, .. } => changes.iter().any(Self::is_flush),
+            _ => matches!(self, Self::Flush { .. }),
+        }
+    }
+
+    /// Returns the files that the job has written.
+    pub fn list_outputs(&mut self) -> Vec<&mut SourceFile> {
+        match self {
+            Self::Flush { runs, .. } => runs.iter_mut().map(|(_, run)| run).collect(),
+            Self::Merge {
+                inputs, outputs, ..
+            } => (outputs.iter_mut())
+                .filter(|output| !inputs.contains(&output.file.name))
+                .collect(),
+            Self::Pack { changes, .. } => changes.iter_mut().flat_map(Self::list_outputs).collect(),
+            Self::Promotion { .. } | Self::Training { .. } => Vec::new(),
+        }
+    }
 }
 
 impl std::fmt::Debug for TableEdit {
@@ -204,6 +240,9 @@ impl TableEdit {
         matches!(
             self.change,
             TableChange::Merge {
+                is_base_merge: true,
+                ..
+            } | TableChange::Pack {
                 is_base_merge: true,
                 ..
             } | TableChange::Promotion { .. }
@@ -226,20 +265,25 @@ impl Default for TableManifest {
             dropped_record_version: 0,
             hash_range: None,
             families: BTreeMap::new(),
+            packs: Vec::new(),
         }
     }
 }
 
 impl TableManifest {
-    /// Iterates over all files, each once.
+    /// Iterates over all stored files, each once. A pack stands for the files in it.
     pub fn list_files(&self) -> impl Iterator<Item = &FileReference> {
-        (self.families.values()).flat_map(|family| {
-            family
-                .files
-                .iter()
+        let separate_files = self.families.values().flat_map(|family| {
+            let sources = family.files.iter().filter(|file| !file.is_packed());
+            sources
                 .map(|file| &file.file)
                 .chain(family.list_quantizers())
-        })
+        });
+        separate_files.chain(&self.packs)
+    }
+
+    pub(crate) fn list_sources(&self) -> impl Iterator<Item = &SourceFile> {
+        self.families.values().flat_map(|family| &family.files)
     }
 
     /// Returns the table of the rows in `hash_range`, which lies within this table's. It has the same files.
@@ -255,8 +299,7 @@ impl TableManifest {
 
     /// Returns whether a file that precedes a split has yet to be rewritten. Quantizers never are.
     pub fn has_inherited_files(&self) -> bool {
-        let mut files = self.families.values().flat_map(|family| &family.files);
-        files.any(|file| file.is_inherited)
+        self.list_sources().any(|file| file.is_inherited)
     }
 
     /// Returns the timestamp up to which all writes are in files.
@@ -306,9 +349,7 @@ impl TableManifest {
     }
 
     pub(crate) fn get_oldest_run_write(&self) -> Option<Timestamp> {
-        self.families
-            .values()
-            .flat_map(|family| &family.files)
+        self.list_sources()
             .filter_map(|file| file.tier.get_oldest_write())
             .min()
     }
@@ -343,7 +384,15 @@ impl TableManifest {
         if self.format_version == 1 {
             manifest.schedule_first_purge();
         }
-        match &edit.change {
+        manifest.apply_change(&edit.change)?;
+        let mut packs = std::mem::take(&mut manifest.packs);
+        packs.retain(|pack| manifest.list_sources().any(|file| file.is_in_pack(pack)));
+        manifest.packs = packs;
+        Ok(manifest)
+    }
+
+    fn apply_change(&mut self, change: &TableChange) -> Result<()> {
+        match change {
             TableChange::Flush { start, end, runs } => {
                 if *start != self.flushed {
                     let message = format!(
@@ -352,10 +401,10 @@ impl TableManifest {
                     );
                     return Err(Error::unavailable(message));
                 }
-                manifest.flushed = *end;
+                self.flushed = *end;
                 for (family, run) in runs {
-                    manifest.last_change = end.timestamp;
-                    let family = manifest.families.entry(family.clone()).or_default();
+                    self.last_change = end.timestamp;
+                    let family = self.families.entry(family.clone()).or_default();
                     family.verify_quantizer(run)?;
                     family.files.push(run.clone());
                 }
@@ -367,9 +416,9 @@ impl TableManifest {
                 dropped_record_version,
                 ..
             } => {
-                manifest.dropped_record_version =
+                self.dropped_record_version =
                     self.dropped_record_version.max(*dropped_record_version);
-                let family = manifest.families.entry(family.clone()).or_default();
+                let family = self.families.entry(family.clone()).or_default();
                 outputs
                     .iter()
                     .try_for_each(|file| family.verify_quantizer(file))?;
@@ -378,17 +427,28 @@ impl TableManifest {
                     .splice(family.find_inputs(inputs)?, outputs.clone());
             }
             TableChange::Promotion { family, inputs } => {
-                let family = manifest.families.entry(family.clone()).or_default();
+                let family = self.families.entry(family.clone()).or_default();
                 let inputs = family.find_inputs(inputs)?;
                 family.files[inputs]
                     .iter_mut()
                     .for_each(|file| file.tier = Tier::Base);
             }
             TableChange::Training { family, quantizer } => {
-                let family = manifest.families.entry(family.clone()).or_default();
+                let family = self.families.entry(family.clone()).or_default();
                 family.previous_quantizer = family.quantizer.replace(quantizer.clone());
             }
+            TableChange::Pack {
+                changes,
+                pack,
+                first_input,
+                ..
+            } => {
+                (changes.iter()).try_for_each(|change| self.apply_change(change))?;
+                let is_earlier = |other: &&FileReference| first_input.as_ref() != Some(other);
+                let index = self.packs.iter().take_while(is_earlier).count();
+                self.packs.splice(index..index, pack.clone());
+            }
         }
-        Ok(manifest)
+        Ok(())
     }
 }

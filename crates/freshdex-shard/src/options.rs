@@ -52,6 +52,8 @@ pub struct ShardOptions {
     pub attribute_index_limits: IndexLimits,
     pub text_index_limits: IndexLimits,
     pub vector_index_limits: IndexLimits,
+    /// For the packs of a table, as if they were the files of one index. A larger output than `max_file_bytes` is unpacked.
+    pub pack_limits: IndexLimits,
     /// A merge of base files waits while it and the running ones would write more than this. One always runs.
     /// Indexes and stored families count separately.
     pub max_concurrent_rewrite_bytes: u64,
@@ -90,6 +92,13 @@ impl Default for ShardOptions {
                 max_base_file_count: 3,
                 ..index_limits
             },
+            pack_limits: IndexLimits {
+                max_run_count: 4,
+                max_base_file_count: 4,
+                max_file_bytes: 32 << 20,
+                max_dead_fraction: 0.25,
+                ..index_limits
+            },
             vector_index_limits: index_limits,
             max_concurrent_rewrite_bytes: 512 << 20,
             purge_bytes_per_second: 256 << 10,
@@ -101,6 +110,12 @@ impl Default for ShardOptions {
 }
 
 impl ShardOptions {
+    /// Makes a small table write one file per family, as a large one does.
+    pub fn without_packs(mut self) -> Self {
+        self.pack_limits.max_file_bytes = 0;
+        self
+    }
+
     pub(crate) fn get_purge_interval(&self, table_bytes: u64) -> Duration {
         let interval = Duration::from_secs(table_bytes / self.purge_bytes_per_second);
         interval.clamp(*self.purge_intervals.start(), *self.purge_intervals.end())
@@ -125,6 +140,10 @@ impl ShardOptions {
             },
             attribute_index_limits: index_limits.clone(),
             text_index_limits: index_limits.clone(),
+            pack_limits: IndexLimits {
+                max_file_bytes: 24 << 10,
+                ..index_limits
+            },
             vector_index_limits: index_limits,
             max_concurrent_rewrite_bytes: 32 << 10,
             purge_bytes_per_second: 16 << 10,

@@ -428,6 +428,9 @@ impl Shard {
     /// Returns the bytes that queries read for the file `name`. Files of row records and replaced files have none.
     pub fn find_queried_file(&self, name: &str) -> Option<crate::FileContent> {
         let table = self.get_table();
+        if let Some(pack) = table.packs.get(name) {
+            return Some(pack.content.clone());
+        }
         let families = (table.families.iter().enumerate()).filter(|(id, _)| *id != ROWS_FAMILY);
         let mut files = families.flat_map(|(_, family)| &family.files);
         let file = files.find(|file| file.description.file.name == name)?;
@@ -462,7 +465,7 @@ impl Shard {
 }
 
 /// An empty memtable counts as zero bytes, so that an idle shard reports none.
-fn get_memtable_bytes(memtable: &Source) -> u64 {
+pub(crate) fn get_memtable_bytes(memtable: &Source) -> u64 {
     if memtable.get_entry_count() == 0 {
         0
     } else {

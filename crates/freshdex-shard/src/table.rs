@@ -13,6 +13,7 @@ use crate::layout::{Family, FamilyId, FamilyKind, Layout, TEXT_FAMILY};
 use crate::manifest::{FamilyManifest, SourceFile};
 use crate::merge::FileEstimator;
 use crate::ordered::{OrderedSegment, OrderedSource};
+use crate::pack::{OpenedPacks, UnpackedStore, open_packs};
 use crate::sources::Source;
 use crate::stored::{StoredSegment, StoredSource, SymbolTable};
 use crate::{FileContent, FileReference, FileStore, Priority, TableManifest};
@@ -213,6 +214,7 @@ pub struct Table {
     pub manifest: TableManifest,
     /// Indexed by family id.
     pub families: Vec<TableFamily>,
+    pub packs: OpenedPacks,
 }
 
 impl Table {
@@ -230,6 +232,8 @@ impl Table {
                 "manifest has family {name}, which the schema does not define"
             )));
         }
+        let packs = open_packs(manifest, store, previous.map(|table| &table.packs))?;
+        let unpacked_store = UnpackedStore::new(store, manifest, &packs)?;
         let (empty_manifest, empty_family) = (FamilyManifest::default(), TableFamily::default());
         let families = layout
             .families
@@ -244,7 +248,7 @@ impl Table {
                         .families
                         .get(&family.name)
                         .unwrap_or(&empty_manifest),
-                    store,
+                    &unpacked_store,
                     previous,
                     manifest.flushed.version,
                 )
@@ -252,6 +256,7 @@ impl Table {
         let table = Self {
             manifest: manifest.clone(),
             families: families.collect::<Result<_>>()?,
+            packs,
         };
         if let Some(page_cache) = store.get_page_cache() {
             page_cache.add_files(&table.list_new_contents(previous));
@@ -259,19 +264,26 @@ impl Table {
         Ok(table)
     }
 
-    fn list_files(&self) -> impl Iterator<Item = &TableFile> {
+    pub fn list_files(&self) -> impl Iterator<Item = &TableFile> {
         self.families.iter().flat_map(|family| &family.files)
+    }
+
+    /// Iterates over the name and the content of each mapped file.
+    fn list_contents(&self) -> impl Iterator<Item = (&String, &FileContent)> {
+        let files = self
+            .list_files()
+            .filter(|file| !file.description.is_packed());
+        let files = files.map(|file| (&file.description.file.name, &file.content));
+        files.chain(self.packs.iter().map(|(name, pack)| (name, &pack.content)))
     }
 
     /// Returns the contents of the files that `previous` has not opened.
     fn list_new_contents(&self, previous: Option<&Self>) -> Vec<&FileContent> {
-        let previous_files = previous.into_iter().flat_map(Self::list_files);
-        let previous_names: BTreeSet<_> = previous_files
-            .map(|file| &file.description.file.name)
-            .collect();
-        self.list_files()
-            .filter(|file| !previous_names.contains(&file.description.file.name))
-            .map(|file| &file.content)
+        let previous_contents = previous.into_iter().flat_map(Self::list_contents);
+        let previous_names: BTreeSet<_> = previous_contents.map(|(name, _)| name).collect();
+        self.list_contents()
+            .filter(|(name, _)| !previous_names.contains(name))
+            .map(|(_, content)| content)
             .collect()
     }
 
@@ -309,6 +321,7 @@ impl Table {
         Self {
             manifest: self.manifest.clone(),
             families: families.collect(),
+            packs: OpenedPacks::new(),
         }
     }
 }

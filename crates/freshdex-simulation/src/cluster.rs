@@ -32,7 +32,7 @@ pub fn create_node_config() -> NodeConfig {
         freeze_interval: Duration::from_secs(1),
         standby_replacement_delay: Duration::from_secs(2),
         store_grace: Duration::from_secs(4),
-        shard_options: ShardOptions::for_tests(),
+        shard_options: ShardOptions::for_tests().without_packs(),
         ..NodeConfig::default()
     }
 }

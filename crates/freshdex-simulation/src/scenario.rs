@@ -41,7 +41,13 @@ pub struct RunSummary {
 /// Runs the random scenario of `seed`.
 pub fn run_seed(seed: u64) -> Result<RunSummary> {
     run_simulation(seed, |random| {
-        run_scenario(random, seed % 8 == 7, seed % 9 == 4, seed % 5 < 2)
+        run_scenario(
+            random,
+            seed % 8 == 7,
+            seed % 9 == 4,
+            seed % 5 < 2,
+            seed % 7 < 4,
+        )
     })
 }
 
@@ -50,6 +56,7 @@ async fn run_scenario(
     duplicates_wal_puts: bool,
     is_wide: bool,
     is_resized: bool,
+    has_packs: bool,
 ) -> Result<RunSummary> {
     let (start_time, node_count) = (
         Instant::now(),
@@ -57,7 +64,7 @@ async fn run_scenario(
     );
     let shard_count = random.draw_value(if is_wide { 9..=32 } else { 1..=4 });
     let standby_count = random.draw_value(0..node_count.min(3)) as u32;
-    let config = NodeConfig {
+    let mut config = NodeConfig {
         freeze_interval: Duration::from_millis(random.choose_element(&[400, 1500, 1500, 4000])),
         freeze_bytes: random.choose_element(&[FREEZE_BYTES, 64 << 20, 64 << 20]),
         max_merge_backlog_bytes: random.choose_element(&[BACKLOG_BYTES, 1 << 30, 1 << 30]),
@@ -66,6 +73,9 @@ async fn run_scenario(
         duplicates_wal_puts,
         ..create_node_config()
     };
+    if has_packs {
+        config.shard_options = freshdex_shard::ShardOptions::for_tests();
+    }
     let duration = random.draw_duration(if random.draw_bool(0.1) {
         12_000..24_000
     } else {

@@ -37,7 +37,9 @@ impl JobPlanner {
             });
         let (family_id, index, source) = files
             .filter(|(.., source)| {
-                source.is_inherited && !self.reservations.is_reserved(&source.file.name)
+                source.is_inherited
+                    && !source.is_packed()
+                    && !self.reservations.is_reserved(&source.file.name)
             })
             .min_by_key(|&(family_id, _, source)| {
                 let is_stored = self.get_index_limits(family_id).is_none();

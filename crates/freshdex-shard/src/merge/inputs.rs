@@ -4,31 +4,70 @@ use std::sync::Arc;
 
 use freshdex_core::Result;
 
+use super::job::{JobContext, JobKind};
 use crate::FileStore;
+use crate::layout::{FamilyId, FamilyKind, ROWS_FAMILY};
 use crate::table::TableFile;
 
 /// The files that a [`Job`](super::Job) merges or moves into the base, and the vectors that it trains on or encodes.
-#[derive(Default)]
 pub struct JobInputs {
-    pub(super) files: Vec<TableFile>,
-    /// Set for row records, which the job maps again from here.
-    pub(super) store: Option<Arc<dyn FileStore>>,
+    files: Vec<(FamilyId, TableFile)>,
+    /// The job maps row records again from here.
+    store: Arc<dyn FileStore>,
 }
 
 impl JobInputs {
+    pub(super) fn new(context: &JobContext, kind: &JobKind) -> Self {
+        let mut inputs = Self {
+            files: Vec::new(),
+            store: context.store.clone(),
+        };
+        inputs.add_job(context, kind);
+        inputs
+    }
+
+    fn add_job(&mut self, context: &JobContext, kind: &JobKind) {
+        let (family_id, inputs) = match kind {
+            JobKind::Flush { .. } => return,
+            JobKind::Pack(job) => {
+                return (job.parts.iter()).for_each(|part| self.add_job(context, part));
+            }
+            JobKind::Merge {
+                family_id, inputs, ..
+            }
+            | JobKind::Purge { family_id, inputs }
+            | JobKind::Promotion { family_id, inputs } => (*family_id, inputs.clone()),
+            JobKind::Training { family_id, .. } => (*family_id, 0..0),
+        };
+        let families = &context.table.families;
+        let files = &families[family_id].files[inputs];
+        self.add_files(family_id, files);
+        let quantizer_file = &families[family_id].quantizer_file;
+        let reads_vectors = matches!(kind, JobKind::Training { .. })
+            || (files.iter()).any(|file| file.description.quantizer != *quantizer_file);
+        if let FamilyKind::VectorIndex { vectors, .. } = context.layout.families[family_id].kind
+            && reads_vectors
+        {
+            self.add_files(vectors, &families[vectors].files);
+        }
+    }
+
+    fn add_files(&mut self, family_id: FamilyId, files: &[TableFile]) {
+        let files = files.iter().map(|file| (family_id, file.clone()));
+        self.files.extend(files);
+    }
+
     /// Compares the bytes that the job reads with the checksums of the manifest.
     pub fn verify_files(&self) -> Result<()> {
-        for file in &self.files {
+        for (family_id, file) in &self.files {
             let reference = &file.description.file;
-            let reopened =
-                (self.store.as_ref()).and_then(|store| store.open_file(&reference.name).ok());
-            let range = 0..reference.size_bytes as usize;
-            match reopened {
-                Some(content) => reference.verify_content(&content)?,
-                None => reference.verify_checksum(
-                    reference.size_bytes,
-                    file.content.extend_checksum(0, range),
-                )?,
+            if *family_id == ROWS_FAMILY
+                && let Ok(content) = self.store.open_file(&reference.name)
+            {
+                reference.verify_content(&content)?;
+            } else {
+                let checksum = (file.content).extend_checksum(0, 0..reference.size_bytes as usize);
+                reference.verify_checksum(reference.size_bytes, checksum)?;
             }
         }
         Ok(())

@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 
 use super::Reservation;
 use super::inherited::copy_own_records;
+use super::packs::PackJob;
 use super::payloads::{choose_encoder, copy_payloads};
+use super::policy::Action;
 use super::records::write_row_records;
 use super::selection::{
     Selection, remove_free_records, select_current_entries, select_flushed_entries,
@@ -53,9 +55,28 @@ pub(super) enum JobKind {
         inputs: Range<usize>,
     },
     /// `row_count` is the estimate that called for training, so that the same estimate does not call for it again.
-    Training { family_id: FamilyId, row_count: u64 },
+    Training {
+        family_id: FamilyId,
+        row_count: u64,
+    },
+    Pack(PackJob),
 }
 
+impl JobKind {
+    pub fn for_action(action: Action, family_id: FamilyId, inputs: Range<usize>) -> Self {
+        match action {
+            Action::Purge => Self::Purge { family_id, inputs },
+            Action::Promote => Self::Promotion { family_id, inputs },
+            _ => Self::Merge {
+                family_id,
+                inputs,
+                enters_base: action == Action::MergeIntoBase,
+            },
+        }
+    }
+}
+
+#[derive(Clone)]
 pub(super) struct JobContext {
     pub name_prefix: String,
     pub layout: Arc<Layout>,
@@ -90,81 +111,29 @@ impl Job {
     }
 
     pub fn get_inputs(&self) -> JobInputs {
-        let (family_id, inputs) = match &self.kind {
-            JobKind::Flush { .. } => return JobInputs::default(),
-            JobKind::Merge {
-                family_id, inputs, ..
-            }
-            | JobKind::Purge { family_id, inputs }
-            | JobKind::Promotion { family_id, inputs } => (*family_id, inputs.clone()),
-            JobKind::Training { family_id, .. } => (*family_id, 0..0),
-        };
-        let families = &self.context.table.families;
-        let mut files = families[family_id].files[inputs].to_vec();
-        let quantizer_file = &families[family_id].quantizer_file;
-        let reads_vectors = matches!(self.kind, JobKind::Training { .. })
-            || (files.iter()).any(|file| file.description.quantizer != *quantizer_file);
-        if let FamilyKind::VectorIndex { vectors, .. } =
-            self.context.layout.families[family_id].kind
-            && reads_vectors
-        {
-            files.extend_from_slice(&families[vectors].files);
-        }
-        JobInputs {
-            files,
-            store: (family_id == ROWS_FAMILY).then(|| self.context.store.clone()),
-        }
+        JobInputs::new(&self.context, &self.kind)
     }
 
     /// Writes the job's files to the file store. After an error, files with the job's name prefix may remain.
     pub fn run(self) -> Result<TableEdit> {
         let context = &self.context;
         let mut required_flushed_timestamp = context.table.manifest.flushed.timestamp;
-        let change = match self.kind {
-            JobKind::Flush {
-                generations,
-                point,
-                end,
-            } => context.flush_memtables(&generations, &point, end)?,
-            JobKind::Merge {
-                family_id,
-                inputs,
-                enters_base,
-            } => context.merge_files(family_id, inputs, enters_base)?,
-            JobKind::Purge { family_id, inputs } => {
-                let (change, selection_time) = context.purge_files(family_id, inputs)?;
-                required_flushed_timestamp = selection_time;
-                change
-            }
-            JobKind::Promotion { family_id, inputs } => TableChange::Promotion {
-                family: context.get_family_name(family_id),
-                inputs: context.list_file_names(family_id, inputs),
-            },
-            JobKind::Training {
-                family_id,
-                row_count,
-            } => context.train_quantizer(family_id, row_count)?,
-        };
-        if !matches!(change, TableChange::Flush { .. }) {
+        let mut change = context.run_job(self.kind, &mut required_flushed_timestamp)?;
+        if !change.is_flush() {
             // A rebuilt directory does not show which of its removals are unflushed.
             let rebuild_timestamp = context.timeline.lock().get_rebuild_timestamp();
             required_flushed_timestamp = required_flushed_timestamp.max(rebuild_timestamp);
         }
         let new_files = match &change {
-            TableChange::Flush { runs, .. } => {
-                runs.iter().map(|(_, run)| run.file.clone()).collect()
+            TableChange::Training {
+                quantizer: file, ..
             }
-            TableChange::Merge {
-                inputs, outputs, ..
-            } => {
-                let files = outputs.iter().map(|output| &output.file);
-                files
-                    .filter(|file| !inputs.contains(&file.name))
-                    .cloned()
-                    .collect()
-            }
-            TableChange::Promotion { .. } => Vec::new(),
-            TableChange::Training { quantizer, .. } => vec![quantizer.clone()],
+            | TableChange::Pack {
+                pack: Some(file), ..
+            } => vec![file.clone()],
+            _ => (change.list_outputs().iter())
+                .map(|output| output.file.clone())
+                .collect(),
         };
 
         Ok(TableEdit {
@@ -177,6 +146,40 @@ impl Job {
 }
 
 impl JobContext {
+    /// Raises `required_timestamp` to a time at which all dropped entries were dead.
+    pub fn run_job(
+        &self,
+        kind: JobKind,
+        required_timestamp: &mut Timestamp,
+    ) -> Result<TableChange> {
+        Ok(match kind {
+            JobKind::Flush {
+                generations,
+                point,
+                end,
+            } => self.flush_memtables(&generations, &point, end)?,
+            JobKind::Merge {
+                family_id,
+                inputs,
+                enters_base,
+            } => self.merge_files(family_id, inputs, enters_base)?,
+            JobKind::Purge { family_id, inputs } => {
+                let (change, selection_time) = self.purge_files(family_id, inputs)?;
+                *required_timestamp = selection_time.max(*required_timestamp);
+                change
+            }
+            JobKind::Promotion { family_id, inputs } => TableChange::Promotion {
+                family: self.get_family_name(family_id),
+                inputs: self.list_file_names(family_id, inputs),
+            },
+            JobKind::Training {
+                family_id,
+                row_count,
+            } => self.train_quantizer(family_id, row_count)?,
+            JobKind::Pack(job) => job.run_parts(self, required_timestamp)?,
+        })
+    }
+
     fn get_family_name(&self, family_id: FamilyId) -> String {
         self.layout.families[family_id].name.clone()
     }
@@ -315,15 +318,20 @@ impl JobContext {
                 dropped_record_version = remove_free_records(std::slice::from_mut(&mut selection));
             }
             let description = &self.table.families[family_id].files[index].description;
-            if selection.count_entries() == source.get_entry_count() as usize {
+            // A pack is deleted only once all its files are replaced.
+            if selection.count_entries() < source.get_entry_count() as usize {
+                selection_time = self.get_applied_timestamp();
+            } else if !description.is_packed() {
                 outputs.push(SourceFile {
                     purged_through,
                     ..description.clone()
                 });
                 continue;
             }
-            selection_time = self.get_applied_timestamp();
-            let name_prefix = &format!("{}_{index}", self.name_prefix);
+            let name_prefix = &match inputs.len() {
+                1 => self.name_prefix.clone(),
+                _ => format!("{}_{index}", self.name_prefix),
+            };
             let output = Output {
                 family_id,
                 name_prefix,
@@ -420,6 +428,7 @@ impl JobContext {
             purged_through,
             quantizer,
             is_inherited: false,
+            pack_offset: None,
         }))
     }
 

@@ -4,6 +4,7 @@ mod estimate;
 mod inherited;
 mod inputs;
 mod job;
+mod packs;
 mod payloads;
 mod policy;
 mod records;
@@ -22,7 +23,7 @@ pub(crate) use reservation::Reservation;
 
 use crate::directory::CommitPoint;
 use crate::layout::{FamilyId, FamilyKind, Layout, ROWS_FAMILY};
-use crate::shard::Tiers;
+use crate::shard::{Tiers, get_memtable_bytes};
 use crate::sources::FamilySources;
 use crate::table::{Table, TableFile};
 use crate::timeline::Timeline;
@@ -30,8 +31,8 @@ use crate::{FileStore, IndexLimits, ShardOptions};
 use estimate::{FamilyState, Fractions};
 use job::{JobContext, JobKind};
 use policy::{
-    Action, FileSummary, MergeChoice, choose_index_merge, choose_reclamation,
-    choose_record_compaction, choose_stored_merge,
+    FileSummary, MergeChoice, choose_index_merge, choose_reclamation, choose_record_compaction,
+    choose_stored_merge,
 };
 use reservation::Reservations;
 
@@ -98,7 +99,7 @@ impl JobPlanner {
         let reservation = self.reservations.reserve_resources(resources)?;
 
         let table = match kind {
-            JobKind::Flush { .. } => table,
+            JobKind::Flush { .. } | JobKind::Pack(_) => table,
             JobKind::Merge { family_id, .. }
             | JobKind::Purge { family_id, .. }
             | JobKind::Promotion { family_id, .. }
@@ -121,16 +122,19 @@ impl JobPlanner {
 
     pub fn plan_flush(&self, name_prefix: &str, tiers: Tiers) -> Option<Job> {
         let (point, end) = (tiers.frozen_point?, tiers.frozen.back()?.1);
-        let generations = tiers
+        let generations: Vec<_> = tiers
             .frozen
             .into_iter()
             .map(|(generation, _)| generation)
             .collect();
-        let kind = JobKind::Flush {
+        let memtables = generations.iter().flat_map(|item| item.memtables.iter());
+        let memtable_bytes = memtables.map(get_memtable_bytes).sum();
+        let flush = JobKind::Flush {
             generations,
             point,
             end,
         };
+        let kind = self.pack_flush(&tiers.table, flush, memtable_bytes);
         self.create_job(
             name_prefix,
             tiers.table,
@@ -171,9 +175,16 @@ impl JobPlanner {
             MergeGoal::Background { now } => now,
             _ => Timestamp::ZERO,
         };
-        let summaries: Vec<_> = (0..families.len())
+        let mut summaries: Vec<_> = (0..families.len())
             .map(|family_id| self.summarize_files(&table, family_id, &point, now))
             .collect();
+        if let Some(job) = self.plan_pack_merge(name_prefix, &table, &summaries, goal) {
+            return Some(job);
+        }
+        for (family, summaries) in table.families.iter().zip(&mut summaries) {
+            let is_separate = |file: &&TableFile| !file.description.is_packed();
+            summaries.truncate(family.files.iter().take_while(is_separate).count());
+        }
         let (family_id, MergeChoice { inputs, action, .. }) =
             self.choose_merge(&summaries, goal)?;
 
@@ -182,15 +193,7 @@ impl JobPlanner {
             .iter()
             .map(|file| file.description.file.name.clone())
             .collect();
-        let kind = match action {
-            Action::Purge => JobKind::Purge { family_id, inputs },
-            Action::Promote => JobKind::Promotion { family_id, inputs },
-            _ => JobKind::Merge {
-                family_id,
-                inputs,
-                enters_base: action == Action::MergeIntoBase,
-            },
-        };
+        let kind = JobKind::for_action(action, family_id, inputs);
         self.create_job(name_prefix, table, kind, resources)
     }
 

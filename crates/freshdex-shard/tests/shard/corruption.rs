@@ -31,7 +31,7 @@ fn flip_bit(content: &[u8], offset: usize) -> Bytes {
 /// Applies `patches` to rows with `source`, once per flipped byte of the stored files. Each attempt must fail, or flush
 /// the same files as without the flip.
 fn assert_patches_fail_or_are_unaffected(source: &Value, patches: &[Value]) {
-    let mut shard = TestShard::new();
+    let mut shard = TestShard::without_packs();
     let create_write = |kind, index: usize, document: &Value| {
         Write::new(kind, &index.to_string(), document.clone())
     };
@@ -97,7 +97,7 @@ fn patch_of_large_row_uses_no_corrupt_payload_or_length() {
 
 #[test]
 fn training_and_reencoding_verify_the_stored_vectors() {
-    let mut shard = TestShard::new();
+    let mut shard = TestShard::without_packs();
     let create_write = |number: u32| {
         let source = json!({"embedding": [number % 7, number % 11, number % 13, number]});
         Write::new(OperationKind::Index, &number.to_string(), source)

@@ -12,7 +12,7 @@ const ALL_WRITES: MergeGoal = MergeGoal::Base {
 };
 
 fn create_shard_with_runs(run_count: u32) -> TestShard {
-    let mut shard = TestShard::new();
+    let mut shard = TestShard::without_packs();
     for run in 0..run_count {
         let create_write = |number: u32| {
             let source = json!({"category": "c", "title": "t", "embedding": [number, run, 0, 0]});
@@ -202,7 +202,7 @@ fn merges_succeed_after_their_inputs_are_removed_from_the_store() {
 
 #[test]
 fn empty_flush_advances_timestamp_without_files() {
-    let mut shard = TestShard::new();
+    let mut shard = TestShard::without_packs();
     assert!(shard.plan_flush().is_none());
     shard.flush_memtables();
     assert_eq!(
@@ -329,7 +329,7 @@ fn open_does_not_panic_on_any_damaged_byte_of_row_records() {
 
 #[test]
 fn text_is_compressed_and_survives_patches_and_merges_of_different_symbol_tables() {
-    let mut shard = TestShard::new();
+    let mut shard = TestShard::without_packs();
     let mut titles = vec![String::new(); 200];
     // Each round rewrites fewer rows, with other words. The last one is too small to train a table.
     for (row_count, word) in [(200, "lamp"), (120, "würfel"), (60, "0123"), (1, "x")] {
@@ -380,7 +380,7 @@ fn text_is_compressed_and_survives_patches_and_merges_of_different_symbol_tables
 
 #[test]
 fn replica_opens_from_compressed_row_records() {
-    let mut shard = TestShard::new();
+    let mut shard = TestShard::without_packs();
     let create_write = |number| {
         Write::new(
             OperationKind::Index,

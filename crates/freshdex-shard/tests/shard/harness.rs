@@ -146,6 +146,7 @@ pub struct TestShard {
     pub shard: Arc<Shard>,
     pub writer: ShardWriter,
     pub clock_millis: u64,
+    options: ShardOptions,
     job_count: u64,
 }
 
@@ -159,11 +160,24 @@ impl TestShard {
     }
 
     pub fn with_definition(definition: Arc<IndexDefinition>) -> Self {
+        Self::create_shard(definition, ShardOptions::for_tests())
+    }
+
+    pub fn with_options(options: ShardOptions) -> Self {
+        Self::create_shard(create_definition(&["category", "price"]), options)
+    }
+
+    /// Returns a shard that writes one file per family, like a large one.
+    pub fn without_packs() -> Self {
+        Self::with_options(ShardOptions::for_tests().without_packs())
+    }
+
+    fn create_shard(definition: Arc<IndexDefinition>, options: ShardOptions) -> Self {
         let manifest = TableManifest::default();
         let store = Arc::new(MemoryFileStore::default());
         let (shard, writer) = Shard::open(
             definition.clone(),
-            ShardOptions::for_tests(),
+            options.clone(),
             store.clone(),
             &manifest,
         )
@@ -175,6 +189,7 @@ impl TestShard {
             shard,
             writer,
             clock_millis: 0,
+            options,
             job_count: 0,
         }
     }
@@ -182,7 +197,7 @@ impl TestShard {
     pub fn open_replica(&self) -> (Arc<Shard>, ShardWriter) {
         Shard::open(
             self.definition.clone(),
-            ShardOptions::for_tests(),
+            self.options.clone(),
             self.store.clone(),
             &self.manifest,
         )

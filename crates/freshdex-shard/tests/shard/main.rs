@@ -10,6 +10,7 @@ mod indexes;
 mod large_rows;
 mod memory;
 mod opening;
+mod packs;
 mod reclamation;
 mod scripts;
 mod splits;

@@ -15,6 +15,7 @@ pub use stored::{choose_reclamation, choose_record_compaction, choose_stored_mer
 
 const MAX_INPUT_COUNT: usize = 32;
 
+#[derive(Default)]
 pub struct FileSummary {
     /// `None` for a base file.
     pub oldest_write: Option<Timestamp>,

@@ -1,0 +1,209 @@
+//! Plans and runs the merges of packs.
+//!
+//! The packs of a table merge like the files of one index, each time in all families at once, so a small table needs one
+//! job where it would need one per family. The policy of a family sees only the files before its first packed one. A
+//! pack that precedes a separate file is therefore unpacked at once, and so is a merge's output that exceeds the limit.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use freshdex_core::{Result, Timestamp};
+
+use super::job::{JobContext, JobKind};
+use super::policy::{
+    Action, FileSummary, MergeChoice, choose_index_merge, choose_record_compaction,
+};
+use super::{Job, JobPlanner, MergeGoal};
+use crate::manifest::{TableChange, Tier};
+use crate::pack::write_buffered_files;
+use crate::table::{Table, TableFile};
+use crate::{FileReference, MemoryFileStore};
+
+/// Divides the limit of a table that has separate files. Its packs add to the sources of a query, and will be unpacked anyway.
+const LARGE_TABLE_DIVISOR: u64 = 8;
+
+/// A flush of more memtable bytes is written directly, and is never packed.
+const MAX_BUFFERED_MEMTABLE_BYTES: u64 = 32 << 20;
+
+impl JobPlanner {
+    fn get_max_pack_bytes(&self, table: &Table) -> u64 {
+        let max_bytes = self.options.pack_limits.max_file_bytes;
+        match table.manifest.list_sources().all(|file| file.is_packed()) {
+            true => max_bytes,
+            false => max_bytes / LARGE_TABLE_DIVISOR,
+        }
+    }
+
+    /// Returns a job that runs `flush` and packs its files, if they are small enough to be merged as a pack.
+    pub(super) fn pack_flush(&self, table: &Table, flush: JobKind, memtable_bytes: u64) -> JobKind {
+        if memtable_bytes > MAX_BUFFERED_MEMTABLE_BYTES {
+            return flush;
+        }
+        JobKind::Pack(PackJob {
+            parts: vec![flush],
+            first_input: None,
+            max_pack_bytes: self.get_max_pack_bytes(table) / 2,
+            is_base_merge: false,
+        })
+    }
+
+    /// `summaries` holds all files of each family.
+    pub(super) fn plan_pack_merge(
+        &self,
+        name_prefix: &str,
+        table: &Arc<Table>,
+        summaries: &[Vec<FileSummary>],
+        goal: MergeGoal,
+    ) -> Option<Job> {
+        let packs = Some(&table.manifest.packs).filter(|packs| !packs.is_empty())?;
+        let pack_summaries: Vec<_> = (packs.iter())
+            .map(|pack| summarize_pack(table, summaries, pack))
+            .collect();
+        if let Some(last_index) = (packs.iter()).rposition(|pack| precedes_file(table, pack)) {
+            let index = (0..=last_index).find(|&index| !pack_summaries[index].is_reserved)?;
+            let (job, resources) = PackJob::new(table, &packs[index..=index], Action::Merge);
+            return self.create_job(name_prefix, table.clone(), JobKind::Pack(job), resources);
+        }
+
+        let MergeChoice { inputs, action, .. } =
+            self.choose_pack_merge(table, &pack_summaries, goal)?;
+        let (mut job, resources) = PackJob::new(table, &packs[inputs], action);
+        job.max_pack_bytes = self.get_max_pack_bytes(table);
+        self.create_job(name_prefix, table.clone(), JobKind::Pack(job), resources)
+    }
+
+    fn choose_pack_merge(
+        &self,
+        table: &Table,
+        packs: &[FileSummary],
+        mut goal: MergeGoal,
+    ) -> Option<MergeChoice> {
+        let list_separate_files = || {
+            table
+                .manifest
+                .list_sources()
+                .filter(|file| !file.is_packed())
+        };
+        // A separate run is older than the packs, and has to enter the base before them.
+        if list_separate_files().any(|file| file.tier != Tier::Base)
+            && !matches!(goal, MergeGoal::Purge { .. })
+        {
+            goal = MergeGoal::RunsOnly;
+        }
+        // An output above the limit is unpacked, so the limit must not prevent its merge.
+        let mut limits = self.options.pack_limits.clone();
+        limits.max_file_bytes = limits.max_file_bytes.saturating_mul(4);
+        let can_drop_records =
+            matches!(goal, MergeGoal::Background { .. }) && list_separate_files().next().is_none();
+        let mut choice = choose_index_merge(packs, &limits, self.options.base_merge_delay, goal)
+            .or_else(|| {
+                choose_record_compaction(packs, &self.options.stored_limits)
+                    .filter(|_| can_drop_records)
+            })?;
+        if choice.action == Action::Purge {
+            choice.inputs.end = choice.inputs.start + 1;
+        } else if packs[choice.inputs.start].oldest_write.is_none() {
+            choice.action = Action::MergeIntoBase;
+        }
+        Some(choice)
+    }
+}
+
+/// Returns whether a family has a separate file after its file in `pack`.
+fn precedes_file(table: &Table, pack: &FileReference) -> bool {
+    table.families.iter().any(|family| {
+        let files = family.files.iter().map(|file| &file.description);
+        let mut later_files = files.skip_while(|file| !file.is_in_pack(pack));
+        later_files.any(|file| !file.is_packed())
+    })
+}
+
+fn summarize_pack(
+    table: &Table,
+    summaries: &[Vec<FileSummary>],
+    pack: &FileReference,
+) -> FileSummary {
+    let mut sum = FileSummary {
+        purged_through: Timestamp::MAX,
+        ..FileSummary::default()
+    };
+    let files = table.list_files().zip(summaries.iter().flatten());
+    for (file, summary) in files.filter(|(file, _)| file.description.is_in_pack(pack)) {
+        let oldest_writes = sum.oldest_write.into_iter().chain(summary.oldest_write);
+        sum.oldest_write = oldest_writes.min();
+        sum.live_bytes += summary.live_bytes;
+        sum.dead_bytes += summary.dead_bytes;
+        sum.free_record_bytes += summary.free_record_bytes;
+        sum.purged_through = sum.purged_through.min(summary.purged_through);
+        // Both call for a rewrite of the pack by itself.
+        sum.has_old_quantizer |= summary.has_old_quantizer || file.description.is_inherited;
+        sum.is_reserved |= summary.is_reserved;
+    }
+    sum
+}
+
+/// Jobs whose outputs are written together, and committed in one edit.
+pub(super) struct PackJob {
+    pub parts: Vec<JobKind>,
+    /// The pack whose position the output takes. A flush has none.
+    first_input: Option<FileReference>,
+    max_pack_bytes: u64,
+    is_base_merge: bool,
+}
+
+impl PackJob {
+    /// Returns a job that applies `action` to `packs` in every family and packs nothing, and the names of its inputs.
+    fn new(table: &Table, packs: &[FileReference], action: Action) -> (Self, Vec<String>) {
+        let is_input =
+            |file: &TableFile| (packs.iter()).any(|pack| file.description.is_in_pack(pack));
+        let find_inputs = |files: &[TableFile]| -> Option<Range<usize>> {
+            Some(files.iter().position(is_input)?..files.iter().rposition(is_input)? + 1)
+        };
+        let mut parts = Vec::new();
+        let mut names = Vec::new();
+        for (family_id, family) in table.families.iter().enumerate() {
+            if let Some(inputs) = find_inputs(&family.files) {
+                let files = family.files[inputs.clone()].iter();
+                names.extend(files.map(|file| file.description.file.name.clone()));
+                parts.push(JobKind::for_action(action, family_id, inputs));
+            }
+        }
+        let job = Self {
+            parts,
+            first_input: packs.first().cloned(),
+            max_pack_bytes: 0,
+            is_base_merge: matches!(action, Action::MergeIntoBase | Action::Promote),
+        };
+        (job, names)
+    }
+
+    pub fn run_parts(
+        self,
+        context: &JobContext,
+        required_timestamp: &mut Timestamp,
+    ) -> Result<TableChange> {
+        let buffer = Arc::new(MemoryFileStore::default());
+        let buffered_context = JobContext {
+            store: buffer.clone(),
+            ..context.clone()
+        };
+        let parts = self.parts.into_iter();
+        let mut changes = parts
+            .map(|part| buffered_context.run_job(part, required_timestamp))
+            .collect::<Result<Vec<_>>>()?;
+        let outputs = changes.iter_mut().flat_map(TableChange::list_outputs);
+        let pack = write_buffered_files(
+            &buffer,
+            &*context.store,
+            &context.name_prefix,
+            outputs.collect(),
+            self.max_pack_bytes,
+        )?;
+        Ok(TableChange::Pack {
+            changes,
+            pack,
+            first_input: self.first_input,
+            is_base_merge: self.is_base_merge,
+        })
+    }
+}

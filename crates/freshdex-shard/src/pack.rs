@@ -1,0 +1,143 @@
+//! A *pack* holds all files of one small job, so that they share one object, one cached file and one mapping.
+//!
+//! The file `JOB.FAMILY` with a pack offset is a range of the file `JOB.pack`. See `journal/packs.md`.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+
+use bytes::Bytes;
+use freshdex_core::{Error, Result};
+
+use crate::file_store::{Residency, read_file, write_file};
+use crate::manifest::SourceFile;
+use crate::{FileContent, FileReference, FileStore, MemoryFileStore, Priority, TableManifest};
+
+/// Segments expect their content to start at a cache line.
+const ALIGNMENT_BYTES: usize = 64;
+
+fn format_pack_name(job_name: &str) -> String {
+    format!("{job_name}.pack")
+}
+
+fn get_job_name(file: &FileReference) -> Option<&str> {
+    Some(file.name.rsplit_once('.')?.0)
+}
+
+impl SourceFile {
+    pub fn is_packed(&self) -> bool {
+        self.pack_offset.is_some()
+    }
+
+    pub fn is_in_pack(&self, pack: &FileReference) -> bool {
+        self.is_packed() && get_job_name(&self.file) == get_job_name(pack)
+    }
+}
+
+/// Copies `files` from `buffer` to `store`: as one pack if they have at most `max_pack_bytes`, and otherwise one by one.
+pub fn write_buffered_files(
+    buffer: &MemoryFileStore,
+    store: &dyn FileStore,
+    job_name: &str,
+    mut files: Vec<&mut SourceFile>,
+    max_pack_bytes: u64,
+) -> Result<Option<FileReference>> {
+    let size_bytes: u64 = files.iter().map(|source| source.file.size_bytes).sum();
+    if files.is_empty() || size_bytes > max_pack_bytes {
+        for name in files.iter().map(|source| &source.file.name) {
+            write_file(store, name.clone(), |output| {
+                output.write_all(&buffer.open_file(name)?)
+            })?;
+        }
+        return Ok(None);
+    }
+    let pack = write_file(store, format_pack_name(job_name), |output| {
+        let mut end_offset = 0usize;
+        for source in &mut files {
+            let content = buffer.open_file(&source.file.name)?;
+            let offset = end_offset.next_multiple_of(ALIGNMENT_BYTES);
+            output.write_all(&[0; ALIGNMENT_BYTES][..offset - end_offset])?;
+            output.write_all(&content)?;
+            source.pack_offset = Some(offset as u64);
+            end_offset = offset + content.len();
+        }
+        Ok(())
+    });
+    pack.map(Some)
+}
+
+#[derive(Clone)]
+pub struct OpenedPack {
+    bytes: Bytes,
+    pub content: FileContent,
+}
+
+/// By file name.
+pub type OpenedPacks = BTreeMap<String, OpenedPack>;
+
+/// Opens the packs of `manifest` that are not among `previous`.
+pub fn open_packs(
+    manifest: &TableManifest,
+    store: &dyn FileStore,
+    previous: Option<&OpenedPacks>,
+) -> Result<OpenedPacks> {
+    let open_pack = |file: &FileReference| {
+        let pack = match previous.and_then(|packs| packs.get(&file.name)) {
+            Some(pack) => pack.clone(),
+            None => read_file(store, file, Residency::OnDemand, |bytes| {
+                let content = FileContent::for_index(bytes.clone(), Priority::TextIndex);
+                Ok(OpenedPack { bytes, content })
+            })?,
+        };
+        Ok((file.name.clone(), pack))
+    };
+    manifest.packs.iter().map(open_pack).collect()
+}
+
+/// A store in which the packed files of one manifest can be opened too.
+pub struct UnpackedStore<'a> {
+    store: &'a dyn FileStore,
+    packed_files: BTreeMap<&'a str, Bytes>,
+}
+
+impl<'a> UnpackedStore<'a> {
+    pub fn new(
+        store: &'a dyn FileStore,
+        manifest: &'a TableManifest,
+        packs: &OpenedPacks,
+    ) -> Result<Self> {
+        let find_content = |source: &SourceFile| {
+            let pack = packs.get(&format_pack_name(get_job_name(&source.file)?))?;
+            let suffix = pack.bytes.get(source.pack_offset? as usize..)?;
+            let content = suffix.get(..source.file.size_bytes as usize)?;
+            Some(pack.bytes.slice_ref(content))
+        };
+        let mut packed_files = BTreeMap::new();
+        for source in manifest.list_sources().filter(|source| source.is_packed()) {
+            let name = source.file.name.as_str();
+            let content = find_content(source).ok_or_else(|| {
+                Error::internal(format!("file {name} is in no pack of the manifest"))
+            })?;
+            packed_files.insert(name, content);
+        }
+        Ok(Self {
+            store,
+            packed_files,
+        })
+    }
+}
+
+impl FileStore for UnpackedStore<'_> {
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn Write + Send>> {
+        self.store.create_file(name)
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Bytes> {
+        let content = self.packed_files.get(name).cloned();
+        content.map_or_else(|| self.store.open_file(name), Ok)
+    }
+
+    fn open_file_on_demand(&self, name: &str) -> io::Result<Bytes> {
+        let content = self.packed_files.get(name).cloned();
+        content.map_or_else(|| self.store.open_file_on_demand(name), Ok)
+    }
+}
