@@ -185,7 +185,9 @@ def list_index_template_requests() -> Iterator[Request]:
             yield Request("PUT", f"{path}?create=true", body)
         yield Request("GET", path)
     yield Request("PUT", "/_index_template/rival", composable | {"index_patterns": ["log-*"]})
-    yield Request("PUT", "/_template/invalid", {"index_patterns": "x", "mappings": {"properties": {"a": {"type": "x"}}}})
+    yield Request(
+        "PUT", "/_template/invalid", {"index_patterns": "x", "mappings": {"properties": {"a": {"type": "x"}}}}
+    )
     yield Request("DELETE", "/log-deleted/_doc/1")
     yield Request("PUT", "/log-a1/_doc/1", {"b": 1})
     yield index_rows("log-b1", [{"b": 1}])

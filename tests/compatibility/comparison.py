@@ -42,7 +42,8 @@ def normalize_value(value: Json, is_search: bool, compares_scores: bool) -> Json
         return value
     result = {}
     for name, member in value.items():
-        if name in DIAGNOSTIC_MEMBERS:
+        # Difference "`filter` aggregation".
+        if name in DIAGNOSTIC_MEMBERS or (name, member) == ("meta", {}):
             continue
         if name == "_source":
             # Difference "`_source`": parsed values are compared, not bytes.

@@ -73,7 +73,7 @@ class IndexTest:
             request = self.reads.draw_read(self.index_name)
             body = self.compare_request(request).body
             hits = body.get("hits", {}).get("hits") if isinstance(body, dict) else None
-            if hits and "sort" in hits[0] and self.reads.draw_flag(0.4):
+            if hits and "sort" in hits[0] and "collapse" not in request.body and self.reads.draw_flag(0.4):
                 # Difference "`search_after` without an exact count": `track_total_hits` is on.
                 paging = {"from": 0, "search_after": self.random.choice(hits)["sort"], "track_total_hits": True}
                 self.compare_request(Request("POST", request.path, request.body | paging))

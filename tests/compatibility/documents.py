@@ -21,6 +21,8 @@ MAPPING = {
         "all_text": {"type": "text"},
         "size": {"properties": {"width": {"type": "integer"}, "unit": {"properties": {"name": {"type": "keyword"}}}}},
         "variants": {"properties": {"color": {"type": "keyword"}, "stock": {"type": "integer"}}},
+        "family": {"type": "keyword"},
+        "model": {"type": "integer"},
         "payload": {"type": "object", "enabled": False},
     },
 }
@@ -142,6 +144,9 @@ class DocumentGenerator:
         unit = self.draw_options(0.8, name=self.draw_member("size.unit.name"), code=3)
         members["size"] = self.draw_options(0.7, width=self.draw_member("size.width"), unit=unit)
         members["variants"] = self.draw_choice(draw_variant(), [draw_variant(), draw_variant()], [], None)
+        # `collapse` needs fields without arrays.
+        members["family"] = self.random.choice(KEYWORDS)
+        members["model"] = self.random.randint(-5, 30)
         members["payload"] = self.draw_choice({"a": {"b": [1, {"c": None}]}}, {"a": {"d": 'q"\\\n'}}, {})
         members["unmapped"] = self.draw_choice(1.5, "text", [1, [2]], {"x": 1}, {"y": {"z": True}})
         return self.draw_options(member_probability, **members)

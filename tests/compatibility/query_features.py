@@ -19,6 +19,10 @@ def create_filter(*clauses: Json) -> Json:
     return {"bool": {"filter": list(clauses)}}
 
 
+def create_ranking(query: Json, *functions: Json) -> Request:
+    return create_search({"function_score": {"query": query, "functions": list(functions)}})
+
+
 def list_features(rows: list[Json], generator: random.Random) -> dict[str, Callable[[], Request]]:
     """Returns a request generator per feature. Operands come from `rows`, so common values are queried more often."""
 
@@ -48,8 +52,26 @@ def list_features(rows: list[Json], generator: random.Random) -> dict[str, Calla
     def draw_aggregation(query: Json, **aggregations: Json) -> Request:
         return create_search(query, size=0, aggs=aggregations)
 
+    def draw_multi_match() -> Json:
+        return {"multi_match": {"query": draw_words(2), "fields": ["title^2", "text"]}}
+
+    def draw_price_decay() -> Json:
+        price = draw_value("price")
+        return {"gauss": {"price": {"origin": price, "scale": price}}}
+
+    def draw_multi_select(query: Json) -> Request:
+        brand_filter = {"terms": {"brand": draw_values("brand", 3)}}
+        price_filter = draw_prices()
+        aggregations = {
+            "brands": {"filter": price_filter, "aggs": {"values": brands}},
+            "prices": {"filter": brand_filter, "aggs": {"values": price_ranges}},
+        }
+        return create_search(query, post_filter=create_filter(brand_filter, price_filter), aggs=aggregations)
+
     brands = {"terms": {"field": "brand"}}
     price_ranges = {"range": {"field": "price", "ranges": PRICE_RANGES}}
+    weeks = {"date_histogram": {"field": "updated_at", "calendar_interval": "week", "time_zone": "Europe/Berlin"}}
+    stock_factor = {"field_value_factor": {"field": "stock", "modifier": "log2p"}}
     by_price = [{"price": "asc"}]
     return {
         "get": lambda: Request("GET", f"/{INDEX_NAME}/_doc/{draw_value('_id')}"),
@@ -75,9 +97,7 @@ def list_features(rows: list[Json], generator: random.Random) -> dict[str, Calla
         "`match`, 2 words, `and`": lambda: create_search(draw_match()),
         "`match`, 3 words, `or`": lambda: create_search(draw_match("or", 3)),
         "`match_phrase`": lambda: create_search({"match_phrase": {"title": draw_phrase()}}),
-        "`multi_match`": lambda: create_search(
-            {"multi_match": {"query": draw_words(2), "fields": ["title^2", "text"]}}
-        ),
+        "`multi_match`": lambda: create_search(draw_multi_match()),
         "`match` and `should`": lambda: create_search({"bool": {"must": draw_match(), "should": draw_term("brand")}}),
         "`match`, by price": lambda: create_search(draw_match(), sort=by_price),
         "`_count` of a `match`": lambda: Request("POST", f"/{INDEX_NAME}/_count", {"query": draw_match()}),
@@ -89,4 +109,27 @@ def list_features(rows: list[Json], generator: random.Random) -> dict[str, Calla
             draw_term("category"), prices={"histogram": {"field": "price", "interval": 5000}}
         ),
         "`stats` of a category": lambda: draw_aggregation(draw_term("category"), prices={"stats": {"field": "price"}}),
+        "`match` with multi-select facets": lambda: draw_multi_select(draw_match()),
+        "category with multi-select facets": lambda: draw_multi_select(draw_term("category")),
+        "`cardinality` of a category": lambda: draw_aggregation(
+            draw_term("category"), sellers={"cardinality": {"field": "seller_id"}}
+        ),
+        "`date_histogram` of a category": lambda: draw_aggregation(draw_term("category"), weeks=weeks),
+        "`include` and `missing` of a category": lambda: draw_aggregation(
+            draw_term("category"),
+            brands={"terms": {"field": "brand", "include": draw_value("brand")[:-1] + ".*", "missing": "N/A"}},
+        ),
+        "`match` with `collapse`": lambda: create_search(draw_match(), collapse={"field": "seller_id"}),
+        "category with `collapse`, by price": lambda: create_search(
+            create_filter(draw_term("category")), sort=by_price, collapse={"field": "brand"}
+        ),
+        "category, sort `mode`": lambda: create_search(
+            create_filter(draw_term("category")), sort=[{"price": {"mode": "avg"}}]
+        ),
+        "`match` with `min_score`": lambda: create_search(draw_match("or", 3), min_score=3),
+        "`match` with `weight`": lambda: create_ranking(draw_match(), {"filter": draw_term("brand"), "weight": 2}),
+        "`match` with `field_value_factor`": lambda: create_ranking(draw_match(), stock_factor),
+        "`multi_match` with `field_value_factor`": lambda: create_ranking(draw_multi_match(), stock_factor),
+        "`multi_match` with `gauss`": lambda: create_ranking(draw_multi_match(), draw_price_decay()),
+        "category with `gauss`": lambda: create_ranking(draw_term("category"), draw_price_decay()),
     }

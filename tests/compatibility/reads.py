@@ -2,8 +2,9 @@
 
 from urllib.parse import quote
 
-from documents import ATTRIBUTE_FIELDS, KEYS, KEYWORD_FIELDS, NUMERIC_FIELDS, TEXT_FIELDS, DocumentGenerator
+from documents import ATTRIBUTE_FIELDS, KEYS, KEYWORD_FIELDS, NUMERIC_FIELDS, TEXT_FIELDS
 from servers import Json, Request
+from storefront import INVALID_STOREFRONT_SEARCHES, StorefrontGenerator
 
 SOURCE_PATTERNS = [
     "price",
@@ -49,10 +50,16 @@ INVALID_SEARCHES: list[Json] = [
     {"aggs": {"a": {"terms": {"field": "category", "size": 0}}}},
     {"aggs": {"a": {"avg": {"field": "category"}}}},
     {"aggs": {"a": {"histogram": {"field": "price", "interval": 0}}}},
+    *INVALID_STOREFRONT_SEARCHES,
 ]
 
 
-class ReadGenerator(DocumentGenerator):
+def remove_unstable_boost(parameters: Json) -> Json:
+    # Difference "`function_score`": no `boost` above a `min_score`.
+    return {name: value for name, value in parameters.items() if name != "boost" or "min_score" not in str(parameters)}
+
+
+class ReadGenerator(StorefrontGenerator):
     compares_scores = False
 
     def draw_source_filter(self) -> Json:
@@ -121,36 +128,48 @@ class ReadGenerator(DocumentGenerator):
             {"multi_match": {"query": word, "fields": ["title", "price"], "lenient": True}},
         )
 
+    def draw_min_score(self) -> Json:
+        if not self.compares_scores:
+            return self.draw_options(0.1, min_score=0.0)
+        return self.draw_options(0.3, min_score=self.draw_choice(0.37, 1, 1.31, 2.77))
+
     def draw_query(self, depth: int = 2) -> Json:
         def draw_clauses() -> list[Json]:
             return [self.draw_query(depth - 1) for _ in range(self.draw_choice(1, 1, 2, 3))]
 
         if depth == 0 or self.draw_flag(0.6):
             return self.draw_leaf_query()
+        if self.draw_flag(0.3):
+            parameters = self.draw_function_score(lambda: self.draw_query(depth - 1))
+            return {"function_score": remove_unstable_boost(parameters | self.draw_min_score())}
         if self.draw_flag(0.15):
             return {"constant_score": {"filter": self.draw_query(depth - 1), "boost": 1.5}}
         if self.draw_flag(0.15):
             return {"dis_max": {"queries": draw_clauses(), **self.draw_options(0.5, tie_breaker=0.4)}}
         names = self.random.sample(["must", "filter", "should", "must_not"], self.draw_choice(0, 1, 1, 1, 2, 2, 2, 3))
         options = self.draw_options(0.2, minimum_should_match=self.draw_choice(0, 1, 2, "50%"), boost=2)
-        return {"bool": {name: draw_clauses() for name in names} | options}
+        return {"bool": remove_unstable_boost({name: draw_clauses() for name in names} | options)}
 
     def draw_aggregation(self, depth: int = 2) -> Json:
         field = self.random.choice(NUMERIC_FIELDS)
+        if self.draw_flag(0.15):
+            return {"cardinality": self.draw_value_source(self.random.choice(ATTRIBUTE_FIELDS))}
         if depth == 0 or self.draw_flag(0.3):
             field = self.draw_choice(field, field, field, "created", "active")
-            return {self.draw_choice("min", "max", "sum", "avg", "stats"): {"field": field}}
+            return {self.draw_choice("min", "max", "sum", "avg", "stats"): self.draw_value_source(field)}
         order = self.draw_choice({"_count": "desc"}, {"_key": "asc"}, {"_key": "desc"})
         terms = self.draw_options(
             0.4, size=self.random.randint(1, 12), min_doc_count=self.draw_choice(1, 3), order=order
         )
         # A `shard_size` above the number of values makes OpenSearch's counts exact.
-        terms |= {"field": self.random.choice(ATTRIBUTE_FIELDS), "shard_size": 1000}
+        terms |= self.draw_terms_source() | {"shard_size": 1000}
         ranges = [{"to": 5}, {"from": 5, "to": 12.5, "key": "middle"}, {"from": 10.1}, {"from": -2, "to": 20}]
         histogram = {"field": "price" if field == "serial" else field, "interval": self.draw_choice(2.5, 7, 10)}
         aggregation = self.draw_choice(
             {"terms": terms},
             {"terms": terms},
+            {"filter": self.draw_query(1)},
+            {"date_histogram": self.draw_date_histogram()},
             {"range": {"field": field, "ranges": self.random.sample(ranges, self.random.randint(1, 4))}},
             {"histogram": histogram | self.draw_options(0.4, offset=1, min_doc_count=self.draw_choice(0, 1, 4))},
         )
@@ -163,20 +182,30 @@ class ReadGenerator(DocumentGenerator):
             track_total_hits=self.draw_choice(True, False, 5, 50),
             version=True,
             _source=self.draw_source_filter(),
+            post_filter=self.draw_query(1),
         )
         if self.draw_flag(0.4):
             search["aggs"] = {name: self.draw_aggregation() for name in ["first", "second"][: self.draw_choice(1, 2)]}
+        if "cardinality" not in str(search):
+            # Difference "`cardinality`".
+            search |= self.draw_min_score()
         if self.draw_flag(0.4):
             return search | {"size": self.draw_choice(0, 1000, 1000, 1000)}
         sort = []
         for field in self.random.sample(ATTRIBUTE_FIELDS, self.random.randint(0, 2)):
             order, missing = self.draw_choice("asc", "desc"), self.draw_choice("_first", "_last")
-            sort.append(self.draw_choice(field, {field: order}, {field: {"order": order, "missing": missing}}))
-        if sort and "cost" in sort[0]:
-            # Difference "Sort by a `scaled_float`": the field is never the first sort key.
+            options = {"order": order, "missing": missing} | self.draw_sort_options(field)
+            sort.append(self.draw_choice(field, {field: order}, {field: options}, {field: options}))
+        if self.draw_flag(0.1):
+            sort.append(
+                {"unmapped": {"unmapped_type": self.draw_choice("keyword", "long", "integer", "float", "date")}}
+            )
+        if sort and any(word in str(sort[0]) for word in ("cost", "sum", "avg", "median")):
+            # Differences "Sort by a `scaled_float`" and "Sort `mode`": neither is the first sort key.
             sort.insert(0, "active")
         sort.append({"_id": self.draw_choice("asc", "desc")})
         paging = {"size": self.random.randint(1, 30), "from": self.random.randint(0, 12)}
+        search |= self.draw_options(0.25, collapse={"field": self.draw_choice("family", "model")})
         return search | {"sort": sort} | self.draw_options(0.4, **paging)
 
     def draw_get(self, index_name: str) -> Request:

@@ -31,6 +31,8 @@ pub const MAX_AGGREGATION_DEPTH: usize = 4;
 /// The `size` of a `terms` aggregation.
 pub const MAX_BUCKET_COUNT: u32 = 65_535;
 pub const MAX_RANGE_COUNT: usize = 1000;
+/// The characters of `include` or `exclude`.
+pub const MAX_REGEX_LENGTH: usize = 1000;
 
 /// Fails if `count` exceeds `limit`.
 #[inline]

@@ -2,6 +2,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+pub mod aggregation;
 pub mod batch_header;
 pub mod bitmap;
 pub mod catalog;
@@ -10,6 +11,7 @@ pub mod document;
 pub mod entry;
 pub mod error;
 pub mod export;
+pub mod function_score;
 pub mod json;
 pub mod mapping;
 pub mod number;

@@ -38,6 +38,11 @@ pub fn get_placeholder_schema() -> &'static Schema {
     &SCHEMA
 }
 
+pub fn find_placeholder_id(type_name: &str) -> Option<FieldId> {
+    let position = TYPES.iter().position(|(name, _)| *name == type_name)?;
+    Some(FIRST_PLACEHOLDER_ID + position as FieldId)
+}
+
 #[cold]
 pub(crate) fn find_placeholder(field_id: FieldId) -> Option<&'static Field> {
     let position = field_id.checked_sub(FIRST_PLACEHOLDER_ID)?;
@@ -62,8 +67,6 @@ impl Schema {
             }
         }
         let is_dynamic = matches!(dynamic, Dynamic::True | Dynamic::StrictAllowTemplates);
-        let position = TYPES.iter().position(|(name, _)| *name == type_name)?;
-        (is_dynamic && !METADATA_FIELDS.contains(&path))
-            .then_some(FIRST_PLACEHOLDER_ID + position as FieldId)
+        find_placeholder_id(type_name).filter(|_| is_dynamic && !METADATA_FIELDS.contains(&path))
     }
 }

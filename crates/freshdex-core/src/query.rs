@@ -4,6 +4,7 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 
+use crate::function_score::FunctionScore;
 use crate::value::Scalar;
 use crate::{FieldId, RowId, ShardId};
 
@@ -64,6 +65,12 @@ pub enum Query {
         query: Box<Query>,
         factor: f32,
     },
+    FunctionScore(FunctionScore),
+    /// The matches of `query` whose score is at least `min_score`.
+    MinScore {
+        query: Box<Query>,
+        min_score: f32,
+    },
     /// The approximate `neighbor_count` nearest rows among those that match `filter`.
     Knn {
         field_id: FieldId,
@@ -101,7 +108,12 @@ macro_rules! list_children {
                 ..
             }) => lists = [must, filter, should, must_not].map(Some),
             Query::DisjunctionMax { queries, .. } => lists[0] = Some(queries),
+            Query::FunctionScore(FunctionScore { query, filters, .. }) => {
+                lists[0] = Some(filters);
+                child = Some(query);
+            }
             Query::ConstantScore { filter: query, .. }
+            | Query::MinScore { query, .. }
             | Query::Boost { query, .. }
             | Query::Knn {
                 filter: Some(query),
@@ -130,6 +142,14 @@ impl Query {
     pub fn list_children(&self) -> impl Iterator<Item = &Self> {
         let (clauses, child) = list_children!(self);
         clauses.chain(child.map(Box::as_ref))
+    }
+
+    /// Returns whether this query or one below it satisfies `predicate`.
+    pub fn contains_clause(&self, predicate: fn(&Self) -> bool) -> bool {
+        predicate(self)
+            || self
+                .list_children()
+                .any(|child| child.contains_clause(predicate))
     }
 
     /// Like [`Self::list_children`], in the same order.

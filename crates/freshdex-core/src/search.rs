@@ -1,10 +1,9 @@
 //! Search requests and their results.
 
-use std::ops::Bound;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::aggregation::{Aggregation, AggregationKind, AggregationResult, Bucket};
 use crate::query::Query;
 use crate::schema::FieldKind;
 use crate::scoring::ScoringStatistics;
@@ -14,6 +13,10 @@ use crate::{Error, ErrorKind, FieldId, Result, Version};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SearchRequest {
     pub query: Query,
+    /// Restricts the hits and their count, but not the aggregations. It has no `knn` clause.
+    pub post_filter: Option<Box<Query>>,
+    /// Only the first hit with each value of this attribute is returned. The value follows the hit's sort values.
+    pub collapse_field: Option<FieldId>,
     pub statistics: ScoringStatistics,
     /// `from`.
     pub offset: u32,
@@ -30,6 +33,39 @@ pub struct SearchRequest {
 }
 
 impl SearchRequest {
+    /// Returns a request for the best `limit` hits and nothing else.
+    pub fn new(query: Query, limit: u32) -> Self {
+        Self {
+            query,
+            post_filter: None,
+            collapse_field: None,
+            statistics: ScoringStatistics::Shard,
+            offset: 0,
+            limit,
+            sort: Vec::new(),
+            search_after: None,
+            count_limit: 0,
+            source_filter: SourceFilter::default(),
+            aggregations: Vec::new(),
+        }
+    }
+
+    /// Visits the query, the post filter and the filters of the aggregations.
+    pub fn visit_queries(&self, visit: &mut impl FnMut(&Query)) {
+        visit(&self.query);
+        self.post_filter
+            .as_deref()
+            .into_iter()
+            .for_each(&mut *visit);
+        let mut aggregations: Vec<_> = self.aggregations.iter().collect();
+        while let Some(aggregation) = aggregations.pop() {
+            aggregations.extend(&aggregation.children);
+            if let AggregationKind::Filter(query) = &aggregation.kind {
+                visit(query);
+            }
+        }
+    }
+
     /// Returns how many hits have to be ranked: those of the page and those before it.
     pub fn get_window_size(&self) -> u32 {
         if self.limit == 0 {
@@ -46,9 +82,53 @@ pub struct SortKey {
     pub is_descending: bool,
     /// `missing: _first`. Otherwise rows without a value sort last in both directions.
     pub is_missing_first: bool,
+    /// `None` selects the lowest value when ascending, and the highest when descending.
+    pub mode: Option<ValueMode>,
+}
+
+/// How the values of a row are reduced to one. Keywords have only a minimum and a maximum.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ValueMode {
+    Min,
+    Max,
+    Sum,
+    Average,
+    Median,
+}
+
+impl ValueMode {
+    /// Returns the part of the nonempty `ascending_values` whose sum or average is the result, and the divisor of its sum.
+    pub fn select_values<T>(self, ascending_values: &[T]) -> (&[T], usize) {
+        let length = ascending_values.len();
+        let values = match self {
+            Self::Min => &ascending_values[..1],
+            Self::Max => &ascending_values[length - 1..],
+            Self::Sum | Self::Average => ascending_values,
+            Self::Median => &ascending_values[(length - 1) / 2..=length / 2],
+        };
+        (values, if self == Self::Sum { 1 } else { values.len() })
+    }
 }
 
 impl SortKey {
+    pub fn get_mode(&self) -> ValueMode {
+        self.mode.unwrap_or(if self.is_descending {
+            ValueMode::Max
+        } else {
+            ValueMode::Min
+        })
+    }
+
+    /// Returns the type of the sort values of a field of type `kind`. An average of scaled values is not one itself.
+    pub fn get_value_kind(&self, kind: FieldKind) -> FieldKind {
+        match (kind, self.mode) {
+            (FieldKind::ScaledFloat { .. }, Some(ValueMode::Average | ValueMode::Median)) => {
+                FieldKind::Double
+            }
+            _ => kind,
+        }
+    }
+
     /// Returns whether a missing value sorts like the highest value, and not like the lowest.
     pub fn is_missing_highest(&self) -> bool {
         self.is_descending == self.is_missing_first
@@ -76,7 +156,7 @@ pub enum SortTarget {
     Score,
     /// `_id`.
     Key,
-    /// An attribute: its lowest value when ascending, its highest when descending.
+    /// An attribute.
     Field(FieldId),
 }
 
@@ -162,97 +242,10 @@ fn estimate_aggregation_bytes(results: &[AggregationResult]) -> usize {
     let estimate_bucket = |bucket: &Bucket| 64 + estimate_aggregation_bytes(&bucket.children);
     let estimate_result = |result: &AggregationResult| match result {
         AggregationResult::Buckets { buckets, .. } => buckets.iter().map(estimate_bucket).sum(),
-        AggregationResult::Statistics(_) => 0,
+        AggregationResult::Statistics(_) | AggregationResult::Cardinality(_) => 0,
     };
     results
         .iter()
         .map(|result| 128 + estimate_result(result))
         .sum()
-}
-
-/// An aggregation over an attribute of the matching rows.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Aggregation {
-    pub name: String,
-    pub field_id: FieldId,
-    pub kind: AggregationKind,
-    /// Evaluated per bucket. Empty for a metric.
-    pub children: Vec<Aggregation>,
-}
-
-/// Numeric parameters and metrics are in the user's units, so a `scaled_float` is unscaled.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum AggregationKind {
-    /// The first `bucket_limit` values in `order`, with exact counts.
-    Terms {
-        bucket_limit: u32,
-        order: TermsOrder,
-        minimum_row_count: u64,
-    },
-    /// One bucket per range, in this order.
-    Range {
-        ranges: Vec<AggregationRange>,
-    },
-    Histogram {
-        interval: f64,
-        offset: f64,
-        minimum_row_count: u64,
-    },
-    Metric(Metric),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum TermsOrder {
-    /// Ties by ascending key.
-    CountDescending,
-    KeyAscending,
-    KeyDescending,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct AggregationRange {
-    pub key: Option<String>,
-    /// The inclusive edge that the response shows.
-    pub from: Option<f64>,
-    /// The exclusive edge that the response shows.
-    pub to: Option<f64>,
-    /// The indexed values in the bucket, as in [`Query::Range`]. `None` if there can be none.
-    pub bounds: Option<(Bound<Scalar>, Bound<Scalar>)>,
-}
-
-/// The part of [`Statistics`] that the response shows.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Metric {
-    Min,
-    Max,
-    Sum,
-    Average,
-    Stats,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum AggregationResult {
-    /// `other_row_count` is the sum of the counts of the `terms` buckets that were cut off.
-    Buckets {
-        buckets: Vec<Bucket>,
-        other_row_count: u64,
-    },
-    Statistics(Statistics),
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Bucket {
-    /// The indexed value (`terms`), the range's position as an integer (`range`) or the lower edge (`histogram`).
-    pub key: Scalar,
-    pub row_count: u64,
-    pub children: Vec<AggregationResult>,
-}
-
-/// `min` and `max` are meaningless if `value_count` is 0.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Statistics {
-    pub value_count: u64,
-    pub min: f64,
-    pub max: f64,
-    pub sum: f64,
 }

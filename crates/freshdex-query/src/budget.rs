@@ -1,6 +1,6 @@
 //! Cooperative cancellation of a search.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 use freshdex_core::{Error, ErrorKind, Result};
@@ -16,6 +16,8 @@ pub struct Budget<'a> {
     is_exceeded: &'a dyn Fn() -> bool,
     unchecked_nanos: Cell<u64>,
     has_expired: Cell<bool>,
+    /// See [`Self::fail_search`].
+    failure: OnceCell<Error>,
     /// See [`Self::with_time_slice`].
     reservation_limit_nanos: u64,
 }
@@ -27,6 +29,7 @@ impl<'a> Budget<'a> {
             is_exceeded,
             unchecked_nanos: Cell::new(0),
             has_expired: Cell::new(false),
+            failure: OnceCell::new(),
             reservation_limit_nanos: u64::MAX,
         }
     }
@@ -78,9 +81,22 @@ impl<'a> Budget<'a> {
         }
     }
 
+    /// Makes every later check fail with `error`, for code that cannot return it.
+    #[cold]
+    pub(crate) fn fail_search(&self, create_error: impl FnOnce() -> Error) {
+        // After the deadline, rows that do not match may be scored.
+        if !self.has_expired.replace(true) {
+            _ = self.failure.set(create_error());
+            self.unchecked_nanos.set(CHECK_INTERVAL_NANOS);
+        }
+    }
+
     /// Checks the deadline now, for an index search that meters its own work.
     #[cold]
     pub(crate) fn check_deadline(&self) -> Result<()> {
+        if let Some(error) = self.failure.get() {
+            return Err(error.clone());
+        }
         if self.has_expired.get() || (self.is_exceeded)() {
             self.has_expired.set(true);
             return Err(Error::new(

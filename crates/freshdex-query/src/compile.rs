@@ -5,6 +5,7 @@
 
 use std::rc::Rc;
 
+use freshdex_core::function_score::FunctionScore;
 use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::schema::FieldKind;
 use freshdex_core::scoring::ScoringStatistics;
@@ -16,8 +17,10 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::context::SearchContext;
 use crate::filter::attribute::{Attribute, AttributeFilter};
-use crate::filter::text::TextClause;
+use crate::filter::score::ScoreFilter;
+use crate::filter::text::{ScoreUsage, TextClause};
 use crate::filter::{Filter, get_field};
+use crate::function_score::ScoreFunctions;
 use crate::knn::KnnSearch;
 use crate::row_set::ScoredRows;
 use crate::scorer::Scorer;
@@ -53,12 +56,26 @@ impl<'a> CompiledQuery<'a> {
     }
 }
 
+/// Compiles a post filter or the filter of an aggregation. Neither takes part in the phases before the search.
+pub(crate) fn compile_secondary_filter<'a>(
+    context: SearchContext<'a>,
+    query: &Query,
+) -> Result<Filter<'a>> {
+    let compiler = Compiler {
+        context,
+        // Only the result of a `knn` phase names shards.
+        shard_id: ShardId::MAX,
+        score_usage: ScoreUsage::None,
+        statistics: &ScoringStatistics::Shard,
+    };
+    compiler.compile_filter(query)
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Compiler<'a> {
     pub context: SearchContext<'a>,
     pub shard_id: ShardId,
-    /// If false, the scorer is never evaluated.
-    pub needs_scores: bool,
+    pub score_usage: ScoreUsage,
     pub statistics: &'a ScoringStatistics,
 }
 
@@ -157,6 +174,8 @@ impl<'a> Compiler<'a> {
                     scorer: scorer.apply_boost(*factor),
                 }
             }
+            Query::FunctionScore(query) => self.compile_function_score(query)?,
+            Query::MinScore { query, min_score } => self.compile_min_score(query, *min_score)?,
             Query::Knn {
                 field_id,
                 vector,
@@ -198,7 +217,7 @@ impl<'a> Compiler<'a> {
 
     fn compile_filter(self, query: &Query) -> Result<Filter<'a>> {
         Ok(Self {
-            needs_scores: false,
+            score_usage: ScoreUsage::None,
             ..self
         }
         .compile_query(query)?
@@ -246,6 +265,44 @@ impl<'a> Compiler<'a> {
         })
     }
 
+    fn compile_function_score(self, query: &FunctionScore) -> Result<CompiledQuery<'a>> {
+        let CompiledQuery { filter, scorer } = self.compile_query(&query.query)?;
+        if self.score_usage == ScoreUsage::None {
+            return Ok(CompiledQuery::from_filter(filter));
+        }
+        let filters = query
+            .filters
+            .iter()
+            .map(|filter| self.compile_filter(filter));
+        let functions = ScoreFunctions::new(self.context, query, filters.collect::<Result<_>>()?)?;
+        let scorer = Scorer::Functions {
+            functions: Rc::new(functions),
+            scorer: Box::new(scorer),
+        };
+        Ok(CompiledQuery { filter, scorer })
+    }
+
+    fn compile_min_score(self, query: &Query, min_score: f32) -> Result<CompiledQuery<'a>> {
+        let compiler = Self {
+            score_usage: ScoreUsage::Filtering,
+            ..self
+        };
+        let CompiledQuery { filter, scorer } = compiler.compile_query(query)?;
+        let score_filter = match scorer.get_constant() {
+            Some(score) if score >= min_score => Filter::ALL,
+            Some(_) => Filter::NONE,
+            None => Filter::Score(Rc::new(ScoreFilter {
+                scorer: scorer.clone(),
+                min_score,
+                budget: self.context.budget,
+            })),
+        };
+        Ok(CompiledQuery {
+            filter: Filter::from_conjuncts([filter, score_filter]),
+            scorer,
+        })
+    }
+
     fn compile_exists(self, field_id: FieldId) -> Result<Filter<'a>> {
         let field = get_field(self.context.snapshot, field_id)?;
         let liveness = match field.kind {
@@ -276,7 +333,7 @@ impl<'a> Compiler<'a> {
             FieldKind::Text { .. }
         ) {
             let compiler = Self {
-                needs_scores: false,
+                score_usage: ScoreUsage::None,
                 ..self
             };
             return Ok(compiler
@@ -301,7 +358,7 @@ impl<'a> Compiler<'a> {
         let budget = self.context.budget;
         let searcher = index.create_searcher(|| budget.check_deadline().is_err());
         let query = prepare_query(match self.statistics {
-            _ if !self.needs_scores => searcher.without_scores(),
+            _ if self.score_usage == ScoreUsage::None => searcher.without_scores(),
             ScoringStatistics::Shard => searcher,
             ScoringStatistics::Collected(statistics)
                 if let Some(field) = statistics.0.get(&field_id) =>
@@ -317,7 +374,7 @@ impl<'a> Compiler<'a> {
         let clause = Rc::new(TextClause::new(
             query,
             index.get_liveness(),
-            self.needs_scores,
+            self.score_usage,
             self.context,
         ));
         Ok(CompiledQuery {

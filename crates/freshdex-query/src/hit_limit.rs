@@ -19,7 +19,8 @@ pub fn choose_hit_limit(request: &SearchRequest, shard_count: u32) -> u32 {
     // Such a search reads every match, so fewer hits save nothing and a repetition doubles its time.
     let is_exhaustive =
         !request.aggregations.is_empty() || classify_request(request) == QueryClass::ExactVector;
-    if is_exhaustive || shard_count == 1 {
+    // Many shards can have the same groups.
+    if is_exhaustive || shard_count == 1 || request.collapse_field.is_some() {
         return window_size;
     }
     let share = f64::from(shard_count).recip();

@@ -16,6 +16,7 @@ mod compile;
 mod context;
 mod fetch;
 mod filter;
+mod function_score;
 mod hit_limit;
 mod knn;
 mod match_list;

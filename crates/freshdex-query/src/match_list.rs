@@ -8,9 +8,11 @@ use freshdex_core::{Result, RowId, ShardId};
 use freshdex_shard::{BLOCK_ROW_COUNT, Snapshot};
 use serde::{Deserialize, Serialize};
 
-use crate::compile::{CompiledQuery, Compiler};
+use crate::compile::{CompiledQuery, Compiler, compile_secondary_filter};
 use crate::context::SearchContext;
+use crate::filter::Filter;
 use crate::filter::access::AccessPlan;
+use crate::filter::text::ScoreUsage;
 use crate::order::uses_score;
 use crate::{Budget, PlanHint};
 
@@ -60,10 +62,13 @@ pub fn list_matches(
     let compiler = Compiler {
         context,
         statistics: &request.statistics,
-        needs_scores: uses_score(request),
+        score_usage: ScoreUsage::for_ranking(uses_score(request)),
         shard_id,
     };
-    let CompiledQuery { filter, scorer } = compiler.compile_query(&request.query)?;
+    let CompiledQuery { mut filter, scorer } = compiler.compile_query(&request.query)?;
+    if let Some(query) = &request.post_filter {
+        filter = Filter::from_conjuncts([filter, compile_secondary_filter(context, query)?]);
+    }
     let matches = AccessPlan::new(context, &filter).collect_matches()?;
     let mut blocks = VecDeque::new();
     let outcome = matches.visit_batches(|row_ids| {

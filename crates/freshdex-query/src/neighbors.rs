@@ -5,7 +5,7 @@
 //! makes that cut. Any other request first searches each clause by itself, and replaces it with the rows found.
 
 use freshdex_core::query::{Neighbor, Query};
-use freshdex_core::search::{SearchRequest, SourceFilter};
+use freshdex_core::search::SearchRequest;
 
 use crate::MergedResult;
 use crate::order::is_sorted_by_score;
@@ -16,6 +16,8 @@ pub fn list_neighbor_requests(request: &SearchRequest) -> Vec<SearchRequest> {
     let is_cut_by_merge = is_innermost_knn(&request.query)
         && is_sorted_by_score(request)
         && request.aggregations.is_empty()
+        && request.post_filter.is_none()
+        && request.collapse_field.is_none()
         && request.search_after.is_none();
     let mut requests = Vec::new();
     if !is_cut_by_merge {
@@ -43,17 +45,7 @@ pub fn bind_neighbors(query: &mut Query, results: &mut impl Iterator<Item = Merg
 fn append_requests(query: &Query, requests: &mut Vec<SearchRequest>) {
     match query {
         Query::Knn { neighbor_count, .. } if is_innermost_knn(query) => {
-            requests.push(SearchRequest {
-                query: query.clone(),
-                offset: 0,
-                limit: *neighbor_count,
-                sort: Vec::new(),
-                search_after: None,
-                count_limit: 0,
-                source_filter: SourceFilter::default(),
-                aggregations: Vec::new(),
-                statistics: Default::default(),
-            });
+            requests.push(SearchRequest::new(query.clone(), *neighbor_count));
         }
         _ => query
             .list_children()
@@ -66,5 +58,5 @@ fn is_innermost_knn(query: &Query) -> bool {
 }
 
 fn contains_knn(query: &Query) -> bool {
-    matches!(query, Query::Knn { .. }) || query.list_children().any(contains_knn)
+    query.contains_clause(|clause| matches!(clause, Query::Knn { .. }))
 }

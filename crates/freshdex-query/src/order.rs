@@ -12,6 +12,7 @@ const SCORE_SORT: [SortKey; 1] = [SortKey {
     target: SortTarget::Score,
     is_descending: true,
     is_missing_first: false,
+    mode: None,
 }];
 
 /// Returns the request's sort keys, with the default applied. Never empty.

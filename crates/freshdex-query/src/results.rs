@@ -1,10 +1,13 @@
 //! The result of one shard, and the merge of all shards' results at the gateway.
 
 use std::cmp::Ordering;
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use freshdex_core::aggregation::AggregationResult;
 use freshdex_core::query::Query;
-use freshdex_core::search::{AggregationResult, SearchRequest, SortValue};
+use freshdex_core::search::{SearchRequest, SortValue};
+use freshdex_core::value::Scalar;
 use freshdex_core::{Result, RowId, ShardId};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -22,7 +25,7 @@ pub struct RankedRow {
     pub row_id: RowId,
     /// `None` if the sort does not use the score.
     pub score: Option<f32>,
-    /// One value per key of the request's `sort`.
+    /// One value per key of the request's `sort`, then that of its `collapse_field`.
     pub sort_values: SmallVec<[SortValue; 1]>,
 }
 
@@ -138,10 +141,23 @@ fn merge_tied_hits<'a>(
     request: &'a SearchRequest,
     shard_results: impl IntoIterator<Item = &'a ShardResult>,
 ) -> impl Iterator<Item = TiedHit<'a>> {
+    let mut groups = BTreeSet::new();
     shard_results
         .into_iter()
         .map(|result| number_ties(request, &result.hits))
         .kmerge_by(|left, right| compare_tied_hits(request, *left, *right).is_lt())
+        .filter(move |(hit, _)| {
+            request.collapse_field.is_none() || groups.insert(get_group_key(hit))
+        })
+}
+
+/// Returns a key that is equal for exactly the hits of one collapsed group.
+fn get_group_key(hit: &RankedRow) -> Option<(u64, &str)> {
+    Some(match hit.sort_values.last()?.as_ref()? {
+        Scalar::Integer(integer) => (*integer as u64, ""),
+        Scalar::Float(float) => (float.to_bits(), ""),
+        Scalar::String(keyword) => (0, keyword),
+    })
 }
 
 fn number_ties<'a>(

@@ -8,10 +8,12 @@ use freshdex_vector::ExactScorer;
 
 use crate::filter::Filter;
 use crate::filter::text::TextClause;
+use crate::function_score::ScoreFunctions;
 use crate::row_set::ScoredRows;
 use crate::vector_scan::visit_row_vectors;
 
 /// Scores are never negative, so 0 is the contribution of an optional clause that does not match.
+#[derive(Clone)]
 pub(crate) enum Scorer<'a> {
     Constant(f32),
     /// 0 for a row that does not match.
@@ -32,11 +34,23 @@ pub(crate) enum Scorer<'a> {
         factor: f32,
         scorer: Box<Scorer<'a>>,
     },
+    Functions {
+        functions: Rc<ScoreFunctions<'a>>,
+        scorer: Box<Scorer<'a>>,
+    },
     /// The best score plus `tie_breaker` times the others, computed in `f64`; a plain sum if that is 1.
     Combination {
         tie_breaker: f32,
         scorers: Vec<Scorer<'a>>,
     },
+}
+
+/// The scores of a query's only text clause, for a list of rows.
+#[derive(Clone, Copy)]
+pub(crate) struct TextScores<'s> {
+    pub scores: &'s [f32],
+    /// Whether they are upper bounds for rows that need not match.
+    pub are_bounds: bool,
 }
 
 impl<'a> Scorer<'a> {
@@ -99,6 +113,9 @@ impl<'a> Scorer<'a> {
                 10 * filter.count_leaves() + scorer.estimate_row_nanos()
             }
             Self::Boost { scorer, .. } => scorer.estimate_row_nanos(),
+            Self::Functions { functions, scorer } => {
+                functions.estimate_row_nanos() + scorer.estimate_row_nanos()
+            }
             Self::Combination { scorers, .. } => scorers.iter().map(Self::estimate_row_nanos).sum(),
         }
     }
@@ -112,14 +129,14 @@ impl<'a> Scorer<'a> {
     pub fn compute_scores_from_text(
         &self,
         row_ids: &[RowId],
-        text_scores: Option<&[f32]>,
+        text_scores: Option<TextScores<'_>>,
         scores: &mut [f32],
     ) {
         let slots = scores.iter_mut().zip(row_ids);
         match self {
             Self::Constant(score) => scores.fill(*score),
             Self::Text(_) if let Some(text_scores) = text_scores => {
-                scores.copy_from_slice(text_scores)
+                scores.copy_from_slice(text_scores.scores)
             }
             Self::Text(clause) => match clause.get_matches_for_probes(row_ids.len() as u64) {
                 Some(set) => {
@@ -138,35 +155,31 @@ impl<'a> Scorer<'a> {
                 });
             }
             Self::Optional { filter, scorer } => {
-                let mut matching_rows = row_ids.to_vec();
-                filter.retain_matches(&mut matching_rows);
-                // The matching rows are a subsequence, and repeated rows have one outcome.
-                let mut positions = Vec::with_capacity(matching_rows.len());
-                let mut remaining_rows = row_ids.iter().enumerate();
-                for matching_row in &matching_rows {
-                    positions.extend(
-                        remaining_rows
-                            .find(|(_, row_id)| *row_id == matching_row)
-                            .map(|pair| pair.0),
+                let (matching_rows, positions) = filter.locate_matches(row_ids);
+                let mut matching_text_scores = Vec::new();
+                let text_scores = text_scores.map(|text_scores| {
+                    matching_text_scores.extend(
+                        positions
+                            .iter()
+                            .map(|&position| text_scores.scores[position]),
                     );
-                }
-                let text_scores: Option<Vec<_>> = text_scores.map(|text_scores| {
-                    positions
-                        .iter()
-                        .map(|&position| text_scores[position])
-                        .collect()
+                    TextScores {
+                        scores: &matching_text_scores,
+                        ..text_scores
+                    }
                 });
                 let mut matching_scores = vec![0.0; matching_rows.len()];
-                scorer.compute_scores_from_text(
-                    &matching_rows,
-                    text_scores.as_deref(),
-                    &mut matching_scores,
-                );
+                scorer.compute_scores_from_text(&matching_rows, text_scores, &mut matching_scores);
                 scores.fill(0.0);
                 positions
                     .into_iter()
                     .zip(matching_scores)
                     .for_each(|(position, score)| scores[position] = score);
+            }
+            Self::Functions { functions, scorer } => {
+                scorer.compute_scores_from_text(row_ids, text_scores, scores);
+                let are_bounds = text_scores.is_some_and(|text_scores| text_scores.are_bounds);
+                functions.apply_functions(row_ids, scores, are_bounds);
             }
             Self::Boost { factor, scorer } => {
                 scorer.compute_scores_from_text(row_ids, text_scores, scores);
@@ -201,6 +214,9 @@ impl<'a> Scorer<'a> {
             Self::Constant(score) => Some(*score),
             Self::Text(clause) => Some(get_clause_bound(clause)),
             Self::Optional { scorer, .. } => scorer.compute_bound(get_clause_bound),
+            Self::Functions { functions, scorer } => {
+                Some(functions.compute_bound(scorer.compute_bound(get_clause_bound)?))
+            }
             Self::Boost { factor, scorer } if *factor > 0.0 => {
                 Some(scorer.compute_bound(get_clause_bound)? * factor)
             }

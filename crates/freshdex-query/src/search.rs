@@ -8,9 +8,12 @@ use freshdex_core::{Result, ShardId};
 use freshdex_shard::Snapshot;
 
 use crate::aggregation::collect_aggregations;
-use crate::compile::{CompiledQuery, Compiler};
+use crate::compile::{CompiledQuery, Compiler, compile_secondary_filter};
 use crate::context::SearchContext;
+use crate::filter::Filter;
 use crate::filter::access::AccessPlan;
+use crate::filter::subset::select_matches;
+use crate::filter::text::ScoreUsage;
 use crate::order::uses_score;
 use crate::rank::{
     Ranker, rank_by_exact_vector, rank_by_ordered_index, rank_by_text_index, rank_matches,
@@ -54,13 +57,33 @@ pub fn search_shard_with_limit(
         budget,
         plan_hint,
     };
+    let result = run_plans(context, shard_id, request, hit_limit);
+    // The indexes report any failure of the budget as an exceeded deadline.
+    budget.check_never_exceeded().and(result)
+}
+
+fn run_plans(
+    context: SearchContext<'_>,
+    shard_id: ShardId,
+    request: &SearchRequest,
+    hit_limit: u32,
+) -> Result<ShardResult> {
+    let SearchContext {
+        snapshot, budget, ..
+    } = context;
     let compiler = Compiler {
         context,
         statistics: &request.statistics,
-        needs_scores: hit_limit > 0 && uses_score(request),
+        score_usage: ScoreUsage::for_ranking(hit_limit > 0 && uses_score(request)),
         shard_id,
     };
-    let CompiledQuery { filter, scorer } = compiler.compile_query(&request.query)?;
+    let CompiledQuery { mut filter, scorer } = compiler.compile_query(&request.query)?;
+    // With a post filter: the filter of the aggregations, and what a hit must satisfy beyond it.
+    let mut filter_parts = None;
+    if let Some(query) = &request.post_filter {
+        let parts = filter_parts.insert([filter, compile_secondary_filter(context, query)?]);
+        filter = Filter::from_conjuncts(parts.clone());
+    }
     let access_plan = LazyCell::new(|| AccessPlan::new(context, &filter));
     let mut result = ShardResult {
         shard_id,
@@ -68,12 +91,12 @@ pub fn search_shard_with_limit(
     };
 
     let mut ranker = (hit_limit > 0)
-        .then(|| Ranker::new(snapshot, request, &scorer, hit_limit as usize))
+        .then(|| Ranker::new(context, request, &scorer, hit_limit as usize))
         .transpose()?;
     let is_ranked = match &mut ranker {
         Some(ranker) => {
             rank_by_exact_vector(context, &filter, ranker)?
-                || plan_hint != PlanHint::ScanOnly
+                || context.plan_hint != PlanHint::ScanOnly
                     && (rank_by_ordered_index(context, &filter, ranker)?
                         || rank_by_text_index(context, &filter, ranker)?)
         }
@@ -92,8 +115,16 @@ pub fn search_shard_with_limit(
     // The match set is kept if counting or aggregating has produced all of it anyway.
     let mut matches = None;
     if !request.aggregations.is_empty() {
-        let rows = matches.insert(access_plan.collect_matches()?);
+        let rows = matches.insert(match &filter_parts {
+            Some([query_filter, _]) => AccessPlan::new(context, query_filter).collect_matches()?,
+            None => access_plan.collect_matches()?,
+        });
         result.aggregations = collect_aggregations(context, &request.aggregations, rows)?;
+        if let Some([_, post_filter]) = &filter_parts
+            && let Some(subset) = select_matches(context, rows, post_filter)?
+        {
+            *rows = subset;
+        }
         result.match_count = rows.get_row_count() as u64;
     } else if let Some(match_count) = known_match_count {
         result.match_count = match_count;
@@ -117,7 +148,6 @@ pub fn search_shard_with_limit(
         result.is_truncated =
             hit_limit < request.get_window_size() && result.hits.len() == hit_limit as usize;
     }
-    budget.check_never_exceeded()?;
     Ok(result)
 }
 
@@ -132,7 +162,9 @@ pub enum QueryClass {
 
 /// Returns the class of the request's most expensive clause.
 pub fn classify_request(request: &SearchRequest) -> QueryClass {
-    classify_query(&request.query)
+    let mut class = QueryClass::Filter;
+    request.visit_queries(&mut |query| class = class.max(classify_query(query)));
+    class
 }
 
 fn classify_query(query: &Query) -> QueryClass {

@@ -16,7 +16,7 @@ pub fn collect_text_statistics(
     budget: &Budget<'_>,
 ) -> Result<TextStatistics> {
     let mut tokens_by_field = BTreeMap::new();
-    add_scored_tokens(query, &mut tokens_by_field);
+    add_scored_tokens(query, true, &mut tokens_by_field);
     let mut statistics = TextStatistics::default();
     for (field_id, tokens) in tokens_by_field {
         // The search itself reports a field without an index.
@@ -37,41 +37,41 @@ pub fn collect_text_statistics(
 
 fn add_scored_tokens<'q>(
     query: &'q Query,
+    is_scored: bool,
     tokens_by_field: &mut BTreeMap<FieldId, BTreeSet<&'q str>>,
 ) {
     match query {
         Query::Match {
             field_id, tokens, ..
-        } => {
+        } if is_scored => {
             let field_tokens = tokens_by_field.entry(*field_id).or_default();
             field_tokens.extend(tokens.iter().map(String::as_str));
         }
-        Query::Phrase { field_id, tokens } => {
+        Query::Phrase { field_id, tokens } if is_scored => {
             let field_tokens = tokens_by_field.entry(*field_id).or_default();
             field_tokens.extend(tokens.iter().map(|(_, token)| token.as_str()));
         }
         Query::Bool(query) => {
-            for clause in query.must.iter().chain(&query.should) {
-                add_scored_tokens(clause, tokens_by_field);
+            for (clauses, is_scored) in [
+                (&query.must, is_scored),
+                (&query.should, is_scored),
+                (&query.filter, false),
+                (&query.must_not, false),
+            ] {
+                for clause in clauses {
+                    add_scored_tokens(clause, is_scored, tokens_by_field);
+                }
             }
         }
-        Query::DisjunctionMax { queries, .. } => {
-            for clause in queries {
-                add_scored_tokens(clause, tokens_by_field);
+        Query::MinScore { query, .. } => add_scored_tokens(query, true, tokens_by_field),
+        _ => {
+            let has_only_filters = matches!(
+                query,
+                Query::ConstantScore { .. } | Query::Knn { .. } | Query::ExactVector { .. }
+            );
+            for child in query.list_children() {
+                add_scored_tokens(child, is_scored && !has_only_filters, tokens_by_field);
             }
         }
-        Query::Boost { query, .. } => add_scored_tokens(query, tokens_by_field),
-        Query::MatchAll
-        | Query::MatchNone
-        | Query::Ids(_)
-        | Query::Slice { .. }
-        | Query::Terms { .. }
-        | Query::Range { .. }
-        | Query::Exists { .. }
-        | Query::Prefix { .. }
-        | Query::ConstantScore { .. }
-        | Query::Knn { .. }
-        | Query::Neighbors(_)
-        | Query::ExactVector { .. } => {}
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use freshdex_core::search::{AggregationResult, SearchResponse};
+use freshdex_core::aggregation::AggregationResult;
+use freshdex_core::search::SearchResponse;
 use freshdex_core::value::Scalar;
 
 use crate::model::{ReadKind, Row};

@@ -7,14 +7,13 @@
 
 use std::collections::BTreeMap;
 
+use freshdex_core::aggregation::{Aggregation, AggregationKind, Metric, Terms, TermsOrder};
 use freshdex_core::document::encode_document;
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::{Condition, OperationKind, OperationStatus, encode_operation};
 use freshdex_core::query::Query;
 use freshdex_core::schema::VectorSpace;
-use freshdex_core::search::{
-    Aggregation, AggregationKind, Metric, SearchRequest, SortKey, SortTarget, TermsOrder,
-};
+use freshdex_core::search::{SearchRequest, SortKey, SortTarget};
 use freshdex_core::service::ShardOperations;
 use freshdex_core::value::Scalar;
 use freshdex_core::{IndexDefinition, ShardId};
@@ -318,17 +317,21 @@ impl ReadKind {
             sort: Vec::new(),
             search_after: None,
             statistics: Default::default(),
+            post_filter: None,
+            collapse_field: None,
             count_limit: u64::MAX,
             source_filter: Default::default(),
             aggregations: Vec::new(),
         };
         if self == Self::Aggregation {
             let field_id = find_field("price");
-            let terms = AggregationKind::Terms {
+            let terms = AggregationKind::Terms(Terms {
                 bucket_limit: HIT_LIMIT,
                 order: TermsOrder::KeyAscending,
                 minimum_row_count: 1,
-            };
+                include: None,
+                exclude: None,
+            });
             let kinds = [
                 ("terms", terms),
                 ("stats", AggregationKind::Metric(Metric::Stats)),
@@ -337,7 +340,7 @@ impl ReadKind {
                 .aggregations
                 .extend(kinds.map(|(name, kind)| Aggregation {
                     name: name.to_owned(),
-                    field_id,
+                    source: Some(field_id.into()),
                     kind,
                     children: Vec::new(),
                 }));
@@ -345,6 +348,7 @@ impl ReadKind {
                 target: SortTarget::Field(field_id),
                 is_descending: true,
                 is_missing_first: false,
+                mode: None,
             });
             request.limit = definition.get_shard_count();
         }

@@ -1,6 +1,8 @@
 //! Date values of queries, with OpenSearch's date math in UTC: `now-7d/d`, `2026-01-31||+1M`.
 
-use freshdex_core::date::{DateFormat, Rounding, convert_to_date_time, convert_to_millis};
+use freshdex_core::date::{
+    DateFormat, NamedTimeZone, Rounding, convert_to_date_time, convert_to_millis,
+};
 use freshdex_core::json::JsonValue;
 use freshdex_core::{Error, Result};
 use jiff::civil::DateTime;
@@ -24,6 +26,37 @@ impl RequestClock {
 }
 
 impl DateParser<'_> {
+    /// Like [`Self::parse_value`], but `now` and a date without an offset are in the local time of `time_zone`.
+    /// A number is a count of milliseconds in any format.
+    pub fn parse_in_time_zone(
+        self,
+        key: &str,
+        value: &JsonValue<'_>,
+        time_zone: &NamedTimeZone,
+    ) -> Result<i64> {
+        if let JsonValue::Number(_) = value {
+            return value.expect_integer(key, i64::MIN..=i64::MAX);
+        }
+        let now = self.clock.get_millis();
+        let clock = &RequestClock((now + time_zone.get_offset_millis(now)).into());
+        let millis = DateParser { clock, ..self }.parse_value(key, value, Rounding::Down)?;
+        let anchor = value
+            .expect_text(key)?
+            .split("||")
+            .next()
+            .unwrap_or_default();
+        let has_offset = anchor
+            .split_once(['T', ':'])
+            .is_some_and(|(_, time)| time.contains(['Z', '+', '-']));
+        let is_epoch_time = anchor
+            .parse()
+            .is_ok_and(|number| [millis, millis / 1000].contains(&number));
+        if has_offset || is_epoch_time {
+            return Ok(millis);
+        }
+        Ok(time_zone.convert_local_millis(millis).unwrap_or(millis))
+    }
+
     /// Returns `value` in milliseconds since the Unix epoch.
     pub fn parse_value(
         self,

@@ -3,9 +3,9 @@
 //! Every key is implemented, a tuning hint without effect, or refused by name.
 
 mod aggregation;
-mod aggregation_response;
 mod attribute_query;
 mod date_math;
+mod function_score;
 mod operand;
 mod query;
 mod request;

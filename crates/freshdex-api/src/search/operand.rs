@@ -68,6 +68,18 @@ impl<'a> OperandParser<'a> {
         self.dates.parse_value(&self.field.name, value, rounding)
     }
 
+    /// Returns the indexed value of a document with `value`, or `None` if the field's type cannot represent it.
+    pub fn parse_indexed_value(self, value: &JsonValue<'_>) -> Result<Option<Scalar>> {
+        Ok(match self.parse_operand(value)? {
+            Operand::Exact(Scalar::Float(float)) if float.is_infinite() => None,
+            Operand::Exact(scalar) => Some(scalar),
+            Operand::Integers { first, last } => i64::try_from(first)
+                .ok()
+                .filter(|_| first <= last)
+                .map(Scalar::Integer),
+        })
+    }
+
     pub fn parse_operand(self, value: &JsonValue<'_>) -> Result<Operand> {
         let field = self.field;
         let text = value.expect_text(&field.name)?;

@@ -1,5 +1,6 @@
 //! Parses the query DSL: dispatch by query type, compound queries, and what the leaf parsers share.
 
+use freshdex_core::function_score::FunctionScore;
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::query::{BoolQuery, Query};
@@ -94,6 +95,27 @@ impl<'v, 'a> Options<'v, 'a> {
         }
     }
 
+    pub fn take_float(&mut self, key: &str) -> Result<Option<f64>> {
+        self.take_optional(key)
+            .map(|value| value.expect_float(key))
+            .transpose()
+    }
+
+    /// Takes one of the names of `choices`, in any letter case.
+    pub fn take_choice<T: Copy>(&mut self, key: &str, choices: &[(&str, T)]) -> Result<Option<T>> {
+        let Some(value) = self.take_optional(key) else {
+            return Ok(None);
+        };
+        let text = value.expect_text(key)?;
+        let choice = choices
+            .iter()
+            .find(|(name, _)| name.eq_ignore_ascii_case(text));
+        choice.map(|choice| Some(choice.1)).ok_or_else(|| {
+            let names: Vec<_> = choices.iter().map(|choice| choice.0).collect();
+            value.create_type_error(key, &format!("one of [{}]", names.join(", ")))
+        })
+    }
+
     pub fn take_boost(&mut self) -> Result<f32> {
         self.take_optional("boost").map_or(Ok(1.0), parse_boost)
     }
@@ -122,15 +144,35 @@ pub(super) fn parse_boost(value: &JsonValue<'_>) -> Result<f32> {
         .ok_or_else(|| value.create_type_error("boost", "a number from 0 to 1e9"))
 }
 
-pub(super) fn apply_boost(query: Query, factor: f32) -> Query {
+/// As in Lucene, a boost applies to the inner query of a `function_score` below it, and not to its result.
+pub(super) fn apply_boost(mut query: Query, factor: f32) -> Query {
     if factor == 1.0 {
-        query
-    } else {
-        Query::Boost {
-            query: Box::new(query),
-            factor,
+        return query;
+    }
+    let boost_child = |child: &mut Query| {
+        *child = apply_boost(std::mem::replace(child, Query::MatchNone), factor)
+    };
+    let is_nonlinear = query.contains_clause(|clause| {
+        matches!(clause, Query::FunctionScore(_) | Query::MinScore { .. })
+    });
+    match &mut query {
+        Query::FunctionScore(FunctionScore { query, .. }) | Query::MinScore { query, .. } => {
+            boost_child(query)
+        }
+        Query::Bool(BoolQuery { must, should, .. }) if is_nonlinear => {
+            must.iter_mut().chain(should).for_each(boost_child)
+        }
+        Query::DisjunctionMax { queries, .. } if is_nonlinear => {
+            queries.iter_mut().for_each(boost_child)
+        }
+        _ => {
+            return Query::Boost {
+                query: Box::new(query),
+                factor,
+            };
         }
     }
+    query
 }
 
 /// Returns a query that scores 1 for each row that matches any of `queries`.
@@ -263,6 +305,7 @@ impl<'a> QueryParser<'a> {
             "multi_match" => self.parse_multi_match(Options::new(query_type, body)?),
             "knn" => self.parse_knn(body),
             "script_score" => self.parse_script_score(Options::new(query_type, body)?),
+            "function_score" => self.parse_function_score(Options::new(query_type, body)?),
             "match_all" => Options::new(query_type, body)?.finish_query(Query::MatchAll),
             "match_none" => Options::new(query_type, body)?.finish_query(Query::MatchNone),
             "constant_score" => {
@@ -284,6 +327,19 @@ impl<'a> QueryParser<'a> {
             }
             _ => Err(create_unsupported_error(query_type, "query")),
         }
+    }
+
+    /// Parses a `post_filter` or the filter of an aggregation.
+    pub fn parse_secondary_filter(
+        &mut self,
+        query: &JsonValue<'_>,
+        context: &str,
+    ) -> Result<Query> {
+        let query = self.parse_query(query)?;
+        if query.contains_clause(|clause| matches!(clause, Query::Knn { .. })) {
+            return Err(create_unsupported_error("knn", context));
+        }
+        Ok(query)
     }
 
     fn parse_clauses(&mut self, clauses: Option<&JsonValue<'_>>) -> Result<Vec<Query>> {

@@ -12,8 +12,9 @@ use freshdex_core::{Error, Result, Schema};
 use super::ResponseFormat;
 use super::aggregation::parse_aggregations;
 use super::date_math::RequestClock;
+use super::function_score::apply_min_score;
 use super::query::{QueryParser, expect_pattern};
-use super::sort::{parse_search_after, parse_sort, parse_sort_parameter};
+use super::sort::{parse_collapse, parse_search_after, parse_sort, parse_sort_parameter};
 use crate::limits::{MAX_PATTERN_COUNT, check_limit};
 use crate::metrics::RequestClass;
 use crate::parameters::Parameters;
@@ -38,16 +39,24 @@ pub fn parse_search_body(schema: &Schema, body: &[u8]) -> Result<SearchRequest> 
 pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Result<Search> {
     let body = parse_optional_object(body)?;
     let clock = &RequestClock::default();
+    let mut queries = QueryParser::new(schema, clock);
+    let mut min_score = 0.0;
     let mut search = Search::new();
     for (key, value) in body
         .expect_object("request body")?
         .filter(|(_, value)| !matches!(value, JsonValue::Null))
     {
         match key {
-            "query" => search.set_query(schema, clock, value)?,
+            "query" => search.request.query = queries.parse_query(value)?,
+            "post_filter" => {
+                search.request.post_filter =
+                    Some(queries.parse_secondary_filter(value, key)?.into())
+            }
+            "min_score" => min_score = value.expect_float(key)? as f32,
+            "collapse" => search.request.collapse_field = Some(parse_collapse(schema, value)?),
             "sort" => search.request.sort = parse_sort(schema, value)?,
             "aggs" | "aggregations" if search.request.aggregations.is_empty() => {
-                search.request.aggregations = parse_aggregations(schema, clock, value)?;
+                search.request.aggregations = parse_aggregations(&mut queries, value)?;
             }
             "_source" => apply_source_option(&mut search.request.source_filter, key, value, false)?,
             "search_after" => {}
@@ -56,6 +65,8 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
             _ => return Err(create_unsupported_error(key, "_search")),
         }
     }
+    search.class = queries.class;
+    search.request.query = apply_min_score(search.request.query, min_score);
     for (key, value) in parameters.list_values() {
         match key {
             "sort" => search.request.sort = parse_sort_parameter(schema, value.expect_text(key)?)?,
@@ -96,6 +107,9 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
                 "[from] must be 0 with [search_after]",
             ));
         }
+        Some(_) if request.collapse_field.is_some_and(|field_id| !matches!(request.sort[..], [key] if key.target == SortTarget::Field(field_id))) => {
+            return Err(Error::invalid_request("[collapse] with [search_after] needs its field as the only key of [sort]"));
+        }
         Some(values) => {
             request.search_after = Some(parse_search_after(schema, clock, &request.sort, values)?)
         }
@@ -106,6 +120,7 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
         // A limit of 0 still shows whether there is a match.
         Some(limit) => limit.max(1),
     };
+    search.format.collapse_field = request.collapse_field;
     search.format.sort.clone_from(&request.sort);
     search.format.aggregations.clone_from(&request.aggregations);
 
@@ -148,15 +163,8 @@ fn parse_optional_object(body: &[u8]) -> Result<JsonValue<'_>> {
 impl Search {
     fn new() -> Self {
         let request = SearchRequest {
-            query: Query::MatchAll,
-            statistics: ScoringStatistics::Shard,
-            offset: 0,
-            limit: DEFAULT_SIZE,
-            sort: Vec::new(),
-            search_after: None,
             count_limit: DEFAULT_COUNT_LIMIT,
-            source_filter: SourceFilter::default(),
-            aggregations: Vec::new(),
+            ..SearchRequest::new(Query::MatchAll, DEFAULT_SIZE)
         };
         Self {
             request,

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use freshdex_core::IndexDefinition;
-use freshdex_core::search::{Aggregation, Hit, SearchResponse, SortKey};
+use freshdex_core::aggregation::Aggregation;
+use freshdex_core::search::{Hit, SearchResponse, SortKey};
+use freshdex_core::{FieldId, IndexDefinition};
 
-use super::aggregation_response::write_aggregations;
-use super::sort::write_sort_value;
+use super::aggregation::write_aggregations;
+use super::sort::{write_scalar, write_sort_value};
 use crate::response::JsonBuffer;
 
 /// What the response needs to know about its request.
@@ -14,6 +15,7 @@ use crate::response::JsonBuffer;
 pub struct ResponseFormat {
     pub(super) sort: Vec<SortKey>,
     pub(super) aggregations: Vec<Aggregation>,
+    pub(super) collapse_field: Option<FieldId>,
     pub(super) count_limit: Option<u64>,
     pub(super) shows_version: bool,
     pub(super) shows_sequence_number: bool,
@@ -93,6 +95,14 @@ impl ResponseFormat {
             output
                 .push_raw(r#","_source":"#)
                 .push_raw(&document.source_json);
+        }
+        if let (Some(field_id), Some(Some(value))) = (self.collapse_field, hit.sort_values.last()) {
+            let field = definition.schema.get_field(field_id);
+            output
+                .push_raw(r#","fields":{"#)
+                .push_string(&field.name)
+                .push_raw(":[");
+            write_scalar(output, field.kind, value).push_raw("]}");
         }
         if !self.sort.is_empty() {
             output.push_raw(r#","sort":["#);

@@ -6,8 +6,9 @@
 use freshdex_core::date::Rounding;
 use freshdex_core::json::JsonValue;
 use freshdex_core::number::Decimal;
+use freshdex_core::placeholder::find_placeholder_id;
 use freshdex_core::schema::{Field, FieldKind};
-use freshdex_core::search::{SortKey, SortTarget, SortValue};
+use freshdex_core::search::{SortKey, SortTarget, SortValue, ValueMode};
 use freshdex_core::value::{FieldValue, Scalar, coerce_text, create_value_error};
 use freshdex_core::{Error, FieldId, Result, Schema};
 
@@ -16,6 +17,14 @@ use super::operand::OperandParser;
 use super::query::{Options, find_field_or_placeholder};
 use crate::limits::{MAX_SORT_KEY_COUNT, check_limit};
 use crate::response::JsonBuffer;
+
+pub(super) const VALUE_MODES: [(&str, ValueMode); 5] = [
+    ("min", ValueMode::Min),
+    ("max", ValueMode::Max),
+    ("sum", ValueMode::Sum),
+    ("avg", ValueMode::Average),
+    ("median", ValueMode::Median),
+];
 
 /// Finds a field that can be sorted and aggregated. Unless `unmapped_type` is empty, it may be a placeholder.
 pub(super) fn find_column<'a>(
@@ -30,6 +39,21 @@ pub(super) fn find_column<'a>(
         )));
     }
     Ok((field_id, field))
+}
+
+/// Returns the field of a `collapse`.
+pub(super) fn parse_collapse(schema: &Schema, body: &JsonValue<'_>) -> Result<FieldId> {
+    let mut options = Options::new("collapse", body)?;
+    let name = options.take_required("field")?.expect_text("field")?;
+    options.take_hints(&["max_concurrent_group_searches"]);
+    options.check_all_taken()?;
+    let (field_id, field) = find_column(schema, name, "")?;
+    if let FieldKind::Date | FieldKind::Boolean | FieldKind::ScaledFloat { .. } = field.kind {
+        return Err(Error::invalid_request(format!(
+            "[collapse] needs a keyword, integer, long, float or double field, but [{name}] is none"
+        )));
+    }
+    Ok(field_id)
 }
 
 /// Parses the `sort` of a request body.
@@ -64,40 +88,54 @@ pub(super) fn parse_sort_parameter(schema: &Schema, text: &str) -> Result<Vec<So
 }
 
 fn parse_sort_key(schema: &Schema, name: &str, body: Option<&JsonValue<'_>>) -> Result<SortKey> {
-    let unmapped_type = body.and_then(|body| body.find_member("unmapped_type")?.get_scalar_text());
+    let no_options = JsonValue::Object(Vec::new());
+    let is_object = |body: &&JsonValue<'_>| matches!(body, JsonValue::Object(_));
+    let mut options = Options::new("sort", body.filter(is_object).unwrap_or(&no_options))?;
+    let unmapped_type = options
+        .take_optional("unmapped_type")
+        .and_then(JsonValue::get_scalar_text);
     let target = match name {
         "_score" => SortTarget::Score,
         "_id" | "_doc" => SortTarget::Key,
-        _ => SortTarget::Field(find_column(schema, name, unmapped_type.unwrap_or_default())?.0),
+        _ if let Some(field_id) = unmapped_type.and_then(find_placeholder_id)
+            && schema.find_field(name).is_none() =>
+        {
+            SortTarget::Field(field_id)
+        }
+        _ => SortTarget::Field(find_column(schema, name, "")?.0),
     };
-    let mut key = SortKey {
-        target,
-        is_descending: target == SortTarget::Score,
-        is_missing_first: false,
-    };
-    let Some(body @ JsonValue::Object(_)) = body else {
-        key.is_descending = body.map_or(Ok(key.is_descending), parse_is_descending)?;
-        return Ok(key);
-    };
-    let mut options = Options::new("sort", body)?;
-    key.is_descending = options
+    let order = options
         .take_optional("order")
-        .map_or(Ok(key.is_descending), parse_is_descending)?;
-    key.is_missing_first = options
+        .or(body.filter(|body| !is_object(body)));
+    let missing = options
         .take_optional("missing")
-        .and_then(JsonValue::get_scalar_text)
-        == Some("_first");
-    options.take_default(
-        "missing",
-        if key.is_missing_first {
-            "_first"
-        } else {
-            "_last"
-        },
-    )?;
-    options.take_default("mode", if key.is_descending { "max" } else { "min" })?;
-    options.take_hints(&["unmapped_type"]);
+        .and_then(JsonValue::get_scalar_text);
+    let key = SortKey {
+        target,
+        is_descending: order.map_or(Ok(target == SortTarget::Score), parse_is_descending)?,
+        is_missing_first: missing == Some("_first"),
+        mode: options.take_choice("mode", &VALUE_MODES)?,
+    };
+    if !key.is_missing_first {
+        options.take_default("missing", "_last")?;
+    }
+    if !matches!(key.get_mode(), ValueMode::Min | ValueMode::Max)
+        && matches!(get_value_kind(schema, key), FieldKind::Keyword { .. })
+    {
+        return Err(Error::invalid_request(format!(
+            "[mode] must be [min] or [max] for the keyword field [{name:.300}]"
+        )));
+    }
     options.check_all_taken().map(|()| key)
+}
+
+/// Returns the type of the sort values of `key`.
+fn get_value_kind(schema: &Schema, key: SortKey) -> FieldKind {
+    match key.target {
+        SortTarget::Score => FieldKind::Float,
+        SortTarget::Key => FieldKind::Keyword { ignore_above: None },
+        SortTarget::Field(field_id) => key.get_value_kind(schema.get_field(field_id).kind),
+    }
 }
 
 pub(super) fn parse_is_descending(order: &JsonValue<'_>) -> Result<bool> {
@@ -155,26 +193,28 @@ fn parse_sort_value(
         }
         SortTarget::Field(field_id) => schema.get_field(field_id),
     };
+    let kind = get_value_kind(schema, key);
     if *value == JsonValue::Null {
         return Ok(None);
     }
     let text = value.expect_text("search_after")?;
     let integer = Decimal::parse_text(text).and_then(Decimal::truncate_to_i64);
-    let is_missing = match key.get_missing_integer(field.kind) {
+    let is_missing = match key.get_missing_integer(kind) {
         Some(missing) if integer.is_some() => integer == Some(missing),
         // JavaScript rounds the extremes of a 64-bit integer to a double, which is outside of the type.
         Some(missing) => text.parse() == Ok(missing as f64),
         None => text == get_missing_float_text(key),
     };
-    Ok(Some(match field.kind {
+    Ok(Some(match kind {
         FieldKind::Keyword { .. } => Scalar::String(text.to_owned()),
         _ if is_missing => return Ok(None),
+        _ if kind != field.kind => Scalar::Float(value.expect_float("search_after")?),
         // A hit shows milliseconds, whatever the field's format.
         FieldKind::Date => Scalar::Integer(match (value, integer) {
             (JsonValue::Number(_), Some(millis)) => millis,
             _ => OperandParser::new(field, clock).parse_date(value, Rounding::Down)?,
         }),
-        FieldKind::Boolean if matches!(text, "0" | "1") => Scalar::Integer((text == "1").into()),
+        FieldKind::Boolean if let Some(integer) = integer => Scalar::Integer(integer),
         _ => match coerce_text(field, text.into())? {
             Some(FieldValue::Integer(integer)) => Scalar::Integer(integer),
             Some(FieldValue::Float(float)) => Scalar::Float(float),
@@ -189,11 +229,7 @@ pub(super) fn write_sort_value(
     key: SortKey,
     value: &SortValue,
 ) {
-    let kind = match key.target {
-        SortTarget::Score => FieldKind::Float,
-        SortTarget::Key => FieldKind::Keyword { ignore_above: None },
-        SortTarget::Field(field_id) => schema.get_field(field_id).kind,
-    };
+    let kind = get_value_kind(schema, key);
     match (value, kind) {
         (None, FieldKind::Keyword { .. }) => output.push_raw("null"),
         (None, _) => match key.get_missing_integer(kind) {

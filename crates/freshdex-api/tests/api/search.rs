@@ -1,8 +1,7 @@
 //! The options and responses of `_search`, `_count` and `_msearch`.
 
-use freshdex_core::search::{
-    AggregationResult, Bucket, Hit, SearchResponse, SortValue, Statistics,
-};
+use freshdex_core::aggregation::{AggregationResult, Bucket, Statistics};
+use freshdex_core::search::{Hit, SearchResponse, SortValue};
 use freshdex_core::value::Scalar;
 use serde_json::json;
 
@@ -200,18 +199,34 @@ async fn invalid_search_option_is_refused_by_name() {
         (json!({"sort": "color"}), "[color]"),
         (json!({"sort": {"price": "up"}}), "[order]"),
         (json!({"sort": {"price": {"missing": 0}}}), "missing: 0"),
-        (json!({"sort": {"price": {"mode": "avg"}}}), "avg"),
+        (json!({"sort": {"brand": {"mode": "avg"}}}), "[mode]"),
         (json!({"sort": vec!["price"; 17]}), "limit of 16"),
         (json!({"search_after": [1]}), "[search_after]"),
         (
             json!({"sort": "price", "search_after": [1], "from": 1}),
             "[from] must be 0",
         ),
+        (
+            json!({"collapse": {"field": "brand"}, "sort": "price", "search_after": [1]}),
+            "only key of [sort]",
+        ),
+        (
+            json!({"collapse": {"field": "brand", "inner_hits": {}}}),
+            "[inner_hits]",
+        ),
+        (
+            json!({"query": {"function_score": {"functions": vec![json!({"weight": 2}); 1024]}}}),
+            "limit of 1024",
+        ),
+        (
+            with_aggregation(json!({"terms": {"field": "brand", "include": "a".repeat(1001)}})),
+            "limit of 1000",
+        ),
         (json!({"aggs": nested}), "limit of 4"),
         (with_aggregation(json!({})), "one aggregation type"),
         (
-            with_aggregation(json!({"cardinality": {"field": "brand"}})),
-            "[cardinality]",
+            with_aggregation(json!({"percentiles": {"field": "price"}})),
+            "[percentiles]",
         ),
         (
             with_aggregation(json!({"terms": {"field": "title"}})),
@@ -230,7 +245,7 @@ async fn invalid_search_option_is_refused_by_name() {
             "order",
         ),
         (
-            with_aggregation(json!({"terms": {"field": "brand", "missing": "none"}})),
+            with_aggregation(json!({"terms": {"field": "price", "missing": 1.5}})),
             "[missing]",
         ),
         (

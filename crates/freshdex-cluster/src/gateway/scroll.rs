@@ -29,11 +29,13 @@ const SCORE_SORT_KEY: SortKey = SortKey {
     target: SortTarget::Score,
     is_descending: true,
     is_missing_first: false,
+    mode: None,
 };
 const TIE_SORT_KEY: SortKey = SortKey {
     target: SortTarget::Key,
     is_descending: false,
     is_missing_first: false,
+    mode: None,
 };
 
 pub(super) struct ShardScroll {

@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
-use super::pattern::Pattern;
-use super::{Rounding, format_date, parse_date};
+use super::pattern::{ISO_PATTERN, Pattern};
+use super::{NamedTimeZone, Rounding, parse_date};
 use crate::number::Decimal;
 use crate::{Error, Result};
 
@@ -139,9 +139,9 @@ impl Alternative {
         }
     }
 
-    fn format_millis(&self, millis: i64) -> String {
+    fn format_millis(&self, millis: i64, offset_millis: i64) -> String {
         match self {
-            Self::DefaultForms | Self::Iso => format_date(millis),
+            Self::DefaultForms | Self::Iso => ISO_PATTERN.format_millis(millis, offset_millis),
             Self::Epoch { exponent } => {
                 let unit = 10_u64.pow(*exponent);
                 let sign = if millis < 0 { "-" } else { "" };
@@ -149,7 +149,7 @@ impl Alternative {
                 let text = format!("{sign}{}.{:03}", magnitude / unit, magnitude % unit);
                 text.trim_end_matches('0').trim_end_matches('.').to_owned()
             }
-            Self::Pattern(pattern) => pattern.format_millis(millis),
+            Self::Pattern(pattern) => pattern.format_millis(millis, offset_millis),
         }
     }
 }
@@ -215,13 +215,17 @@ impl DateFormat {
     }
 
     pub fn format_millis(&self, millis: i64) -> String {
-        self.alternatives[0].format_millis(millis)
+        self.alternatives[0].format_millis(millis, 0)
+    }
+
+    pub fn format_in_time_zone(&self, millis: i64, time_zone: &NamedTimeZone) -> String {
+        self.alternatives[0].format_millis(millis, time_zone.get_offset_millis(millis))
     }
 
     /// Returns a text that this format reads as exactly `millis`, if it has one.
     pub fn format_exactly(&self, millis: i64) -> Option<String> {
         (self.alternatives.iter())
-            .map(|alternative| alternative.format_millis(millis))
+            .map(|alternative| alternative.format_millis(millis, 0))
             .find(|text| self.parse_text(text, Rounding::Down) == Some(millis))
     }
 }
@@ -231,6 +235,7 @@ mod tests {
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
+    use crate::date::format_date;
 
     fn parse_with_format(format: &str, text: &str, rounding: Rounding) -> Option<String> {
         let format = DateFormat::compile_text(format).unwrap();

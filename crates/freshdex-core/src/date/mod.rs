@@ -1,5 +1,6 @@
 //! Dates as milliseconds since the Unix epoch. This module reads the forms of a field without a `format`.
 
+mod buckets;
 mod format;
 mod pattern;
 
@@ -8,6 +9,7 @@ use jiff::civil::DateTime;
 use jiff::fmt::temporal::Pieces;
 use jiff::tz::Offset;
 
+pub use self::buckets::{DateBuckets, DateInterval, NamedTimeZone};
 pub use self::format::DateFormat;
 
 const EPOCH: DateTime = DateTime::constant(1970, 1, 1, 0, 0, 0, 0);
@@ -72,7 +74,7 @@ pub fn convert_to_date_time(millis: i64) -> Option<DateTime> {
 
 /// Formats `millis` as `2026-01-02T03:04:05.000Z`.
 pub fn format_date(millis: i64) -> String {
-    pattern::ISO_PATTERN.format_millis(millis)
+    pattern::ISO_PATTERN.format_millis(millis, 0)
 }
 
 #[cfg(test)]

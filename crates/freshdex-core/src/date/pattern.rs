@@ -40,6 +40,8 @@ enum Token {
     /// It is read as `Z`, `+01`, `+0100` or `+01:00`.
     Offset {
         utc_text: &'static str,
+        /// What is written between the hours and the minutes.
+        separator: &'static str,
     },
 }
 
@@ -74,8 +76,14 @@ impl Pattern {
                 ('m', 1 | 2) => Token::Number(Unit::Minute, width..=2),
                 ('s', 1 | 2) => Token::Number(Unit::Second, width..=2),
                 ('S', 1..=9) => Token::Fraction { digit_count: width },
-                ('X', 1..=3) => Token::Offset { utc_text: "Z" },
-                ('Z', 1..=3) => Token::Offset { utc_text: "+0000" },
+                ('X', 1..=3) => Token::Offset {
+                    utc_text: "Z",
+                    separator: if width == 2 { "" } else { ":" },
+                },
+                ('Z', 1..=3) => Token::Offset {
+                    utc_text: "+0000",
+                    separator: "",
+                },
                 _ => return None,
             });
         }
@@ -116,8 +124,9 @@ impl Pattern {
         text.is_empty().then_some(millis)
     }
 
-    /// Formats `millis` in UTC. A year outside of 0 to 9999 gets a sign.
-    pub fn format_millis(&self, millis: i64) -> String {
+    /// Formats `millis` in the local time that is `offset_millis` ahead of UTC. A year outside of 0 to 9999 gets a sign.
+    pub fn format_millis(&self, millis: i64, offset_millis: i64) -> String {
+        let millis = millis + offset_millis;
         let date_time = convert_to_date_time(millis.rem_euclid(MILLIS_PER_CYCLE))
             .expect("the year is below 2370");
         let year = i64::from(date_time.year()) + 400 * millis.div_euclid(MILLIS_PER_CYCLE);
@@ -142,7 +151,17 @@ impl Pattern {
                 Token::Fraction { digit_count } => {
                     text.write_str(&format!("{:09}", date_time.subsec_nanosecond())[..*digit_count])
                 }
-                Token::Offset { utc_text } => text.write_str(utc_text),
+                Token::Offset { utc_text, .. } if offset_millis == 0 => text.write_str(utc_text),
+                Token::Offset { separator, .. } => {
+                    let sign = if offset_millis < 0 { '-' } else { '+' };
+                    let minutes = offset_millis.abs() / 60_000;
+                    write!(
+                        text,
+                        "{sign}{:02}{separator}{:02}",
+                        minutes / 60,
+                        minutes % 60
+                    )
+                }
             };
             result.expect("writing to memory cannot fail");
         }

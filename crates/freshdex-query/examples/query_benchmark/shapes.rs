@@ -2,11 +2,10 @@
 
 use std::ops::Bound;
 
+use freshdex_core::aggregation::{Aggregation, AggregationKind, Metric, Terms, TermsOrder};
 use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::schema::VectorSpace;
-use freshdex_core::search::{
-    Aggregation, AggregationKind, Metric, SearchRequest, SortKey, SortTarget, TermsOrder,
-};
+use freshdex_core::search::{SearchRequest, SortKey, SortTarget};
 use freshdex_core::value::Scalar;
 use freshdex_core::{FieldId, Schema};
 use rand::Rng;
@@ -74,6 +73,8 @@ fn build_request(query: Query) -> SearchRequest {
         sort,
         search_after: None,
         statistics: Default::default(),
+        post_filter: None,
+        collapse_field: None,
         count_limit: 0,
         source_filter,
         aggregations,
@@ -157,6 +158,7 @@ impl RequestGenerator<'_> {
                 target,
                 is_descending: ["_score", "updated_at"].contains(&name),
                 is_missing_first: false,
+                mode: None,
             }
         };
         names.iter().map(create_key).collect()
@@ -171,14 +173,16 @@ impl RequestGenerator<'_> {
     }
 
     fn create_facets(&self) -> Vec<Aggregation> {
-        let brands = AggregationKind::Terms {
+        let brands = AggregationKind::Terms(Terms {
             bucket_limit: 10,
             order: TermsOrder::CountDescending,
             minimum_row_count: 1,
-        };
+            include: None,
+            exclude: None,
+        });
         let create_aggregation = |(name, kind): (&str, _)| Aggregation {
             name: name.to_owned(),
-            field_id: self.get_field_id(name),
+            source: Some(self.get_field_id(name).into()),
             kind,
             children: Vec::new(),
         };

@@ -2,42 +2,44 @@
 //!
 //! Rows are read in ascending order, so a floating-point sum does not depend on the plan or the replica.
 
+use std::borrow::Borrow;
+
 use bytes::Bytes;
-use freshdex_core::search::{Aggregation, AggregationKind, AggregationRange, TermsOrder};
-use freshdex_core::{Error, Result, RowId};
-use freshdex_shard::KeywordId;
+use freshdex_core::aggregation::{Aggregation, AggregationKind};
+use freshdex_core::{Error, Result};
 
-use super::counts::{BucketCount, BucketCounter};
-use super::histogram::Histogram;
-use super::merge::compare_terms;
-use super::partial::{KeyKind, PartialStatistics, PartialWriter, encode_number_key};
-use super::values::{Bucketing, compute_statistics, count_ranges, list_range_rows};
+use super::counts::{BucketCount, BucketCounter, Bucketing};
+use super::kinds::get_aggregator;
+use super::partial::{KeyKind, PartialWriter, encode_number_key};
+use super::values::Values;
 use super::{BUCKET_NANOS, MAX_PARTIAL_BYTES};
+use crate::Budget;
 use crate::context::SearchContext;
-use crate::filter::Filter;
-use crate::filter::access::AccessPlan;
-use crate::filter::attribute::{Attribute, AttributeFilter, Interval};
-use crate::rank::top_buffer::TopBuffer;
+use crate::filter::attribute::Attribute;
 use crate::row_set::{BATCH_ROW_COUNT, RowSet};
-
-const EMPTY_INTERVAL: Interval = (0, -1);
 
 /// Estimated cost of starting an aggregation, which a child pays for each bucket of its parent.
 const AGGREGATION_NANOS: u64 = 100;
 
+/// Writes the partial result of one aggregation over a set of rows.
+pub(super) type Collector<'a> =
+    Box<dyn FnMut(&RowSet, &mut ResultWriter<'_, 'a>) -> Result<()> + 'a>;
+
 /// Returns the encoded list of partial results over `rows`.
-pub(crate) fn collect_aggregations(
-    context: SearchContext<'_>,
-    aggregations: &[Aggregation],
+pub(crate) fn collect_aggregations<'a>(
+    context: SearchContext<'a>,
+    aggregations: &'a [Aggregation],
     rows: &RowSet,
 ) -> Result<Bytes> {
     aggregations.iter().try_for_each(validate_children)?;
-    let mut collector = Collector {
-        context,
-        output: PartialWriter::default(),
-    };
-    collector.collect_list(aggregations, rows)?;
-    Ok(collector.output.0.into())
+    let mut output = PartialWriter::default();
+    collect_list(
+        &mut prepare_list(context, aggregations)?,
+        rows,
+        context.budget,
+        &mut output,
+    )?;
+    Ok(output.0.into())
 }
 
 /// Refuses empty `terms` buckets below another aggregation: a shard without the parent bucket could not list them.
@@ -46,236 +48,193 @@ fn validate_children(parent: &Aggregation) -> Result<()> {
         .children
         .iter()
         .try_for_each(|child| match child.kind {
-            AggregationKind::Terms {
-                minimum_row_count: 0,
-                ..
-            } => Err(Error::invalid_request(format!(
-                "[min_doc_count] 0 is not supported in [{}], a terms aggregation inside [{}]",
-                child.name, parent.name
-            ))),
+            AggregationKind::Terms(ref terms) if terms.minimum_row_count == 0 => {
+                Err(Error::invalid_request(format!(
+                    "[min_doc_count] 0 is not supported in [{}], a terms aggregation inside [{}]",
+                    child.name, parent.name
+                )))
+            }
             _ => validate_children(child),
         })
 }
 
-fn create_aggregation_error(aggregation: &Aggregation, problem: &str) -> Error {
+pub(super) fn create_aggregation_error(aggregation: &Aggregation, problem: &str) -> Error {
     Error::invalid_request(format!("aggregation [{}] {problem}", aggregation.name))
 }
 
-struct Collector<'a> {
-    context: SearchContext<'a>,
-    output: PartialWriter,
+/// One aggregation on one shard.
+#[derive(Clone, Copy)]
+pub(super) struct ShardInput<'a> {
+    pub context: SearchContext<'a>,
+    pub aggregation: &'a Aggregation,
 }
 
-impl<'a> Collector<'a> {
-    fn collect_list(&mut self, aggregations: &[Aggregation], rows: &RowSet) -> Result<()> {
-        for aggregation in aggregations {
-            self.context.budget.charge_work(AGGREGATION_NANOS)?;
-            let start = self.output.start_partial();
-            self.collect_aggregation(aggregation, rows)?;
-            self.output.finish_partial(start);
-        }
-        Ok(())
+impl<'a> ShardInput<'a> {
+    pub fn create_error(self, problem: &str) -> Error {
+        create_aggregation_error(self.aggregation, problem)
     }
 
-    fn collect_aggregation(&mut self, aggregation: &Aggregation, rows: &RowSet) -> Result<()> {
-        let budget = self.context.budget;
-        let attribute = Attribute::open(self.context.snapshot, aggregation.field_id)?;
-        let bucketing = match aggregation.kind {
-            AggregationKind::Terms { .. } => Bucketing::Terms,
-            _ if attribute.dictionary.is_some() => {
-                let problem = format!(
-                    "needs a numeric field, but [{}] is a keyword field",
-                    attribute.name
-                );
-                return Err(create_aggregation_error(aggregation, &problem));
-            }
-            AggregationKind::Range { ref ranges } => {
-                return self.collect_ranges(aggregation, attribute, ranges, rows);
-            }
-            AggregationKind::Histogram {
-                interval, offset, ..
-            } if interval > 0.0 => Bucketing::Histogram(Histogram { interval, offset }),
-            AggregationKind::Histogram { interval, .. } => {
-                let problem = format!("needs a positive interval, not {interval}");
-                return Err(create_aggregation_error(aggregation, &problem));
-            }
-            AggregationKind::Metric(_) => {
-                let statistics = compute_statistics(attribute, rows, budget)?;
-                self.output
-                    .write_value(&PartialStatistics::from(statistics));
-                return Ok(());
-            }
-        };
-        self.collect_buckets(
+    pub fn open_values(self) -> Result<Values<'a>> {
+        let source = self.aggregation.source.as_ref();
+        let source = source.ok_or_else(|| self.create_error("needs a field"))?;
+        let attribute = Attribute::open(self.context.snapshot, source.field_id)?;
+        Values::new(attribute, source.missing.as_ref(), self.context.budget)
+    }
+
+    pub fn open_numbers(self) -> Result<Values<'a>> {
+        let values = self.open_values()?;
+        if values.attribute.dictionary.is_some() {
+            let name = values.attribute.name;
+            return Err(self.create_error(&format!(
+                "needs a numeric field, but [{name}] is a keyword field"
+            )));
+        }
+        Ok(values)
+    }
+}
+
+struct PreparedAggregation<'a> {
+    aggregation: &'a Aggregation,
+    collector: Collector<'a>,
+    children: Vec<Self>,
+}
+
+fn prepare_list<'a>(
+    context: SearchContext<'a>,
+    aggregations: &'a [Aggregation],
+) -> Result<Vec<PreparedAggregation<'a>>> {
+    let prepare_aggregation = |aggregation: &'a Aggregation| {
+        let input = ShardInput {
+            context,
             aggregation,
-            BucketCounter {
-                attribute,
-                bucketing,
+        };
+        Ok(PreparedAggregation {
+            aggregation,
+            collector: get_aggregator(&aggregation.kind).prepare_collector(input)?,
+            children: prepare_list(context, &aggregation.children)?,
+        })
+    };
+    aggregations.iter().map(prepare_aggregation).collect()
+}
+
+fn collect_list(
+    list: &mut [PreparedAggregation<'_>],
+    rows: &RowSet,
+    budget: &Budget<'_>,
+    output: &mut PartialWriter,
+) -> Result<()> {
+    for PreparedAggregation {
+        aggregation,
+        collector,
+        children,
+    } in list
+    {
+        budget.charge_work(AGGREGATION_NANOS)?;
+        let start = output.start_partial();
+        collector(
+            rows,
+            &mut ResultWriter {
+                output,
+                aggregation,
+                children,
                 budget,
             },
-            rows,
+        )?;
+        output.finish_partial(start);
+    }
+    Ok(())
+}
+
+/// Writes one partial result, and those of its children.
+pub(super) struct ResultWriter<'w, 'a> {
+    pub output: &'w mut PartialWriter,
+    aggregation: &'a Aggregation,
+    children: &'w mut [PreparedAggregation<'a>],
+    budget: &'w Budget<'w>,
+}
+
+impl ResultWriter<'_, '_> {
+    /// Precedes the buckets. `other_row_count` is the sum of the counts of those that are left out.
+    pub fn start_buckets(&mut self, key_kind: KeyKind, other_row_count: u64) {
+        self.output.write_value(&(key_kind, other_row_count));
+    }
+
+    /// `list_rows` is only called if the aggregation has children.
+    #[inline]
+    pub fn write_bucket<R: Borrow<RowSet>>(
+        &mut self,
+        key: &[u8],
+        row_count: u32,
+        list_rows: impl FnOnce() -> Result<R>,
+    ) -> Result<()> {
+        if self.output.0.len() > MAX_PARTIAL_BYTES {
+            let problem =
+                format!("exceeds the limit of {MAX_PARTIAL_BYTES} bytes of buckets on one shard");
+            return Err(create_aggregation_error(self.aggregation, &problem));
+        }
+        self.output.start_bucket(key, row_count);
+        if self.children.is_empty() {
+            return Ok(());
+        }
+        collect_list(
+            self.children,
+            list_rows()?.borrow(),
+            self.budget,
+            self.output,
         )
     }
 
-    fn collect_ranges(
+    /// Writes every bucket that has one of `rows`.
+    pub fn write_histogram(
         &mut self,
-        aggregation: &Aggregation,
-        attribute: Attribute<'a>,
-        ranges: &[AggregationRange],
+        values: Values<'_>,
+        bucketing: &dyn Bucketing,
         rows: &RowSet,
     ) -> Result<()> {
-        let budget = self.context.budget;
-        budget.charge_work(ranges.len() as u64 * BUCKET_NANOS)?;
-        let convert_range = |range: &AggregationRange| match &range.bounds {
-            Some((lower, upper)) => {
-                AttributeFilter::from_range(attribute, lower.as_ref(), upper.as_ref(), budget)
-                    .map(|filter| filter.get_hull())
-            }
-            None => Ok(EMPTY_INTERVAL),
+        let counter = BucketCounter {
+            values,
+            bucketing: Some(bucketing),
         };
-        let intervals = ranges
-            .iter()
-            .map(convert_range)
-            .collect::<Result<Vec<_>>>()?;
-        let row_counts = count_ranges(attribute, &intervals, rows, budget)?;
-        let other_row_count = 0_u64;
-        self.output
-            .write_value(&(KeyKind::Integer, other_row_count));
-        for (position, row_count) in (0..)
-            .zip(row_counts)
-            .filter(|&(_, row_count)| row_count > 0)
-        {
-            // Ranges may overlap, so only one range's rows are held at a time.
-            let row_ids = match aggregation.children[..] {
-                [] => Vec::new(),
-                _ => list_range_rows(attribute, intervals[position as usize], rows, budget)?,
-            };
-            self.write_bucket(
-                aggregation,
-                &encode_number_key(position),
-                row_count,
-                &row_ids,
-            )?;
-        }
-        Ok(())
+        self.start_buckets(KeyKind::Integer, 0);
+        self.write_counted_buckets(counter, rows, &counter.count_buckets(rows)?)
     }
 
-    /// Collects a `terms` or `histogram` aggregation.
-    fn collect_buckets(
+    /// Writes the buckets of `counts`, which `counter` has found among `rows`.
+    pub fn write_counted_buckets(
         &mut self,
-        aggregation: &Aggregation,
-        counter: BucketCounter<'a>,
+        counter: BucketCounter<'_>,
         rows: &RowSet,
+        counts: &[BucketCount],
     ) -> Result<()> {
-        let attribute = &counter.attribute;
-        let mut counts = match aggregation.kind {
-            AggregationKind::Terms {
-                minimum_row_count: 0,
-                ..
-            } => {
-                let all_rows = AccessPlan::new(self.context, &Filter::ALL).collect_matches()?;
-                counter.count_with_empty_buckets(rows, &all_rows)?
-            }
-            _ => counter.count_buckets(rows)?,
-        };
-        let other_row_count = self.prune_terms(attribute, &aggregation.kind, &mut counts)?;
-        let key_kind = match counter.bucketing {
-            Bucketing::Terms if attribute.dictionary.is_some() => KeyKind::String,
-            Bucketing::Terms if attribute.is_float() => KeyKind::Float,
-            _ => KeyKind::Integer,
-        };
-        self.output.write_value(&(key_kind, other_row_count));
-        let child_count = aggregation.children.len() as u64;
+        let child_count = self.children.len() as u64;
         let bucket_nanos = BUCKET_NANOS + child_count * AGGREGATION_NANOS;
-        counter
-            .budget
+        self.budget
             .reserve_work(counts.len() as u64 * bucket_nanos)?;
         let grouped_rows = match child_count {
             0 => Vec::new(),
-            _ => counter.group_rows(rows, &counts)?,
+            _ => counter.group_rows(rows, counts)?,
         };
         let mut remaining_rows = &grouped_rows[..];
         for counts in counts.chunks(BATCH_ROW_COUNT) {
-            counter
-                .budget
+            self.budget
                 .charge_work(counts.len() as u64 * BUCKET_NANOS)?;
-            if let Some(dictionary) = attribute.dictionary {
-                let ids = counts.iter().map(|&(key, _)| key as KeywordId);
-                ids.clone().for_each(|id| dictionary.prefetch_address(id));
-                ids.for_each(|id| dictionary.prefetch_value(id));
-            }
+            counter.values.prefetch_keywords(counts);
             for &(key, row_count) in counts {
-                let number_key = encode_number_key(key);
-                let key = attribute
+                let number_key = encode_number_key(
+                    counter
+                        .bucketing
+                        .map_or(key, |bucketing| bucketing.export_key(key)),
+                );
+                let key = counter
+                    .values
                     .get_keyword(key)
                     .map_or(&number_key[..], str::as_bytes);
                 let row_ids = remaining_rows
                     .split_off(..row_count as usize)
                     .unwrap_or_default();
-                self.write_bucket(aggregation, key, row_count, row_ids)?;
+                self.write_bucket(key, row_count, || Ok(RowSet::Sparse(row_ids.to_vec())))?;
             }
         }
         Ok(())
-    }
-
-    /// `row_ids` is only read if the aggregation has children.
-    #[inline]
-    fn write_bucket(
-        &mut self,
-        aggregation: &Aggregation,
-        key: &[u8],
-        row_count: u32,
-        row_ids: &[RowId],
-    ) -> Result<()> {
-        if self.output.0.len() > MAX_PARTIAL_BYTES {
-            let problem =
-                format!("exceeds the limit of {MAX_PARTIAL_BYTES} bytes of buckets on one shard");
-            return Err(create_aggregation_error(aggregation, &problem));
-        }
-        self.output.start_bucket(key, row_count);
-        if aggregation.children.is_empty() {
-            return Ok(());
-        }
-        self.collect_list(&aggregation.children, &RowSet::Sparse(row_ids.to_vec()))
-    }
-
-    /// Removes the terms that cannot be in the response whatever other shards hold, and returns their row count.
-    fn prune_terms(
-        &self,
-        attribute: &Attribute<'_>,
-        kind: &AggregationKind,
-        counts: &mut Vec<BucketCount>,
-    ) -> Result<u64> {
-        let &AggregationKind::Terms {
-            bucket_limit,
-            order,
-            minimum_row_count,
-        } = kind
-        else {
-            return Ok(0);
-        };
-        let is_only_shard = self.context.snapshot.get_definition().get_shard_count() == 1;
-        let is_local_order_final =
-            is_only_shard || order != TermsOrder::CountDescending && minimum_row_count <= 1;
-        if !is_local_order_final || counts.len() <= bucket_limit as usize {
-            return Ok(0);
-        }
-        let get_term = |key| (attribute.get_keyword(key), key);
-        let compare = |left: &BucketCount, right: &BucketCount| {
-            compare_terms(order, left.1.cmp(&right.1), || {
-                get_term(left.0).cmp(&get_term(right.0))
-            })
-        };
-        let mut first_terms = TopBuffer::new(bucket_limit as usize);
-        let mut total_row_count = 0;
-        for &(key, row_count) in counts.iter() {
-            self.context.budget.charge_work(BUCKET_NANOS)?;
-            if u64::from(row_count) >= minimum_row_count {
-                total_row_count += u64::from(row_count);
-                first_terms.offer_item((key, row_count), compare);
-            }
-        }
-        *counts = first_terms.into_sorted_items(compare);
-        Ok(total_row_count - counts.iter().map(|count| u64::from(count.1)).sum::<u64>())
     }
 }

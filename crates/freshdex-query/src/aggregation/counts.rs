@@ -2,11 +2,11 @@
 
 use foldhash::HashMap;
 use freshdex_core::{Result, RowId};
+use itertools::Itertools;
 
 use super::BUCKET_NANOS;
-use super::values::{Bucketing, visit_bucket_keys};
+use super::values::Values;
 use crate::Budget;
-use crate::filter::attribute::Attribute;
 use crate::row_set::RowSet;
 
 /// Numeric keys below this bound are counted in an array, all others in a hash map.
@@ -77,22 +77,53 @@ impl KeyTable {
     }
 }
 
-/// Assigns rows to the buckets of a `terms` or `histogram` aggregation.
+/// Maps values to the keys of their buckets. A bucket is an interval of values.
+pub(super) trait Bucketing {
+    /// Replaces `keys` with the key of each of `values`. Small keys that are not negative are the cheapest to count.
+    fn compute_keys(&self, values: &[i64], keys: &mut Vec<i64>);
+
+    /// Converts a key to one that all shards agree on, and that ascends with the values.
+    fn export_key(&self, key: i64) -> i64 {
+        key
+    }
+}
+
+/// Assigns rows to buckets by their values.
 #[derive(Clone, Copy)]
 pub(super) struct BucketCounter<'a> {
-    pub attribute: Attribute<'a>,
-    pub bucketing: Bucketing,
-    pub budget: &'a Budget<'a>,
+    pub values: Values<'a>,
+    /// `None` if a value is its own key.
+    pub bucketing: Option<&'a dyn Bucketing>,
 }
 
 impl BucketCounter<'_> {
+    /// Visits each row once per bucket that it belongs to: `visit(row_ids, keys)` gets parallel slices.
+    #[inline]
+    fn visit_keys(&self, rows: &RowSet, mut visit: impl FnMut(&[RowId], &[i64])) -> Result<()> {
+        let mut computed_keys = Vec::new();
+        self.values
+            .visit_batches(rows, |row_ids, values, has_repeated_row| {
+                let keys = self.bucketing.map_or(values, |bucketing| {
+                    bucketing.compute_keys(values, &mut computed_keys);
+                    &computed_keys
+                });
+                if !has_repeated_row {
+                    return visit(row_ids, keys);
+                }
+                // The values of a row are sorted, so equal pairs are adjacent.
+                let pairs = row_ids.iter().copied().zip(keys.iter().copied());
+                let (row_ids, keys): (Vec<_>, Vec<_>) = pairs.dedup().unzip();
+                visit(&row_ids, &keys);
+            })
+    }
+
     fn create_table(&self, rows: &RowSet) -> Result<KeyTable> {
-        let dictionary = self.attribute.dictionary;
+        let dictionary = self.values.attribute.dictionary;
         let key_bound = dictionary.map_or(ARRAY_KEY_BOUND, |dictionary| {
             dictionary.get_id_bound() as usize
         });
         let array_length = key_bound.min(16 * rows.get_row_count());
-        self.budget.charge_work(array_length as u64)?;
+        self.values.budget.charge_work(array_length as u64)?;
         Ok(KeyTable {
             small_keys: vec![0; array_length],
             other_keys: SparseTable::default(),
@@ -117,7 +148,7 @@ impl BucketCounter<'_> {
         let mut table = self.count_keys(rows)?;
         let mut counts = self.count_buckets(all_rows)?;
         for (key, row_count) in &mut counts {
-            self.budget.charge_work(BUCKET_NANOS)?;
+            self.values.budget.charge_work(BUCKET_NANOS)?;
             *row_count = table.find_nonzero(*key).map_or(0, |row_count| *row_count);
         }
         Ok(counts)
@@ -125,13 +156,9 @@ impl BucketCounter<'_> {
 
     fn count_keys(&self, rows: &RowSet) -> Result<KeyTable> {
         let mut table = self.create_table(rows)?;
-        visit_bucket_keys(
-            self.attribute,
-            self.bucketing,
-            rows,
-            self.budget,
-            |_, keys| table.increment_keys(keys, self.budget),
-        )?;
+        self.visit_keys(rows, |_, keys| {
+            table.increment_keys(keys, self.values.budget)
+        })?;
         Ok(table)
     }
 
@@ -141,25 +168,19 @@ impl BucketCounter<'_> {
         let mut table = self.create_table(rows)?;
         let mut total_count = 0;
         for &(key, row_count) in counts {
-            self.budget.charge_work(BUCKET_NANOS)?;
-            *table.get_or_insert(key, self.budget) = total_count + 1;
+            self.values.budget.charge_work(BUCKET_NANOS)?;
+            *table.get_or_insert(key, self.values.budget) = total_count + 1;
             total_count += row_count;
         }
         let mut row_ids = vec![0; total_count as usize];
-        visit_bucket_keys(
-            self.attribute,
-            self.bucketing,
-            rows,
-            self.budget,
-            |member_ids, keys| {
-                for (&row_id, &key) in member_ids.iter().zip(keys) {
-                    if let Some(position) = table.find_nonzero(key) {
-                        row_ids[*position as usize - 1] = row_id;
-                        *position += 1;
-                    }
+        self.visit_keys(rows, |member_ids, keys| {
+            for (&row_id, &key) in member_ids.iter().zip(keys) {
+                if let Some(position) = table.find_nonzero(key) {
+                    row_ids[*position as usize - 1] = row_id;
+                    *position += 1;
                 }
-            },
-        )?;
+            }
+        })?;
         Ok(row_ids)
     }
 }

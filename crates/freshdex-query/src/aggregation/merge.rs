@@ -3,21 +3,19 @@
 //! A partial result has all nonempty buckets of its shard, less those that provably cannot be returned. Counts are
 //! therefore exact on any number of shards.
 
+use std::cell::Cell;
 use std::cmp::Ordering;
 use std::hash::BuildHasher;
-use std::ops::RangeInclusive;
 
 use foldhash::HashMap;
-use freshdex_core::search::{
-    Aggregation, AggregationKind, AggregationResult, Bucket, Statistics, TermsOrder,
-};
+use freshdex_core::aggregation::{Aggregation, AggregationResult, Bucket, TermsOrder};
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, Result};
 
-use super::histogram::Histogram;
-use super::partial::{KeyKind, PartialBucket, PartialReader, PartialStatistics};
-use super::sum::CompensatedSum;
-use super::{BUCKET_NANOS, EMPTY_STATISTICS, MAX_BUCKET_COUNT};
+use super::collect::create_aggregation_error;
+use super::kinds::get_aggregator;
+use super::partial::{KeyKind, PartialBucket, PartialReader};
+use super::{BUCKET_NANOS, MAX_BUCKET_COUNT};
 use crate::Budget;
 use crate::rank::top_buffer::TopBuffer;
 
@@ -43,11 +41,34 @@ pub(crate) fn merge_aggregations<'a>(
     if aggregations.is_empty() {
         return Ok(Vec::new());
     }
-    let mut merger = Merger {
+    merge_list(
+        aggregations,
+        partial_lists.map(PartialReader).collect(),
         budget,
-        bucket_count: 0,
+        &Cell::new(0),
+    )
+}
+
+fn merge_list(
+    aggregations: &[Aggregation],
+    mut lists: Vec<PartialReader<'_>>,
+    budget: &Budget<'_>,
+    bucket_count: &Cell<u64>,
+) -> Result<Vec<AggregationResult>> {
+    let merge_aggregation = |aggregation: &Aggregation| {
+        budget.charge_work(BUCKET_NANOS * (1 + lists.len() as u64))?;
+        let partials = lists
+            .iter_mut()
+            .map(PartialReader::read_partial)
+            .collect::<Result<_>>()?;
+        get_aggregator(&aggregation.kind).merge_partials(Merger {
+            partials,
+            budget,
+            aggregation,
+            bucket_count,
+        })
     };
-    merger.merge_list(aggregations, partial_lists.map(PartialReader).collect())
+    aggregations.iter().map(merge_aggregation).collect()
 }
 
 /// Orders two `terms` buckets, given the ascending order of their counts and of their keys.
@@ -64,52 +85,66 @@ pub(super) fn compare_terms(
     }
 }
 
-struct Merger<'b> {
-    budget: &'b Budget<'b>,
+/// The partial results of one aggregation.
+pub(super) struct Merger<'a> {
+    pub partials: Vec<PartialReader<'a>>,
+    pub budget: &'a Budget<'a>,
+    aggregation: &'a Aggregation,
     /// Buckets in the response so far, at all levels.
-    bucket_count: u64,
+    bucket_count: &'a Cell<u64>,
 }
 
-impl Merger<'_> {
-    fn merge_list(
-        &mut self,
-        aggregations: &[Aggregation],
-        mut lists: Vec<PartialReader<'_>>,
-    ) -> Result<Vec<AggregationResult>> {
-        let mut results = Vec::with_capacity(aggregations.len());
-        for aggregation in aggregations {
-            self.budget
-                .charge_work(BUCKET_NANOS * (1 + lists.len() as u64))?;
-            let partials = lists
-                .iter_mut()
-                .map(PartialReader::read_partial)
-                .collect::<Result<_>>()?;
-            results.push(match aggregation.kind {
-                AggregationKind::Metric(_) => {
-                    AggregationResult::Statistics(merge_statistics(partials)?)
-                }
-                _ => self.merge_buckets(aggregation, partials)?,
-            });
-        }
-        Ok(results)
+impl<'a> Merger<'a> {
+    pub fn create_error(&self, problem: &str) -> Error {
+        create_aggregation_error(self.aggregation, problem)
     }
 
-    fn merge_buckets(
-        &mut self,
-        aggregation: &Aggregation,
-        mut partials: Vec<PartialReader<'_>>,
-    ) -> Result<AggregationResult> {
+    /// Returns the buckets with the keys `0..bucket_count`, also the empty ones.
+    pub fn merge_fixed_buckets(&self, bucket_count: usize) -> Result<AggregationResult> {
+        let mut buckets = self.select_ascending_buckets(0)?;
+        buckets.fill_gaps(0..bucket_count as i64)?;
+        buckets.merge_children()
+    }
+
+    pub fn select_ascending_buckets(&self, minimum_row_count: u64) -> Result<SelectedBuckets<'_>> {
+        // One bucket more than a response can have is enough to fail it.
+        self.select_buckets(
+            MAX_BUCKET_COUNT as u32 + 1,
+            TermsOrder::KeyAscending,
+            minimum_row_count,
+        )
+    }
+
+    /// Returns the first `bucket_limit` buckets in `order`, among those with `minimum_row_count`.
+    pub fn select_buckets(
+        &self,
+        bucket_limit: u32,
+        order: TermsOrder,
+        minimum_row_count: u64,
+    ) -> Result<SelectedBuckets<'_>> {
+        let mut partials = self.partials.clone();
         let mut other_row_count = 0;
         let mut key_kind = KeyKind::Integer;
         for partial in &mut partials {
             key_kind = partial.read_value()?;
             other_row_count += partial.read_value::<u64>()?;
         }
-        let totals = self.select_buckets(aggregation, &partials, &mut other_row_count)?;
+        let compare = |left: &BucketTotal<'_>, right: &BucketTotal<'_>| {
+            compare_terms(order, left.1.cmp(&right.1), || left.0.cmp(right.0))
+        };
+        let mut first_buckets = TopBuffer::new(bucket_limit as usize);
+        self.visit_totals(&partials, |(key, row_count)| {
+            if row_count >= minimum_row_count {
+                other_row_count += row_count;
+                first_buckets.offer_item((key, row_count), compare);
+            }
+        })?;
+        let totals = first_buckets.into_sorted_items(compare);
+        other_row_count -= totals.iter().map(|(_, row_count)| row_count).sum::<u64>();
         let mut child_lists = HashMap::<_, Vec<_>>::default();
-        if !aggregation.children.is_empty() {
+        if !self.aggregation.children.is_empty() {
             child_lists.extend(totals.iter().map(|&(key, _)| (key, Vec::new())));
-            self.visit_partial_buckets(aggregation, &partials, |bucket| {
+            self.visit_partial_buckets(&partials, |bucket| {
                 if let Some(lists) = child_lists.get_mut(&bucket.key) {
                     lists.push(bucket.children);
                 }
@@ -123,70 +158,21 @@ impl Merger<'_> {
                 child_lists: child_lists.remove(&key).unwrap_or_default(),
             });
         }
-        if let Some(indexes) = find_required_indexes(&aggregation.kind, &selected) {
-            selected = self.fill_gaps(aggregation, selected, indexes)?;
-        }
-        self.check_bucket_count(aggregation, selected.len() as u64)?;
-        self.bucket_count += selected.len() as u64;
-
-        let mut buckets = Vec::with_capacity(selected.len());
-        for bucket in selected {
-            buckets.push(Bucket {
-                key: convert_key(aggregation, bucket.key)?,
-                row_count: bucket.row_count,
-                children: self.merge_list(&aggregation.children, bucket.child_lists)?,
-            });
-        }
-        Ok(AggregationResult::Buckets {
-            buckets,
+        Ok(SelectedBuckets {
+            merger: self,
+            buckets: selected,
             other_row_count,
         })
     }
 
-    /// Returns the shards' buckets that are in the response, in order, and adds the rows of the others to `other_row_count`.
-    fn select_buckets<'a>(
-        &self,
-        aggregation: &Aggregation,
-        partials: &[PartialReader<'a>],
-        other_row_count: &mut u64,
-    ) -> Result<Vec<BucketTotal<'a>>> {
-        // One bucket more than a response can have is enough to fail it.
-        let response_limit = MAX_BUCKET_COUNT as u32 + 1;
-        let (bucket_limit, order, minimum_row_count) = match aggregation.kind {
-            AggregationKind::Terms {
-                bucket_limit,
-                order,
-                minimum_row_count,
-            } => (bucket_limit, order, minimum_row_count),
-            AggregationKind::Histogram {
-                minimum_row_count, ..
-            } => (response_limit, TermsOrder::KeyAscending, minimum_row_count),
-            _ => (response_limit, TermsOrder::KeyAscending, 0),
-        };
-        let compare = |left: &BucketTotal<'_>, right: &BucketTotal<'_>| {
-            compare_terms(order, left.1.cmp(&right.1), || left.0.cmp(right.0))
-        };
-        let mut first_buckets = TopBuffer::new(bucket_limit as usize);
-        self.visit_totals(aggregation, partials, |(key, row_count)| {
-            if row_count >= minimum_row_count {
-                *other_row_count += row_count;
-                first_buckets.offer_item((key, row_count), compare);
-            }
-        })?;
-        let totals = first_buckets.into_sorted_items(compare);
-        *other_row_count -= totals.iter().map(|(_, row_count)| row_count).sum::<u64>();
-        Ok(totals)
-    }
-
     #[inline]
-    fn visit_partial_buckets<'a>(
+    fn visit_partial_buckets(
         &self,
-        aggregation: &Aggregation,
         partials: &[PartialReader<'a>],
         mut visit: impl FnMut(PartialBucket<'a>),
     ) -> Result<()> {
         for mut partial in partials.iter().copied() {
-            while let Some(bucket) = partial.read_bucket(aggregation.children.len())? {
+            while let Some(bucket) = partial.read_bucket(self.aggregation.children.len())? {
                 self.budget.charge_work(BUCKET_NANOS)?;
                 visit(bucket);
             }
@@ -195,9 +181,8 @@ impl Merger<'_> {
     }
 
     /// Visits each distinct key once, in no particular order. The keys are first partitioned by their hash.
-    fn visit_totals<'a>(
+    fn visit_totals(
         &self,
-        aggregation: &Aggregation,
         partials: &[PartialReader<'a>],
         mut visit: impl FnMut(BucketTotal<'a>),
     ) -> Result<()> {
@@ -205,7 +190,7 @@ impl Merger<'_> {
         let partition_count = (size_bytes / PARTITION_BYTES).next_power_of_two();
         let mut partitions = vec![Vec::new(); partition_count];
         let hasher = foldhash::quality::RandomState::default();
-        self.visit_partial_buckets(aggregation, partials, |bucket| {
+        self.visit_partial_buckets(partials, |bucket| {
             let hash = if partition_count == 1 {
                 0
             } else {
@@ -226,88 +211,84 @@ impl Merger<'_> {
         Ok(())
     }
 
-    /// Returns one bucket for each of `indexes`.
-    fn fill_gaps<'a>(
-        &self,
-        aggregation: &Aggregation,
-        buckets: Vec<SelectedBucket<'a>>,
-        indexes: RangeInclusive<i64>,
-    ) -> Result<Vec<SelectedBucket<'a>>> {
-        self.check_bucket_count(aggregation, indexes.end().abs_diff(*indexes.start() - 1))?;
-        let mut buckets = buckets.into_iter().peekable();
-        let take_bucket = |key| {
+    fn check_bucket_count(&self, added_count: usize) -> Result<u64> {
+        let bucket_count = self.bucket_count.get().saturating_add(added_count as u64);
+        if bucket_count > MAX_BUCKET_COUNT {
+            return Err(self.create_error(&format!(
+                "raises the response's bucket count to {bucket_count}, above the limit of {MAX_BUCKET_COUNT}"
+            )));
+        }
+        Ok(bucket_count)
+    }
+}
+
+/// The buckets of one result, before their children are merged.
+pub(super) struct SelectedBuckets<'a> {
+    merger: &'a Merger<'a>,
+    buckets: Vec<SelectedBucket<'a>>,
+    other_row_count: u64,
+}
+
+impl SelectedBuckets<'_> {
+    /// Returns the first and the last key, if they are integers.
+    pub fn get_key_range(&self) -> Option<[i64; 2]> {
+        match (&self.buckets.first()?.key, &self.buckets.last()?.key) {
+            (&Scalar::Integer(first), &Scalar::Integer(last)) => Some([first, last]),
+            _ => None,
+        }
+    }
+
+    pub fn list_keys_mut(&mut self) -> impl Iterator<Item = &mut Scalar> {
+        self.buckets.iter_mut().map(|bucket| &mut bucket.key)
+    }
+
+    pub fn reverse_order(&mut self) {
+        self.buckets.reverse();
+    }
+
+    /// Adds empty buckets, so that there is one for each of `keys`, which ascend and include all present ones.
+    pub fn fill_gaps(&mut self, keys: impl Iterator<Item = i64>) -> Result<()> {
+        self.merger.check_bucket_count(keys.size_hint().0)?;
+        let mut buckets = std::mem::take(&mut self.buckets).into_iter().peekable();
+        for key in keys.map(Scalar::Integer) {
             let bucket = buckets.next_if(|bucket| bucket.key == key);
-            bucket.unwrap_or(SelectedBucket {
+            self.buckets.push(bucket.unwrap_or(SelectedBucket {
                 key,
                 row_count: 0,
                 child_lists: Vec::new(),
-            })
-        };
-        Ok(indexes.map(Scalar::Integer).map(take_bucket).collect())
-    }
-
-    fn check_bucket_count(&self, aggregation: &Aggregation, added_count: u64) -> Result<()> {
-        let bucket_count = self.bucket_count + added_count;
-        if bucket_count > MAX_BUCKET_COUNT {
-            return Err(Error::invalid_request(format!(
-                "aggregation [{}] raises the response's bucket count to {bucket_count}, above the limit of \
-                 {MAX_BUCKET_COUNT}",
-                aggregation.name
-            )));
+            }));
+            self.merger.check_bucket_count(self.buckets.len())?;
         }
         Ok(())
     }
-}
 
-/// Returns the indexes that have a bucket in the response even if it is empty.
-fn find_required_indexes(
-    kind: &AggregationKind,
-    buckets: &[SelectedBucket<'_>],
-) -> Option<RangeInclusive<i64>> {
-    match kind {
-        AggregationKind::Range { ranges } => Some(0..=ranges.len() as i64 - 1),
-        AggregationKind::Histogram {
-            minimum_row_count: 0,
+    pub fn merge_children(self) -> Result<AggregationResult> {
+        let Merger {
+            aggregation,
+            budget,
+            bucket_count,
             ..
-        } => match (&buckets.first()?.key, &buckets.last()?.key) {
-            (&Scalar::Integer(first), &Scalar::Integer(last)) => Some(first..=last),
-            _ => None,
-        },
-        _ => None,
+        } = self.merger;
+        bucket_count.set(self.merger.check_bucket_count(self.buckets.len())?);
+        let merge_bucket = |bucket: SelectedBucket<'_>| {
+            Ok(Bucket {
+                key: bucket.key,
+                row_count: bucket.row_count,
+                children: merge_list(
+                    &aggregation.children,
+                    bucket.child_lists,
+                    budget,
+                    bucket_count,
+                )?,
+            })
+        };
+        Ok(AggregationResult::Buckets {
+            buckets: self
+                .buckets
+                .into_iter()
+                .map(merge_bucket)
+                .collect::<Result<_>>()?,
+            other_row_count: self.other_row_count,
+        })
     }
-}
-
-/// Replaces the index of a histogram bucket by its lower edge.
-fn convert_key(aggregation: &Aggregation, key: Scalar) -> Result<Scalar> {
-    let (
-        &AggregationKind::Histogram {
-            interval, offset, ..
-        },
-        &Scalar::Integer(index),
-    ) = (&aggregation.kind, &key)
-    else {
-        return Ok(key);
-    };
-    let key = Histogram { interval, offset }.get_key(index);
-    if !key.is_finite() {
-        return Err(Error::invalid_request(format!(
-            "aggregation [{}] has a value whose bucket of [interval] {interval:e} is outside of the range of a double",
-            aggregation.name
-        )));
-    }
-    Ok(Scalar::Float(key))
-}
-
-fn merge_statistics(partials: Vec<PartialReader<'_>>) -> Result<Statistics> {
-    let mut total = EMPTY_STATISTICS;
-    let mut sum = CompensatedSum::default();
-    for mut partial in partials {
-        let partial = Statistics::from(partial.read_value::<PartialStatistics>()?);
-        total.value_count += partial.value_count;
-        total.min = total.min.min(partial.min);
-        total.max = total.max.max(partial.max);
-        sum.add_terms(&[partial.sum], |term| term);
-    }
-    total.sum = sum.get_total();
-    Ok(total)
 }

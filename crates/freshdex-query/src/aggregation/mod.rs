@@ -1,15 +1,16 @@
-//! Aggregations: each shard reads its matches' columns, and the gateway merges the partial results exactly.
+//! Aggregations: each shard reads its matches' columns, and the gateway merges the partial results.
 
 mod collect;
 mod counts;
-mod histogram;
+mod kinds;
 mod merge;
 mod partial;
 mod sum;
+mod term_pattern;
 mod values;
 
 pub(crate) use collect::collect_aggregations;
-use freshdex_core::search::Statistics;
+use freshdex_core::aggregation::Statistics;
 pub(crate) use merge::merge_aggregations;
 
 /// The most buckets of one response, at all levels together.

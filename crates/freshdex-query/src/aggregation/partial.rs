@@ -8,7 +8,7 @@
 //! partial   = PartialStatistics | KeyKind other_row_count (row_count:u32 key_length:u16 key list)*
 //! ```
 
-use freshdex_core::search::Statistics;
+use freshdex_core::aggregation::Statistics;
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, Result};
 use freshdex_shard::decode_float;

@@ -54,6 +54,16 @@ impl<'a> Attribute<'a> {
         matches!(self.kind, FieldKind::Float | FieldKind::Double)
     }
 
+    /// Converts a value of a numeric attribute to the user's units.
+    #[inline(always)]
+    pub fn convert_to_number(&self, value: i64) -> f64 {
+        match self.kind {
+            FieldKind::Float | FieldKind::Double => decode_float(value),
+            FieldKind::ScaledFloat { scaling_factor } => value as f64 / scaling_factor,
+            _ => value as f64,
+        }
+    }
+
     /// Returns the string of a keyword cell.
     #[inline]
     pub fn get_keyword(&self, cell: Cell) -> Option<&'a str> {

@@ -5,6 +5,8 @@
 pub(crate) mod access;
 pub(crate) mod attribute;
 pub(crate) mod entry;
+pub(crate) mod score;
+pub(crate) mod subset;
 pub(crate) mod text;
 
 use std::rc::Rc;
@@ -15,6 +17,7 @@ use freshdex_shard::{Liveness, Snapshot};
 use smallvec::{SmallVec, smallvec};
 
 use self::attribute::AttributeFilter;
+use self::score::ScoreFilter;
 use self::text::TextClause;
 use crate::row_set::{ScoredRows, filter_mask, retain_rows};
 use crate::span::{SpanMasks, combine_masks, filter_blocks};
@@ -31,6 +34,7 @@ pub(crate) enum Filter<'a> {
     Attribute(Rc<AttributeFilter<'a>>),
     Text(Rc<TextClause<'a>>),
     Rows(Rc<ScoredRows>),
+    Score(Rc<ScoreFilter<'a>>),
     /// The row has a value in a text or vector field.
     HasEntry(Liveness<'a>),
     Not(Box<Filter<'a>>),
@@ -191,6 +195,7 @@ impl<'a> Filter<'a> {
             Self::Attribute(filter) => filter.matches_row(row_id),
             Self::Text(clause) => clause.matches_row(row_id),
             Self::Rows(set) => set.rows.contains_row(row_id),
+            Self::Score(filter) => filter.matches_row(row_id),
             Self::HasEntry(liveness) => liveness.get_entry(row_id).is_some(),
             Self::Not(filter) => !filter.matches_row(row_id),
             Self::And(filters) => filters.iter().all(|filter| filter.matches_row(row_id)),
@@ -210,6 +215,7 @@ impl<'a> Filter<'a> {
         for conjunct in self.get_conjuncts() {
             match conjunct {
                 Self::Attribute(filter) => filter.retain_matches(row_ids),
+                Self::Score(filter) => filter.retain_matches(row_ids),
                 Self::Not(filter) => {
                     let mut excluded_rows = row_ids.clone();
                     filter.retain_matches(&mut excluded_rows);
@@ -229,6 +235,21 @@ impl<'a> Filter<'a> {
         }
     }
 
+    /// Returns those of `row_ids` that match, and their positions.
+    pub fn locate_matches(&self, row_ids: &[RowId]) -> (Vec<RowId>, Vec<usize>) {
+        let mut matching_rows = row_ids.to_vec();
+        self.retain_matches(&mut matching_rows);
+        if matching_rows.len() == row_ids.len() {
+            return (matching_rows, (0..row_ids.len()).collect());
+        }
+        // The matching rows are a subsequence, and repeated rows have one outcome.
+        let mut remaining_positions = 0..row_ids.len();
+        let find_position =
+            |&row_id: &RowId| remaining_positions.find(|&position| row_ids[position] == row_id);
+        let positions = matching_rows.iter().filter_map(find_position).collect();
+        (matching_rows, positions)
+    }
+
     /// Like [`Self::filter_span`], for rows that need not exist. Attributes can be read for any row, and only existing
     /// rows have values, so a leading attribute conjunct replaces the check of existence.
     pub fn scan_span(&self, snapshot: &Snapshot, first_block: u32, masks: &mut [u64]) {
@@ -245,6 +266,7 @@ impl<'a> Filter<'a> {
         }
         match self {
             Self::Attribute(filter) => filter.filter_span(first_block, masks),
+            Self::Score(filter) => filter.filter_span(first_block, masks),
             Self::Text(clause) => filter_blocks(first_block, masks, |block, mask| {
                 match clause.get_matches_for_probes(mask.count_ones().into()) {
                     Some(matches) => mask & matches.rows.get_block_mask(block),
@@ -309,6 +331,7 @@ impl<'a> Filter<'a> {
             Self::Not(filter) => filter.get_evaluation_rank().max(3),
             Self::And(_) | Self::AtLeast { .. } => 4,
             Self::Text(_) => 5,
+            Self::Score(_) => 6,
         }
     }
 }

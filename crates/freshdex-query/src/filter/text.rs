@@ -27,13 +27,32 @@ const STREAMED_ROW_NANOS: u64 = 3;
 /// A scan that cannot cost more than this is not worth a sample.
 const MIN_SAMPLED_NANOS: u64 = 1_500_000;
 
+/// What reads the scores of a query.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum ScoreUsage {
+    None,
+    Ranking,
+    /// A `min_score`, and maybe the ranking.
+    Filtering,
+}
+
+impl ScoreUsage {
+    pub fn for_ranking(uses_score: bool) -> Self {
+        if uses_score {
+            Self::Ranking
+        } else {
+            Self::None
+        }
+    }
+}
+
 /// Answers per-row questions by probing the posting lists until the probes have cost as much as materializing all
 /// matches, and from the materialized set afterward. That is within twice the better choice, with no estimate of
 /// the number of questions.
 pub(crate) struct TextClause<'a> {
     pub query: TextQuery<'a>,
     pub liveness: Liveness<'a>,
-    needs_scores: Cell<bool>,
+    score_usage: Cell<ScoreUsage>,
     context: SearchContext<'a>,
     probe_count: Cell<u64>,
     matches: OnceCell<ScoredRows>,
@@ -43,27 +62,33 @@ impl<'a> TextClause<'a> {
     pub fn new(
         query: TextQuery<'a>,
         liveness: Liveness<'a>,
-        needs_scores: bool,
+        score_usage: ScoreUsage,
         context: SearchContext<'a>,
     ) -> Self {
         Self {
             query,
             liveness,
-            needs_scores: Cell::new(needs_scores),
+            score_usage: Cell::new(score_usage),
             context,
             probe_count: Cell::new(0),
             matches: OnceCell::new(),
         }
     }
 
-    /// Declares that [`Self::get_score`] is not called again.
+    /// Declares that the hits are ranked.
     pub fn discard_scores(&self) {
-        self.needs_scores.set(false);
+        if self.score_usage.get() == ScoreUsage::Ranking {
+            self.score_usage.set(ScoreUsage::None);
+        }
+    }
+
+    fn needs_scores(&self) -> bool {
+        self.score_usage.get() != ScoreUsage::None
     }
 
     /// Returns whether enumerating the matches should materialize them, because that is done or the scorer needs it.
     pub fn prefers_materialization(&self) -> bool {
-        self.needs_scores.get() || self.matches.get().is_some()
+        self.needs_scores() || self.matches.get().is_some()
     }
 
     /// Returns the estimated cost of enumerating all matches.
@@ -103,7 +128,7 @@ impl<'a> TextClause<'a> {
         }
     }
 
-    /// Returns `None` if the row does not match. Requires `needs_scores`.
+    /// Returns `None` if the row does not match. Requires a [`ScoreUsage`].
     #[inline]
     pub fn get_score(&self, row_id: RowId) -> Option<f32> {
         match self.get_matches_for_probes(1) {
@@ -129,7 +154,7 @@ impl<'a> TextClause<'a> {
         self.matches.get_or_init(|| {
             let block_count = self.context.snapshot.get_block_count();
             // The budget retains the only possible error of a stream.
-            if !self.needs_scores.get() {
+            if !self.needs_scores() {
                 let mut builder = RowSetBuilder::new(block_count);
                 let _ = self.stream_matches(false, |row_ids, _| {
                     builder.insert_rows(row_ids.iter().copied());

@@ -149,7 +149,7 @@ impl Ranker<'_> {
     fn retain_rows_in_range(&mut self, range: CompetitiveRange<'_>, row_ids: &mut Vec<RowId>) {
         let attribute = match range.source {
             _ if range.is_unbounded() => return,
-            SortSource::Score => return,
+            SortSource::Score | SortSource::Derived(_) => return,
             SortSource::Key => {
                 return self
                     .snapshot
@@ -209,7 +209,7 @@ impl Ranker<'_> {
     ) {
         let attribute = match range.source {
             _ if range.is_unbounded() => return,
-            SortSource::Score => return,
+            SortSource::Score | SortSource::Derived(_) => return,
             SortSource::Key => {
                 return self.snapshot.retain_span_in_key_range(
                     first_block,

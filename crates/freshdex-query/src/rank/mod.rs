@@ -1,10 +1,12 @@
 //! Finds a shard's first hits. Each plan offers the [`Ranker`] a subset of the matches that contains them.
 
+mod collapse;
 mod competitive;
 mod exact_vector;
 mod general;
 mod ordered_index;
 mod ranker;
+mod sort_value;
 mod sparse_range;
 mod text_ranking;
 mod text_scan;

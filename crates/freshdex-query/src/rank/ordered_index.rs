@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use freshdex_core::search::SortKey;
 use freshdex_core::{Result, RowId};
 use freshdex_shard::{AttributeColumn, AttributeIndex, CachedMatches, MISSING_CELL, MULTIPLE_CELL};
 use smallvec::SmallVec;
@@ -94,6 +95,20 @@ pub(crate) fn rank_by_ordered_index<'a>(
     for conjunct in filter.list_attribute_conjuncts(sort_attribute.field_id) {
         let hull = conjunct.get_hull();
         (lower, upper, allows_missing) = (lower.max(hull.0), upper.min(hull.1), false);
+    }
+
+    let sorts_by_first_value = sort_key.get_mode()
+        == SortKey {
+            mode: None,
+            ..sort_key
+        }
+        .get_mode();
+    if has_multiple_cells && !is_composite && !sorts_by_first_value {
+        // A row can match by one value and sort by another that follows the range.
+        match sort_key.is_descending {
+            true => lower = hit_numbers.0,
+            false => upper = hit_numbers.1,
+        }
     }
 
     // The key ranges decide these conjuncts.
@@ -190,9 +205,8 @@ struct OrderedScan<'a> {
 }
 
 /// Returns the value by which a row with [`MULTIPLE_CELL`] sorts.
-fn read_sort_number(column: AttributeColumn<'_>, row_id: RowId, is_descending: bool) -> i64 {
-    let values = column.get_values(row_id);
-    values[if is_descending { values.len() - 1 } else { 0 }]
+fn read_sort_number(column: AttributeColumn<'_>, row_id: RowId, key: SortKey) -> i64 {
+    key.get_mode().select_values(&column.get_values(row_id)).0[0]
 }
 
 impl OrderedScan<'_> {
@@ -224,7 +238,7 @@ impl OrderedScan<'_> {
             return Ok(false);
         }
         for row_id in column.list_multiple_rows(self.context.snapshot.get_row_id_bound()) {
-            if precedes_range(read_sort_number(column, row_id, is_descending))
+            if precedes_range(read_sort_number(column, row_id, ranker.sort_keys[0]))
                 && self.residual.matches_row(row_id)
             {
                 ranker.offer_row(row_id, 0.0, None);
@@ -270,8 +284,7 @@ impl OrderedScan<'_> {
         match (number, list_column) {
             (Some(number), None) => ranker.offer_row_with_number(row_id, number),
             (Some(number), Some(column))
-                if number
-                    != read_sort_number(column, row_id, ranker.sort_keys[0].is_descending) =>
+                if number != read_sort_number(column, row_id, ranker.sort_keys[0]) =>
             {
                 false
             }
@@ -292,7 +305,8 @@ impl OrderedScan<'_> {
         }
         let is_descending = ranker.sort_keys[0].is_descending;
         // Rows with several values sort by one that the key does not hold, so all of them are offered.
-        let yields_final_order = ranker.sort_keys.len() == 1 && cells.0 != MULTIPLE_CELL;
+        let yields_final_order =
+            ranker.sort_keys.len() == 1 && !ranker.is_collapsed() && cells.0 != MULTIPLE_CELL;
         let has_sort_values =
             first_value.is_none() || !matches!(cells.0, MULTIPLE_CELL | MISSING_CELL);
         let [lower, upper] =

@@ -7,14 +7,17 @@ use std::cmp::Ordering;
 use freshdex_core::search::{SearchRequest, SortKey, SortTarget, SortValue};
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, Result, RowId, ShardId};
-use freshdex_shard::{MISSING_CELL, MULTIPLE_CELL, Snapshot, decode_float, encode_float};
+use freshdex_shard::{Snapshot, decode_float, encode_float};
 use smallvec::SmallVec;
 
+use super::collapse::Groups;
 use super::competitive::CompetitiveRange;
+use super::sort_value::{is_derived, read_sort_cell, ties_with_missing};
 use super::sparse_range::SortRange;
 use super::text_ranking::TextRanking;
 use super::top_buffer::TopBuffer;
 use crate::RankedRow;
+use crate::context::SearchContext;
 use crate::filter::attribute::Attribute;
 use crate::order::{
     compare_by_key, get_sort_keys, has_descending_ties, is_sorted_by_score, uses_score,
@@ -34,9 +37,13 @@ type SortCells<'a> = SmallVec<[Option<SortCell<'a>>; 2]>;
 pub(super) enum SortSource<'a> {
     Score,
     Key,
+    /// One of the row's values.
     Attribute(Attribute<'a>),
+    /// A sum or an average of the row's values.
+    Derived(Attribute<'a>),
 }
 
+#[derive(Clone)]
 struct Candidate<'a> {
     cells: SortCells<'a>,
     /// Orders candidates with equal cells, ascending.
@@ -61,6 +68,8 @@ pub(crate) struct Ranker<'a> {
     /// Set by an index scan that has passed many entries without a match.
     pub(super) sparse_range: Option<Box<SortRange<'a>>>,
     best: TopBuffer<Candidate<'a>>,
+    /// With `collapse`, rows are offered to this, and `best` is its last selection.
+    groups: Option<Box<Groups<'a, Candidate<'a>>>>,
     max_score: Option<f32>,
     scores: Vec<f32>,
     /// By id, the keywords of the first sort key that are known to lie outside the competitive range, with and
@@ -71,17 +80,23 @@ pub(crate) struct Ranker<'a> {
 impl<'a> Ranker<'a> {
     /// `hit_limit` must be positive.
     pub fn new(
-        snapshot: &'a Snapshot,
+        context: SearchContext<'a>,
         request: &'a SearchRequest,
         scorer: &'a Scorer<'a>,
         hit_limit: usize,
     ) -> Result<Self> {
+        let snapshot = context.snapshot;
         let sort_keys = get_sort_keys(request);
+        let create_groups = |field_id| Groups::new(context, field_id, hit_limit).map(Box::new);
         let open_source = |key: &SortKey| match key.target {
             SortTarget::Score => Ok(SortSource::Score),
             SortTarget::Key => Ok(SortSource::Key),
             SortTarget::Field(field_id) => {
-                Attribute::open(snapshot, field_id).map(SortSource::Attribute)
+                let attribute = Attribute::open(snapshot, field_id)?;
+                Ok(match is_derived(key, &attribute) {
+                    true => SortSource::Derived(attribute),
+                    false => SortSource::Attribute(attribute),
+                })
             }
         };
         let sources: SmallVec<_> = sort_keys.iter().map(open_source).collect::<Result<_>>()?;
@@ -104,6 +119,7 @@ impl<'a> Ranker<'a> {
             match_count: None,
             sparse_range: None,
             best: TopBuffer::new(hit_limit),
+            groups: request.collapse_field.map(create_groups).transpose()?,
             max_score: None,
             scores: Vec::new(),
             rejected_keywords: Default::default(),
@@ -113,6 +129,9 @@ impl<'a> Ranker<'a> {
     /// Forgets all offered rows, for a plan that gives up.
     pub(super) fn clear_rows(&mut self) {
         self.best = TopBuffer::new(self.hit_limit);
+        if let Some(groups) = &mut self.groups {
+            groups.clear_hits();
+        }
         self.rejected_keywords = Default::default();
     }
 
@@ -128,6 +147,18 @@ impl<'a> Ranker<'a> {
             .iter()
             .map(|candidate| candidate.row_id)
             .collect()
+    }
+
+    /// Returns whether an accepted row can replace a hit, so that their number says nothing about the hits.
+    pub(super) fn is_collapsed(&self) -> bool {
+        self.groups.is_some()
+    }
+
+    fn select_group_hits(&mut self) {
+        if let Some(groups) = &mut self.groups {
+            self.best =
+                groups.select_hits(|left, right| compare_candidates(self.sort_keys, left, right));
+        }
     }
 
     pub(super) fn has_search_after(&self) -> bool {
@@ -156,6 +187,7 @@ impl<'a> Ranker<'a> {
 
     /// Returns the score of the last hit so far, if the hits are complete and ordered by score first.
     pub(super) fn find_last_score(&mut self) -> Option<f32> {
+        self.select_group_hits();
         self.best
             .tighten_threshold(|left, right| compare_candidates(self.sort_keys, left, right));
         self.best.get_threshold().map(|candidate| candidate.score)
@@ -169,7 +201,7 @@ impl<'a> Ranker<'a> {
 
     /// Returns the number of matches if a plan has finished, and has counted them or all of them are hits.
     pub fn get_complete_match_count(&self) -> Option<u64> {
-        let has_all_matches = !self.is_full() && !self.has_search_after();
+        let has_all_matches = !self.is_full() && !self.has_search_after() && !self.is_collapsed();
         self.match_count
             .or(has_all_matches.then(|| self.best.get_item_count() as u64))
     }
@@ -311,59 +343,54 @@ impl<'a> Ranker<'a> {
             row_id,
             score,
         };
-        self.best.offer_item(candidate, |left, right| {
+        let compare = |left: &Candidate<'_>, right: &Candidate<'_>| {
             compare_candidates(sort_keys, left, right)
-        });
+        };
+        match &mut self.groups {
+            None => self.best.offer_item(candidate, compare),
+            Some(groups) => {
+                let is_competitive = self
+                    .best
+                    .get_threshold()
+                    .is_none_or(|threshold| compare(&candidate, threshold).is_lt());
+                if is_competitive && groups.offer_hit(row_id, candidate, compare) {
+                    self.select_group_hits();
+                }
+            }
+        }
         true
     }
 
     #[inline]
     fn read_cell(&self, key_index: usize, row_id: RowId, score: f32) -> Option<SortCell<'a>> {
-        let attribute = match &self.sources[key_index] {
-            SortSource::Score => return Some(SortCell::Number(encode_float(score.into()))),
-            SortSource::Key => return self.snapshot.get_key(row_id).map(SortCell::String),
-            SortSource::Attribute(attribute) => attribute,
-        };
-        let convert_value = |value| match attribute.dictionary {
-            Some(_) => attribute.get_keyword(value).map(SortCell::String),
-            None => Some(SortCell::Number(value)),
-        };
-        let cell = match attribute.column.get_cell(row_id) {
-            MISSING_CELL => None,
-            MULTIPLE_CELL => {
-                let values = attribute.column.get_values(row_id);
-                let mut cells = values.iter().copied().filter_map(convert_value);
-                // Numbers are stored in ascending order, and keywords in the order of their ids.
-                match (
-                    attribute.dictionary,
-                    self.sort_keys[key_index].is_descending,
-                ) {
-                    (None, false) => cells.next(),
-                    (None, true) => cells.next_back(),
-                    (Some(_), false) => cells.min(),
-                    (Some(_), true) => cells.max(),
-                }
+        match &self.sources[key_index] {
+            SortSource::Score => Some(SortCell::Number(encode_float(score.into()))),
+            SortSource::Key => self.snapshot.get_key(row_id).map(SortCell::String),
+            SortSource::Attribute(attribute) | SortSource::Derived(attribute) => {
+                read_sort_cell(&self.sort_keys[key_index], attribute, row_id)
             }
-            value => convert_value(value),
-        };
-        cell.filter(|&cell| !ties_with_missing(&self.sort_keys[key_index], attribute, cell))
+        }
     }
 
     /// Returns the hits in order, and the best score if the first sort key is the descending score.
     pub fn into_hits(mut self, shard_id: ShardId) -> (Vec<RankedRow>, Option<f32>) {
-        if let Some(range) = self.sparse_range.take() {
+        self.select_group_hits();
+        if let Some(range) = self.sparse_range.take().filter(|_| !self.is_collapsed()) {
             range.save_hits(&mut self);
         }
         let candidates = self
             .best
             .into_sorted_items(|left, right| compare_candidates(self.sort_keys, left, right));
-        let decode_cell = |(cell, source): (&Option<SortCell<'_>>, &SortSource<'_>)| {
-            cell.map(|cell| match (cell, source) {
-                (SortCell::String(string), _) => Scalar::String(string.to_owned()),
-                (SortCell::Number(number), SortSource::Attribute(attribute)) => {
-                    attribute.decode_cell(number)
+        let decode_cell = |(index, cell): (usize, &Option<SortCell<'_>>)| {
+            cell.map(|cell| {
+                match (
+                    cell,
+                    self.sources[index].get_value_attribute(&self.sort_keys[index]),
+                ) {
+                    (SortCell::String(string), _) => Scalar::String(string.to_owned()),
+                    (SortCell::Number(number), Some(attribute)) => attribute.decode_cell(number),
+                    (SortCell::Number(number), _) => Scalar::Float(decode_float(number)),
                 }
-                (SortCell::Number(number), _) => Scalar::Float(decode_float(number)),
             })
         };
         let convert_candidate = |candidate: &Candidate<'_>| RankedRow {
@@ -373,9 +400,14 @@ impl<'a> Ranker<'a> {
             sort_values: candidate
                 .cells
                 .iter()
-                .zip(&self.sources)
+                .enumerate()
                 .take(self.request.sort.len())
                 .map(decode_cell)
+                .chain(
+                    self.groups
+                        .as_ref()
+                        .map(|groups| groups.read_value(candidate.row_id)),
+                )
                 .collect(),
         };
         let reports_max_score =
@@ -387,9 +419,19 @@ impl<'a> Ranker<'a> {
     }
 }
 
-#[inline]
-fn ties_with_missing(key: &SortKey, attribute: &Attribute<'_>, cell: SortCell<'_>) -> bool {
-    matches!(cell, SortCell::Number(number) if Some(number) == key.get_missing_integer(attribute.kind))
+impl<'a> SortSource<'a> {
+    /// Returns the attribute, with the type of its sort values under `key`.
+    #[inline]
+    fn get_value_attribute(&self, key: &SortKey) -> Option<Attribute<'a>> {
+        match *self {
+            Self::Attribute(attribute) => Some(attribute),
+            Self::Derived(attribute) => Some(Attribute {
+                kind: key.get_value_kind(attribute.kind),
+                ..attribute
+            }),
+            _ => None,
+        }
+    }
 }
 
 fn get_first_number(cells: &SortCells<'_>) -> Option<i64> {
@@ -452,6 +494,9 @@ fn encode_search_after<'a>(
     };
     (sort_keys.iter().zip(sources).zip(values))
         .map(|((key, source), value)| {
+            let source = &source
+                .get_value_attribute(key)
+                .map_or(*source, SortSource::Attribute);
             let cell = value.as_ref().map(|value| encode_value(source, value));
             Ok(cell.transpose()?.filter(|&cell| match source {
                 SortSource::Attribute(attribute) => !ties_with_missing(key, attribute, cell),

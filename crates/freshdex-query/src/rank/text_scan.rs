@@ -12,7 +12,7 @@ use super::Ranker;
 use crate::context::SearchContext;
 use crate::filter::Filter;
 use crate::filter::text::TextClause;
-use crate::scorer::Scorer;
+use crate::scorer::{Scorer, TextScores};
 
 /// The threshold rises between chunks of candidates. Chunks double from this length, as the rises become rare.
 const FIRST_CHUNK_LENGTH: usize = 16;
@@ -119,7 +119,10 @@ impl TextScan<'_, '_> {
         scores.resize(row_ids.len(), 0.0);
         self.scorer.compute_scores_from_text(
             row_ids,
-            Some(&candidates.bounds[range.clone()]),
+            Some(TextScores {
+                scores: &candidates.bounds[range.clone()],
+                are_bounds: true,
+            }),
             scores,
         );
         indexes.extend(
@@ -174,8 +177,14 @@ impl TextScan<'_, '_> {
             true
         });
         scores.resize(row_ids.len(), 0.0);
-        self.scorer
-            .compute_scores_from_text(row_ids, Some(text_scores), scores);
+        self.scorer.compute_scores_from_text(
+            row_ids,
+            Some(TextScores {
+                scores: text_scores,
+                are_bounds: false,
+            }),
+            scores,
+        );
         for (entry, &score) in indexes
             .iter()
             .map(|&index| candidates.entries[index])

@@ -30,6 +30,9 @@ const DEPTH_FACTOR: usize = 6;
 /// Estimated cost of one entry of a list in the text index's search.
 const LIST_ENTRY_NANOS: u64 = 300;
 
+/// A higher bound for a text score of 1 comes from an unbounded score function, and no list would ever reach it.
+const MAX_USEFUL_BOUND: f32 = 1e30;
+
 /// A scored text clause, and an upper bound on its score in the rows that it has not listed.
 type ClauseBound<'a> = (&'a Rc<TextClause<'a>>, f32);
 
@@ -83,7 +86,8 @@ pub(crate) fn rank_by_text_index<'a>(
         return Ok(false);
     }
 
-    let needs_one_round = ranker.text_ranking.is_some() && !ranker.has_search_after();
+    let needs_one_round =
+        ranker.text_ranking.is_some() && !ranker.has_search_after() && !ranker.is_collapsed();
     if let [(clause, _)] = bounds[..]
         && filter
             .get_conjuncts()
@@ -101,6 +105,9 @@ pub(crate) fn rank_by_text_index<'a>(
         {
             return Ok(true);
         }
+    }
+    if scorer.compute_bound(&mut |_| 1.0) >= Some(MAX_USEFUL_BOUND) && !needs_one_round {
+        return Ok(false);
     }
     let has_final_scores = matches!(scorer, Scorer::Text(_));
     let mut depth = if needs_one_round {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshdex_core::query::Query;
+use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::search::{SearchRequest, SortKey, SortTarget, SourceFilter};
 use freshdex_core::{EntryId, ShardId};
 use freshdex_query::{
@@ -15,7 +15,8 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use serde_json::Value;
 
-use crate::evaluate::{compare_sort_values, evaluate_aggregation, evaluate_query, get_sort_value};
+use crate::aggregations::{ShardRow, evaluate_aggregation};
+use crate::evaluate::{compare_sort_values, evaluate_query, get_sort_value};
 use crate::generate::{Generator, build_knn, build_request, get_field_id};
 use crate::table::{Row, Table};
 
@@ -28,6 +29,7 @@ const SCORE_SORT: [SortKey; 1] = [SortKey {
     target: SortTarget::Score,
     is_descending: true,
     is_missing_first: false,
+    mode: None,
 }];
 
 /// A snapshot and the state that it must show.
@@ -84,6 +86,9 @@ pub fn check_shards(shards: &[ShardView], generator: &mut Generator) {
     check_search(shards, &build_request(all_neighbors, generator.key_count));
     for mut request in generator.generate_requests() {
         let result = check_search(shards, &request);
+        if generator.rng.random_bool(0.2) && !matches!(request.query, Query::Knn { .. }) {
+            check_collapsed_search(shards, request.clone(), generator.choose_attribute());
+        }
         if !request.sort.is_empty() && generator.rng.random_bool(0.5) {
             request.search_after = result
                 .hits
@@ -93,6 +98,28 @@ pub fn check_shards(shards: &[ShardView], generator: &mut Generator) {
             check_search(shards, &request);
         }
     }
+}
+
+/// Collapses the hits of `request` that have at most one value of the field.
+fn check_collapsed_search(shards: &[ShardView], mut request: SearchRequest, field_name: &str) {
+    let field_id = get_field_id(field_name);
+    let rows = list_rows(shards).filter(|(.., row)| row.get_values(field_id).len() > 1);
+    let must_not = vec![Query::Ids(rows.map(|(_, key, _)| key.to_owned()).collect())];
+    request.post_filter = Some(Box::new(Query::Bool(BoolQuery {
+        must_not,
+        ..BoolQuery::default()
+    })));
+    request.collapse_field = Some(field_id);
+    check_search(shards, &request);
+}
+
+fn list_rows(shards: &[ShardView]) -> impl Iterator<Item = ShardRow<'_>> {
+    shards.iter().flat_map(|ShardView { snapshot, table }| {
+        table
+            .rows
+            .iter()
+            .map(move |(key, row)| (snapshot, key.as_str(), &**row))
+    })
 }
 
 fn check_documents(ShardView { snapshot, table }: &ShardView, key_count: u32) {
@@ -215,11 +242,11 @@ fn check_text_indexes(ShardView { snapshot, table }: &ShardView) {
     }
 }
 
-/// Returns all matches in the expected order, with their keys and rows.
+/// Returns all matches with their keys, in the expected order apart from ties between shards.
 fn rank_model_rows<'a>(
     shards: &'a [ShardView],
     request: &SearchRequest,
-) -> Vec<(RankedRow, &'a str, &'a Row)> {
+) -> Vec<(RankedRow, &'a str)> {
     let sort_keys = if request.sort.is_empty() {
         &SCORE_SORT
     } else {
@@ -234,9 +261,21 @@ fn rank_model_rows<'a>(
             let Some(score) = evaluate_query(snapshot, &request.query, key, row) else {
                 continue;
             };
+            if request
+                .post_filter
+                .as_ref()
+                .is_some_and(|filter| evaluate_query(snapshot, filter, key, row).is_none())
+            {
+                continue;
+            }
             let sort_values = sort_keys
                 .iter()
                 .map(|sort_key| get_sort_value(sort_key, key, row, score))
+                .chain(
+                    request
+                        .collapse_field
+                        .map(|field_id| row.get_values(field_id).first().cloned()),
+                )
                 .collect();
             let row_id = snapshot.find_row(key).unwrap();
             matches.push((
@@ -247,7 +286,6 @@ fn rank_model_rows<'a>(
                     sort_values,
                 },
                 key.as_str(),
-                &**row,
             ));
         }
     }
@@ -276,24 +314,40 @@ fn rank_model_rows<'a>(
         compare_sort_values(sort_keys, &left.sort_values, &right.sort_values)
             .then(get_tie_rank(left).cmp(&get_tie_rank(right)))
     });
-    // Ties alternate between the shards.
-    for ties in matches.chunk_by_mut(|(left, ..), (right, ..)| {
-        compare_sort_values(sort_keys, &left.sort_values, &right.sort_values).is_eq()
-    }) {
-        let mut tie_counts = vec![0; shards.len()];
-        let count_tie = |(hit, ..): &(RankedRow, _, _)| {
-            tie_counts[hit.shard_id as usize] += 1;
-            (
-                (hit.shard_id, hit.row_id),
-                tie_counts[hit.shard_id as usize],
-            )
-        };
-        let tie_numbers: BTreeMap<_, _> = ties.iter().map(count_tie).collect();
-        ties.sort_by_key(|(hit, ..)| tie_numbers[&(hit.shard_id, hit.row_id)]);
+    if request.sort.is_empty() {
+        matches
+            .iter_mut()
+            .for_each(|(hit, _)| drop(hit.sort_values.remove(0)));
     }
     matches
-        .iter_mut()
-        .for_each(|(hit, ..)| hit.sort_values.truncate(request.sort.len()));
+}
+
+/// Returns the hits among `matches`, in order. Ties alternate between the shards.
+fn select_hits(request: &SearchRequest, mut matches: Vec<RankedRow>) -> Vec<RankedRow> {
+    let collapse_hits = |hits: &mut Vec<RankedRow>, is_per_shard: bool| {
+        let mut groups = BTreeSet::new();
+        hits.retain(|hit| {
+            request.collapse_field.is_none()
+                || groups.insert((
+                    is_per_shard.then_some(hit.shard_id),
+                    format!("{:?}", hit.sort_values.last()),
+                ))
+        });
+    };
+    collapse_hits(&mut matches, true);
+    let key_count = request.sort.len();
+    for ties in matches.chunk_by_mut(|left, right| {
+        left.score == right.score && left.sort_values[..key_count] == right.sort_values[..key_count]
+    }) {
+        let mut tie_counts = BTreeMap::new();
+        ties.sort_by_cached_key(|hit| {
+            *tie_counts
+                .entry(hit.shard_id)
+                .and_modify(|count| *count += 1)
+                .or_insert(0)
+        });
+    }
+    collapse_hits(&mut matches, false);
     matches
 }
 
@@ -308,20 +362,26 @@ pub fn check_search(shards: &[ShardView], request: &SearchRequest) -> MergedResu
         (request.search_after.as_ref())
             .is_none_or(|after| compare_sort_values(&request.sort, &hit.sort_values, after).is_gt())
     };
-    let all_hits = matches[..match_count]
+    let all_hits = select_hits(
+        request,
+        matches.iter().map(|(hit, _)| hit.clone()).collect(),
+    );
+    let all_hits = all_hits
         .iter()
-        .map(|(hit, ..)| hit)
+        .take(match_count)
         .filter(|hit| follows_search_after(hit));
     let expected_hits: Vec<_> = all_hits
         .skip(request.offset as usize)
         .take(request.limit as usize)
         .cloned()
         .collect();
-    let rows: Vec<&Row> = matches.iter().map(|&(_, _, row)| row).collect();
-    let all_rows: Vec<&Row> = shards
-        .iter()
-        .flat_map(|shard| shard.table.rows.values().map(|row| &**row))
+    let all_rows: Vec<_> = list_rows(shards)
+        .filter(|_| !request.aggregations.is_empty())
         .collect();
+    let is_match = |(snapshot, key, row): &ShardRow| {
+        evaluate_query(snapshot, &request.query, key, row).is_some()
+    };
+    let rows: Vec<_> = all_rows.iter().copied().filter(is_match).collect();
     let expected_aggregations: Vec<_> = request
         .aggregations
         .iter()
@@ -382,7 +442,7 @@ pub fn check_search(shards: &[ShardView], request: &SearchRequest) -> MergedResu
             assert_that(
                 matches
                     .iter()
-                    .any(|(expected, key, _)| expected == hit && *key == documents[0].key),
+                    .any(|(expected, key)| expected == hit && *key == documents[0].key),
                 "wrong hit",
             );
         }

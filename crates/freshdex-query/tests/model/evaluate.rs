@@ -8,15 +8,13 @@ use std::ops::RangeBounds;
 use freshdex_core::FieldId;
 use freshdex_core::query::Query;
 use freshdex_core::schema::{FieldKind, VectorSpace};
-use freshdex_core::search::{
-    Aggregation, AggregationKind, AggregationResult, Bucket, SortKey, SortTarget, SortValue,
-    Statistics, TermsOrder,
-};
+use freshdex_core::search::{SortKey, SortTarget, SortValue, ValueMode};
 use freshdex_core::value::Scalar;
 use freshdex_shard::Snapshot;
 use freshdex_text::Bm25;
 use freshdex_vector::ExactScorer;
 
+use crate::function_score::evaluate_functions;
 use crate::generate::DEFINITION;
 use crate::table::{Row, convert_to_f64};
 
@@ -116,6 +114,17 @@ pub fn evaluate_query(snapshot: &Snapshot, query: &Query, key: &str, row: &Row) 
         }
         Query::ConstantScore { filter, score } => evaluate_child(filter).map(|_| *score),
         Query::Boost { query, factor } => evaluate_child(query).map(|score| score * factor),
+        Query::FunctionScore(query) => {
+            let score = evaluate_child(&query.query)?;
+            let is_applied = query
+                .filters
+                .iter()
+                .map(|filter| evaluate_child(filter).is_some());
+            Some(evaluate_functions(query, is_applied, row, score))
+        }
+        Query::MinScore { query, min_score } => {
+            evaluate_child(query).filter(|score| score >= min_score)
+        }
         Query::Knn {
             field_id,
             vector,
@@ -165,8 +174,35 @@ fn score_phrase(snapshot: &Snapshot, field_id: FieldId, phrase: &[&str], row: &R
     })
 }
 
-fn compare_scalars(left: &Scalar, right: &Scalar) -> Ordering {
+pub fn compare_scalars(left: &Scalar, right: &Scalar) -> Ordering {
     left.partial_cmp(right).unwrap()
+}
+
+/// Converts an indexed value to the user's units.
+pub fn convert_to_number(field_id: FieldId, value: &Scalar) -> f64 {
+    match DEFINITION.schema.get_field(field_id).kind {
+        FieldKind::ScaledFloat { scaling_factor } => convert_to_f64(value) / scaling_factor,
+        _ => convert_to_f64(value),
+    }
+}
+
+pub fn list_numbers(row: &Row, field_id: FieldId) -> Vec<f64> {
+    row.get_values(field_id)
+        .iter()
+        .map(|value| convert_to_number(field_id, value))
+        .collect()
+}
+
+pub fn reduce_numbers(mode: ValueMode, mut numbers: Vec<f64>) -> Option<f64> {
+    numbers.sort_by(f64::total_cmp);
+    let last_index = numbers.len().checked_sub(1)?;
+    Some(match mode {
+        ValueMode::Min => numbers[0],
+        ValueMode::Max => numbers[last_index],
+        ValueMode::Sum => numbers.iter().sum(),
+        ValueMode::Average => numbers.iter().sum::<f64>() / numbers.len() as f64,
+        ValueMode::Median => numbers[last_index / 2].midpoint(numbers[numbers.len() / 2]),
+    })
 }
 
 pub fn get_sort_value(sort_key: &SortKey, key: &str, row: &Row, score: f32) -> SortValue {
@@ -174,13 +210,21 @@ pub fn get_sort_value(sort_key: &SortKey, key: &str, row: &Row, score: f32) -> S
         SortTarget::Score => Some(Scalar::Float(score.into())),
         SortTarget::Key => Some(Scalar::String(key.to_owned())),
         SortTarget::Field(field_id) => {
-            let values = row.get_values(field_id).iter().cloned();
-            let value = if sort_key.is_descending {
-                values.max_by(compare_scalars)
-            } else {
-                values.min_by(compare_scalars)
-            };
-            let kind = DEFINITION.schema.get_field(field_id).kind;
+            let mut values = row.get_values(field_id).to_vec();
+            values.sort_by(compare_scalars);
+            let mode = sort_key.get_mode();
+            let kind = sort_key.get_value_kind(DEFINITION.schema.get_field(field_id).kind);
+            let value = Some(match mode {
+                ValueMode::Min => values.first()?.clone(),
+                ValueMode::Max => values.last()?.clone(),
+                _ if kind == FieldKind::Double => {
+                    Scalar::Float(reduce_numbers(mode, list_numbers(row, field_id))?)
+                }
+                _ => {
+                    let number = reduce_numbers(mode, values.iter().map(convert_to_f64).collect())?;
+                    Scalar::Integer(((number + 0.5).floor() as i32).into())
+                }
+            });
             let missing = sort_key.get_missing_integer(kind).map(Scalar::Integer);
             if value == missing { None } else { value }
         }
@@ -211,121 +255,4 @@ pub fn compare_sort_values(
         .enumerate()
         .map(compare_key)
         .fold(Ordering::Equal, Ordering::then)
-}
-
-/// Aggregates `rows`, the matches among `all_rows`.
-pub fn evaluate_aggregation(
-    aggregation: &Aggregation,
-    rows: &[&Row],
-    all_rows: &[&Row],
-) -> AggregationResult {
-    let list_values = |rows: &[&Row]| {
-        rows.iter()
-            .flat_map(|row| row.get_values(aggregation.field_id))
-            .cloned()
-            .collect::<Vec<_>>()
-    };
-    let convert_to_number =
-        |value: &Scalar| match DEFINITION.schema.get_field(aggregation.field_id).kind {
-            FieldKind::ScaledFloat { scaling_factor } => convert_to_f64(value) / scaling_factor,
-            _ => convert_to_f64(value),
-        };
-    let build_bucket = |key: Scalar, is_member: &dyn Fn(&Scalar) -> bool| {
-        let members: Vec<_> = rows
-            .iter()
-            .copied()
-            .filter(|row| row.get_values(aggregation.field_id).iter().any(is_member))
-            .collect();
-        let children = aggregation
-            .children
-            .iter()
-            .map(|child| evaluate_aggregation(child, &members, all_rows))
-            .collect();
-        Bucket {
-            key,
-            row_count: members.len() as u64,
-            children,
-        }
-    };
-    let mut other_row_count = 0;
-    let buckets = match aggregation.kind {
-        AggregationKind::Metric(_) => {
-            let numbers: Vec<f64> = list_values(rows).iter().map(convert_to_number).collect();
-            return AggregationResult::Statistics(Statistics {
-                value_count: numbers.len() as u64,
-                min: numbers.iter().copied().fold(f64::MAX, f64::min),
-                max: numbers.iter().copied().fold(f64::MIN, f64::max),
-                sum: numbers.iter().sum(),
-            });
-        }
-        AggregationKind::Terms {
-            bucket_limit,
-            order,
-            minimum_row_count,
-        } => {
-            let mut terms = list_values(if minimum_row_count == 0 {
-                all_rows
-            } else {
-                rows
-            });
-            terms.sort_by(compare_scalars);
-            terms.dedup();
-            let mut buckets: Vec<_> = terms
-                .iter()
-                .map(|term| build_bucket(term.clone(), &|value| value == term))
-                .collect();
-            match order {
-                TermsOrder::CountDescending => {
-                    buckets.sort_by_key(|bucket| u64::MAX - bucket.row_count)
-                }
-                TermsOrder::KeyAscending => {}
-                TermsOrder::KeyDescending => buckets.reverse(),
-            }
-            buckets.retain(|bucket| bucket.row_count >= minimum_row_count);
-            other_row_count = buckets.iter().map(|bucket| bucket.row_count).sum();
-            buckets.truncate(bucket_limit as usize);
-            other_row_count -= buckets.iter().map(|bucket| bucket.row_count).sum::<u64>();
-            buckets
-        }
-        AggregationKind::Range { ref ranges } => (ranges.iter().zip(0..))
-            .map(|(range, position)| {
-                build_bucket(Scalar::Integer(position), &|value| {
-                    range
-                        .bounds
-                        .as_ref()
-                        .is_some_and(|bounds| bounds.contains(value))
-                })
-            })
-            .collect(),
-        AggregationKind::Histogram {
-            interval,
-            offset,
-            minimum_row_count,
-        } => {
-            let compute_index =
-                |value: &Scalar| ((convert_to_number(value) - offset) / interval).floor();
-            let mut indexes: Vec<f64> = list_values(rows).iter().map(compute_index).collect();
-            indexes.sort_unstable_by(f64::total_cmp);
-            indexes.dedup();
-            if let (0, Some(&first), Some(&last)) =
-                (minimum_row_count, indexes.first(), indexes.last())
-            {
-                indexes = (first as i64..=last as i64)
-                    .map(|index| index as f64)
-                    .collect();
-            }
-            (indexes.into_iter())
-                .map(|index| {
-                    build_bucket(Scalar::Float(index * interval + offset), &|value| {
-                        compute_index(value) == index
-                    })
-                })
-                .filter(|bucket| bucket.row_count >= minimum_row_count)
-                .collect()
-        }
-    };
-    AggregationResult::Buckets {
-        buckets,
-        other_row_count,
-    }
 }

@@ -7,11 +7,8 @@ use std::sync::{Arc, LazyLock};
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::OperationKind;
 use freshdex_core::query::{BoolQuery, Query};
-use freshdex_core::schema::{FieldKind, VectorSpace};
-use freshdex_core::search::{
-    Aggregation, AggregationKind, AggregationRange, Metric, SearchRequest, SortKey, SortTarget,
-    TermsOrder,
-};
+use freshdex_core::schema::VectorSpace;
+use freshdex_core::search::{SearchRequest, SortKey, SortTarget, ValueMode};
 use freshdex_core::value::Scalar;
 use freshdex_core::{FieldId, IndexDefinition};
 use rand::rngs::StdRng;
@@ -19,6 +16,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use serde_json::{Map, Value, json};
 
+use crate::aggregations::AGGREGATION_DEPTH;
 use crate::table::Write;
 
 pub static DEFINITION: LazyLock<Arc<IndexDefinition>> = LazyLock::new(|| {
@@ -42,7 +40,13 @@ pub static DEFINITION: LazyLock<Arc<IndexDefinition>> = LazyLock::new(|| {
 });
 
 pub const DIMENSION: usize = 4;
-const AGGREGATION_DEPTH: u32 = 2;
+pub const VALUE_MODES: [ValueMode; 5] = [
+    ValueMode::Min,
+    ValueMode::Max,
+    ValueMode::Sum,
+    ValueMode::Average,
+    ValueMode::Median,
+];
 const WORDS: [&str; 10] = [
     "red", "rust", "running", "shoe", "shirt", "blue", "wool", "kettle", "lamp", "desk",
 ];
@@ -59,7 +63,7 @@ const MEMBERS: [&str; 11] = [
     "embedding",
     "unmapped",
 ];
-const NUMERIC_FIELDS: [&str; 4] = ["price", "stock", "rating", "size.width"];
+pub const NUMERIC_FIELDS: [&str; 4] = ["price", "stock", "rating", "size.width"];
 const KEYWORD_FIELDS: [&str; 3] = ["category", "tags", "size.unit"];
 const TEXT_FIELDS: [&str; 2] = ["text", "title"];
 
@@ -114,6 +118,7 @@ pub fn build_sort_key(field_name: &str, is_descending: bool) -> SortKey {
         target: SortTarget::Field(get_field_id(field_name)),
         is_descending,
         is_missing_first: false,
+        mode: None,
     }
 }
 
@@ -125,6 +130,8 @@ pub fn build_request(query: Query, limit: u32) -> SearchRequest {
         sort: Vec::new(),
         search_after: None,
         statistics: Default::default(),
+        post_filter: None,
+        collapse_field: None,
         count_limit: u64::MAX,
         source_filter: Default::default(),
         aggregations: Vec::new(),
@@ -180,7 +187,7 @@ impl Generator {
     }
 
     /// Returns an indexed value of an attribute, now and then one that equals a sentinel of its column.
-    fn generate_scalar(&mut self, field_name: &str) -> Scalar {
+    pub fn generate_scalar(&mut self, field_name: &str) -> Scalar {
         let is_extreme = self.rng.random_ratio(1, 40);
         match field_name {
             "category" => Scalar::String(format!("c{}", self.generate_skewed(4))),
@@ -252,7 +259,7 @@ impl Generator {
         }
     }
 
-    fn choose_attribute(&mut self) -> &'static str {
+    pub fn choose_attribute(&mut self) -> &'static str {
         if self.rng.random_bool(0.5) {
             self.choose_item(&NUMERIC_FIELDS)
         } else {
@@ -269,7 +276,7 @@ impl Generator {
         }
     }
 
-    fn generate_range(&mut self, field_name: &str) -> Query {
+    pub fn generate_range(&mut self, field_name: &str) -> Query {
         let mut values = [(); 2].map(|()| self.generate_scalar(field_name));
         if values[0] > values[1] && self.rng.random_bool(0.9) {
             values.reverse();
@@ -314,7 +321,7 @@ impl Generator {
     pub fn generate_query(&mut self, depth: u32) -> Query {
         let generate_child = |this: &mut Self| this.generate_query(depth - 1);
         let attribute = self.choose_attribute();
-        match self.rng.random_range(0..if depth == 0 { 15 } else { 32 }) {
+        match self.rng.random_range(0..if depth == 0 { 15 } else { 37 }) {
             0 => {
                 if self.rng.random_bool(0.8) {
                     Query::MatchAll
@@ -370,6 +377,10 @@ impl Generator {
                 let query = generate_child(self);
                 self.apply_random_boost(query)
             }
+            32.. => {
+                let query = generate_child(self);
+                self.generate_ranking(query)
+            }
             30 => build_exact_vector(self.generate_vector(), generate_child(self)),
             _ => build_knn(
                 self.generate_vector(),
@@ -380,90 +391,36 @@ impl Generator {
     }
 
     fn generate_sort_key(&mut self) -> SortKey {
+        let field_name = self.choose_attribute();
+        // The model adds doubles, which cannot hold the extremes of `stock`.
+        let has_sums = NUMERIC_FIELDS.contains(&field_name) && field_name != "stock";
+        let mode = self.choose_item(&VALUE_MODES[..if has_sums { 5 } else { 2 }]);
         let target = match self.rng.random_range(0..8) {
             0 => SortTarget::Score,
             1 => SortTarget::Key,
-            _ => SortTarget::Field(get_field_id(self.choose_attribute())),
+            _ => SortTarget::Field(get_field_id(field_name)),
         };
         SortKey {
             target,
             is_descending: self.rng.random_bool(0.5),
             is_missing_first: self.rng.random_bool(0.2),
-        }
-    }
-
-    fn generate_aggregation(&mut self, depth: u32) -> Aggregation {
-        let field_name = self.choose_attribute();
-        let field_id = get_field_id(field_name);
-        let is_keyword = matches!(
-            DEFINITION.schema.get_field(field_id).kind,
-            FieldKind::Keyword { .. }
-        );
-        // The extreme values of `price` and `stock` would need too many empty buckets and make sums inexact.
-        let has_extremes = ["price", "stock"].contains(&field_name);
-        let minimum_row_count = self.rng.random_range(0..3_u64);
-        let kind = match if is_keyword {
-            0
-        } else {
-            self.rng.random_range(0..4)
-        } {
-            0 => AggregationKind::Terms {
-                bucket_limit: self.rng.random_range(1..8),
-                order: self.choose_item(&[
-                    TermsOrder::CountDescending,
-                    TermsOrder::KeyAscending,
-                    TermsOrder::KeyDescending,
-                ]),
-                minimum_row_count: minimum_row_count.max((depth < AGGREGATION_DEPTH).into()),
-            },
-            1 => AggregationKind::Histogram {
-                interval: self.choose_item(&[0.75, 5.0]),
-                offset: self.choose_item(&[0.0, 0.25]),
-                minimum_row_count: minimum_row_count.max(has_extremes.into()),
-            },
-            2 if field_name != "stock" => {
-                let kind = AggregationKind::Metric(Metric::Stats);
-                return Aggregation {
-                    name: field_name.to_owned(),
-                    field_id,
-                    kind,
-                    children: Vec::new(),
-                };
-            }
-            _ => AggregationKind::Range {
-                ranges: self.generate_list(1, 3, |this| AggregationRange {
-                    key: None,
-                    from: None,
-                    to: None,
-                    bounds: match this.generate_range(field_name) {
-                        Query::Range { lower, upper, .. } if this.rng.random_ratio(9, 10) => {
-                            Some((lower, upper))
-                        }
-                        _ => None,
-                    },
-                }),
-            },
-        };
-        let children = self.generate_list(0, depth.min(1) as usize, |this| {
-            this.generate_aggregation(depth - 1)
-        });
-        Aggregation {
-            name: field_name.to_owned(),
-            field_id,
-            kind,
-            children,
+            mode: self.rng.random_bool(0.3).then_some(mode),
         }
     }
 
     fn generate_page(&mut self, query: Query) -> SearchRequest {
         let mut request = build_request(query, self.choose_item(&[0, 1, 3, 3, 10, 1000]));
+        request.post_filter = self
+            .rng
+            .random_bool(0.15)
+            .then(|| self.generate_query(0).into());
         request.offset = self.choose_item(&[0, 0, 0, 2]);
         request.count_limit = self.choose_item(&[0, 0, 3, 20, u64::MAX]);
         request
     }
 
     /// Returns one request of each common shape, and one with a random tree, sort and aggregations.
-    pub fn generate_requests(&mut self) -> [SearchRequest; 6] {
+    pub fn generate_requests(&mut self) -> [SearchRequest; 7] {
         let mut conjuncts = vec![self.generate_terms("category")];
         conjuncts.extend(self.generate_list(0, 1, |this| this.generate_range("price")));
         conjuncts.extend(self.generate_list(0, 1, |this| this.generate_query(0)));
@@ -510,9 +467,21 @@ impl Generator {
         general_request.sort = self.generate_list(1, 3, Self::generate_sort_key);
         general_request.aggregations =
             self.generate_list(0, 2, |this| this.generate_aggregation(AGGREGATION_DEPTH));
-        let [keyword, exact, knn, tree] =
-            [Query::Bool(keyword_query), exact_query, knn_query, tree]
+        let keyword_query = Query::Bool(keyword_query);
+        let ranking_query = self.generate_ranking(keyword_query.clone());
+        let [keyword, ranking, exact, mut knn, tree] =
+            [keyword_query, ranking_query, exact_query, knn_query, tree]
                 .map(|query| self.generate_page(query));
-        [filter_request, keyword, exact, knn, tree, general_request]
+        // The model does not know which neighbors an approximate search finds.
+        knn.post_filter = None;
+        [
+            filter_request,
+            keyword,
+            ranking,
+            exact,
+            knn,
+            tree,
+            general_request,
+        ]
     }
 }

@@ -2,10 +2,12 @@
 //!
 //! `FRESHDEX_MODEL_SEEDS` is the number of random histories and `FRESHDEX_MODEL_FIRST_SEED` the first seed.
 
+mod aggregations;
 mod changed_rows;
 mod check;
 mod evaluate;
 mod failure_modes;
+mod function_score;
 mod generate;
 mod harness;
 mod random;

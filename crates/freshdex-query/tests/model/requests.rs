@@ -3,11 +3,10 @@
 use std::cell::Cell;
 
 use freshdex_core::ErrorKind;
+use freshdex_core::aggregation::{Aggregation, AggregationKind, Histogram, Terms, TermsOrder};
 use freshdex_core::operation::OperationKind;
 use freshdex_core::query::{BoolQuery, Query};
-use freshdex_core::search::{
-    Aggregation, AggregationKind, SearchRequest, SortKey, SortTarget, SourceFilter, TermsOrder,
-};
+use freshdex_core::search::{SearchRequest, SortKey, SortTarget, SourceFilter};
 use freshdex_core::value::Scalar;
 use freshdex_query::{
     Budget, QueryClass, classify_request, fetch_documents, get_documents, merge_results,
@@ -160,14 +159,14 @@ fn invalid_requests_fail_with_message_that_names_the_cause() {
         .get_view(Role::Owner)
         .snapshot;
     let build_histogram = |field_name, interval| {
-        let kind = AggregationKind::Histogram {
+        let kind = AggregationKind::Histogram(Histogram {
             interval,
             offset: 0.0,
             minimum_row_count: 0,
-        };
+        });
         let aggregation = Aggregation {
             name: "bins".into(),
-            field_id: get_field_id(field_name),
+            source: Some(get_field_id(field_name).into()),
             kind,
             children: Vec::new(),
         };
@@ -181,11 +180,13 @@ fn invalid_requests_fail_with_message_that_names_the_cause() {
         ..build_request(Query::MatchAll, 1)
     };
     let mut nested_request = build_histogram("price", 1.0);
-    let kind = AggregationKind::Terms {
+    let kind = AggregationKind::Terms(Terms {
         bucket_limit: 1,
         order: TermsOrder::KeyAscending,
         minimum_row_count: 0,
-    };
+        include: None,
+        exclude: None,
+    });
     let child = Aggregation {
         kind,
         ..nested_request.aggregations[0].clone()
@@ -333,6 +334,7 @@ fn search_returns_all_hits_when_boosts_make_scores_infinite_or_nan() {
         target: SortTarget::Score,
         is_descending: true,
         is_missing_first: false,
+        mode: None,
     }];
     let search_one =
         |shard_id| search_shard(&snapshot, shard_id, &request, &Budget::unlimited()).unwrap();

@@ -4,12 +4,12 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::aggregation::{
+    Aggregation, AggregationKind, AggregationRange, Histogram, Metric, Ranges, Terms, TermsOrder,
+};
 use freshdex_core::operation::OperationKind;
 use freshdex_core::query::Query;
-use freshdex_core::search::{
-    Aggregation, AggregationKind, AggregationRange, Metric, SearchRequest, SortKey, SortTarget,
-    TermsOrder,
-};
+use freshdex_core::search::{SearchRequest, SortKey, SortTarget};
 use freshdex_core::value::Scalar;
 use freshdex_core::{ErrorKind, IndexDefinition};
 use freshdex_query::{Budget, search_shard};
@@ -82,6 +82,7 @@ fn sorted_pages_equal_model_for_every_kind_of_sort_key() {
                     target,
                     is_descending,
                     is_missing_first,
+                    mode: None,
                 }];
                 let mut request = SearchRequest {
                     sort,
@@ -115,6 +116,7 @@ fn pages_equal_model_when_second_sort_key_decides_many_ties() {
                 target,
                 is_descending: variant >> index & 1 == 1,
                 is_missing_first: variant >= 4,
+                mode: None,
             };
             let query = if variant % 3 == 0 {
                 build_range("price", 500, 660)
@@ -200,6 +202,7 @@ fn sorts_equal_model_when_newer_and_older_snapshots_alternate_on_the_block_bound
                         target,
                         is_descending,
                         is_missing_first: false,
+                        mode: None,
                     }];
                     let mut request = SearchRequest {
                         sort,
@@ -223,7 +226,7 @@ fn aggregations_equal_model_for_sparse_and_dense_matches() {
     let views = [view];
     let build_aggregation = |name: &str, kind| Aggregation {
         name: name.to_owned(),
-        field_id: get_field_id(name),
+        source: Some(get_field_id(name).into()),
         kind,
         children: Vec::new(),
     };
@@ -238,18 +241,20 @@ fn aggregations_equal_model_for_sparse_and_dense_matches() {
     }];
     let numeric_kinds = [
         AggregationKind::Metric(Metric::Stats),
-        AggregationKind::Range { ranges },
-        AggregationKind::Histogram {
+        AggregationKind::Range(Ranges { ranges }),
+        AggregationKind::Histogram(Histogram {
             interval: 3.0,
             offset: 1.0,
             minimum_row_count: 1,
-        },
+        }),
     ];
-    let terms = AggregationKind::Terms {
+    let terms = AggregationKind::Terms(Terms {
         bucket_limit: 10,
         order: TermsOrder::CountDescending,
         minimum_row_count: 1,
-    };
+        include: None,
+        exclude: None,
+    });
     let mut aggregations = vec![build_aggregation("category", terms)];
     for name in ["price", "stock"] {
         aggregations.extend(

@@ -72,6 +72,7 @@ fn ranking_and_counting_of_many_text_matches_equal_model() {
         target: SortTarget::Score,
         is_descending: true,
         is_missing_first: false,
+        mode: None,
     };
     let sorts = [
         vec![],

@@ -47,6 +47,8 @@ fn knn_clauses_that_outlast_the_snapshot_retention_match_the_same_rows() {
                 sort: Vec::new(),
                 search_after: None,
                 statistics: Default::default(),
+                post_filter: None,
+                collapse_field: None,
                 count_limit: u64::MAX,
                 source_filter: Default::default(),
                 aggregations: Vec::new(),

@@ -1,11 +1,18 @@
-//! The buckets of a histogram.
+//! `histogram`. Until the merge, the key of a bucket is its index.
 //!
 //! Invariant: a value is in the last bucket whose key is not above it, when that key is converted like the bound of
 //! a query. The quotient of value and interval can miss that bucket by one, because both are rounded.
 
+use freshdex_core::Result;
+use freshdex_core::aggregation::{AggregationResult, Histogram};
 use freshdex_core::schema::FieldKind;
+use freshdex_core::value::Scalar;
 use freshdex_shard::decode_float;
 
+use super::Aggregator;
+use crate::aggregation::collect::{Collector, ShardInput};
+use crate::aggregation::counts::Bucketing;
+use crate::aggregation::merge::Merger;
 use crate::simd::run_vectorized;
 
 /// Every `f64` of at least this magnitude is an integer, and every integer up to it is an `f64`.
@@ -15,21 +22,63 @@ const LARGE_INDEX_BIAS: i64 = (MAX_EXACT_INTEGER as f64).to_bits() as i64 - MAX_
 /// A scaled key this close to an integer differs from it only by rounding errors.
 const SCALED_KEY_TOLERANCE: f64 = 1e-6;
 
-#[derive(Clone, Copy)]
-pub(super) struct Histogram {
-    pub interval: f64,
-    pub offset: f64,
+impl Aggregator for Histogram {
+    fn prepare_collector<'a>(&'a self, input: ShardInput<'a>) -> Result<Collector<'a>> {
+        let Self {
+            interval, offset, ..
+        } = *self;
+        let values = input.open_numbers()?;
+        if interval.is_nan() || interval <= 0.0 {
+            return Err(input.create_error(&format!("needs a positive interval, not {interval}")));
+        }
+        let buckets = Buckets {
+            interval,
+            offset,
+            kind: values.attribute.kind,
+        };
+        Ok(Box::new(move |rows, writer| {
+            writer.write_histogram(values, &buckets, rows)
+        }))
+    }
+
+    fn merge_partials(&self, merger: Merger<'_>) -> Result<AggregationResult> {
+        let mut buckets = merger.select_ascending_buckets(self.minimum_row_count)?;
+        if let (0, Some([first, last])) = (self.minimum_row_count, buckets.get_key_range()) {
+            buckets.fill_gaps(first..=last)?;
+        }
+        let convert_key = |key| match key {
+            Scalar::Integer(index) => Some(convert_index(self, index))
+                .filter(|edge| edge.is_finite())
+                .map(Scalar::Float),
+            _ => None,
+        };
+        for key in buckets.list_keys_mut() {
+            *key = convert_key(key.clone()).ok_or_else(|| {
+                merger.create_error(&format!(
+                    "has a value whose bucket of [interval] {:e} is outside of the range of a double",
+                    self.interval
+                ))
+            })?;
+        }
+        buckets.merge_children()
+    }
 }
 
-impl Histogram {
-    /// Replaces `indexes` with the index of the bucket of each of `values`.
-    pub fn compute_indexes(self, kind: FieldKind, values: &[i64], indexes: &mut Vec<i64>) {
+#[derive(Clone, Copy)]
+struct Buckets {
+    interval: f64,
+    offset: f64,
+    kind: FieldKind,
+}
+
+impl Bucketing for Buckets {
+    fn compute_keys(&self, values: &[i64], indexes: &mut Vec<i64>) {
         indexes.resize(values.len(), 0);
         let pairs = indexes.iter_mut().zip(values);
         // Each arm has a constant kind, so its loop has no branch.
         run_vectorized(
             #[inline(always)]
-            || match kind {
+            || match self.kind {
                 FieldKind::Float => {
                     for (index, &cell) in pairs {
                         let number = decode_float(cell);
@@ -58,7 +107,9 @@ impl Histogram {
             },
         );
     }
+}
 
+impl Buckets {
     /// `number` is in the user's units. `convert_key` converts a key to the units and precision of `indexed_value`.
     #[inline(always)]
     fn find_index(self, number: f64, indexed_value: f64, convert_key: impl Fn(f64) -> f64) -> i64 {
@@ -70,16 +121,16 @@ impl Histogram {
         let decrement = if lower > indexed_value { 1.0 } else { 0.0 };
         convert_to_index(estimate + increment - decrement)
     }
+}
 
-    /// Returns the key of the bucket with this [`convert_to_index`] result. It is infinite if the quotient overflowed.
-    pub fn get_key(self, index: i64) -> f64 {
-        let quotient = if index.abs() <= MAX_EXACT_INTEGER {
-            index as f64
-        } else {
-            f64::from_bits((index.abs() + LARGE_INDEX_BIAS) as u64).copysign(index as f64)
-        };
-        quotient * self.interval + self.offset
-    }
+/// Returns the lower edge of the bucket with this [`convert_to_index`] result. It is infinite if the quotient overflowed.
+fn convert_index(histogram: &Histogram, index: i64) -> f64 {
+    let quotient = if index.abs() <= MAX_EXACT_INTEGER {
+        index as f64
+    } else {
+        f64::from_bits((index.abs() + LARGE_INDEX_BIAS) as u64).copysign(index as f64)
+    };
+    quotient * histogram.interval + histogram.offset
 }
 
 /// Numbers the integral `f64` values consecutively, so that distinct quotients never share a bucket.

@@ -1,0 +1,140 @@
+//! `date_histogram`.
+//!
+//! Calendar arithmetic is too slow for each row, so a cache maps slots of time to the at most two buckets in each.
+//! Buckets are numbered as they are found, which lets an array count them.
+
+use std::cell::{Cell, RefCell};
+
+use foldhash::HashMap;
+use freshdex_core::Result;
+use freshdex_core::aggregation::{AggregationResult, DateHistogram};
+use freshdex_core::date::DateBuckets;
+
+use super::Aggregator;
+use crate::Budget;
+use crate::aggregation::collect::{Collector, ShardInput};
+use crate::aggregation::counts::Bucketing;
+use crate::aggregation::merge::Merger;
+
+const SLOT_COUNT: usize = 4096;
+
+/// Estimated cost of filling one slot.
+const SLOT_NANOS: u64 = 500;
+
+impl Aggregator for DateHistogram {
+    fn prepare_collector<'a>(&'a self, input: ShardInput<'a>) -> Result<Collector<'a>> {
+        let values = input.open_numbers()?;
+        let cache = BucketCache {
+            buckets: &self.buckets,
+            budget: values.budget,
+            state: RefCell::default(),
+            invalid_millis: Cell::new(None),
+        };
+        Ok(Box::new(move |rows, writer| {
+            writer.write_histogram(values, &cache, rows)?;
+            cache.invalid_millis.get().map_or(Ok(()), |millis| {
+                Err(input.create_error(&format!(
+                    "has the value {millis}, which is outside of the years -9999 to 9999"
+                )))
+            })
+        }))
+    }
+
+    fn merge_partials(&self, merger: Merger<'_>) -> Result<AggregationResult> {
+        let mut buckets = merger.select_ascending_buckets(self.minimum_row_count)?;
+        let [min_key, max_key] = self.extended_bounds;
+        let key_range = buckets.get_key_range();
+        let first_key = key_range
+            .map(|[first, _]| first)
+            .into_iter()
+            .chain(min_key)
+            .min();
+        let last_key = key_range.map(|[_, last]| last).max(max_key);
+        if self.minimum_row_count == 0 {
+            let keys = std::iter::successors(first_key, |&key| self.buckets.find_next_key(key));
+            buckets.fill_gaps(keys.take_while(|&key| Some(key) <= last_key))?;
+        }
+        if self.is_descending {
+            buckets.reverse_order();
+        }
+        buckets.merge_children()
+    }
+}
+
+/// Two consecutive buckets. The default contains no instant.
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    /// Their keys, and that of the next bucket.
+    edges: [i64; 3],
+    numbers: [u32; 2],
+}
+
+#[derive(Default)]
+struct CacheState {
+    slots: Vec<Slot>,
+    /// The key of each bucket number.
+    keys: Vec<i64>,
+    numbers: HashMap<i64, u32>,
+}
+
+struct BucketCache<'a> {
+    buckets: &'a DateBuckets,
+    budget: &'a Budget<'a>,
+    state: RefCell<CacheState>,
+    /// A value without a bucket.
+    invalid_millis: Cell<Option<i64>>,
+}
+
+impl BucketCache<'_> {
+    /// Returns the buckets around `millis`, whose slot starts at `slot_start`.
+    #[cold]
+    fn create_slot(&self, state: &mut CacheState, millis: i64, slot_start: i64) -> Slot {
+        // The budget remembers a failure, and the scan ends after its current batch.
+        _ = self.budget.charge_work(SLOT_NANOS);
+        let find_next_key = |key| {
+            self.buckets
+                .find_next_key(key)
+                .unwrap_or(millis.saturating_add(1).max(key))
+        };
+        let key = self.buckets.find_key(millis).unwrap_or_else(|| {
+            self.invalid_millis.set(Some(millis));
+            millis
+        });
+        let next_key = find_next_key(key);
+        let edges = match key > slot_start {
+            true => [self.buckets.find_key(key - 1).unwrap_or(key), key, next_key],
+            false if next_key <= millis.saturating_add(1) => [key, key, next_key],
+            false => [key, next_key, find_next_key(next_key)],
+        };
+        let numbers = [edges[0], edges[1]].map(|key| {
+            *state.numbers.entry(key).or_insert_with(|| {
+                state.keys.push(key);
+                state.keys.len() as u32 - 1
+            })
+        });
+        Slot { edges, numbers }
+    }
+}
+
+impl Bucketing for BucketCache<'_> {
+    fn compute_keys(&self, values: &[i64], keys: &mut Vec<i64>) {
+        let state = &mut *self.state.borrow_mut();
+        state.slots.resize(SLOT_COUNT, Slot::default());
+        let slot_bits = self.buckets.interval.get_min_millis().ilog2();
+        keys.resize(values.len(), 0);
+        for (key, &millis) in keys.iter_mut().zip(values) {
+            let index = (millis >> slot_bits) as usize % SLOT_COUNT;
+            let [start, _, end] = state.slots[index].edges;
+            if !(start..end).contains(&millis) {
+                state.slots[index] =
+                    self.create_slot(state, millis, millis >> slot_bits << slot_bits);
+            }
+            let slot = &state.slots[index];
+            *key = slot.numbers[usize::from(millis >= slot.edges[1])].into();
+        }
+    }
+
+    fn export_key(&self, number: i64) -> i64 {
+        self.state.borrow().keys[number as usize]
+    }
+}

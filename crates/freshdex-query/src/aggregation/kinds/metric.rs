@@ -1,0 +1,83 @@
+//! `min`, `max`, `sum`, `avg` and `stats`, which all compute the same statistics.
+
+use freshdex_core::Result;
+use freshdex_core::aggregation::{AggregationResult, Metric, Statistics};
+use freshdex_core::schema::FieldKind;
+use freshdex_shard::decode_float;
+
+use super::Aggregator;
+use crate::aggregation::EMPTY_STATISTICS;
+use crate::aggregation::collect::{Collector, ShardInput};
+use crate::aggregation::merge::Merger;
+use crate::aggregation::partial::{PartialReader, PartialStatistics};
+use crate::aggregation::sum::CompensatedSum;
+use crate::aggregation::values::Values;
+use crate::row_set::RowSet;
+use crate::simd::run_vectorized;
+
+impl Aggregator for Metric {
+    fn prepare_collector<'a>(&'a self, input: ShardInput<'a>) -> Result<Collector<'a>> {
+        let values = input.open_numbers()?;
+        Ok(Box::new(move |rows, writer| {
+            let statistics = PartialStatistics::from(compute_statistics(values, rows)?);
+            writer.output.write_value(&statistics);
+            Ok(())
+        }))
+    }
+
+    fn merge_partials(&self, merger: Merger<'_>) -> Result<AggregationResult> {
+        merge_statistics(merger.partials).map(AggregationResult::Statistics)
+    }
+}
+
+fn compute_statistics(source: Values<'_>, rows: &RowSet) -> Result<Statistics> {
+    let (mut value_count, mut min, mut max) = (0, i64::MAX, i64::MIN);
+    let mut integer_sum = 0_i128;
+    let mut float_sum = CompensatedSum::default();
+    source.visit_batches(rows, |_, values, _| {
+        value_count += values.len() as u64;
+        // The halves of the values are summed apart, which cannot overflow and vectorizes.
+        let add_value = |(min, max, high_sum, low_sum): (i64, i64, i64, i64), &value: &i64| {
+            (
+                min.min(value),
+                max.max(value),
+                high_sum + (value >> 32),
+                low_sum + i64::from(value as u32),
+            )
+        };
+        let (high_sum, low_sum);
+        (min, max, high_sum, low_sum) =
+            run_vectorized(|| values.iter().fold((min, max, 0, 0), add_value));
+        if source.attribute.is_float() {
+            float_sum.add_terms(values, decode_float);
+        } else {
+            integer_sum += (i128::from(high_sum) << 32) + i128::from(low_sum);
+        }
+    })?;
+    let sum = match source.attribute.kind {
+        _ if value_count == 0 => return Ok(EMPTY_STATISTICS),
+        FieldKind::ScaledFloat { scaling_factor } => integer_sum as f64 / scaling_factor,
+        FieldKind::Float | FieldKind::Double => float_sum.get_total(),
+        _ => integer_sum as f64,
+    };
+    Ok(Statistics {
+        value_count,
+        min: source.attribute.convert_to_number(min),
+        max: source.attribute.convert_to_number(max),
+        sum,
+    })
+}
+
+fn merge_statistics(partials: Vec<PartialReader<'_>>) -> Result<Statistics> {
+    let mut total = EMPTY_STATISTICS;
+    let mut sum = CompensatedSum::default();
+    for mut partial in partials {
+        let partial = Statistics::from(partial.read_value::<PartialStatistics>()?);
+        total.value_count += partial.value_count;
+        total.min = total.min.min(partial.min);
+        total.max = total.max.max(partial.max);
+        sum.add_terms(&[partial.sum], |term| term);
+    }
+    total.sum = sum.get_total();
+    Ok(total)
+}

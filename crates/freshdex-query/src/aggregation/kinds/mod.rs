@@ -1,0 +1,35 @@
+//! The aggregation types. Each is one file that implements [`Aggregator`] for its parameters.
+
+mod cardinality;
+mod date_histogram;
+mod filter;
+mod histogram;
+mod metric;
+mod range;
+mod terms;
+
+use freshdex_core::Result;
+use freshdex_core::aggregation::{AggregationKind, AggregationResult};
+
+use super::collect::{Collector, ShardInput};
+use super::merge::Merger;
+
+pub(super) trait Aggregator {
+    /// Binds the aggregation to a shard. The result writes one partial result for each set of rows that it gets.
+    fn prepare_collector<'a>(&'a self, input: ShardInput<'a>) -> Result<Collector<'a>>;
+
+    /// Combines the partial results of those shards that have the parent bucket, which can be none.
+    fn merge_partials(&self, merger: Merger<'_>) -> Result<AggregationResult>;
+}
+
+pub(super) fn get_aggregator(kind: &AggregationKind) -> &dyn Aggregator {
+    match kind {
+        AggregationKind::Terms(terms) => terms,
+        AggregationKind::Range(ranges) => ranges,
+        AggregationKind::Histogram(histogram) => histogram,
+        AggregationKind::DateHistogram(histogram) => &**histogram,
+        AggregationKind::Filter(query) => query,
+        AggregationKind::Metric(metric) => metric,
+        AggregationKind::Cardinality(cardinality) => cardinality,
+    }
+}

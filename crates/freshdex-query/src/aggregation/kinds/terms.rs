@@ -1,0 +1,155 @@
+//! `terms`. A shard returns every term that can be in the response, so counts are exact on any number of shards.
+
+use foldhash::HashSet;
+use freshdex_core::Result;
+use freshdex_core::aggregation::{AggregationResult, TermSet, Terms, TermsOrder};
+use regex_automata::meta::Regex;
+
+use super::Aggregator;
+use crate::aggregation::BUCKET_NANOS;
+use crate::aggregation::collect::{Collector, ShardInput};
+use crate::aggregation::counts::{BucketCount, BucketCounter};
+use crate::aggregation::merge::{Merger, compare_terms};
+use crate::aggregation::partial::KeyKind;
+use crate::aggregation::term_pattern::compile_pattern;
+use crate::aggregation::values::Values;
+use crate::filter::Filter;
+use crate::filter::access::AccessPlan;
+use crate::rank::top_buffer::TopBuffer;
+use crate::row_set::BATCH_ROW_COUNT;
+
+/// Estimated costs of compiling a pattern, and of matching one byte.
+const PATTERN_NANOS: u64 = 100_000;
+const BYTE_NANOS: u64 = 20;
+
+impl Aggregator for Terms {
+    fn prepare_collector<'a>(&'a self, input: ShardInput<'a>) -> Result<Collector<'a>> {
+        let values = input.open_values()?;
+        let counter = BucketCounter {
+            values,
+            bucketing: None,
+        };
+        let mut matchers = Vec::new();
+        for (set, is_included) in [(&self.include, true), (&self.exclude, false)] {
+            if let Some(set) = set {
+                matchers.push((TermMatcher::new(input, values, set)?, is_included));
+            }
+        }
+        let key_kind = match values.attribute {
+            attribute if attribute.dictionary.is_some() => KeyKind::String,
+            attribute if attribute.is_float() => KeyKind::Float,
+            _ => KeyKind::Integer,
+        };
+        let is_only_shard = input.context.snapshot.get_definition().get_shard_count() == 1;
+        let is_local_order_final = is_only_shard
+            || self.order != TermsOrder::CountDescending && self.minimum_row_count <= 1;
+        Ok(Box::new(move |rows, writer| {
+            let mut counts = if self.minimum_row_count == 0 {
+                let all_rows = AccessPlan::new(input.context, &Filter::ALL).collect_matches()?;
+                counter.count_with_empty_buckets(rows, &all_rows)?
+            } else {
+                counter.count_buckets(rows)?
+            };
+            for (matcher, is_included) in &matchers {
+                counts = matcher.select_terms(values, &counts, *is_included)?;
+            }
+            let mut other_row_count = 0;
+            if is_local_order_final && counts.len() > self.bucket_limit as usize {
+                other_row_count = prune_terms(self, values, &mut counts)?;
+            }
+            writer.start_buckets(key_kind, other_row_count);
+            writer.write_counted_buckets(counter, rows, &counts)
+        }))
+    }
+
+    fn merge_partials(&self, merger: Merger<'_>) -> Result<AggregationResult> {
+        merger
+            .select_buckets(self.bucket_limit, self.order, self.minimum_row_count)?
+            .merge_children()
+    }
+}
+
+/// Keeps the first terms of `counts`, and returns the row count of the others that reach the minimum.
+fn prune_terms(terms: &Terms, values: Values<'_>, counts: &mut Vec<BucketCount>) -> Result<u64> {
+    let get_term = |key| (values.get_keyword(key), key);
+    let compare = |left: &BucketCount, right: &BucketCount| {
+        compare_terms(terms.order, left.1.cmp(&right.1), || {
+            get_term(left.0).cmp(&get_term(right.0))
+        })
+    };
+    let mut first_terms = TopBuffer::new(terms.bucket_limit as usize);
+    let mut total_row_count = 0;
+    for &(key, row_count) in counts.iter() {
+        values.budget.charge_work(BUCKET_NANOS)?;
+        if u64::from(row_count) >= terms.minimum_row_count {
+            total_row_count += u64::from(row_count);
+            first_terms.offer_item((key, row_count), compare);
+        }
+    }
+    *counts = first_terms.into_sorted_items(compare);
+    Ok(total_row_count - counts.iter().map(|count| u64::from(count.1)).sum::<u64>())
+}
+
+enum TermMatcher {
+    Values(HashSet<i64>),
+    Pattern(Regex),
+}
+
+impl TermMatcher {
+    fn new(input: ShardInput<'_>, values: Values<'_>, set: &TermSet) -> Result<Self> {
+        match set {
+            TermSet::Values(scalars) => {
+                values
+                    .budget
+                    .charge_work(scalars.len() as u64 * BUCKET_NANOS)?;
+                let members = scalars
+                    .iter()
+                    .filter_map(|scalar| values.find_value(scalar).transpose());
+                members.collect::<Result<_>>().map(Self::Values)
+            }
+            TermSet::Pattern(pattern) => {
+                values.budget.charge_work(PATTERN_NANOS)?;
+                compile_pattern(pattern)
+                    .map(Self::Pattern)
+                    .map_err(|problem| {
+                        input.create_error(&format!(
+                            "has the regular expression [{pattern}], which {problem}"
+                        ))
+                    })
+            }
+        }
+    }
+
+    /// Returns the `counts` whose terms match, or the others unless `is_included`.
+    fn select_terms(
+        &self,
+        values: Values<'_>,
+        counts: &[BucketCount],
+        is_included: bool,
+    ) -> Result<Vec<BucketCount>> {
+        let regex = match self {
+            Self::Pattern(regex) => regex,
+            Self::Values(members) => {
+                values
+                    .budget
+                    .charge_work(counts.len() as u64 * BUCKET_NANOS)?;
+                let is_selected = |(key, _): &BucketCount| members.contains(key) == is_included;
+                return Ok(counts.iter().copied().filter(is_selected).collect());
+            }
+        };
+        let mut selected = Vec::new();
+        for counts in counts.chunks(BATCH_ROW_COUNT) {
+            values.prefetch_keywords(counts);
+            for &count in counts {
+                let keyword = values.get_keyword(count.0).unwrap_or_default();
+                values
+                    .budget
+                    .charge_work(keyword.len() as u64 * BYTE_NANOS)?;
+                if regex.is_match(keyword) == is_included {
+                    selected.push(count);
+                }
+            }
+        }
+        Ok(selected)
+    }
+}

@@ -1,0 +1,86 @@
+//! The score functions of one numeric attribute.
+
+use freshdex_core::RowId;
+use freshdex_core::function_score::{Decay, DecayCurve, FieldFunction, Modifier, ValueFactor};
+use freshdex_shard::{MISSING_CELL, MULTIPLE_CELL};
+
+use crate::filter::attribute::Attribute;
+
+/// Replaces `results` with the function's value for each row. A value that is negative or NaN is invalid.
+pub fn evaluate_function(
+    attribute: Attribute<'_>,
+    function: FieldFunction,
+    row_ids: &[RowId],
+    results: &mut Vec<f64>,
+) {
+    let mut cells = vec![0; row_ids.len()];
+    attribute.column.read_cells(row_ids, &mut cells);
+    let rows = row_ids.iter().zip(cells);
+    results.clear();
+    match function {
+        FieldFunction::ValueFactor(function) => results.extend(rows.map(|(&row_id, cell)| {
+            let number = match cell {
+                MISSING_CELL => function.missing.unwrap_or(f64::NAN),
+                MULTIPLE_CELL => {
+                    attribute.convert_to_number(attribute.column.get_values(row_id)[0])
+                }
+                value => attribute.convert_to_number(value),
+            };
+            apply_factor(function, number)
+        })),
+        FieldFunction::Decay(decay) => {
+            let apply_curve = create_curve(decay);
+            let compute_distance = |&value: &i64| {
+                ((attribute.convert_to_number(value) - decay.origin).abs() - decay.offset).max(0.0)
+            };
+            results.extend(rows.map(|(&row_id, cell)| match cell {
+                MISSING_CELL => 1.0,
+                MULTIPLE_CELL => {
+                    let mut distances: Vec<_> = attribute
+                        .column
+                        .get_values(row_id)
+                        .iter()
+                        .map(compute_distance)
+                        .collect();
+                    distances.sort_unstable_by(f64::total_cmp);
+                    let (terms, divisor) = decay.mode.select_values(&distances);
+                    apply_curve(terms.iter().sum::<f64>() / divisor as f64)
+                }
+                value => apply_curve(compute_distance(&value)),
+            }));
+        }
+    }
+}
+
+#[inline]
+fn apply_factor(function: ValueFactor, number: f64) -> f64 {
+    let product = number * f64::from(function.factor);
+    match function.modifier {
+        Modifier::None => product,
+        Modifier::Log10 { addend } => (product + f64::from(addend)).log10(),
+        Modifier::Ln { addend: 1 } => product.ln_1p(),
+        Modifier::Ln { addend } => (product + f64::from(addend)).ln(),
+        Modifier::Square => product * product,
+        Modifier::SquareRoot => product.sqrt(),
+        Modifier::Reciprocal => product.recip(),
+    }
+}
+
+fn create_curve(
+    Decay {
+        curve,
+        scale,
+        decay,
+        ..
+    }: Decay,
+) -> impl Fn(f64) -> f64 {
+    let exponent = decay.ln();
+    move |distance| {
+        let ratio = distance / scale;
+        match curve {
+            DecayCurve::Gauss => (exponent * ratio * ratio).exp(),
+            DecayCurve::Exponential => (exponent * ratio).exp(),
+            DecayCurve::Linear => (1.0 - (1.0 - decay) * ratio).max(0.0),
+        }
+    }
+}

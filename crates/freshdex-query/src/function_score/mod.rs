@@ -1,0 +1,183 @@
+//! The functions of a `function_score` query, which turn the scores of its inner query into its own.
+//!
+//! Invariant: for one row, the result never falls as the inner score rises, so it preserves upper bounds.
+
+mod field_function;
+
+use freshdex_core::function_score::{FieldFunction, FunctionScore, ScoreMode};
+use freshdex_core::{Error, Result, RowId};
+use freshdex_shard::MISSING_CELL;
+
+use self::field_function::evaluate_function;
+use crate::context::SearchContext;
+use crate::filter::Filter;
+use crate::filter::attribute::Attribute;
+
+/// Estimated cost of reading a cell and evaluating a function of it.
+const FUNCTION_NANOS: u64 = 15;
+
+struct Function<'a> {
+    filter: Filter<'a>,
+    weight: f64,
+    field_function: Option<(Attribute<'a>, FieldFunction)>,
+}
+
+pub(crate) struct ScoreFunctions<'a> {
+    functions: Vec<Function<'a>>,
+    score_mode: ScoreMode,
+    boost_mode: ScoreMode,
+    max_boost: f64,
+    context: SearchContext<'a>,
+}
+
+/// The functions that apply to one row.
+#[derive(Clone, Copy, Default)]
+struct Accumulator {
+    value: Option<f64>,
+    weight_sum: f64,
+}
+
+impl<'a> ScoreFunctions<'a> {
+    /// `filters` are those of `query`, compiled.
+    pub fn new(
+        context: SearchContext<'a>,
+        query: &FunctionScore,
+        filters: Vec<Filter<'a>>,
+    ) -> Result<Self> {
+        let mut functions = Vec::with_capacity(filters.len());
+        for (function, filter) in query.functions.iter().zip(filters) {
+            let open_attribute = |(field_id, function)| {
+                Attribute::open(context.snapshot, field_id).map(|attribute| (attribute, function))
+            };
+            functions.push(Function {
+                filter,
+                weight: function.weight.into(),
+                field_function: function.field_function.map(open_attribute).transpose()?,
+            });
+        }
+        Ok(Self {
+            functions,
+            score_mode: query.score_mode,
+            boost_mode: query.boost_mode,
+            max_boost: query.max_boost.into(),
+            context,
+        })
+    }
+
+    pub fn estimate_row_nanos(&self) -> u64 {
+        let estimate_function =
+            |function: &Function<'_>| FUNCTION_NANOS * (function.filter.count_leaves() + 1);
+        self.functions.iter().map(estimate_function).sum()
+    }
+
+    /// Replaces the inner score of each row with its final one. An invalid function value fails the search, unless the
+    /// scores are bounds, whose rows need not match.
+    pub fn apply_functions(&self, row_ids: &[RowId], scores: &mut [f32], are_bounds: bool) {
+        let mut accumulators = vec![Accumulator::default(); row_ids.len()];
+        let mut values = Vec::new();
+        for function in &self.functions {
+            let (matching_rows, positions) = function.filter.locate_matches(row_ids);
+            match function.field_function {
+                Some((attribute, function)) => {
+                    evaluate_function(attribute, function, &matching_rows, &mut values)
+                }
+                None => values = vec![1.0; positions.len()],
+            }
+            for (position, mut value) in positions.into_iter().zip(values.iter().copied()) {
+                let accumulator = &mut accumulators[position];
+                if value.is_nan() || value < 0.0 {
+                    let is_used =
+                        self.score_mode != ScoreMode::First || accumulator.value.is_none();
+                    if is_used && !are_bounds {
+                        self.context.budget.fail_search(|| {
+                            self.create_value_error(function, row_ids[position], value)
+                        });
+                    }
+                    value = f64::MAX;
+                }
+                let value = value.min(f32::MAX.into()) * function.weight;
+                accumulator.value = Some(accumulator.value.map_or(value, |earlier| {
+                    combine_values(self.score_mode, earlier, value)
+                }));
+                accumulator.weight_sum += function.weight;
+            }
+        }
+        for (score, Accumulator { value, weight_sum }) in scores.iter_mut().zip(accumulators) {
+            let factor = match (self.score_mode, value) {
+                (_, None) => 1.0,
+                (ScoreMode::Sum | ScoreMode::Average, _) if weight_sum == 0.0 => 1.0,
+                (ScoreMode::Average, Some(sum)) => sum / weight_sum,
+                (_, Some(value)) => value,
+            };
+            *score = self.apply_factor(*score, factor);
+        }
+    }
+
+    /// Returns an upper bound on the final score of any row whose inner score is at most `inner_bound`.
+    pub fn compute_bound(&self, inner_bound: f32) -> f32 {
+        let compute_max_value = |function: &Function<'_>| {
+            let max_value = match function.field_function {
+                Some((_, FieldFunction::ValueFactor(_))) => f64::MAX,
+                _ => 1.0,
+            };
+            match self.score_mode {
+                ScoreMode::Average => max_value,
+                ScoreMode::Multiply if !function.filter.is_all() => {
+                    (max_value * function.weight).max(1.0)
+                }
+                _ => max_value * function.weight,
+            }
+        };
+        let max_values = self.functions.iter().map(compute_max_value);
+        let max_factor: f64 = match self.score_mode {
+            ScoreMode::Multiply => return self.apply_factor(inner_bound, max_values.product()),
+            ScoreMode::Sum => max_values.sum(),
+            _ => max_values.fold(0.0, f64::max),
+        };
+        self.apply_factor(inner_bound, max_factor.max(1.0))
+    }
+
+    #[inline]
+    fn apply_factor(&self, inner_score: f32, factor: f64) -> f32 {
+        let score = combine_values(
+            self.boost_mode,
+            factor.min(self.max_boost),
+            inner_score.into(),
+        );
+        let score = if self.boost_mode == ScoreMode::Average {
+            score / 2.0
+        } else {
+            score
+        };
+        // A negative zero would sort below a positive one.
+        (score as f32).abs().min(f32::MAX)
+    }
+
+    fn create_value_error(&self, function: &Function<'_>, row_id: RowId, value: f64) -> Error {
+        let key = self.context.snapshot.get_key(row_id).unwrap_or_default();
+        let problem = match function.field_function {
+            Some((attribute, FieldFunction::ValueFactor(factor)))
+                if factor.missing.is_none()
+                    && attribute.column.get_cell(row_id) == MISSING_CELL =>
+            {
+                format!("has no value in field [{}]; set [missing]", attribute.name)
+            }
+            _ => format!("gets the score {value}, which must not be negative or NaN"),
+        };
+        Error::invalid_request(format!(
+            "[field_value_factor] failed: document [{key}] {problem}"
+        ))
+    }
+}
+
+/// Returns the sum for an average.
+#[inline]
+fn combine_values(mode: ScoreMode, first: f64, second: f64) -> f64 {
+    match mode {
+        ScoreMode::Multiply => first * second,
+        ScoreMode::Sum | ScoreMode::Average => first + second,
+        ScoreMode::First => first,
+        ScoreMode::Min => first.min(second),
+        ScoreMode::Max => first.max(second),
+    }
+}
