@@ -34,10 +34,11 @@ EncodedRequest = tuple[str, str, bytes | None]
 
 
 class CpuMeter:
-    """Measures a node's CPU time since its creation, without the threads that never work for a query."""
+    """Measures a node's CPU time since its creation, by default without the threads that never work for a query."""
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, excluded_threads: re.Pattern[str] = BACKGROUND_THREAD_PATTERN) -> None:
         self._node = node
+        self._excluded_threads = excluded_threads
         self._start_time, self._start_nanoseconds = time.monotonic(), self._read_thread_nanoseconds()
 
     def _read_thread_nanoseconds(self) -> dict[str, int]:
@@ -45,7 +46,7 @@ class CpuMeter:
         for thread in Path(f"/proc/{self._node.pid}/task").iterdir():
             # A thread can end at any time.
             with suppress(FileNotFoundError, ProcessLookupError):
-                if not BACKGROUND_THREAD_PATTERN.match((thread / "comm").read_text()):
+                if not self._excluded_threads.match((thread / "comm").read_text()):
                     nanoseconds[thread.name] = int((thread / "schedstat").read_text().split()[0])
         return nanoseconds
 
@@ -176,35 +177,40 @@ def format_samples(samples: list[float]) -> str:
     return f"{median} ({low} to {high})" if len(samples) > 1 else median
 
 
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+def create_option_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--freshdex", type=Path, default=REPOSITORY_ROOT / "target/release/freshdex", help="the binary")
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=SYSTEMS, help="run at the same time")
     parser.add_argument("--rows", type=int, default=200_000, help="rows in the index")
     parser.add_argument("--shards", type=int, default=1, help="number_of_shards on both systems")
     parser.add_argument("--cores", type=int, default=3, help="CPUs of each system")
-    parser.add_argument("--write-rate", type=int, default=500, help="writes per second during the queries")
     parser.add_argument("--features", default="", help="regular expression that selects features by name")
     parser.add_argument("--rounds", type=int, default=5, help="measured slices per feature")
-    parser.add_argument("--warmup-queries", type=int, default=100_000, help="for the caches and the JIT compiler")
-    parser.add_argument("--settle-seconds", type=float, default=10, help="time between the load and the first query")
     parser.add_argument("--seed", type=int, default=1, help="seed of the rows and the queries")
-    return parser.parse_args()
+    return parser
 
 
-def main() -> None:
-    options = parse_options()
-    with ProcessPoolExecutor(len(options.systems)) as pool:
-        results = list(pool.map(measure_system, options.systems, itertools.repeat(options)))
-    print(f"{options.rows:,} rows; CPU time per query in µs, median (range)\n")
+def print_table(systems: list[str], results: list[dict[str, list[float]]]) -> None:
     has_ratio = len(results) == 2
-    header = ["Feature", *options.systems, *(["Ratio"] if has_ratio else [])]
+    header = ["Feature", *systems, *(["Ratio"] if has_ratio else [])]
     print(f"| {' | '.join(header)} |\n{'|---' * len(header)}|")
     for name in results[0]:
         cells = [name, *(format_samples(samples[name]) for samples in results)]
         if has_ratio:
             cells.append(f"{statistics.median(results[0][name]) / statistics.median(results[1][name]):.2f}")
         print(f"| {' | '.join(cells)} |")
+
+
+def main() -> None:
+    parser = create_option_parser(__doc__)
+    parser.add_argument("--write-rate", type=int, default=500, help="writes per second during the queries")
+    parser.add_argument("--warmup-queries", type=int, default=100_000, help="for the caches and the JIT compiler")
+    parser.add_argument("--settle-seconds", type=float, default=10, help="time between the load and the first query")
+    options = parser.parse_args()
+    with ProcessPoolExecutor(len(options.systems)) as pool:
+        results = list(pool.map(measure_system, options.systems, itertools.repeat(options)))
+    print(f"{options.rows:,} rows; CPU time per query in µs, median (range)\n")
+    print_table(options.systems, results)
 
 
 if __name__ == "__main__":

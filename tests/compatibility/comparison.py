@@ -48,7 +48,7 @@ def normalize_value(value: Json, is_search: bool, compares_scores: bool) -> Json
         if name == "_source":
             # Difference "`_source`": parsed values are compared, not bytes.
             result[name] = member
-        elif name == "error":
+        elif name in ("error", "cause"):
             result[name] = normalize_error(member, is_search)
         elif name == "_seq_no":
             # Difference "`_seq_no`, `_primary_term`": conditional writes test the values.

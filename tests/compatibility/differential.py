@@ -19,6 +19,7 @@ from catalog_cases import list_catalog_cases
 from comparison import compare_responses
 from documents import KEYS, MAPPING
 from edge_cases import INDEX_NAME, list_edge_cases
+from long_requests import Dialogue, create_load_request, list_dialogues, list_long_requests
 from reads import ReadGenerator
 from scripted_updates import ScriptGenerator
 from servers import REPOSITORY_ROOT, Connection, Json, Node, Request, Response, run_freshdex, run_opensearch
@@ -65,6 +66,14 @@ class IndexTest:
 
     def compare_request(self, request: Request) -> Response:
         return self.compare_write(lambda _: request)
+
+    def compare_dialogue(self, dialogue: Dialogue) -> None:
+        actual, expected = (
+            Response(200, dialogue(connection)) for connection in (next(self.freshdex), self.opensearch)
+        )
+        request = Request("DIALOGUE", repr(dialogue))
+        if details := compare_responses(request, actual, expected, compares_scores=False):
+            self.mismatches.append(Mismatch(request, details))
 
     def compare_reads(self, read_count: int) -> None:
         # Difference "A write is searchable": only OpenSearch is refreshed.
@@ -113,6 +122,11 @@ def run_tests(options: argparse.Namespace, freshdex_nodes: list[Node], opensearc
     tests.append(IndexTest("scripts", options.seed, freshdex_nodes, opensearch_node))
     for request in ScriptGenerator(tests[-1].random).list_requests(options.requests // 10):
         tests[-1].compare_request(request)
+    for request in list_long_requests():
+        tests[-1].compare_request(request)
+    for dialogue in list_dialogues():
+        tests[-1].compare_request(create_load_request())
+        tests[-1].compare_dialogue(dialogue)
     mismatches = [mismatch for test in tests for mismatch in test.mismatches]
     for mismatch in mismatches[:MAX_PRINTED_MISMATCHES]:
         request = mismatch.request

@@ -16,6 +16,7 @@ use crate::access::check_role;
 use crate::admission::{ReadAdmission, ReadPermit};
 use crate::body::{BodyReader, discard_body};
 use crate::budget::MemoryBudget;
+use crate::contexts::{BackgroundThread, Contexts};
 use crate::credentials::Credentials;
 use crate::error::ApiError;
 use crate::filter_path::FilterPath;
@@ -38,6 +39,8 @@ pub struct Api {
     /// Fails the readiness endpoint. Other requests are still served.
     pub is_stopping: AtomicBool,
     pub credentials: Credentials,
+    pub contexts: Contexts,
+    pub background: BackgroundThread,
     max_bulk_bytes: u64,
 }
 
@@ -47,6 +50,7 @@ impl Api {
         args: &ApiArgs,
         listen_address: SocketAddr,
     ) -> anyhow::Result<Arc<Self>> {
+        let (background, start_background_thread) = BackgroundThread::prepare_thread();
         let api = Arc::new(Self {
             service,
             metrics: Metrics::new()?,
@@ -55,8 +59,11 @@ impl Api {
             response_budget: MemoryBudget::new("responses", args.max_in_flight_mib),
             is_stopping: AtomicBool::new(false),
             credentials: Credentials::load_files(args, listen_address)?,
+            contexts: Contexts::default(),
+            background,
             max_bulk_bytes: u64::from(args.max_body_mib) << 20,
         });
+        start_background_thread(&api)?;
         let weak_api = Arc::downgrade(&api);
         api.service.set_report_source(Box::new(move || {
             let api = weak_api.upgrade()?;
@@ -143,6 +150,7 @@ impl Api {
 
         let mut request = Request {
             api: self,
+            role,
             route,
             parameters,
             filter_path,

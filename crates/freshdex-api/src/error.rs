@@ -139,6 +139,15 @@ impl ApiError {
         }
     }
 
+    /// Returns the object of [`Self::write_cause`].
+    pub(crate) fn describe_cause(&self) -> serde_json::Value {
+        let mut description = serde_json::json!({"type": self.error_type, "reason": self.reason});
+        if let Some(cause) = &self.cause {
+            description["caused_by"] = cause.describe_cause();
+        }
+        description
+    }
+
     /// Appends `"error":{...}` with a root cause.
     pub(crate) fn write_error_member(&self, output: &mut JsonBuffer) {
         self.write_cause(output.push_raw(r#""error":{"root_cause":[{"#));

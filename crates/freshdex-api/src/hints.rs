@@ -29,6 +29,8 @@ pub fn check_hint(endpoint: Endpoint, name: &str, value: &JsonValue<'_>) -> Resu
                 Endpoint::CatIndices | Endpoint::CatShards | Endpoint::CatAliases
             ) || text.eq_ignore_ascii_case("json")
         }
+        "group_by" => text == "nodes",
+        "slices" => text == "auto" || text.parse::<u16>().is_ok(),
         "level" => text == "cluster",
         "ignore_unavailable" => !(parse_flag(name, value)? && endpoint.is_read()),
         "flat_settings" | "include_defaults" | "include_type_name" => !parse_flag(name, value)?,

@@ -9,6 +9,8 @@ mod admission;
 mod args;
 mod body;
 mod budget;
+mod by_query;
+mod contexts;
 mod credentials;
 mod dispatch;
 mod error;

@@ -1,5 +1,7 @@
 //! The fixed limits of a request. `docs/api.md` lists them with the configurable ones.
 
+use std::time::Duration;
+
 use freshdex_core::{Error, Result};
 
 /// The largest body of any request other than `_bulk`.
@@ -33,6 +35,11 @@ pub const MAX_BUCKET_COUNT: u32 = 65_535;
 pub const MAX_RANGE_COUNT: usize = 1000;
 /// The characters of `include` or `exclude`.
 pub const MAX_REGEX_LENGTH: usize = 1000;
+pub const MAX_DOC_VALUE_FIELD_COUNT: usize = 100;
+/// Of a scroll or a point in time.
+pub const MAX_KEEP_ALIVE: Duration = Duration::from_hours(24);
+/// The scrolls or points in time that one request closes.
+pub const MAX_CLOSED_CONTEXT_COUNT: usize = 1000;
 
 /// Fails if `count` exceeds `limit`.
 #[inline]

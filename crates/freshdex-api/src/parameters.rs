@@ -41,6 +41,16 @@ impl Parameters {
         Ok(parameters)
     }
 
+    /// Reverses [`Self::parse_query`].
+    pub fn format_query(&self) -> String {
+        let pairs = self
+            .list_values()
+            .map(|(name, value)| (name, value.get_scalar_text().unwrap_or_default()));
+        form_urlencoded::Serializer::new(String::new())
+            .extend_pairs(pairs)
+            .finish()
+    }
+
     pub fn list_values(&self) -> impl Iterator<Item = (&'static str, &JsonValue<'static>)> {
         self.0.iter().map(|(name, value)| (*name, value))
     }

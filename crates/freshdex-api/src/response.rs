@@ -103,6 +103,14 @@ impl JsonBuffer {
             .push_raw(r#","_primary_term":1"#)
     }
 
+    /// Appends the `_source` member, unless `source_json` is empty.
+    #[inline]
+    pub fn push_source(&mut self, source_json: &[u8]) {
+        if !source_json.is_empty() {
+            self.push_raw(r#","_source":"#).push_raw(source_json);
+        }
+    }
+
     /// Appends the `_shards` member of a request that succeeded on all of `shard_count` shards.
     pub fn push_shards(&mut self, shard_count: u32) -> &mut Self {
         self.push_raw(r#""_shards":{"total":"#)

@@ -60,6 +60,17 @@ pub enum Endpoint {
     Refresh,
     Flush,
     ForceMerge,
+    ContinueScroll,
+    CloseScrolls,
+    OpenPointInTime,
+    ClosePointsInTime,
+    CloseAllPointsInTime,
+    ListPointsInTime,
+    UpdateByQuery,
+    DeleteByQuery,
+    GetTask,
+    ListTasks,
+    CancelTasks,
     OpenExport,
     ReadExportPage,
     CloseExport,
@@ -127,6 +138,10 @@ fn match_segments<'a>(
     use Endpoint::*;
     let (index_name, segments) = match segments {
         ["metrics"] => (None, segments),
+        ["_search", "scroll" | "point_in_time", ..] | ["_tasks", ..] => {
+            let (endpoint, id) = match_context_segments(method, segments)?;
+            return Some((endpoint, None, id));
+        }
         ["_freshdex", "export", index_name] if method == "POST" => {
             return Some((OpenExport, Some(index_name), None));
         }
@@ -154,6 +169,9 @@ fn match_segments<'a>(
         ("GET", Some(_), ["_doc", _]) => GetDocument,
         ("GET", Some(_), ["_source", _]) => GetSource,
         ("GET" | "POST", _, ["_search"]) => Search,
+        ("POST", Some(_), ["_search", "point_in_time"]) => OpenPointInTime,
+        ("POST", Some(_), ["_update_by_query"]) => UpdateByQuery,
+        ("POST", Some(_), ["_delete_by_query"]) => DeleteByQuery,
         ("GET" | "POST", _, ["_mget"]) => MultiGet,
         ("GET" | "POST", _, ["_msearch"]) => MultiSearch,
         ("GET" | "POST", _, ["_count"]) => Count,
@@ -220,6 +238,30 @@ fn match_segments<'a>(
     ))
 }
 
+/// Returns the endpoint of a scroll, a point in time or a task, and the id in its path.
+fn match_context_segments<'a>(
+    method: &str,
+    segments: &[&'a str],
+) -> Option<(Endpoint, Option<&'a str>)> {
+    use Endpoint::*;
+    Some(match (method, segments) {
+        ("GET" | "POST", ["_search", "scroll"] | ["_search", "scroll", _]) => {
+            (ContinueScroll, segments.get(2).copied())
+        }
+        ("DELETE", ["_search", "scroll"] | ["_search", "scroll", _]) => {
+            (CloseScrolls, segments.get(2).copied())
+        }
+        ("DELETE", ["_search", "point_in_time"]) => (ClosePointsInTime, None),
+        ("DELETE", ["_search", "point_in_time", "_all"]) => (CloseAllPointsInTime, None),
+        ("GET", ["_search", "point_in_time", "_all"]) => (ListPointsInTime, None),
+        ("GET", ["_tasks"]) => (ListTasks, None),
+        ("POST", ["_tasks", "_cancel"]) => (CancelTasks, None),
+        ("GET", ["_tasks", id]) => (GetTask, Some(*id)),
+        ("POST", ["_tasks", id, "_cancel"]) => (CancelTasks, Some(*id)),
+        _ => return None,
+    })
+}
+
 impl Endpoint {
     /// Returns whether the endpoint is a get or a search.
     pub fn is_read(self) -> bool {
@@ -233,7 +275,11 @@ impl Endpoint {
     pub fn get_required_role(self) -> Role {
         use Endpoint::*;
         match self {
-            Bulk | WriteDocument(_) => Role::Write,
+            Bulk | WriteDocument(_) | UpdateByQuery | DeleteByQuery | CancelTasks => Role::Write,
+            ContinueScroll | CloseScrolls | OpenPointInTime | ClosePointsInTime | GetTask
+            | ListTasks => Role::Read,
+            // These reach the contexts of other clients.
+            CloseAllPointsInTime | ListPointsInTime => Role::Admin,
             UpdateMapping | PutAlias | DeleteAlias | UpdateAliases | PutTemplate(_)
             | DeleteTemplates(_) => Role::Admin,
             GetAliases | CatAliases | GetTemplates(_) | GetIndexStatistics => Role::Read,
@@ -284,6 +330,17 @@ impl Endpoint {
             "seq_no_primary_term",
             "timeout",
         ];
+        const BY_QUERY: &[&str] = &[
+            "conflicts",
+            "max_docs",
+            "scroll_size",
+            "requests_per_second",
+            "wait_for_completion",
+            "wait_for_active_shards",
+            "timeout",
+        ];
+        const BY_QUERY_HINTS: &[&str] =
+            &["refresh", "scroll", "slices", "preference", "request_cache"];
         const SEARCH_FORMAT: &[&str] = &["typed_keys", "rest_total_hits_as_int"];
         const HEALTH: &[&str] = &[
             "wait_for_status",
@@ -299,12 +356,24 @@ impl Endpoint {
             WriteDocument(Action::Index | Action::Create) => &[&["op_type"], CONDITION, WRITE],
             WriteDocument(Action::Update) => &[&["retry_on_conflict"], SOURCE, CONDITION, WRITE],
             WriteDocument(Action::Delete) => &[CONDITION, WRITE],
-            GetDocument | GetSource | MultiGet => &[SOURCE, GET_HINTS],
+            GetDocument | MultiGet => &[SOURCE, &["stored_fields"], GET_HINTS],
+            GetSource => &[SOURCE, GET_HINTS],
+            ContinueScroll => &[&["scroll_id", "scroll"], SEARCH_FORMAT],
+            CloseScrolls => &[&["scroll_id"]],
+            OpenPointInTime => &[
+                &["keep_alive", "allow_partial_pit_creation", "preference"],
+                INDEX_OPTIONS,
+            ],
+            ClosePointsInTime | CloseAllPointsInTime | ListPointsInTime => &[],
+            UpdateByQuery | DeleteByQuery => &[BY_QUERY, BY_QUERY_HINTS, INDEX_OPTIONS],
+            GetTask => &[&["wait_for_completion", "timeout"]],
+            ListTasks => &[&["actions", "detailed", "group_by"]],
+            CancelTasks => &[&["actions"]],
             Search => &[
                 SOURCE,
                 SEARCH,
                 SEARCH_FORMAT,
-                &["search_type"],
+                &["search_type", "scroll", "stored_fields", "docvalue_fields"],
                 SEARCH_HINTS,
                 INDEX_OPTIONS,
             ],

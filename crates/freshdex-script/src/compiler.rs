@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use freshdex_core::operation::ScriptError;
 
-use crate::code::{Instruction, ScriptCall, Type};
+use crate::code::{Instruction, Method, ScriptCall, Type};
 use crate::parser::parse_script;
 use crate::syntax::{Assignment, Expression, Operator, Selector, Statement, Suffix};
 use crate::value::{ScriptResult, create_argument_error};
@@ -18,9 +18,10 @@ pub struct Script {
     /// The code of each declaration and expression statement, in all branches.
     pub(crate) statements: Vec<Vec<u8>>,
     /// The members of `ctx._source` that literals name.
-    member_names: BTreeSet<String>,
+    pub(crate) member_names: BTreeSet<String>,
     /// Whether `ctx._source` is used in another way too.
-    has_computed_members: bool,
+    pub(crate) has_computed_members: bool,
+    pub(crate) calls_remove: bool,
 }
 
 impl Script {
@@ -37,11 +38,6 @@ impl Script {
             code: &self.code,
             params_json,
         }
-    }
-
-    /// Returns the top-level members that the script can read or change, unless it computes their names.
-    pub fn get_member_names(&self) -> Option<&BTreeSet<String>> {
-        (!self.has_computed_members).then_some(&self.member_names)
     }
 }
 
@@ -328,6 +324,7 @@ impl<'a> Compiler<'a> {
                 for argument in arguments {
                     self.compile_expression(argument)?;
                 }
+                self.script.calls_remove |= *method == Method::Remove;
                 self.emit_instruction(Instruction::Call(*method));
             }
         }

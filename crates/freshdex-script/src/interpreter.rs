@@ -122,6 +122,7 @@ impl<'a> Interpreter<'a> {
             members: Default::default(),
             is_source_cleared: false,
             has_removed_key: false,
+            is_prediction: false,
             stack: Vec::with_capacity(8),
             locals: Vec::new(),
         })
@@ -158,6 +159,8 @@ pub(crate) struct Run<'run, 'a> {
     pub is_source_cleared: bool,
     /// Whether a stored key, at any depth, may be gone.
     pub has_removed_key: bool,
+    /// A prediction neither removes a member nor sets it to `null`, because another branch may have given it a value.
+    pub is_prediction: bool,
     stack: Vec<Value<'a>>,
     locals: Vec<Value<'a>>,
 }

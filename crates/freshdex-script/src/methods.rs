@@ -79,6 +79,9 @@ impl<'a> Run<'_, 'a> {
     }
 
     fn replace_member(&mut self, name: &'a str, value: Option<Value<'a>>) {
+        if self.is_prediction && matches!(value, None | Some(Value::Null)) {
+            return;
+        }
         self.members.insert(
             name,
             Member {

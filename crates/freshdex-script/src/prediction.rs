@@ -14,24 +14,30 @@ use crate::{Interpreter, RowMetadata, Script};
 const SAMPLE_TEXT: &str = "\u{fdd0}";
 
 impl Script {
+    fn names_only_leaves(&self, schema: &Schema) -> bool {
+        let is_leaf = |member: &Member| member.inputs.iter().any(|input| input.path.is_empty());
+        !self.has_computed_members
+            && self
+                .member_names
+                .iter()
+                .all(|name| find_member(schema, name).is_some_and(is_leaf))
+    }
+
+    /// Returns the only members that the script reads, if each of its valid effects is a patch.
+    pub fn list_patched_members(&self, schema: &Schema) -> Option<Vec<String>> {
+        (self.names_only_leaves(schema) && !self.calls_remove)
+            .then(|| self.member_names.iter().cloned().collect())
+    }
+
     /// Returns a JSON object with a value of the expected type for each member that the script may set. It is `None` if
     /// the script names only mapped fields that are not objects.
     pub fn predict_members(&self, schema: &Schema, params_json: &str) -> Option<String> {
-        let find_member =
-            |name: &str| Some(&schema.members[usize::from(schema.find_member(name)?)]);
-        let is_leaf = |name: &str| {
-            find_member(name)
-                .is_some_and(|member| member.inputs.iter().any(|input| input.path.is_empty()))
-        };
-        if self
-            .get_member_names()
-            .is_some_and(|names| names.iter().all(|name| is_leaf(name)))
-        {
+        if self.names_only_leaves(schema) {
             return None;
         }
         let arena = Bump::new();
         let mut read_sample = |name| {
-            let sample = create_sample(schema, find_member(name)?);
+            let sample = create_sample(schema, find_member(schema, name)?);
             Some(SourceValue::Json(arena.alloc_str(&sample.to_string())))
         };
         let row = RowMetadata {
@@ -40,6 +46,7 @@ impl Script {
         };
         let mut interpreter = Interpreter::new(self.create_call(params_json, 1), &arena);
         let mut run = interpreter.start_run(row, &mut read_sample).ok()?;
+        run.is_prediction = true;
         for code in &self.statements {
             // A statement can fail because its condition is false for the sample.
             run.execute_code(code).ok();
@@ -49,6 +56,10 @@ impl Script {
         retain_unmapped_keys(schema, &mut members, "");
         Some(members.to_string())
     }
+}
+
+fn find_member<'a>(schema: &'a Schema, name: &str) -> Option<&'a Member> {
+    Some(&schema.members[usize::from(schema.find_member(name)?)])
 }
 
 fn create_sample<'a>(schema: &Schema, member: &'a Member) -> JsonValue<'a> {

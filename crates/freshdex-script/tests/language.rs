@@ -143,7 +143,7 @@ fn prediction_has_the_unmapped_members_of_all_branches_with_their_types() {
     };
     assert_eq!(predict("ctx._source.price--"), None);
     let text = "if (ctx._source.absent > 1) ctx._source.sale = ctx._source.price * 0.5; else ctx._source.putAll(params.doc);
-                ctx._source.absent++; ctx._source.size.unit = 'cm'; ctx._source[ctx._source.tag] = 1";
+                ctx._source.absent++; ctx._source.size.unit = 'cm'; ctx._source[ctx._source.tag] = 1; ctx._source.remove('on')";
     assert_eq!(
         serde_json::from_str::<Value>(&predict(text).unwrap()).unwrap(),
         json!({"sale": 0.5, "on": true, "size": {"unit": "cm"}})

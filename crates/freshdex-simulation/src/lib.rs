@@ -21,6 +21,7 @@ pub mod random;
 pub mod resizing;
 pub mod runner;
 pub mod scenario;
+mod stock;
 pub mod store;
 mod watchdog;
 pub mod workload;

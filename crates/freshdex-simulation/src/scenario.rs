@@ -15,6 +15,7 @@ use crate::coverage::FaultCounts;
 use crate::faults::inject_faults;
 use crate::random::Random;
 use crate::runner::run_simulation;
+use crate::stock::StockWorkload;
 use crate::store::ObjectKind;
 use crate::workload::Workload;
 
@@ -40,24 +41,19 @@ pub struct RunSummary {
 
 /// Runs the random scenario of `seed`.
 pub fn run_seed(seed: u64) -> Result<RunSummary> {
-    run_simulation(seed, |random| {
-        run_scenario(
-            random,
-            seed % 8 == 7,
-            seed % 9 == 4,
-            seed % 5 < 2,
-            seed % 7 < 4,
-        )
-    })
+    run_simulation(seed, |random| run_scenario(random, seed, false))
 }
 
-async fn run_scenario(
-    random: Random,
-    duplicates_wal_puts: bool,
-    is_wide: bool,
-    is_resized: bool,
-    has_packs: bool,
-) -> Result<RunSummary> {
+/// Like [`run_seed`], with a second index that takes scripted sales and scrolls.
+pub fn run_stock_seed(seed: u64) -> Result<RunSummary> {
+    run_simulation(seed, |random| run_scenario(random, seed, true))
+}
+
+async fn run_scenario(random: Random, seed: u64, has_stock: bool) -> Result<RunSummary> {
+    let duplicates_wal_puts = seed % 8 == 7;
+    let is_wide = seed % 9 == 4;
+    let is_resized = seed % 5 < 2;
+    let has_packs = seed % 7 < 4;
     let (start_time, node_count) = (
         Instant::now(),
         random.choose_element(&[1, 2, 2, 3, 3, 3, 4, 5]),
@@ -107,12 +103,18 @@ async fn run_scenario(
         );
     }
     workload.large_write_probability = if random.draw_bool(0.03) { 0.3 } else { 0.0 };
+    let mut stock = None;
+    if has_stock {
+        stock =
+            Some(StockWorkload::create_index(cluster.clone(), shard_count, standby_count).await?);
+    }
+    let stock_clients = stock.as_ref().map(StockWorkload::start_clients);
     let clients = workload.start_clients(
         random.draw_value(1..=3),
         random.choose_element(&[60, 250, 250, 800]),
     );
     let fault_counts = inject_faults(&workload, duration).await?;
-    drop((clients, resizer));
+    drop((clients, stock_clients, resizer));
     tracing::info!("faults have ended");
     check_liveness(&workload).await?;
     if is_resized {
@@ -122,8 +124,17 @@ async fn run_scenario(
         check_garbage_collection(&workload).await?;
     }
     workload.restart_and_check().await?;
+    let stock_counters = match &stock {
+        Some(stock) => stock.check_stock().await?.to_vec(),
+        None => Vec::new(),
+    };
 
     let (mut counters, history) = (cluster.kill_all_nodes(), workload.history.lock());
+    counters.extend(
+        stock_counters
+            .into_iter()
+            .map(|(name, count)| (name.to_owned(), count)),
+    );
     // CPU time is the one counter that the seed does not fix.
     counters.retain(|name, _| !name.contains("cpu"));
     for (name, calls) in [

@@ -20,7 +20,7 @@ use crate::model::{Batch, ReadKind, create_definition};
 use crate::resizing::write_parts;
 
 /// A client leaves a slower request running and sends its next one.
-const CLIENT_TIMEOUT: Duration = Duration::from_millis(400);
+pub(crate) const CLIENT_TIMEOUT: Duration = Duration::from_millis(400);
 
 #[derive(Clone)]
 pub struct Workload {

@@ -1,13 +1,13 @@
 //! Reads by key: `_doc`, `_source` and `_mget`.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use freshdex_core::ErrorKind;
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::mapping::create_unsupported_error;
-use freshdex_core::operation::SourceValue;
 use freshdex_core::search::{Document, SourceFilter};
 use freshdex_core::service::Index;
+use freshdex_core::{ErrorKind, IndexDefinition};
 use http::StatusCode;
 
 use super::{IndexLookup, Request};
@@ -17,7 +17,7 @@ use crate::error::ApiError;
 use crate::limits::{MAX_MULTI_GET_COUNT, check_limit};
 use crate::response::{JSON_CONTENT_TYPE, JsonBuffer, Response, create_response};
 use crate::route::Endpoint;
-use crate::search::apply_source_option;
+use crate::search::{FieldOptions, apply_source_option, filter_source};
 
 /// One entry of an `_mget`.
 struct Entry {
@@ -27,13 +27,16 @@ struct Entry {
     filter: Option<SourceFilter>,
     /// Why the entry is not read.
     error: Option<ApiError>,
+    /// Set once the entry is read.
+    definition: Option<Arc<IndexDefinition>>,
 }
 
 type EntryResult = Result<Option<Document>, ApiError>;
 
 pub async fn get_document(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    let filter = parse_source_parameters(request)?;
+    let (mut filter, field_options) = parse_source_parameters(request)?;
     let index = request.find_cached_index().await?;
+    let fields = field_options.select_fields(&index.definition, &mut filter)?;
     let key = request.route.key.as_deref().unwrap_or_default();
     let mut quota = SourceQuota::new(&request.api.response_budget, 1)?;
     let document = fetch_documents(request.api, &index, &[key], &filter, &mut quota, &mut 0)
@@ -62,10 +65,18 @@ pub async fn get_document(request: &mut Request<'_>) -> Result<Response, ApiErro
         return Ok(create_response(StatusCode::OK, JSON_CONTENT_TYPE, source));
     }
     let mut output = JsonBuffer::with_capacity(estimate_size(document.as_ref()));
-    write_document(
+    write_metadata(
         output.push_identity(&index.definition.name, key),
         document.as_ref(),
     );
+    match (&document, fields) {
+        (Some(document), Some(fields)) => {
+            fields.write_members(&mut output, &index.definition.schema, document)?
+        }
+        (Some(document), None) => output.push_source(&document.source_json),
+        (None, _) => {}
+    }
+    output.push_raw("}");
     Ok(output.into_response(if document.is_some() {
         StatusCode::OK
     } else {
@@ -75,7 +86,7 @@ pub async fn get_document(request: &mut Request<'_>) -> Result<Response, ApiErro
 
 pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let api = request.api;
-    let url_filter = parse_source_parameters(request)?;
+    let (url_filter, field_options) = parse_source_parameters(request)?;
     let default_name = request.route.index_name.as_deref().map(str::to_owned);
     let body = std::mem::take(&mut request.body);
     let mut entries = api
@@ -85,9 +96,10 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
         })
         .await?;
     // Each index is read once, and so at one timestamp. If entries have their own filters, they are applied here.
-    let filters_locally = entries
-        .iter()
-        .any(|entry| entry.filter != entries[0].filter);
+    let filters_locally = field_options.names_fields()
+        || entries
+            .iter()
+            .any(|entry| entry.filter != entries[0].filter);
     let shared_filter = match filters_locally {
         true => SourceFilter::default(),
         false => entries[0].filter.as_ref().unwrap_or(&url_filter).clone(),
@@ -101,20 +113,41 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
     let write = move || {
         let mut output = JsonBuffer::with_capacity(size_bytes);
         output.push_raw(r#"{"docs":["#);
-        for (entry, mut result) in entries.iter().zip(results) {
-            if let (true, Ok(Some(document))) = (filters_locally, &mut result) {
-                filter_source(document, entry.filter.as_ref().unwrap_or(&url_filter))?;
-            }
+        let mut field_selections = BTreeMap::new();
+        for (entry, result) in entries.iter().zip(results) {
+            let index_name = entry
+                .definition
+                .as_ref()
+                .map_or(&entry.index_name, |definition| &definition.name);
             output
                 .push_separator()
-                .push_identity(&entry.index_name, &entry.key);
-            match result {
-                Ok(document) => write_document(&mut output, document.as_ref()),
-                Err(error) => {
-                    error.write_error_member(output.push_raw(","));
-                    output.push_raw("}");
-                }
+                .push_identity(index_name, &entry.key);
+            match &result {
+                Ok(document) => write_metadata(&mut output, document.as_ref()),
+                Err(error) => error.write_error_member(output.push_raw(",")),
             }
+            match (result, &entry.definition) {
+                (Ok(Some(document)), Some(definition)) if filters_locally => {
+                    let source = JsonValue::parse_text(decode_text(&document.source_json)?)?;
+                    output.push_source(&filter_source(
+                        &source,
+                        entry.filter.as_ref().unwrap_or(&url_filter),
+                    )?);
+                    let select_fields =
+                        || field_options.select_fields(definition, &mut SourceFilter::default());
+                    if let Some(fields) = field_selections
+                        .entry((index_name, definition.version))
+                        .or_insert_with(select_fields)
+                        .as_ref()
+                        .map_err(Clone::clone)?
+                    {
+                        fields.write_fields(&mut output, &definition.schema, &source);
+                    }
+                }
+                (Ok(Some(document)), _) => output.push_source(&document.source_json),
+                _ => {}
+            }
+            output.push_raw("}");
         }
         output.push_raw("]}");
         Ok(output.into_response(StatusCode::OK))
@@ -181,7 +214,7 @@ async fn fetch_entries(
             .push(position);
     }
     let mut used_bytes = 0;
-    let mut resolved_names = Vec::new();
+    let mut definitions = Vec::new();
     for (index_name, positions) in positions_by_index {
         let keys: Vec<_> = positions
             .iter()
@@ -195,13 +228,11 @@ async fn fetch_entries(
             };
             match fetch_documents(api, &index, &keys, filter, quota, &mut used_bytes).await {
                 Ok(documents) => {
-                    if index.definition.name != index_name {
-                        resolved_names.extend(
-                            positions
-                                .iter()
-                                .map(|&position| (position, index.definition.name.clone())),
-                        );
-                    }
+                    definitions.extend(
+                        positions
+                            .iter()
+                            .map(|&position| (position, index.definition.clone())),
+                    );
                     break documents.into_iter().map(Ok).collect();
                 }
                 Err(error) => lookup.check_failure(api, &index, error).await?,
@@ -211,8 +242,8 @@ async fn fetch_entries(
             results[position] = result;
         }
     }
-    for (position, index_name) in resolved_names {
-        entries[position].index_name = index_name;
+    for (position, definition) in definitions {
+        entries[position].definition = Some(definition);
     }
     Ok(results)
 }
@@ -266,6 +297,7 @@ fn parse_entries(body: &[u8], default_name: Option<&str>) -> Result<Vec<Entry>, 
                 key: key.to_owned(),
                 filter,
                 error,
+                definition: None,
             });
         }
     }
@@ -276,7 +308,10 @@ fn parse_entries(body: &[u8], default_name: Option<&str>) -> Result<Vec<Entry>, 
     }
 }
 
-fn parse_source_parameters(request: &Request<'_>) -> Result<SourceFilter, ApiError> {
+fn parse_source_parameters(
+    request: &Request<'_>,
+) -> Result<(SourceFilter, FieldOptions), ApiError> {
+    let mut field_options = FieldOptions::default();
     let mut filter = SourceFilter::default();
     for (name, value) in request
         .parameters
@@ -284,28 +319,13 @@ fn parse_source_parameters(request: &Request<'_>) -> Result<SourceFilter, ApiErr
         .filter(|(name, _)| name.starts_with("_source"))
     {
         apply_source_option(&mut filter, name, value, true)?;
+        field_options.mentions_source = true;
     }
-    Ok(filter)
-}
-
-fn filter_source(document: &mut Document, filter: &SourceFilter) -> freshdex_core::Result<()> {
-    let mut filtered = Vec::new();
-    if !filter.is_disabled {
-        filtered.push(b'{');
-        for (name, value) in
-            JsonValue::parse_text(decode_text(&document.source_json)?)?.expect_object("_source")?
-        {
-            filter.write_member(
-                &mut filtered,
-                name,
-                filter.select_member(name),
-                SourceValue::Json(&value.to_string()),
-            )?;
-        }
-        filtered.push(b'}');
+    if let Some(value) = request.parameters.find_value("stored_fields") {
+        field_options.set_option("stored_fields", value, true)?;
+        filter.is_disabled |= field_options.disables_source();
     }
-    document.source_json = filtered.into();
-    Ok(())
+    Ok((filter, field_options))
 }
 
 fn estimate_size(document: Option<&Document>) -> usize {
@@ -314,10 +334,10 @@ fn estimate_size(document: Option<&Document>) -> usize {
     })
 }
 
-/// Completes the object that [`JsonBuffer::push_identity`] opened.
-fn write_document(output: &mut JsonBuffer, document: Option<&Document>) {
+/// Continues the object that [`JsonBuffer::push_identity`] opened.
+fn write_metadata(output: &mut JsonBuffer, document: Option<&Document>) {
     let Some(document) = document else {
-        output.push_raw(r#","found":false}"#);
+        output.push_raw(r#","found":false"#);
         return;
     };
     output
@@ -326,10 +346,4 @@ fn write_document(output: &mut JsonBuffer, document: Option<&Document>) {
     output
         .push_sequence_number(document.sequence_number)
         .push_raw(r#","found":true"#);
-    if !document.source_json.is_empty() {
-        output
-            .push_raw(r#","_source":"#)
-            .push_raw(&document.source_json);
-    }
-    output.push_raw("}");
 }

@@ -8,8 +8,10 @@ mod export;
 mod get;
 mod index;
 mod lookup;
+mod scroll;
 mod search;
 mod statistics;
+mod tasks;
 mod templates;
 mod write;
 
@@ -24,7 +26,9 @@ use freshdex_core::source_filter::matches_wildcard;
 use serde_json::json;
 
 pub use self::lookup::IndexLookup;
-pub use self::write::check_write_prefix;
+pub use self::search::{SearchOverrides, run_search, write_search_response};
+pub use self::write::{check_write_prefix, commit_batch};
+use crate::access::Role;
 use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::filter_path::FilterPath;
@@ -37,6 +41,7 @@ use crate::route::{Endpoint, Route};
 /// An admitted request.
 pub struct Request<'a> {
     pub api: &'a Api,
+    pub role: Role,
     pub route: Route<'a>,
     pub parameters: Parameters,
     pub filter_path: Option<FilterPath>,
@@ -67,6 +72,12 @@ async fn run_endpoint(request: &mut Request<'_>) -> Result<Response, ApiError> {
         Endpoint::Bulk => write::write_bulk(request).await,
         Endpoint::WriteDocument(action) => write::write_document(request, action).await,
         Endpoint::GetDocument | Endpoint::GetSource => get::get_document(request).await,
+        Endpoint::Search if request.route.index_name.is_none() => {
+            Box::pin(scroll::search_point_in_time(request)).await
+        }
+        Endpoint::Search if request.parameters.find_value("scroll").is_some() => {
+            Box::pin(scroll::open_scroll(request)).await
+        }
         Endpoint::Search => search::search_index(request).await,
         // Boxed, because every connection holds memory for the largest future.
         Endpoint::Count => Box::pin(search::count_documents(request)).await,
@@ -95,6 +106,18 @@ async fn run_endpoint(request: &mut Request<'_>) -> Result<Response, ApiError> {
         Endpoint::CatIndices | Endpoint::CatShards | Endpoint::CatAliases => {
             Box::pin(cat::list_table(request)).await
         }
+        Endpoint::ContinueScroll => Box::pin(scroll::continue_scroll(request)).await,
+        Endpoint::CloseScrolls => Box::pin(scroll::close_scrolls(request)).await,
+        Endpoint::OpenPointInTime => Box::pin(scroll::open_point_in_time(request)).await,
+        Endpoint::ClosePointsInTime | Endpoint::CloseAllPointsInTime => {
+            Box::pin(scroll::close_points_in_time(request)).await
+        }
+        Endpoint::ListPointsInTime => Box::pin(scroll::list_points_in_time(request)).await,
+        Endpoint::UpdateByQuery | Endpoint::DeleteByQuery => {
+            Box::pin(tasks::start_change_by_query(request)).await
+        }
+        Endpoint::GetTask => Box::pin(tasks::get_task(request)).await,
+        Endpoint::ListTasks | Endpoint::CancelTasks => Box::pin(tasks::list_tasks(request)).await,
         Endpoint::OpenExport => Box::pin(export::open_export(request)).await,
         Endpoint::ReadExportPage => Box::pin(export::read_export_page(request)).await,
         Endpoint::CloseExport => Box::pin(export::close_export(request)).await,
@@ -128,7 +151,27 @@ fn parse_index_name(name: Option<&str>) -> Result<&str, ApiError> {
     Ok(name)
 }
 
-impl Request<'_> {
+impl<'a> Request<'a> {
+    /// Returns the request as which a change by query commits a batch.
+    pub fn for_batch(api: &'a Api, parameters: Parameters, class: &'a mut RequestClass) -> Self {
+        Self {
+            api,
+            role: Role::Write,
+            route: Route {
+                endpoint: Endpoint::Bulk,
+                index_name: None,
+                key: None,
+            },
+            parameters,
+            filter_path: None,
+            body: Bytes::new(),
+            start_time: Instant::now(),
+            class,
+            unconfirmed_index: None,
+            lookup: IndexLookup::default(),
+        }
+    }
+
     /// Finds the index that the path names, without waiting for the cluster. [`run_handler`] may repeat the caller, which
     /// must therefore leave the body and the parameters in the request.
     async fn find_cached_index(&mut self) -> Result<Index, ApiError> {

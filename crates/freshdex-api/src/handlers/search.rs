@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::mapping::create_unsupported_error;
+use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::scoring::ScoringStatistics;
-use freshdex_core::search::{SearchRequest, SearchResponse};
+use freshdex_core::search::SearchResponse;
 use freshdex_core::service::Index;
-use freshdex_core::{Error, ErrorKind, Schema};
+use freshdex_core::{Error, ErrorKind, IndexDefinition};
 use futures::StreamExt;
 use http::StatusCode;
 
@@ -23,7 +24,7 @@ use crate::metrics::RequestClass;
 use crate::parameters::Parameters;
 use crate::response::{JsonBuffer, Response};
 use crate::route::{Endpoint, INDEX_OPTIONS, SEARCH_HINTS};
-use crate::search::{Search, parse_count_body, parse_search, parse_search_type};
+use crate::search::{ResponseFormat, Search, parse_count_body, parse_search, parse_search_type};
 
 /// The searches of one `_msearch` that run at the same time.
 const MULTI_SEARCH_CONCURRENCY: usize = 8;
@@ -37,6 +38,13 @@ struct SearchHeader {
     statistics: Option<ScoringStatistics>,
 }
 
+#[derive(Default)]
+pub struct SearchOverrides<'a> {
+    pub statistics: Option<ScoringStatistics>,
+    /// The point in time that the search names.
+    pub pinned: Option<&'a dyn PinnedIndex>,
+}
+
 pub async fn search_index(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let index = request.find_cached_index().await?;
     let mut output = run_search(
@@ -44,7 +52,7 @@ pub async fn search_index(request: &mut Request<'_>) -> Result<Response, ApiErro
         index,
         request.body.clone(),
         request.parameters.clone(),
-        None,
+        SearchOverrides::default(),
         request.start_time,
         request.class,
     )
@@ -55,7 +63,13 @@ pub async fn search_index(request: &mut Request<'_>) -> Result<Response, ApiErro
 
 pub async fn count_documents(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let index = request.find_cached_index().await?;
-    let search = parse_body(request.api, &index, request.body.clone(), parse_count_body).await?;
+    let search = parse_body(
+        request.api,
+        &index,
+        request.body.clone(),
+        |definition, body| parse_count_body(&definition.schema, body),
+    )
+    .await?;
     *request.class = search.class;
     let response = request.api.service.search(&index, search.request).await?;
     let mut output = JsonBuffer::with_capacity(128);
@@ -87,7 +101,10 @@ pub async fn run_many_searches(request: &mut Request<'_>) -> Result<Response, Ap
                 index,
                 body.clone(),
                 parameters.clone(),
-                header.statistics.clone(),
+                SearchOverrides {
+                    statistics: header.statistics.clone(),
+                    pinned: None,
+                },
                 start_time,
                 class,
             )
@@ -126,37 +143,53 @@ pub async fn run_many_searches(request: &mut Request<'_>) -> Result<Response, Ap
 }
 
 /// Parses and runs one search, and returns its response without the closing brace.
-async fn run_search(
+pub async fn run_search(
     api: &Api,
     index: Index,
     body: Bytes,
     parameters: Parameters,
-    statistics: Option<ScoringStatistics>,
+    overrides: SearchOverrides<'_>,
     start_time: Instant,
     class: &mut RequestClass,
 ) -> Result<JsonBuffer, ApiError> {
-    let parse_request = || {
-        let parameters = parameters.clone();
-        parse_body(api, &index, body.clone(), move |schema, body| {
-            parse_search(schema, body, &parameters)
-        })
-    };
+    let parse_request = || parse_search_request(api, &index, &body, &parameters);
     let search = parse_request().await?;
+    if search.has_point_in_time && overrides.pinned.is_none() {
+        return Err(ApiError::failed_validation(
+            "[pit] is supported only in a [_search] without an index",
+        ));
+    }
     *class = search.class;
     let mut request = search.request;
     let mut quota = SourceQuota::new(&api.response_budget, request.limit as usize)?;
     let response = loop {
-        if let Some(statistics) = &statistics {
+        if let Some(statistics) = &overrides.statistics {
             request.statistics = statistics.clone();
         }
         request.source_filter.limit_bytes = Some(quota.get_limit_bytes());
-        match search_with_timeout(api, &index, request, search.timeout).await {
+        let execution = match overrides.pinned {
+            Some(pinned) => pinned.search(request),
+            None => api.service.search(&index, request),
+        };
+        match search_with_timeout(execution, search.timeout).await {
             Err(error) if error.kind == ErrorKind::SourceLimitExceeded => quota.raise_limit()?,
             result => break result?,
         }
         // Parsing again in this rare case saves every other search a copy of its request.
         request = parse_request().await?.request;
     };
+    write_search_response(api, index, search.format, response, &mut quota, start_time).await
+}
+
+/// Returns the text of `response` without the closing brace.
+pub async fn write_search_response(
+    api: &Api,
+    index: Index,
+    format: ResponseFormat,
+    response: SearchResponse,
+    quota: &mut SourceQuota<'_>,
+    start_time: Instant,
+) -> Result<JsonBuffer, ApiError> {
     quota.reserve_sources(
         response
             .hits
@@ -167,12 +200,12 @@ async fn run_search(
     let size_bytes = response.estimate_size_bytes();
     let write = move || {
         let mut output = JsonBuffer::with_capacity(size_bytes);
-        search.format.write_response(
+        format.write_response(
             output.push_raw("{"),
             &index.definition,
             &response,
             start_time.elapsed(),
-        );
+        )?;
         Ok(output)
     };
     api.body_reader
@@ -180,27 +213,36 @@ async fn run_search(
         .await
 }
 
+pub async fn parse_search_request(
+    api: &Api,
+    index: &Index,
+    body: &Bytes,
+    parameters: &Parameters,
+) -> Result<Search, ApiError> {
+    let parameters = parameters.clone();
+    let parse = move |definition: &IndexDefinition, body: &[u8]| {
+        parse_search(&definition.schema, body, &parameters)?.select_fields(definition)
+    };
+    parse_body(api, index, body.clone(), parse).await
+}
+
 async fn parse_body(
     api: &Api,
     index: &Index,
     body: Bytes,
-    parse: impl FnOnce(&Schema, &[u8]) -> freshdex_core::Result<Search> + Send + 'static,
+    parse: impl FnOnce(&IndexDefinition, &[u8]) -> freshdex_core::Result<Search> + Send + 'static,
 ) -> Result<Search, ApiError> {
     let (definition, size_bytes) = (index.definition.clone(), body.len());
     let parse = move || {
-        parse(&definition.schema, &body)
-            .map_err(|error| ApiError::with_type("parsing_exception", error))
+        parse(&definition, &body).map_err(|error| ApiError::with_type("parsing_exception", error))
     };
     api.body_reader.run_sized_work(size_bytes, parse).await
 }
 
 async fn search_with_timeout(
-    api: &Api,
-    index: &Index,
-    request: SearchRequest,
+    search: impl Future<Output = freshdex_core::Result<SearchResponse>>,
     timeout: Option<Duration>,
 ) -> freshdex_core::Result<SearchResponse> {
-    let search = api.service.search(index, request);
     let Some(timeout) = timeout else {
         return search.await;
     };

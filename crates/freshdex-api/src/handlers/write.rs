@@ -244,7 +244,7 @@ async fn prepare_index(
     Err(Error::outdated_definition(name).into())
 }
 
-async fn commit_batch(
+pub async fn commit_batch(
     request: &Request<'_>,
     lookup: IndexLookup,
     index: Result<Index, ApiError>,

@@ -73,7 +73,9 @@ pub fn get_help(name: &str) -> &str {
         "ingested_bytes" => "Decompressed bodies of committed requests.",
         "is_coordinator" => "1 on the coordinator.",
         "merges" => "Merges, including those into the base.",
-        "open_exports" => "Exports that pin snapshots on this node.",
+        "open_exports" => {
+            "Exports, scrolls, points in time and changes by query that pin snapshots on this node."
+        }
         "open_replicas" => "Owners and standbys on this node.",
         "operations" => "Operations of committed requests.",
         "peer_messages" => "Messages received from other nodes.",

@@ -5,17 +5,20 @@
 mod aggregation;
 mod attribute_query;
 mod date_math;
+mod fields;
 mod function_score;
 mod operand;
 mod query;
 mod request;
 mod response;
+mod scroll;
 mod sort;
 mod text_query;
 mod vector_query;
 
+pub use fields::{FieldOptions, filter_source};
 pub use request::{
-    Search, apply_source_option, parse_count_body, parse_search, parse_search_body,
-    parse_search_type,
+    Search, apply_source_option, parse_count_body, parse_optional_object, parse_search,
+    parse_search_body, parse_search_type,
 };
 pub use response::ResponseFormat;

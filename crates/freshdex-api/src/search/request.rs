@@ -7,11 +7,12 @@ use freshdex_core::mapping::{MAX_RESULT_WINDOW, create_unsupported_error, parse_
 use freshdex_core::query::Query;
 use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::search::{SearchRequest, SortKey, SortTarget, SourceFilter};
-use freshdex_core::{Error, Result, Schema};
+use freshdex_core::{Error, IndexDefinition, Result, Schema};
 
 use super::ResponseFormat;
 use super::aggregation::parse_aggregations;
 use super::date_math::RequestClock;
+use super::fields::FieldOptions;
 use super::function_score::apply_min_score;
 use super::query::{QueryParser, expect_pattern};
 use super::sort::{parse_collapse, parse_search_after, parse_sort, parse_sort_parameter};
@@ -28,6 +29,10 @@ pub struct Search {
     pub format: ResponseFormat,
     pub class: RequestClass,
     pub timeout: Option<Duration>,
+    pub has_point_in_time: bool,
+    /// `sort: _doc`
+    pub is_unordered: bool,
+    field_options: FieldOptions,
 }
 
 /// Parses the body of a `_search` without URL parameters.
@@ -58,8 +63,12 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
             "aggs" | "aggregations" if search.request.aggregations.is_empty() => {
                 search.request.aggregations = parse_aggregations(&mut queries, value)?;
             }
-            "_source" => apply_source_option(&mut search.request.source_filter, key, value, false)?,
-            "search_after" => {}
+            "_source" => search.set_source_option(key, value, false)?,
+            "search_after" | "slice" => {}
+            "pit" => search.has_point_in_time = true,
+            "stored_fields" | "docvalue_fields" => {
+                search.field_options.set_option(key, value, false)?
+            }
             "explain" | "profile" | "track_scores" if !value.expect_boolean(key)? => {}
             _ if search.set_option(key, value)? => {}
             _ => return Err(create_unsupported_error(key, "_search")),
@@ -71,16 +80,18 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
         match key {
             "sort" => search.request.sort = parse_sort_parameter(schema, value.expect_text(key)?)?,
             "search_type" => search.request.statistics = parse_search_type(value)?,
+            "stored_fields" | "docvalue_fields" => {
+                search.field_options.set_option(key, value, true)?
+            }
             "typed_keys" => search.format.has_typed_keys = parameters.get_flag(key)?,
             "rest_total_hits_as_int" => {
                 search.format.is_total_integer = parameters.get_flag(key)?
             }
-            _ if key.starts_with("_source") => {
-                apply_source_option(&mut search.request.source_filter, key, value, true)?
-            }
+            _ if key.starts_with("_source") => search.set_source_option(key, value, true)?,
             _ => drop(search.set_option(key, value)?),
         }
     }
+    search.apply_scroll_options(&body, parameters)?;
     let request = &mut search.request;
     let result_window = schema.limits.result_window;
     if request.offset + request.limit > result_window {
@@ -151,7 +162,7 @@ pub fn parse_search_type(value: &JsonValue<'_>) -> Result<ScoringStatistics> {
     }
 }
 
-fn parse_optional_object(body: &[u8]) -> Result<JsonValue<'_>> {
+pub fn parse_optional_object(body: &[u8]) -> Result<JsonValue<'_>> {
     let text = decode_text(body)?;
     JsonValue::parse_request(if text.trim_ascii_start().is_empty() {
         "{}"
@@ -174,6 +185,9 @@ impl Search {
             },
             class: RequestClass::Filter,
             timeout: None,
+            has_point_in_time: false,
+            is_unordered: false,
+            field_options: FieldOptions::default(),
         }
     }
 
@@ -187,6 +201,29 @@ impl Search {
         self.request.query = parser.parse_query(query)?;
         self.class = parser.class;
         Ok(())
+    }
+
+    fn set_source_option(
+        &mut self,
+        key: &str,
+        value: &JsonValue<'_>,
+        is_from_url: bool,
+    ) -> Result<()> {
+        self.field_options.mentions_source = true;
+        apply_source_option(&mut self.request.source_filter, key, value, is_from_url)
+    }
+
+    /// Resolves `stored_fields` and `docvalue_fields`.
+    pub fn select_fields(mut self, definition: &IndexDefinition) -> Result<Self> {
+        if let Some(field_id) = self.request.collapse_field {
+            self.field_options
+                .include_field(&definition.schema.get_field(field_id).name);
+        }
+        self.format.fields = self
+            .field_options
+            .select_fields(definition, &mut self.request.source_filter)?;
+        self.format.omits_key = self.field_options.omits_key();
+        Ok(self)
     }
 
     /// Sets an option that has the same form in the body and in the URL, and returns whether `key` is one.

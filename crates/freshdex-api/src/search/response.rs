@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use freshdex_core::aggregation::Aggregation;
 use freshdex_core::search::{Hit, SearchResponse, SortKey};
-use freshdex_core::{FieldId, IndexDefinition};
+use freshdex_core::{FieldId, IndexDefinition, Result};
 
 use super::aggregation::write_aggregations;
+use super::fields::FieldSelection;
 use super::sort::{write_scalar, write_sort_value};
 use crate::response::JsonBuffer;
 
@@ -20,6 +21,9 @@ pub struct ResponseFormat {
     pub(super) shows_version: bool,
     pub(super) shows_sequence_number: bool,
     pub(super) has_typed_keys: bool,
+    pub(super) fields: Option<Box<FieldSelection>>,
+    /// `stored_fields: _none_`
+    pub(super) omits_key: bool,
     /// `rest_total_hits_as_int`.
     pub(super) is_total_integer: bool,
 }
@@ -32,7 +36,7 @@ impl ResponseFormat {
         definition: &IndexDefinition,
         response: &SearchResponse,
         elapsed: Duration,
-    ) {
+    ) -> Result<()> {
         output
             .push_raw(r#""took":"#)
             .push_integer(elapsed.as_millis() as u64)
@@ -63,7 +67,7 @@ impl ResponseFormat {
             .push_f32(response.max_score)
             .push_raw(r#","hits":["#);
         for hit in &response.hits {
-            self.write_hit(output.push_separator(), definition, hit);
+            self.write_hit(output.push_separator(), definition, hit)?;
         }
         output.push_raw("]}");
         if !self.aggregations.is_empty() {
@@ -77,11 +81,22 @@ impl ResponseFormat {
             );
             output.push_raw("}");
         }
+        Ok(())
     }
 
-    fn write_hit(&self, output: &mut JsonBuffer, definition: &IndexDefinition, hit: &Hit) {
+    fn write_hit(
+        &self,
+        output: &mut JsonBuffer,
+        definition: &IndexDefinition,
+        hit: &Hit,
+    ) -> Result<()> {
         let document = &hit.document;
-        output.push_identity(&definition.name, &document.key);
+        match self.omits_key {
+            true => output
+                .push_raw(r#"{"_index":"#)
+                .push_string(&definition.name),
+            false => output.push_identity(&definition.name, &document.key),
+        };
         if self.shows_version {
             output
                 .push_raw(r#","_version":"#)
@@ -91,12 +106,14 @@ impl ResponseFormat {
             output.push_sequence_number(document.sequence_number);
         }
         output.push_raw(r#","_score":"#).push_f32(hit.score);
-        if !document.source_json.is_empty() {
-            output
-                .push_raw(r#","_source":"#)
-                .push_raw(&document.source_json);
+        if let Some(fields) = &self.fields {
+            fields.write_members(output, &definition.schema, document)?;
+        } else {
+            output.push_source(&document.source_json);
         }
-        if let (Some(field_id), Some(Some(value))) = (self.collapse_field, hit.sort_values.last()) {
+        if let (Some(field_id), Some(Some(value))) = (self.collapse_field, hit.sort_values.last())
+            && self.fields.is_none()
+        {
             let field = definition.schema.get_field(field_id);
             output
                 .push_raw(r#","fields":{"#)
@@ -112,5 +129,6 @@ impl ResponseFormat {
             output.push_raw("]");
         }
         output.push_raw("}");
+        Ok(())
     }
 }

@@ -81,6 +81,13 @@ impl<'a> ActionMetadata<'a> {
         }
     }
 
+    /// Sets `if_seq_no`.
+    pub fn with_sequence_number(mut self, sequence_number: u64) -> Self {
+        self.if_sequence_number = Some(sequence_number);
+        self.if_primary_term = Some(1);
+        self
+    }
+
     /// Parses a bulk action line such as `{"update":{"_id":"7"}}`.
     #[inline]
     pub fn parse_line(line: &'a str) -> Result<Self> {

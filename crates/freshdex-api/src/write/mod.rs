@@ -12,3 +12,4 @@ pub use action::{Action, ActionMetadata};
 pub use batch::{Batch, Target};
 pub use bulk::{Bulk, parse_bulk};
 pub use response::{BatchResult, ResponseFormat};
+pub use script::InlineScript;

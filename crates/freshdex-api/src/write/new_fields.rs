@@ -7,8 +7,8 @@ use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::NewField;
 use freshdex_core::{Result, Schema};
 
-use super::Action;
 use super::batch::SourceError;
+use super::{Action, InlineScript};
 
 #[derive(Default)]
 pub struct NewFields {
@@ -73,6 +73,11 @@ fn add_fields(
     let upsert = body.find_member("upsert").filter(|_| !is_patch_upserted);
     for document in body.find_member("doc").into_iter().chain(upsert) {
         schema.add_fields_of(document, new_fields)?;
+    }
+    if let Some(Ok(script)) = body.find_member("script").map(InlineScript::parse_value)
+        && let Some(json) = script.predict_new_members(schema)
+    {
+        schema.add_fields_of(&JsonValue::parse_text(&json)?, new_fields)?;
     }
     Ok(())
 }

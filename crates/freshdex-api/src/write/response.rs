@@ -4,9 +4,9 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshdex_core::Error;
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
 use freshdex_core::operation::{OperationResult, OperationStatus, ResultDetail};
+use freshdex_core::{Error, ErrorKind};
 use http::StatusCode;
 use smallvec::SmallVec;
 
@@ -130,6 +130,16 @@ impl Batch {
                 result: result.map_err(Cow::Owned),
             }
         })
+    }
+
+    /// Returns the status of each applied item, and the error of each other.
+    pub(crate) fn list_statuses(
+        &self,
+        results: Vec<Vec<OperationResult>>,
+    ) -> Vec<Result<OperationStatus, ApiError>> {
+        let get_status =
+            |outcome: Outcome<'_>| Ok(outcome.result.map_err(Cow::into_owned)?.result.status);
+        self.list_outcomes(&Ok(results)).map(get_status).collect()
     }
 
     /// Returns the response to a request with one item.
@@ -271,9 +281,7 @@ fn write_success(
                 .push_raw(r#","get":{"found":true"#)
                 .push_sequence_number(result.sequence_number),
         };
-        if !source_json.is_empty() {
-            output.push_raw(r#","_source":"#).push_raw(source_json);
-        }
+        output.push_source(source_json.as_bytes());
         output.push_raw("}");
     }
 }
@@ -282,6 +290,12 @@ fn create_item_error(action: Action, key: &str, result: &OperationResult) -> Api
     match result.detail.as_deref() {
         Some(ResultDetail::ScriptError(error)) => {
             return ApiError::from_script_error("runtime", error).into_update_error();
+        }
+        Some(ResultDetail::InvalidDocument(error)) if error.kind == ErrorKind::UnmappedField => {
+            let message = format!(
+                "{error}, and its name or type depends on the document; add it with [PUT _mapping]"
+            );
+            return ApiError::from_invalid_document(Error::invalid_request(message));
         }
         Some(ResultDetail::InvalidDocument(error)) => {
             return ApiError::from_invalid_document(error.clone());

@@ -60,7 +60,7 @@ pub(super) fn encode_update(
             read_document(schema, reader, encoder).map_err(SourceError::from_invalid_document)?;
         }
         if let Some(value) = &options.script {
-            script = encode_script(value, options.is_upsert_scripted)?;
+            script = encode_script(schema, value, options.is_upsert_scripted)?;
         }
         Ok::<(), SourceError>(())
     })?;
@@ -82,9 +82,25 @@ pub(super) fn encode_update(
 }
 
 #[inline(never)]
-fn encode_script(value: &JsonValue<'_>, runs_on_upsert: bool) -> Result<Vec<u8>, SourceError> {
+fn encode_script(
+    schema: &Schema,
+    value: &JsonValue<'_>,
+    runs_on_upsert: bool,
+) -> Result<Vec<u8>, SourceError> {
     let script = InlineScript::parse_value(value)
         .map_err(|error| SourceError::Item(error.into_update_error()))?;
+    // Any other problem of the predicted members may belong to a branch that does not run.
+    if let Some(json) = script.predict_new_members(schema)
+        && let Err(error) = read_document(
+            schema,
+            &mut JsonReader::new(&json),
+            &mut MembersEncoder::new(&mut Vec::new()),
+        )
+        && let error = ApiError::from_invalid_document(error)
+        && error.is_unmapped_field()
+    {
+        return Err(SourceError::Item(error));
+    }
     let call = ScriptCall {
         runs_on_upsert,
         ..script.create_call()

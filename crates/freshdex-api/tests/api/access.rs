@@ -226,3 +226,40 @@ async fn tls_listener_serves_client_that_trusts_its_certificate() {
         true
     );
 }
+
+#[tokio::test]
+async fn contexts_of_other_clients_need_the_admin_role_and_changes_by_query_the_write_role() {
+    let keys = [
+        "read:read-0123456789ab",
+        "write:write-0123456789ab",
+        "admin:admin-0123456789ab",
+    ];
+    let server = TestServer::start_with(create_args(&keys)).await;
+    for (request_line, body, first_allowed_index) in [
+        ("POST /_search/scroll", r#"{"scroll_id":"0:1:2"}"#, 0),
+        ("DELETE /_search/scroll/0:1:2", "", 0),
+        ("DELETE /_search/point_in_time", r#"{"pit_id":"0:1"}"#, 0),
+        ("GET /_tasks", "", 0),
+        ("POST /shop/_update_by_query", "", 1),
+        ("POST /shop/_delete_by_query", "", 1),
+        ("POST /_tasks/_cancel", "", 1),
+        ("DELETE /_search/scroll/_all", "", 2),
+        ("DELETE /_search/scroll", r#"{"scroll_id":["_all"]}"#, 2),
+        ("GET /_search/point_in_time/_all", "", 2),
+        ("DELETE /_search/point_in_time/_all", "", 2),
+    ] {
+        for (index, key) in keys.iter().enumerate() {
+            let authorization = format!("Bearer {}", key.split_once(':').unwrap().1);
+            let headers = [
+                ("authorization", &*authorization),
+                ("content-type", "application/json"),
+            ];
+            let response = server.send_with_headers(request_line, &headers, body).await;
+            assert_eq!(
+                response.status == 403,
+                index < first_allowed_index,
+                "{request_line} with {key}"
+            );
+        }
+    }
+}

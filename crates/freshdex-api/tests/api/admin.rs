@@ -106,10 +106,10 @@ async fn invalid_admin_request_is_refused_and_changes_nothing() {
         ("PUT /_template/logs", "{}", 400, "[index_patterns]"),
         ("GET /shop/_stats/fielddata", "", 400, "[fielddata]"),
         (
-            "POST /shop/_delete_by_query",
+            "POST /shop/_termvectors",
             "{}",
             400,
-            "_delete_by_query] is not supported",
+            "_termvectors] is not supported",
         ),
         ("DELETE /*", "", 400, "wildcard"),
         ("DELETE /shop,absent", "", 404, "[absent]"),

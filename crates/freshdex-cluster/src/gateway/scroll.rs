@@ -11,6 +11,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use freshdex_core::pinned_index::Scroll;
 use freshdex_core::search::{Hit, SearchRequest, SortKey, SortTarget, SourceFilter};
+use freshdex_core::value::Scalar;
 use freshdex_core::{Error, Result, RowId, ShardId};
 use freshdex_query::{MatchList, MergedResult, RankedRow};
 use futures::future::try_join_all;
@@ -49,8 +50,11 @@ pub(super) struct ShardScroll {
 }
 
 enum Order {
-    /// The remaining matches of each shard.
-    ByRowId(VecDeque<(ShardId, MatchList)>),
+    /// The remaining matches of each shard. A hit shows either its score, or its row id as a sort value.
+    ByRowId {
+        lists: VecDeque<(ShardId, MatchList)>,
+        shows_score: bool,
+    },
     /// By the sort of the request, of which a hit shows this many keys.
     Ranked { shown_key_count: usize },
 }
@@ -90,7 +94,10 @@ impl ShardScroll {
             match_count: lists.iter().map(|list| list.match_count).sum(),
             order: match is_ordered && !are_all_tied {
                 true => Order::Ranked { shown_key_count },
-                false => Order::ByRowId((0..).zip(lists).collect()),
+                false => Order::ByRowId {
+                    lists: (0..).zip(lists).collect(),
+                    shows_score: is_ordered,
+                },
             },
             shards,
             request,
@@ -103,16 +110,19 @@ impl ShardScroll {
     async fn extend_queue(&mut self, hit_count: u32) -> Result<bool> {
         let shards = &self.shards;
         match &mut self.order {
-            Order::ByRowId(lists) => {
+            Order::ByRowId { lists, shows_score } => {
                 let Some((shard_id, list)) = lists.front_mut() else {
                     return Ok(false);
                 };
-                let score = list.constant_score;
-                let create_row = |row_id| RankedRow {
+                let score = list.constant_score.filter(|_| *shows_score);
+                let create_row = |row_id: RowId| RankedRow {
                     shard_id: *shard_id,
                     row_id,
                     score,
-                    sort_values: Default::default(),
+                    sort_values: (!*shows_score)
+                        .then_some(Some(Scalar::Integer(row_id.into())))
+                        .into_iter()
+                        .collect(),
                 };
                 let old_length = self.queue.len();
                 // The shards take turns, which spreads the reads of a page and the writes of a change by query.

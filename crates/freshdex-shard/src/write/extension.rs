@@ -4,7 +4,8 @@
 //! client's and then applied. Reading a row counts towards the amplification limit, which so bounds a batch's time.
 
 use bumpalo::Bump;
-use freshdex_core::document::{MAX_DOCUMENT_BYTES, encode_document};
+use freshdex_core::document::{MAX_DOCUMENT_BYTES, read_document};
+use freshdex_core::json::{JsonReader, decode_text};
 use freshdex_core::operation::{
     Extension, MemberDecoder, MemberName, MembersEncoder, Operation, OperationKind,
     OperationResult, OperationStatus, ResultDetail, SourceValue,
@@ -291,11 +292,9 @@ impl<'a> CurrentRow<'a, '_> {
             return Resolution::Unchanged(OperationStatus::RowTooLarge);
         }
         let mut encoded_members = Vec::with_capacity(json.len() + 32);
-        match encode_document(
-            self.get_schema(),
-            json,
-            &mut MembersEncoder::new(&mut encoded_members),
-        ) {
+        let encoder = &mut MembersEncoder::new(&mut encoded_members);
+        let encode = |text| read_document(self.get_schema(), &mut JsonReader::new(text), encoder);
+        match decode_text(json).and_then(encode) {
             Ok(()) => Resolution::Replaced(kind, encoded_members),
             Err(error) => Resolution::Failed(ResultDetail::InvalidDocument(error)),
         }

@@ -1,21 +1,43 @@
 //! The random scenario, and the properties of the simulator itself.
 
+use std::collections::BTreeMap;
+
 use anyhow::ensure;
 use freshdex_simulation::coverage::{COVERAGE_SEED_COUNT, FaultCounts};
 use freshdex_simulation::runner::run_simulation;
-use freshdex_simulation::scenario::run_seed;
+use freshdex_simulation::scenario::{run_seed, run_stock_seed};
 use parking_lot::Mutex;
 
 use crate::{SECOND, assert_seeds_pass, count_cores};
 
 const SEEDS_PER_CORE: u64 = 20;
 
-#[test]
-fn promises_hold_under_random_faults() {
-    let seed_count = match std::env::var("FRESHDEX_SIMULATION_SEEDS") {
+fn choose_seed_count() -> u64 {
+    match std::env::var("FRESHDEX_SIMULATION_SEEDS") {
         Ok(text) => text.parse().expect("FRESHDEX_SIMULATION_SEEDS is a number"),
         Err(_) => SEEDS_PER_CORE * count_cores() as u64,
-    };
+    }
+}
+
+#[test]
+fn sales_and_scrolls_hold_under_random_faults() {
+    let totals = Mutex::new(BTreeMap::<String, u64>::new());
+    assert_seeds_pass((choose_seed_count() / 20).max(32), |seed| {
+        for (name, count) in run_stock_seed(seed)?.counters {
+            *totals.lock().entry(name).or_default() += count;
+        }
+        Ok(())
+    });
+    for name in ["sales", "sold_out_runs", "complete_scrolls", "lost_scrolls"] {
+        let count = totals.lock()[name];
+        println!("{name}: {count}");
+        assert!(count > 0, "no seed has {name}");
+    }
+}
+
+#[test]
+fn promises_hold_under_random_faults() {
+    let seed_count = choose_seed_count();
     // Coverage counts the same seeds on every machine.
     let fault_counts = Mutex::new(FaultCounts::default());
     assert_seeds_pass(seed_count.max(COVERAGE_SEED_COUNT), |seed| {

@@ -1,0 +1,102 @@
+//! Turns the rows that a change by query has found into conditional writes.
+//!
+//! The script runs here and not at apply, so large parameters are parsed once per batch and never logged, and a row
+//! that the script skips costs no write.
+
+use bumpalo::Bump;
+use freshdex_core::json::decode_text;
+use freshdex_core::search::{Document, Hit};
+use freshdex_core::{Error, Version};
+use freshdex_script::{Interpreter, RowMetadata};
+
+use super::ChangeByQuery;
+use crate::error::ApiError;
+use crate::write::{Action, ActionMetadata};
+
+/// A batch ends with the row at which its scripts have done this much work.
+const MAX_WORK_BYTES: usize = 8 << 20;
+
+pub(super) struct Edit {
+    pub key: String,
+    sequence_number: Version,
+    action: Action,
+    pub body: String,
+}
+
+impl Edit {
+    pub fn create_metadata(&self) -> ActionMetadata<'_> {
+        ActionMetadata::new(self.action, Some(self.key.as_str().into()))
+            .with_sequence_number(self.sequence_number)
+    }
+}
+
+/// Returns the writes of the first hits, and the number of those hits.
+pub(super) fn create_edits(
+    change: &ChangeByQuery,
+    hits: &[Hit],
+) -> Result<(Vec<Edit>, usize), ApiError> {
+    let arena = Bump::new();
+    let mut interpreter =
+        (change.script.as_ref()).map(|script| Interpreter::new(script.create_call(), &arena));
+    let mut edits = Vec::with_capacity(hits.len());
+    let mut work_bytes = 0;
+    for (index, Hit { document, .. }) in hits.iter().enumerate() {
+        let write = match &mut interpreter {
+            _ if work_bytes >= MAX_WORK_BYTES => return Ok((edits, index)),
+            Some(interpreter) => run_script(change, interpreter, document)?,
+            None if change.is_delete => Some((Action::Delete, String::new())),
+            None => Some(create_patch("{}")),
+        };
+        work_bytes += interpreter.as_ref().map_or(0, Interpreter::get_work_bytes);
+        edits.extend(write.map(|(action, body)| Edit {
+            key: document.key.clone(),
+            sequence_number: document.sequence_number,
+            action,
+            body,
+        }));
+    }
+    Ok((edits, hits.len()))
+}
+
+/// The patch is forced, so that the row enters the indexes of fields that were added after its last write.
+fn create_patch(members_json: &str) -> (Action, String) {
+    (
+        Action::Update,
+        [r#"{"detect_noop":false,"doc":"#, members_json, "}"].concat(),
+    )
+}
+
+fn run_script<'a>(
+    change: &ChangeByQuery,
+    interpreter: &mut Interpreter<'a>,
+    document: &'a Document,
+) -> Result<Option<(Action, String)>, ApiError> {
+    let source_json = match decode_text(&document.source_json)? {
+        "" => "{}",
+        json => json,
+    };
+    let row = RowMetadata {
+        key: &document.key,
+        document_version: Some(document.document_version),
+    };
+    let effect = (interpreter.run_on_source(row, source_json))
+        .map_err(|error| ApiError::from_script_error("runtime", &error))?;
+    match effect.operation {
+        "noop" => Ok(None),
+        "delete" => Ok(Some((Action::Delete, String::new()))),
+        "index" if effect.is_patch() => Ok(Some(create_patch(decode_text(&effect.members_json)?))),
+        "index" if change.reads_whole_source => Ok(Some((
+            Action::Index,
+            decode_text(&effect.create_source(source_json)?)?.to_owned(),
+        ))),
+        "index" => Err(ApiError::from_invalid_document(Error::invalid_request(
+            format!(
+                "[{}]: the script stores an object in a field that is not mapped as one",
+                document.key
+            ),
+        ))),
+        operation => Err(ApiError::illegal_argument(format!(
+            "[ctx.op] must be [noop], [index] or [delete], found [{operation:.100}]"
+        ))),
+    }
+}

@@ -1,0 +1,12 @@
+//! `_update_by_query` and `_delete_by_query`: a scroll over the matches, and a series of conditional batches.
+//!
+//! Invariant: each write has the `_seq_no` of the snapshot as its condition, so it never replaces a later write.
+
+mod edit;
+mod progress;
+mod request;
+mod runner;
+
+pub use progress::Progress;
+pub use request::ChangeByQuery;
+pub use runner::run_change;

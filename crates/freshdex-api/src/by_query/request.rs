@@ -1,0 +1,123 @@
+//! Parses the body and the URL parameters of a change by query.
+
+use freshdex_core::json::JsonValue;
+use freshdex_core::mapping::create_unsupported_error;
+use freshdex_core::search::SourceFilter;
+use freshdex_core::service::Index;
+
+use super::Progress;
+use crate::error::ApiError;
+use crate::parameters::Parameters;
+use crate::search::{Search, parse_optional_object, parse_search};
+use crate::write::InlineScript;
+
+const DEFAULT_BATCH_ROW_COUNT: u32 = 1000;
+const MAX_BATCH_ROW_COUNT: u32 = 10_000;
+
+pub struct ChangeByQuery {
+    pub index: Index,
+    pub(super) is_delete: bool,
+    pub(super) script: Option<InlineScript>,
+    /// Whether the script gets whole sources, and not only the members that it names.
+    pub(super) reads_whole_source: bool,
+    /// `conflicts=proceed`
+    pub(super) proceeds_on_conflict: bool,
+    /// `max_docs`
+    pub(super) row_limit: u64,
+    /// `scroll_size`
+    pub(super) batch_row_count: u32,
+    /// `requests_per_second`
+    pub(super) rows_per_second: Option<f64>,
+    /// They apply to each batch.
+    pub(super) parameters: Parameters,
+}
+
+impl ChangeByQuery {
+    /// Returns the change, and the search for its rows.
+    pub fn parse_request(
+        index: Index,
+        is_delete: bool,
+        body: &[u8],
+        parameters: Parameters,
+    ) -> Result<(Self, Search), ApiError> {
+        let mut change = Self {
+            index,
+            is_delete,
+            script: None,
+            reads_whole_source: false,
+            proceeds_on_conflict: false,
+            row_limit: u64::MAX,
+            batch_row_count: DEFAULT_BATCH_ROW_COUNT,
+            rows_per_second: None,
+            parameters: parameters.clone(),
+        };
+        let body = parse_optional_object(body)?;
+        let mut search_members = Vec::new();
+        for (key, value) in body.expect_object("request body")? {
+            match key {
+                "query" if *value == JsonValue::Null => {
+                    return Err(value.create_type_error(key, "an object").into());
+                }
+                "query" | "slice" | "sort" => search_members.push((key.into(), value.clone())),
+                "script" if !is_delete => change.script = Some(InlineScript::parse_value(value)?),
+                "conflicts" | "max_docs" | "size" => change.set_option(key, value)?,
+                _ => return Err(create_unsupported_error(key, "a change by query").into()),
+            }
+        }
+        for (key, value) in parameters.list_values() {
+            change.set_option(key, value)?;
+        }
+        if is_delete && body.find_member("query").is_none() {
+            return Err(ApiError::failed_validation("[query] is missing"));
+        }
+        let search_body = JsonValue::Object(search_members).to_string();
+        let schema = &change.index.definition.schema;
+        let mut search = parse_search(schema, search_body.as_bytes(), &Parameters::default())
+            .map_err(|error| ApiError::with_type("parsing_exception", error))?;
+        let member_names = match &change.script {
+            Some(script) => script.script.list_patched_members(schema),
+            None => Some(Vec::new()),
+        };
+        match member_names {
+            Some(includes) => {
+                search.request.source_filter = SourceFilter {
+                    is_disabled: includes.is_empty(),
+                    includes,
+                    ..SourceFilter::default()
+                };
+            }
+            None => change.reads_whole_source = true,
+        }
+        Ok((change, search))
+    }
+
+    fn set_option(&mut self, key: &str, value: &JsonValue<'_>) -> freshdex_core::Result<()> {
+        match (key, value.expect_text(key)?) {
+            ("conflicts", text @ ("abort" | "proceed")) => {
+                self.proceeds_on_conflict = text == "proceed"
+            }
+            ("conflicts", _) => return Err(value.create_type_error(key, "[abort] or [proceed]")),
+            ("max_docs" | "size", _) => self.row_limit = value.expect_integer(key, 1..=u64::MAX)?,
+            ("scroll_size", _) => {
+                self.batch_row_count = value.expect_integer(key, 1..=MAX_BATCH_ROW_COUNT)?
+            }
+            ("requests_per_second", _) => {
+                self.rows_per_second = match value.expect_float(key)? {
+                    -1.0 => None,
+                    rate if rate > 0.0 => Some(rate),
+                    _ => return Err(value.create_type_error(key, "above 0, or -1")),
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn create_progress(&self, match_count: u64) -> Progress {
+        Progress {
+            total: match_count.min(self.row_limit),
+            requests_per_second: self.rows_per_second.unwrap_or(-1.0),
+            ..Progress::default()
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! The requests that run in the process that holds a context.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshdex_core::service::ProcessId;
+use freshdex_core::{Error, ErrorKind};
+use futures::future::try_join_all;
+use http::StatusCode;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::point_in_time::{list_points_in_time, search_point_in_time};
+use super::scroll::read_scroll_page;
+use super::{ContextId, PageRequest};
+use crate::dispatch::Api;
+use crate::error::ApiError;
+use crate::response::{JSON_CONTENT_TYPE, Response, create_json_response, create_response};
+
+/// An id of `None` selects all. The calls that close or list contexts answer with a JSON array.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Call {
+    ReadScroll(PageRequest),
+    CloseScrolls(Option<ContextId>),
+    SearchPointInTime {
+        id: ContextId,
+        keep_alive: Option<Duration>,
+        url_query: String,
+        body: Bytes,
+    },
+    ClosePointsInTime(Option<ContextId>),
+    ListPointsInTime,
+    /// Waits up to `timeout` for the task's completion, and fails if that takes longer.
+    GetTask {
+        id: ContextId,
+        timeout: Option<Duration>,
+    },
+    /// Lists the running tasks whose action matches one of the comma-separated patterns.
+    ListTasks {
+        id: Option<ContextId>,
+        action_patterns: String,
+        cancels: bool,
+    },
+}
+
+/// Fails with status 404 if the process has left the cluster, and with 503 if the call may or may not have run.
+pub async fn call_process(
+    api: &Api,
+    process_id: ProcessId,
+    call: Call,
+) -> Result<Response, ApiError> {
+    if process_id == api.service.get_process_id() {
+        return serve_call(api, call).await;
+    }
+    let check_membership = || match api.service.list_process_ids().contains(&process_id) {
+        true => Ok(()),
+        false => Err(Error::new(
+            ErrorKind::SnapshotLost,
+            format!("node [{process_id:x}], which held the search context, has left the cluster"),
+        )),
+    };
+    check_membership()?;
+    let encoded_call = postcard::to_stdvec(&call).map_err(create_encoding_error)?;
+    let reply = api
+        .service
+        .call_process(process_id, encoded_call.into())
+        .await;
+    let reply = reply.or_else(|error| check_membership().and(Err(error)))?;
+    let (status, body): (u16, &[u8]) =
+        postcard::from_bytes(&reply).map_err(create_encoding_error)?;
+    let status = StatusCode::from_u16(status).map_err(create_encoding_error)?;
+    Ok(create_response(
+        status,
+        JSON_CONTENT_TYPE,
+        reply.slice_ref(body),
+    ))
+}
+
+/// Concatenates the arrays that `call` returns in every process, or only in that of `id`.
+pub async fn call_all_processes(
+    api: &Api,
+    id: Option<ContextId>,
+    call: Call,
+) -> Result<Vec<Value>, ApiError> {
+    let mut process_ids = api.service.list_process_ids();
+    process_ids.retain(|&process_id| id.is_none_or(|id| id.process_id == process_id));
+    let calls = process_ids
+        .into_iter()
+        .map(|process_id| call_process(api, process_id, call.clone()));
+    let mut elements = Vec::new();
+    for response in try_join_all(calls).await? {
+        elements.extend(
+            serde_json::from_slice::<Vec<Value>>(&response.body).map_err(create_encoding_error)?,
+        );
+    }
+    Ok(elements)
+}
+
+fn create_encoding_error(error: impl std::fmt::Display) -> Error {
+    Error::internal(format!("a forwarded call is malformed: {error}"))
+}
+
+pub(super) async fn serve_encoded_call(
+    api: &Api,
+    encoded_call: &[u8],
+) -> freshdex_core::Result<Bytes> {
+    let call = postcard::from_bytes(encoded_call).map_err(create_encoding_error)?;
+    let response = serve_call(api, call)
+        .await
+        .unwrap_or_else(|error| error.to_response());
+    let reply = postcard::to_stdvec(&(response.status.as_u16(), response.body))
+        .map_err(create_encoding_error)?;
+    Ok(reply.into())
+}
+
+async fn serve_call(api: &Api, call: Call) -> Result<Response, ApiError> {
+    let contexts = &api.contexts;
+    let format_ids = |ids: Vec<ContextId>| Value::from_iter(ids.iter().map(ContextId::to_string));
+    let body = match call {
+        Call::ReadScroll(request) => return read_scroll_page(api, request).await,
+        Call::SearchPointInTime {
+            id,
+            keep_alive,
+            url_query,
+            body,
+        } => {
+            return search_point_in_time(api, id, keep_alive, &url_query, body).await;
+        }
+        Call::CloseScrolls(id) => format_ids(contexts.scrolls.remove_contexts(id)),
+        Call::ClosePointsInTime(id) => format_ids(contexts.points_in_time.remove_contexts(id)),
+        Call::ListPointsInTime => list_points_in_time(api),
+        Call::GetTask { id, timeout } => contexts.tasks.describe_task(id, timeout).await?,
+        Call::ListTasks {
+            id,
+            action_patterns,
+            cancels,
+        } => json!(contexts.tasks.list_tasks(id, &action_patterns, cancels)),
+    };
+    Ok(create_json_response(&body))
+}

@@ -1,0 +1,115 @@
+//! The open scrolls or points in time of one node, with their expiry.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use freshdex_core::service::ProcessId;
+use freshdex_core::{Error, ErrorKind, Result};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// Also the form of a task's id, `node:number`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ContextId {
+    pub process_id: ProcessId,
+    /// Random, so that only the client that has opened a context can use it.
+    pub number: u64,
+}
+
+impl ContextId {
+    /// The number is exact in a JavaScript client.
+    pub fn generate_id(process_id: ProcessId) -> Self {
+        Self {
+            process_id,
+            number: rand::random::<u64>() >> 11,
+        }
+    }
+
+    pub fn parse_text(text: &str) -> Option<Self> {
+        let (process_id, number) = text.split_once(':')?;
+        Some(Self {
+            process_id: u64::from_str_radix(process_id, 16).ok()?,
+            number: number.parse().ok()?,
+        })
+    }
+
+    pub fn create_lost_error(self, cause: &str) -> Error {
+        Error::new(
+            ErrorKind::SnapshotLost,
+            format!("no search context found for id [{self}]: {cause}"),
+        )
+    }
+}
+
+impl fmt::Display for ContextId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:x}:{}", self.process_id, self.number)
+    }
+}
+
+struct Entry<T> {
+    context: Arc<T>,
+    keep_alive: Duration,
+    last_use_time: Instant,
+}
+
+pub struct Registry<T>(Mutex<BTreeMap<ContextId, Entry<T>>>);
+
+impl<T> Default for Registry<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T> Registry<T> {
+    pub fn insert_context(&self, id: ContextId, context: T, keep_alive: Duration) {
+        let entry = Entry {
+            context: Arc::new(context),
+            keep_alive,
+            last_use_time: Instant::now(),
+        };
+        self.0.lock().insert(id, entry);
+    }
+
+    /// Restarts the expiry of a context, with the duration that `choose_keep_alive` returns for the current one.
+    pub fn use_context(
+        &self,
+        id: ContextId,
+        choose_keep_alive: impl FnOnce(Duration) -> Duration,
+    ) -> Result<Arc<T>> {
+        let mut entries = self.0.lock();
+        let entry = entries
+            .get_mut(&id)
+            .ok_or_else(|| id.create_lost_error("it was closed, or has expired"))?;
+        entry.keep_alive = choose_keep_alive(entry.keep_alive);
+        entry.last_use_time = Instant::now();
+        Ok(entry.context.clone())
+    }
+
+    /// Closes one context or all, and returns those that were open.
+    pub fn remove_contexts(&self, id: Option<ContextId>) -> Vec<ContextId> {
+        let mut entries = self.0.lock();
+        let removed = entries.extract_if(.., |candidate, _| id.is_none_or(|id| id == *candidate));
+        removed.map(|(id, _)| id).collect()
+    }
+
+    /// Returns each context with its keep-alive duration.
+    pub fn list_contexts(&self) -> Vec<(ContextId, Arc<T>, Duration)> {
+        let entries = self.0.lock();
+        entries
+            .iter()
+            .map(|(&id, entry)| (id, entry.context.clone(), entry.keep_alive))
+            .collect()
+    }
+
+    pub fn remove_expired(&self) {
+        self.0.lock().retain(|_, entry| {
+            if Arc::strong_count(&entry.context) > 1 {
+                entry.last_use_time = Instant::now();
+            }
+            entry.last_use_time.elapsed() <= entry.keep_alive
+        });
+    }
+}

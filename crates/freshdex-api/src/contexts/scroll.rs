@@ -1,0 +1,195 @@
+//! Scrolls. The id of a scroll names a page, so a repeated request gets the same hits and does not skip any.
+//!
+//! OpenSearch's id never changes, and some clients keep sending the first one. That id therefore always means the next
+//! page. If a client repeats it and then continues with later ids, it has lost a page, and the scroll fails.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use freshdex_core::ErrorKind;
+use freshdex_core::pinned_index::Scroll;
+use freshdex_core::search::{SearchRequest, SearchResponse};
+use freshdex_core::service::Index;
+use http::StatusCode;
+use serde::{Deserialize, Serialize};
+
+use super::ContextId;
+use crate::budget::SourceQuota;
+use crate::dispatch::Api;
+use crate::error::ApiError;
+use crate::handlers::write_search_response;
+use crate::response::Response;
+use crate::search::{ResponseFormat, Search};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ScrollId {
+    pub context_id: ContextId,
+    /// 0 is the page of the search that opens the scroll.
+    pub page_number: u64,
+}
+
+impl ScrollId {
+    pub fn parse_text(text: &str) -> Option<Self> {
+        let (context_id, page_number) = text.rsplit_once(':')?;
+        Some(Self {
+            context_id: ContextId::parse_text(context_id)?,
+            page_number: page_number.parse().ok()?,
+        })
+    }
+
+    pub fn is_first(self) -> bool {
+        self.page_number == 1
+    }
+}
+
+impl fmt::Display for ScrollId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.context_id, self.page_number)
+    }
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PageRequest {
+    pub id: ScrollId,
+    pub keep_alive: Option<Duration>,
+    /// `rest_total_hits_as_int`
+    pub is_total_integer: bool,
+}
+
+pub struct ScrollContext {
+    index: Index,
+    scroll: Box<dyn Scroll>,
+    format: ResponseFormat,
+    hit_limit: u32,
+    /// The response without its hits. Only the first page has aggregations.
+    summary: SearchResponse,
+    /// The page at the position of `scroll`.
+    page_number: u64,
+    /// The size of that page, once it was returned.
+    returned_hit_count: Option<usize>,
+    has_repeated_first_id: bool,
+}
+
+impl ScrollContext {
+    pub async fn open_scroll(api: &Api, index: Index, search: Search) -> Result<Self, ApiError> {
+        let pinned = api.service.clone().pin_index(&index).await?;
+        let mut summary = SearchResponse::default();
+        if !search.request.aggregations.is_empty() {
+            summary = pinned
+                .search(SearchRequest {
+                    limit: 0,
+                    ..search.request.clone()
+                })
+                .await?;
+        }
+        let hit_limit = search.request.limit;
+        let scroll = pinned
+            .open_scroll(search.request, !search.is_unordered)
+            .await?;
+        summary.match_count = scroll.get_match_count();
+        Ok(Self {
+            index,
+            scroll,
+            format: search.format,
+            hit_limit,
+            summary,
+            page_number: 0,
+            returned_hit_count: None,
+            has_repeated_first_id: false,
+        })
+    }
+
+    fn move_to_page(&mut self, id: ScrollId) -> Result<(), ApiError> {
+        if self.has_repeated_first_id && !id.is_first() {
+            return Err(id
+                .context_id
+                .create_lost_error("a repeated request has skipped a page")
+                .into());
+        }
+        if (id.is_first() || id.page_number == self.page_number + 1)
+            && let Some(hit_count) = self.returned_hit_count.take()
+        {
+            self.scroll.skip_hits(hit_count);
+            self.page_number += 1;
+            self.has_repeated_first_id = id.is_first() && self.page_number > 1;
+            self.summary.aggregations.clear();
+        }
+        if !id.is_first() && id.page_number != self.page_number {
+            return Err(ApiError::illegal_argument(format!(
+                "scroll id [{id}] is outdated; send the one of the last response"
+            )));
+        }
+        Ok(())
+    }
+
+    pub async fn read_page(
+        &mut self,
+        api: &Api,
+        request: PageRequest,
+        start_time: Instant,
+    ) -> Result<Response, ApiError> {
+        self.move_to_page(request.id)?;
+        let mut quota = SourceQuota::new(&api.response_budget, self.hit_limit as usize)?;
+        let hits = loop {
+            match self
+                .scroll
+                .read_page(self.hit_limit, quota.get_limit_bytes())
+                .await
+            {
+                Err(error) if error.kind == ErrorKind::SourceLimitExceeded => {
+                    quota.raise_limit()?
+                }
+                result => break result?,
+            }
+        };
+        let hit_count = hits.len();
+        if self.page_number == 0 && self.format.is_sorted_by_score() {
+            self.summary.max_score = hits.first().and_then(|hit| hit.score);
+        }
+        let page = SearchResponse {
+            hits,
+            ..self.summary.clone()
+        };
+        let format = self
+            .format
+            .for_scroll_page(self.page_number, request.is_total_integer);
+        let mut output = write_search_response(
+            api,
+            self.index.clone(),
+            format,
+            page,
+            &mut quota,
+            start_time,
+        )
+        .await?;
+        let next_id = ScrollId {
+            page_number: self.page_number + 1,
+            ..request.id
+        };
+        output
+            .push_raw(r#","_scroll_id":"#)
+            .push_string(&next_id.to_string())
+            .push_raw("}");
+        drop(quota);
+        let mut response = output.into_response(StatusCode::OK);
+        response.body = api.response_budget.reserve_response(response.body)?;
+        self.returned_hit_count = Some(hit_count);
+        Ok(response)
+    }
+}
+
+pub(super) async fn read_scroll_page(
+    api: &Api,
+    request: PageRequest,
+) -> Result<Response, ApiError> {
+    let replace_keep_alive = |current| request.keep_alive.unwrap_or(current);
+    let context = api
+        .contexts
+        .scrolls
+        .use_context(request.id.context_id, replace_keep_alive)?;
+    context
+        .lock()
+        .await
+        .read_page(api, request, Instant::now())
+        .await
+}

@@ -1,0 +1,244 @@
+//! The endpoints of scrolls and points in time.
+
+use std::time::Duration;
+
+use freshdex_core::json::JsonValue;
+use freshdex_core::mapping::{create_unsupported_error, parse_duration};
+use http::StatusCode;
+use serde_json::{Value, json};
+
+use super::Request;
+use super::search::parse_search_request;
+use crate::access::{Role, check_role};
+use crate::contexts::{
+    Call, ContextId, PageRequest, PointInTime, ScrollContext, ScrollId, call_all_processes,
+    call_process,
+};
+use crate::error::ApiError;
+use crate::limits::{MAX_CLOSED_CONTEXT_COUNT, MAX_KEEP_ALIVE, check_limit};
+use crate::response::{Response, create_json_response};
+use crate::route::Endpoint;
+use crate::search::parse_optional_object;
+
+fn parse_keep_alive(
+    name: &str,
+    value: Option<&JsonValue<'_>>,
+) -> Result<Option<Duration>, ApiError> {
+    let Some(value) = value else { return Ok(None) };
+    match parse_duration(name, value.expect_text(name)?)? {
+        duration if duration <= MAX_KEEP_ALIVE => Ok(Some(duration)),
+        _ => Err(value.create_type_error(name, "at most 24h").into()),
+    }
+}
+
+fn parse_id<T>(
+    name: &str,
+    value: &JsonValue<'_>,
+    parse_text: fn(&str) -> Option<T>,
+) -> Result<T, ApiError> {
+    let id = parse_text(value.expect_text(name)?);
+    Ok(id.ok_or_else(|| value.create_type_error(name, "an id from an earlier response"))?)
+}
+
+/// Returns the members `names`, of which the first is an id, from the body, the URL parameters or the path.
+fn read_members<'a, const COUNT: usize>(
+    request: &'a Request<'_>,
+    names: [&str; COUNT],
+) -> Result<[Option<JsonValue<'a>>; COUNT], ApiError> {
+    let body = parse_optional_object(&request.body)?;
+    if let Some((name, _)) = body
+        .expect_object("request body")?
+        .find(|(name, _)| !names.contains(name))
+    {
+        return Err(create_unsupported_error(name, "request body").into());
+    }
+    let mut members = names.map(|name| {
+        body.find_member(name)
+            .or(request.parameters.find_value(name))
+            .cloned()
+    });
+    if let (None, Some(id)) = (&members[0], request.route.key.as_deref()) {
+        members[0] = Some(JsonValue::String(id.into()));
+    }
+    Ok(members)
+}
+
+pub async fn open_scroll(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let api = request.api;
+    let keep_alive = parse_keep_alive("scroll", request.parameters.find_value("scroll"))?;
+    let index = request.find_cached_index().await?;
+    let search = parse_search_request(api, &index, &request.body, &request.parameters).await?;
+    search
+        .validate_scroll()
+        .map_err(ApiError::failed_validation)?;
+    let mut context = ScrollContext::open_scroll(api, index, search).await?;
+    let context_id = ContextId::generate_id(api.service.get_process_id());
+    let page_request = PageRequest {
+        id: ScrollId {
+            context_id,
+            page_number: 0,
+        },
+        keep_alive,
+        is_total_integer: request.parameters.get_flag("rest_total_hits_as_int")?,
+    };
+    let response = context
+        .read_page(api, page_request, request.start_time)
+        .await?;
+    api.contexts
+        .scrolls
+        .insert_context(context_id, context.into(), keep_alive.unwrap_or_default());
+    Ok(response)
+}
+
+pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let [id, keep_alive] = read_members(request, ["scroll_id", "scroll"])?;
+    let id = id.ok_or_else(|| ApiError::failed_validation("[scroll_id] is missing"))?;
+    let id = parse_id("scroll_id", &id, ScrollId::parse_text)?;
+    let call = Call::ReadScroll(PageRequest {
+        id,
+        keep_alive: parse_keep_alive("scroll", keep_alive.as_ref())?,
+        is_total_integer: request.parameters.get_flag("rest_total_hits_as_int")?,
+    });
+    match call_process(request.api, id.context_id.process_id, call).await {
+        // The scroll may have moved, and a repetition with this id would move it again.
+        Err(error) if id.is_first() && error.status == StatusCode::SERVICE_UNAVAILABLE => {
+            Err(id.context_id.create_lost_error(&error.reason).into())
+        }
+        result => result,
+    }
+}
+
+/// Returns the ids in the member `name`: an array, or a comma-separated list. `None` is `_all`.
+fn list_ids(
+    request: &Request<'_>,
+    name: &str,
+    parse_text: fn(&str) -> Option<ContextId>,
+) -> Result<Vec<Option<ContextId>>, ApiError> {
+    if request.route.endpoint == Endpoint::CloseAllPointsInTime {
+        return Ok(vec![None]);
+    }
+    let [lists] = read_members(request, [name])?;
+    let mut ids = Vec::new();
+    for list in lists.iter().flat_map(JsonValue::list_elements) {
+        for text in list.expect_text(name)?.split(',') {
+            if text == "_all" {
+                check_role(request.role, Role::Admin)?;
+                return Ok(vec![None]);
+            }
+            ids.push(Some(parse_id(
+                name,
+                &JsonValue::String(text.into()),
+                parse_text,
+            )?));
+            check_limit("ids", ids.len(), MAX_CLOSED_CONTEXT_COUNT)?;
+        }
+    }
+    if ids.is_empty() {
+        return Err(ApiError::failed_validation(format!("[{name}] is missing")));
+    }
+    Ok(ids)
+}
+
+pub async fn close_scrolls(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let parse_text = |text: &str| Some(ScrollId::parse_text(text)?.context_id);
+    let mut freed_count = 0;
+    for id in list_ids(request, "scroll_id", parse_text)? {
+        freed_count += call_all_processes(request.api, id, Call::CloseScrolls(id))
+            .await?
+            .len();
+    }
+    let mut response = create_json_response(&json!({"succeeded": true, "num_freed": freed_count}));
+    if freed_count == 0 {
+        response.status = StatusCode::NOT_FOUND;
+    }
+    Ok(response)
+}
+
+pub async fn open_point_in_time(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let api = request.api;
+    let keep_alive = parse_keep_alive("keep_alive", request.parameters.find_value("keep_alive"))?;
+    let keep_alive =
+        keep_alive.ok_or_else(|| ApiError::failed_validation("[keep_alive] is missing"))?;
+    let index = request.find_cached_index().await?;
+    let pinned = api.service.clone().pin_index(&index).await?;
+    let id = ContextId::generate_id(api.service.get_process_id());
+    let creation_millis = jiff::Timestamp::now().as_millisecond();
+    let shard_count = index.definition.get_shard_count();
+    api.contexts.points_in_time.insert_context(
+        id,
+        PointInTime {
+            index,
+            pinned,
+            creation_millis,
+        },
+        keep_alive,
+    );
+    Ok(create_json_response(&json!({
+        "pit_id": id.to_string(),
+        "_shards": {"total": shard_count, "successful": shard_count, "skipped": 0, "failed": 0},
+        "creation_time": creation_millis,
+    })))
+}
+
+/// Handles a search whose path has no index.
+pub async fn search_point_in_time(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    if request.parameters.find_value("scroll").is_some() {
+        return Err(ApiError::failed_validation(
+            "[scroll] needs exactly one index, and no [pit]",
+        ));
+    }
+    let body = request.body.clone();
+    let parse = move || parse_point_in_time(&parse_optional_object(&body)?);
+    let (id, keep_alive) = request
+        .api
+        .body_reader
+        .run_sized_work(request.body.len(), parse)
+        .await?;
+    let call = Call::SearchPointInTime {
+        id,
+        keep_alive,
+        url_query: request.parameters.format_query(),
+        body: request.body.clone(),
+    };
+    call_process(request.api, id.process_id, call).await
+}
+
+fn parse_point_in_time(body: &JsonValue<'_>) -> Result<(ContextId, Option<Duration>), ApiError> {
+    let point = (body.find_member("pit")).ok_or_else(|| {
+        ApiError::illegal_argument("the request must name exactly one index, or have a [pit]")
+    })?;
+    if let Some((name, _)) = point
+        .expect_object("pit")?
+        .find(|(name, _)| !matches!(*name, "id" | "keep_alive"))
+    {
+        return Err(create_unsupported_error(name, "pit").into());
+    }
+    let id = parse_id(
+        "id",
+        point.find_member("id").unwrap_or(&JsonValue::Null),
+        ContextId::parse_text,
+    )?;
+    Ok((
+        id,
+        parse_keep_alive("keep_alive", point.find_member("keep_alive"))?,
+    ))
+}
+
+pub async fn close_points_in_time(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let mut closed_ids = Vec::new();
+    for id in list_ids(request, "pit_id", ContextId::parse_text)? {
+        let open_ids = call_all_processes(request.api, id, Call::ClosePointsInTime(id)).await?;
+        closed_ids.extend(id.map_or(open_ids, |id| vec![json!(id.to_string())]));
+    }
+    let results = closed_ids
+        .into_iter()
+        .map(|id| json!({"successful": true, "pit_id": id}));
+    Ok(create_json_response(
+        &json!({"pits": Value::from_iter(results)}),
+    ))
+}
+
+pub async fn list_points_in_time(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let points = call_all_processes(request.api, None, Call::ListPointsInTime).await?;
+    Ok(create_json_response(&json!({"pits": points})))
+}

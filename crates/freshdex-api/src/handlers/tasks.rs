@@ -1,0 +1,131 @@
+//! `_update_by_query`, `_delete_by_query` and `_tasks`.
+
+use freshdex_core::mapping::parse_duration;
+use http::StatusCode;
+use serde_json::json;
+
+use super::Request;
+use crate::by_query::{ChangeByQuery, run_change};
+use crate::contexts::{
+    Call, ContextId, call_all_processes, call_process, create_missing_task_error,
+};
+use crate::error::ApiError;
+use crate::response::{Response, create_json_response};
+use crate::route::Endpoint;
+
+/// The snapshot is taken before the response, so a task never changes a row that is written after it.
+pub async fn start_change_by_query(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let api = request.api;
+    let index = request.find_cached_index().await?;
+    let waits_for_completion = request.parameters.find_flag("wait_for_completion")? != Some(false);
+    let is_delete = request.route.endpoint == Endpoint::DeleteByQuery;
+    let body = request.body.clone();
+    let parameters = request.parameters.clone();
+    let parse = move || ChangeByQuery::parse_request(index, is_delete, &body, parameters);
+    let (change, search) = api
+        .body_reader
+        .run_sized_work(request.body.len(), parse)
+        .await?;
+    let pinned = api.service.clone().pin_index(&change.index).await?;
+    let is_ordered = !search.is_unordered && !search.request.sort.is_empty();
+    let scroll = pinned.open_scroll(search.request, is_ordered).await?;
+
+    let index_name = &change.index.definition.name;
+    let (action, description) = match is_delete {
+        true => (
+            "indices:data/write/delete/byquery",
+            format!("delete-by-query [{index_name}]"),
+        ),
+        false => (
+            "indices:data/write/update/byquery",
+            format!("update-by-query [{index_name}]"),
+        ),
+    };
+    let id = ContextId::generate_id(api.service.get_process_id());
+    let progress = change.create_progress(scroll.get_match_count());
+    let task = api
+        .contexts
+        .tasks
+        .add_task(id, action, description, progress)?;
+    let running_task = task.clone();
+    api.background.spawn_job(async move |api| {
+        let result = run_change(&api, change, scroll, &running_task).await;
+        running_task.complete_task(result.err());
+        if waits_for_completion {
+            api.contexts.tasks.remove_task(id);
+        }
+    });
+    if !waits_for_completion {
+        return Ok(create_json_response(&json!({"task": id.to_string()})));
+    }
+    // Rows may change from here on, so no error may repeat the request.
+    request.unconfirmed_index = None;
+    let mut body = task.wait_for_response().await?;
+    if let Some(members) = body.as_object_mut() {
+        members.retain(|name, _| name != "created" && !(is_delete && name == "updated"));
+    }
+    let status = task
+        .progress
+        .lock()
+        .failure_status
+        .unwrap_or(StatusCode::OK);
+    Ok(Response {
+        status,
+        ..create_json_response(&body)
+    })
+}
+
+fn parse_task_id(text: &str) -> Result<ContextId, ApiError> {
+    ContextId::parse_text(text).ok_or_else(|| match text.contains(':') {
+        true => create_missing_task_error(text),
+        false => ApiError::illegal_argument(format!("malformed task id [{text:.100}]")),
+    })
+}
+
+pub async fn get_task(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let text = request.route.key.as_deref().unwrap_or_default();
+    let id = parse_task_id(text)?;
+    let timeout = parse_duration(
+        "timeout",
+        request.parameters.find_text("timeout").unwrap_or("30s"),
+    )?;
+    let timeout = request
+        .parameters
+        .get_flag("wait_for_completion")?
+        .then_some(timeout);
+    match call_process(request.api, id.process_id, Call::GetTask { id, timeout }).await {
+        Err(error) if error.status == StatusCode::NOT_FOUND => Err(create_missing_task_error(text)),
+        result => result,
+    }
+}
+
+/// Also cancels the listed tasks if that is the endpoint.
+pub async fn list_tasks(request: &mut Request<'_>) -> Result<Response, ApiError> {
+    let id = request
+        .route
+        .key
+        .as_deref()
+        .map(parse_task_id)
+        .transpose()?;
+    let call = Call::ListTasks {
+        id,
+        action_patterns: request
+            .parameters
+            .find_text("actions")
+            .unwrap_or("*")
+            .to_owned(),
+        cancels: request.route.endpoint == Endpoint::CancelTasks,
+    };
+    let tasks = call_all_processes(request.api, id, call).await?;
+    let mut body = json!({"nodes": {}});
+    if let Some(id) = id.filter(|_| tasks.is_empty()) {
+        let cause = create_missing_task_error(&id.to_string()).describe_cause();
+        body["node_failures"] = json!([{"type": "failed_node_exception", "reason": cause["reason"], "caused_by": cause}]);
+    }
+    for task in tasks {
+        let node = task["node"].as_str().unwrap_or_default().to_owned();
+        let task_id = format!("{node}:{}", task["id"]);
+        body["nodes"][node]["tasks"][task_id] = task;
+    }
+    Ok(create_json_response(&body))
+}

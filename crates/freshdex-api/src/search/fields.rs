@@ -1,0 +1,330 @@
+//! `stored_fields` and `docvalue_fields`. Their values are derived from `_source`, as the indexes derive them.
+
+use std::collections::BTreeMap;
+
+use freshdex_core::date::DateFormat;
+use freshdex_core::json::{JsonValue, decode_text};
+use freshdex_core::operation::{SemanticsVersion, SourceValue};
+use freshdex_core::schema::{Field, FieldKind, MemberId};
+use freshdex_core::search::{Document, SourceFilter};
+use freshdex_core::source_filter::{MemberSelection, matches_wildcard};
+use freshdex_core::value::{FieldValue, Scalar, extract_field_values};
+use freshdex_core::{Error, FieldId, IndexDefinition, Result, Schema};
+
+use super::query::{Options, expect_pattern};
+use super::sort::write_scalar;
+use crate::limits::{MAX_DOC_VALUE_FIELD_COUNT, MAX_PATTERN_COUNT, check_limit};
+use crate::response::JsonBuffer;
+
+/// The fields that a request names.
+#[derive(Clone, Debug, Default)]
+pub struct FieldOptions {
+    stored_patterns: Option<Vec<String>>,
+    doc_value_patterns: Vec<(String, Form)>,
+    /// Whether the request has a `_source` option. Otherwise `stored_fields` disables the source.
+    pub mentions_source: bool,
+}
+
+#[derive(Clone, Debug)]
+enum Form {
+    /// In the order of the document.
+    Stored,
+    /// Sorted, with the `format` of a date.
+    DocValues(Option<DateFormat>),
+}
+
+/// The fields of a response.
+#[derive(Clone, Debug)]
+pub struct FieldSelection {
+    fields: BTreeMap<FieldId, Vec<Form>>,
+    /// The members that the fields take values from.
+    member_ids: Vec<MemberId>,
+    /// The part of the fetched source that the response shows.
+    source_filter: SourceFilter,
+}
+
+impl FieldOptions {
+    /// Sets `stored_fields` or `docvalue_fields`. A value from a URL is comma-separated.
+    pub fn set_option(
+        &mut self,
+        key: &str,
+        value: &JsonValue<'_>,
+        is_from_url: bool,
+    ) -> Result<()> {
+        let mut patterns = Vec::new();
+        for mut element in value.list_elements() {
+            let mut format = None;
+            if key == "docvalue_fields" && matches!(element, JsonValue::Object(_)) {
+                let mut options = Options::new("docvalue_fields", element)?;
+                element = options.take_required("field")?;
+                if let Some(text) = options.take_optional("format") {
+                    format = Some(DateFormat::compile_text(text.expect_text("format")?)?);
+                }
+                options.check_all_taken()?;
+            }
+            for pattern in
+                expect_pattern(element, key)?.split(|character| is_from_url && character == ',')
+            {
+                patterns.push((pattern.to_owned(), Form::DocValues(format.clone())));
+            }
+            check_limit("field patterns", patterns.len(), MAX_PATTERN_COUNT)?;
+        }
+        match key {
+            "docvalue_fields" => self.doc_value_patterns = patterns,
+            _ => {
+                self.stored_patterns =
+                    Some(patterns.into_iter().map(|(pattern, _)| pattern).collect())
+            }
+        }
+        Ok(())
+    }
+
+    fn has_stored_pattern(&self, expected: &str) -> bool {
+        self.stored_patterns
+            .iter()
+            .flatten()
+            .any(|pattern| pattern == expected)
+    }
+
+    pub fn names_fields(&self) -> bool {
+        self.stored_patterns.is_some() || !self.doc_value_patterns.is_empty()
+    }
+
+    /// Adds the doc values of the field `name`, if the request names other fields.
+    pub fn include_field(&mut self, name: &str) {
+        let is_included = self
+            .doc_value_patterns
+            .iter()
+            .any(|(pattern, _)| matches_wildcard(pattern, name));
+        if self.names_fields() && !is_included {
+            self.doc_value_patterns
+                .push((name.to_owned(), Form::DocValues(None)));
+        }
+    }
+
+    pub fn disables_source(&self) -> bool {
+        self.stored_patterns.is_some()
+            && !self.mentions_source
+            && !self.has_stored_pattern("_source")
+    }
+
+    pub fn omits_key(&self) -> bool {
+        self.has_stored_pattern("_none_")
+    }
+
+    /// Returns the selected fields, if there are any, and makes `filter` fetch their members too.
+    pub fn select_fields(
+        &self,
+        definition: &IndexDefinition,
+        filter: &mut SourceFilter,
+    ) -> Result<Option<Box<FieldSelection>>> {
+        if !self.names_fields() {
+            return Ok(None);
+        }
+        filter.is_disabled |= self.disables_source();
+        if self.omits_key() && !filter.is_disabled {
+            return Err(Error::invalid_request(
+                "[stored_fields] cannot be [_none_] if [_source] is requested",
+            ));
+        }
+        let fields = self.match_fields(definition)?;
+        if fields.is_empty() {
+            return Ok(None);
+        }
+        let source_filter = filter.clone();
+        let includes_all = !filter.is_disabled && filter.includes.is_empty();
+        filter.is_disabled = false;
+        let mut member_ids = Vec::new();
+        for (member_id, member) in (0..).zip(&definition.schema.members) {
+            if member
+                .inputs
+                .iter()
+                .any(|input| fields.contains_key(&input.field_id))
+            {
+                member_ids.push(member_id);
+                filter
+                    .includes
+                    .extend((!includes_all).then(|| member.name.clone()));
+                if filter.select_member(&member.name) != MemberSelection::Whole {
+                    filter.excludes.clear();
+                }
+            }
+        }
+        Ok(Some(Box::new(FieldSelection {
+            fields,
+            member_ids,
+            source_filter,
+        })))
+    }
+
+    fn match_fields(&self, definition: &IndexDefinition) -> Result<BTreeMap<FieldId, Vec<Form>>> {
+        let mut stored_patterns = self.stored_patterns.iter().flatten().peekable();
+        let mappings = stored_patterns
+            .peek()
+            .map(|_| JsonValue::parse_text(&definition.mappings_json))
+            .transpose()?;
+        let mut fields = BTreeMap::<_, Vec<_>>::new();
+        let mut doc_value_count = 0;
+        for (field_id, field) in (0..).zip(&definition.schema.fields) {
+            if stored_patterns
+                .clone()
+                .any(|pattern| matches_wildcard(pattern, &field.name))
+                && mappings
+                    .as_ref()
+                    .is_some_and(|mappings| is_stored(mappings, &field.name))
+            {
+                fields.entry(field_id).or_default().push(Form::Stored);
+            }
+            for (_, form) in self
+                .doc_value_patterns
+                .iter()
+                .filter(|(pattern, _)| matches_wildcard(pattern, &field.name))
+            {
+                validate_doc_values(field, form)?;
+                doc_value_count += 1;
+                check_limit(
+                    "fields in [docvalue_fields]",
+                    doc_value_count,
+                    MAX_DOC_VALUE_FIELD_COUNT,
+                )?;
+                fields.entry(field_id).or_default().push(form.clone());
+            }
+        }
+        Ok(fields)
+    }
+}
+
+fn is_stored(mappings: &JsonValue<'_>, name: &str) -> bool {
+    let mapping = name.split('.').try_fold(mappings, |parent, key| {
+        parent
+            .find_member("properties")
+            .or(parent.find_member("fields"))?
+            .find_member(key)
+    });
+    let flag = mapping.and_then(|mapping| mapping.find_member("store"));
+    flag.is_some_and(|flag| flag.expect_boolean("store") == Ok(true))
+}
+
+fn validate_doc_values(field: &Field, form: &Form) -> Result<()> {
+    let problem = match form {
+        _ if !field.has_doc_values => "has no doc_values; for text, use a keyword multi-field",
+        Form::DocValues(Some(_)) if field.kind != FieldKind::Date => {
+            "is not a date, and does not support [format]"
+        }
+        _ => return Ok(()),
+    };
+    Err(Error::invalid_request(format!(
+        "field [{}] of [docvalue_fields] {problem}",
+        field.name
+    )))
+}
+
+impl FieldSelection {
+    /// Appends the `_source` and the `fields` of `document` to an open object.
+    pub fn write_members(
+        &self,
+        output: &mut JsonBuffer,
+        schema: &Schema,
+        document: &Document,
+    ) -> Result<()> {
+        let source = JsonValue::parse_text(decode_text(&document.source_json)?)?;
+        output.push_source(&filter_source(&source, &self.source_filter)?);
+        self.write_fields(output, schema, &source);
+        Ok(())
+    }
+
+    pub fn write_fields(&self, output: &mut JsonBuffer, schema: &Schema, source: &JsonValue<'_>) {
+        let values = self.extract_values(schema, source);
+        if values.is_empty() {
+            return;
+        }
+        output.push_raw(r#","fields":{"#);
+        for (field_id, mut scalars) in values {
+            let field = schema.get_field(field_id);
+            output
+                .push_separator()
+                .push_string(&field.name)
+                .push_raw(":[");
+            for form in &self.fields[&field_id] {
+                write_values(output, field, form, &mut scalars);
+            }
+            output.push_raw("]");
+        }
+        output.push_raw("}");
+    }
+
+    fn extract_values(
+        &self,
+        schema: &Schema,
+        source: &JsonValue<'_>,
+    ) -> BTreeMap<FieldId, Vec<Scalar>> {
+        let mut values = BTreeMap::<_, Vec<_>>::new();
+        for &member_id in &self.member_ids {
+            let Some(member) = source.find_member(&schema.members[usize::from(member_id)].name)
+            else {
+                continue;
+            };
+            let push_value = |field_id, value| {
+                let scalar = match value {
+                    _ if !self.fields.contains_key(&field_id) => return,
+                    FieldValue::Vector(_) => return,
+                    FieldValue::Integer(integer) => Scalar::Integer(integer),
+                    FieldValue::Float(float) => Scalar::Float(float),
+                    FieldValue::String(text) => Scalar::String(text.into_owned()),
+                };
+                values.entry(field_id).or_default().push(scalar);
+            };
+            // A value that was stored before its field was mapped need not fit it, and is then missing.
+            _ = extract_field_values(
+                schema,
+                member_id,
+                SourceValue::Json(&member.to_string()),
+                SemanticsVersion::CURRENT,
+                push_value,
+            );
+        }
+        values
+    }
+}
+
+fn write_values(output: &mut JsonBuffer, field: &Field, form: &Form, scalars: &mut Vec<Scalar>) {
+    let mut date_format = field.get_date_format();
+    if let Form::DocValues(format) = form {
+        date_format = format.as_ref().unwrap_or(date_format);
+        scalars.sort_by(|left, right| left.partial_cmp(right).expect("indexed values are finite"));
+        scalars.dedup_by(|left, right| left == right && matches!(left, Scalar::String(_)));
+    }
+    for scalar in &*scalars {
+        output.push_separator();
+        match (scalar, field.kind, form) {
+            (&Scalar::Integer(millis), FieldKind::Date, _) => {
+                output.push_string(&date_format.format_millis(millis))
+            }
+            (&Scalar::Integer(flag), FieldKind::Boolean, _) => {
+                output.push_raw((flag != 0).to_string())
+            }
+            (&Scalar::Float(float), FieldKind::Float, Form::Stored) => {
+                output.push_f32(float as f32)
+            }
+            _ => write_scalar(output, field.kind, scalar),
+        };
+    }
+}
+
+/// Returns the JSON text of the part of `source` that `filter` keeps. It is empty if that is disabled.
+pub fn filter_source(source: &JsonValue<'_>, filter: &SourceFilter) -> Result<Vec<u8>> {
+    if filter.is_disabled {
+        return Ok(Vec::new());
+    }
+    let mut filtered = vec![b'{'];
+    for (name, value) in source.expect_object("_source")? {
+        filter.write_member(
+            &mut filtered,
+            name,
+            filter.select_member(name),
+            SourceValue::Json(&value.to_string()),
+        )?;
+    }
+    filtered.push(b'}');
+    Ok(filtered)
+}
