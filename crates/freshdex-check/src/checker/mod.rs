@@ -29,6 +29,8 @@ pub enum ViolationKind {
     RefusedBatchApplied,
     /// The item results of a bulk differ from those of a sequential execution.
     WrongItemResult,
+    /// A stock is negative, a unit was sold twice, or the units taken disagree with the sales.
+    WrongStock,
     /// A read is older than a write that was acknowledged, or a read that ended, before it started.
     StaleRead,
     /// A read matches no state: a partial batch, or a lost, duplicated, reverted or resurrected row.

@@ -123,7 +123,7 @@ impl Context {
         }
     }
 
-    fn is_running(&self) -> bool {
+    pub(super) fn is_running(&self) -> bool {
         !self.is_stopping.load(Ordering::Relaxed)
     }
 

@@ -5,6 +5,7 @@ mod delays;
 pub(crate) mod generator;
 mod protocol;
 mod report;
+mod stock;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -68,6 +69,7 @@ struct Context {
     recorder: Recorder,
     checker: Mutex<Checker>,
     report: Mutex<Report>,
+    products: Mutex<Vec<stock::Product>>,
     /// The nodes through which a broken connection is a violation.
     draining_nodes: Mutex<BTreeSet<usize>>,
     next_batch_id: AtomicU64,
@@ -142,6 +144,7 @@ impl Workload {
             )),
             recorder: Recorder::new(clock),
             checker: Mutex::default(),
+            products: Mutex::new(vec![stock::Product::default()]),
             draining_nodes: Mutex::default(),
             next_batch_id: AtomicU64::new(1),
             is_stopping: AtomicBool::new(false),
@@ -172,6 +175,7 @@ impl Workload {
                     .clone()
                     .run_open_loop_reader(node, StdRng::from_rng(&mut seeds)),
             );
+            tasks.spawn(context.clone().run_seller(node));
             tasks.spawn(context.clone().run_liveness_probe(node));
         }
         tasks.spawn(context.clone().run_checker());
@@ -262,6 +266,9 @@ impl Workload {
                 ));
             })
         {}
+        if let Err(error) = context.audit_products().await {
+            self.report_unavailability(&error);
+        }
         context.check_new_operations();
         context.report.lock().clone()
     }

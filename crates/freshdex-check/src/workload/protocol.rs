@@ -16,6 +16,7 @@ pub fn build_index_definition(shard_count: u32) -> Value {
         "mappings": {"dynamic": false, "properties": {
             "group": {"type": "keyword"},
             "price": {"type": "integer"},
+            "stock": {"type": "integer"},
             "title": {"type": "text"},
             "embedding": {"type": "knn_vector", "dimension": 4},
         }},

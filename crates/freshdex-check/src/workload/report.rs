@@ -29,6 +29,8 @@ pub struct Report {
     pub delays: Vec<NodeDelays>,
     pub first_failures: Vec<Option<String>>,
     pub checked_operation_count: u64,
+    /// The acknowledged guarded decrements.
+    pub sale_count: u64,
     pub violation_count: u64,
     pub violations: Vec<Violation>,
 }
@@ -42,6 +44,7 @@ impl Report {
             first_failures: vec![None; urls.len()],
             urls,
             checked_operation_count: 0,
+            sale_count: 0,
             violation_count: 0,
             violations: Vec::new(),
         }
@@ -133,6 +136,7 @@ impl fmt::Display for Report {
                 writeln!(formatter, "  first failure: {failure}")?;
             }
         }
+        writeln!(formatter, "{} guarded sales", self.sale_count)?;
         write!(
             formatter,
             "{} operations checked, {} violations",
