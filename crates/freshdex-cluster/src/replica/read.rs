@@ -17,7 +17,7 @@ use freshdex_query::{
     collect_text_statistics, fetch_documents, get_documents, list_incomplete_shards, list_matches,
     merge_hits, merge_results, search_shard, search_shard_with_limit, selects_vectors,
 };
-use freshdex_runtime::{Pool, contain_panic, get_thread_cpu_time};
+use freshdex_runtime::{CpuTimer, Pool, contain_panic};
 use freshdex_shard::{Priority, Snapshot};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
@@ -196,13 +196,12 @@ impl PinnedRead {
         is_abandoned: &dyn Fn() -> bool,
     ) -> Option<Result<ReadReply>> {
         let runtime = &self.host.runtime;
-        let (start_time, start_cpu_time) = (runtime.get_time(), get_thread_cpu_time());
-        // The CPU clock needs a system call, so it is consulted only once the slice can be over.
-        let is_exceeded = &|| {
-            is_abandoned()
-                || (runtime.get_elapsed(start_time) >= time_slice
-                    && get_thread_cpu_time() - start_cpu_time >= time_slice)
+        let timer = if time_slice > INLINE_TIME_SLICE {
+            CpuTimer::start_exact(runtime)
+        } else {
+            CpuTimer::start_approximate(runtime)
         };
+        let is_exceeded = &|| is_abandoned() || timer.has_used(time_slice);
         let is_last_attempt = time_slice == self.host.config.query_timeout;
         let budget = Budget::new(is_exceeded);
         let budget = if is_last_attempt {
@@ -224,10 +223,9 @@ impl PinnedRead {
                 QueryClass::ExactVector => Counter::QueryCpuNanosecondsExactVector,
             },
         };
-        self.host.metrics.add_count(
-            counter,
-            (get_thread_cpu_time() - start_cpu_time).as_nanos() as u64,
-        );
+        self.host
+            .metrics
+            .add_count(counter, timer.get_used_time().as_nanos() as u64);
         Some(reply).filter(
             |reply| !matches!(reply, Err(error) if error.kind == ErrorKind::DeadlineExceeded),
         )
