@@ -35,6 +35,7 @@ class Request:
     path: str
     # A list is sent as JSON Lines, and a string or bytes as they are.
     body: Json = None
+    content_encoding: str | None = None
 
     def encode_body(self) -> bytes | None:
         if self.body is None or isinstance(self.body, bytes):
@@ -60,13 +61,18 @@ class Connection:
     def __init__(self, url: str) -> None:
         self._connection = http.client.HTTPConnection(urlsplit(url).netloc, timeout=REQUEST_TIMEOUT_SECONDS)
 
-    def exchange_bytes(self, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
-        self._connection.request(method, path, body, {"Content-Type": "application/json"})
+    def exchange_bytes(
+        self, method: str, path: str, body: bytes | None, encoding: str | None = None
+    ) -> tuple[int, bytes]:
+        headers = {"Content-Type": "application/json"} | ({"Content-Encoding": encoding} if encoding else {})
+        self._connection.request(method, path, body, headers)
         response = self._connection.getresponse()
         return response.status, response.read()
 
     def send_request(self, request: Request) -> Response:
-        status, body = self.exchange_bytes(request.method, request.path, request.encode_body())
+        status, body = self.exchange_bytes(
+            request.method, request.path, request.encode_body(), request.content_encoding
+        )
         return Response(status, json.loads(body) if body else None)
 
     def close(self) -> None:

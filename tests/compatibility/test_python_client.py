@@ -10,7 +10,18 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from opensearchpy import ConflictError, NotFoundError, OpenSearch, Q, RequestError, Search, helpers
+from opensearchpy import (
+    ConflictError,
+    Document,
+    Keyword,
+    NotFoundError,
+    OpenSearch,
+    Q,
+    RequestError,
+    Search,
+    Text,
+    helpers,
+)
 
 from servers import REPOSITORY_ROOT, Json, Node, run_freshdex
 
@@ -170,6 +181,23 @@ class ClientTest(unittest.TestCase):
         for start_position in range(0, 400, 50):
             send_changes(feed[start_position : start_position + 50], 400)
         send_changes(generator.sample(feed, len(feed)), 600)
+
+    def test_document_init_creates_and_then_extends_its_index(self) -> None:
+        class Article(Document):
+            title = Text(analyzer="english", fields={"raw": Keyword()})
+
+            class Index:
+                name = "articles"
+                settings = {"number_of_shards": 2, "number_of_replicas": 1}  # noqa: RUF012
+
+        class TaggedArticle(Article):
+            tags = Keyword()
+
+        for document_class in [Article, Article, TaggedArticle, TaggedArticle]:
+            document_class.init(using=self.client)
+        TaggedArticle(title="Running shoes", tags=["On Sale"], views=3).save(using=self.client)
+        search = TaggedArticle.search(using=self.client).query("match", title="run")
+        self.assertEqual(search.filter("term", tags="On Sale").filter("term", views=3).count(), 1)
 
     def check_bulk_load_across_failover(self, is_coordinator: bool) -> None:
         row_count = 4000

@@ -31,6 +31,7 @@ pub fn check_hint(endpoint: Endpoint, name: &str, value: &JsonValue<'_>) -> Resu
         }
         "group_by" => text == "nodes",
         "slices" => text == "auto" || text.parse::<u16>().is_ok(),
+        "flat_settings" | "include_defaults" if endpoint == Endpoint::GetClusterSettings => true,
         "level" => text == "cluster",
         "ignore_unavailable" => !(parse_flag(name, value)? && endpoint.is_read()),
         "flat_settings" | "include_defaults" | "include_type_name" => !parse_flag(name, value)?,

@@ -55,6 +55,7 @@ pub enum Endpoint {
     PutTemplate(TemplateKind),
     DeleteTemplates(TemplateKind),
     GetIndexStatistics,
+    GetClusterSettings,
     GetSettings,
     UpdateSettings,
     Refresh,
@@ -205,6 +206,7 @@ fn match_segments<'a>(
         ("POST", _, ["_forcemerge"]) => ForceMerge,
         ("GET", None, []) => GetInfo,
         ("OPTIONS", None, [] | ["_cluster", "health"]) => ListMethods,
+        ("GET", None, ["_cluster", "settings"]) => GetClusterSettings,
         ("GET", _, ["_cluster", "health"]) => GetHealth,
         ("GET", _, ["_cat", "indices"]) => CatIndices,
         ("GET", _, ["_cat", "shards"]) => CatShards,
@@ -282,7 +284,9 @@ impl Endpoint {
             CloseAllPointsInTime | ListPointsInTime => Role::Admin,
             UpdateMapping | PutAlias | DeleteAlias | UpdateAliases | PutTemplate(_)
             | DeleteTemplates(_) => Role::Admin,
-            GetAliases | CatAliases | GetTemplates(_) | GetIndexStatistics => Role::Read,
+            GetAliases | CatAliases | GetClusterSettings | GetTemplates(_) | GetIndexStatistics => {
+                Role::Read
+            }
             CreateIndex | DeleteIndex | UpdateSettings | Flush | ForceMerge
             | SetMergesPaused(_) => Role::Admin,
             GetDocument | GetSource | MultiGet | Search | MultiSearch | Count | GetIndex
@@ -386,9 +390,8 @@ impl Endpoint {
             Flush | ForceMerge => &[INDEX_OPTIONS, MERGE_HINTS],
             GetHealth => &[HEALTH, ADMIN_HINTS],
             UpdateMapping | GetAliases | GetIndexStatistics => &[INDEX_OPTIONS, ADMIN_HINTS],
-            PutAlias | DeleteAlias | UpdateAliases | GetTemplates(_) | DeleteTemplates(_) => {
-                &[ADMIN_HINTS]
-            }
+            GetClusterSettings | PutAlias | DeleteAlias | UpdateAliases | GetTemplates(_)
+            | DeleteTemplates(_) => &[ADMIN_HINTS],
             PutTemplate(_) => &[&["create", "cause"], ADMIN_HINTS],
             CatIndices | CatShards | CatAliases => &[&["format", "v", "h", "bytes"], ADMIN_HINTS],
             OpenExport | ReadExportPage | CloseExport => &[],

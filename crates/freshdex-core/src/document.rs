@@ -1,6 +1,6 @@
 //! Validates a JSON document or patch against a schema and encodes its members, in one pass.
 //!
-//! Invariant: [`extract_field_values`] accepts every encoded member, so whatever reaches the WAL can be applied.
+//! Invariant: [`extract_field_values`] accepts every member that [`read_document`] encodes.
 //! A dotted key that addresses a mapped object (`"size.width"`) is stored in its nested form. Each field therefore
 //! has one location in the source, and a patch in either spelling replaces the old value.
 
@@ -162,6 +162,26 @@ fn read_members(
     }
 }
 
+/// Like [`encode_document`], but accepts any value of a member. Its fields take what [`crate::value::extract_fitting_values`] yields.
+pub fn encode_unchecked_document(
+    schema: &Schema,
+    json: &str,
+    encoder: &mut MembersEncoder<'_>,
+) -> Result<()> {
+    // This refuses duplicate keys and trailing text.
+    JsonValue::parse_text(json)?;
+    JsonReader::new(json).read_object(|reader, name| {
+        check_member_name(&name)?;
+        let name = schema
+            .find_member(&name)
+            .map_or(MemberName::Unmapped(&name), MemberName::Mapped);
+        read_source_value(reader, |value| {
+            encoder.push_member(name, value);
+            Ok(())
+        })
+    })
+}
+
 fn is_vector_member(schema: &Schema, member_id: MemberId) -> bool {
     let first_input = schema.members[usize::from(member_id)].inputs.first();
     first_input.is_some_and(|input| {
@@ -176,21 +196,25 @@ fn check_unmapped_name(schema: &Schema, name: &str) -> Result<()> {
     let parent_id = name
         .split_once('.')
         .and_then(|(parent, _)| schema.find_member(parent));
-    if name.is_empty() {
-        Err(Error::invalid_request(
-            "field name cannot be an empty string",
-        ))
-    } else if METADATA_FIELDS.contains(&name) {
-        Err(Error::invalid_request(format!(
-            "field [{name}] is a metadata field and cannot be added inside a document"
-        )))
-    } else if parent_id
-        .is_some_and(|member_id| !schema.members[usize::from(member_id)].inputs.is_empty())
+    if parent_id.is_some_and(|member_id| !schema.members[usize::from(member_id)].inputs.is_empty())
     {
-        Err(create_dotted_key_error(name))
-    } else {
-        Ok(())
+        return Err(create_dotted_key_error(name));
     }
+    check_member_name(name)
+}
+
+fn check_member_name(name: &str) -> Result<()> {
+    if name.is_empty() {
+        return Err(Error::invalid_request(
+            "field name cannot be an empty string",
+        ));
+    }
+    if METADATA_FIELDS.contains(&name) {
+        return Err(Error::invalid_request(format!(
+            "field [{name}] is a metadata field and cannot be added inside a document"
+        )));
+    }
+    Ok(())
 }
 
 #[inline(always)]

@@ -12,6 +12,10 @@ use crate::{Error, FieldId, RowId, ShardId};
 /// grow a row beyond that before merged rows had a limit, and a `_source` can be longer than the text that was sent.
 pub const OVERSIZED_PARAMETER: &str = "restore_oversized";
 
+/// The bulk action parameter that stores an exported row which its mapping refuses, and indexes the values that fit.
+/// Such a row precedes a change of the mapping.
+pub const UNCHECKED_PARAMETER: &str = "restore_unchecked";
+
 /// A random number that names the pinned snapshots of one export.
 pub type ExportId = u64;
 

@@ -59,7 +59,8 @@ pub trait Service: Send + Sync + 'static {
         self.find_index(index_name).await
     }
 
-    /// Like [`Self::find_index`] or [`Self::find_cached_index`]. For [`Access::Write`], an alias stands for its write index.
+    /// Like [`Self::find_index`] or [`Self::find_cached_index`]. For [`Access::Write`], an alias stands for its write index,
+    /// and is never taken from the cache.
     async fn resolve_index(
         &self,
         name: &str,

@@ -2,6 +2,7 @@
 //!
 //! One client moves the index through numbered phases. Each generation has three: absent, empty, and with one row.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use freshdex_core::operation::{Condition, OperationKind, encode_operation};
 use freshdex_core::service::{Index, ShardOperations};
 use freshdex_core::{Error, ErrorKind};
 use parking_lot::Mutex;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -83,7 +84,7 @@ pub async fn check_catalog_changes(cluster: &Cluster, hide_changes: impl Fn()) -
     Ok(phases.lock().confirmed > PHASES_PER_GENERATION)
 }
 
-fn is_retryable(error: &Error) -> bool {
+pub fn is_retryable(error: &Error) -> bool {
     matches!(
         error.kind,
         ErrorKind::Unavailable
@@ -112,24 +113,40 @@ async fn enter_phase(node: Arc<Node>, name: String, phase: usize) -> Result<(), 
         }
         _ => {
             let index = node.find_cached_index(&name).await?;
-            let mut encoded = Vec::new();
-            encode_operation(
-                &mut encoded,
-                OperationKind::Index,
-                Condition::None,
-                KEY,
-                |members| encode_document(&index.definition.schema, b"{}", members),
-            )?;
-            let shard_id = index.definition.route_key(KEY);
-            let operations = ShardOperations {
-                shard_id,
-                operation_count: 1,
-                encoded: encoded.into(),
-            };
-            let result = node.write_batch(&index, vec![operations]).await;
-            confirm_error(&node, &index, result).await.map(drop)
+            let result = write_rows(&node, &index, OperationKind::Index, &[KEY], &json!({})).await;
+            confirm_error(&node, &index, result).await
         }
     }
+}
+
+/// Sends one batch with the same `source` for each of `keys`.
+pub async fn write_rows(
+    node: &Node,
+    index: &Index,
+    kind: OperationKind,
+    keys: &[&str],
+    source: &Value,
+) -> Result<(), Error> {
+    let mut parts = BTreeMap::<_, (u32, Vec<u8>)>::new();
+    for key in keys {
+        let (operation_count, encoded) = parts.entry(index.definition.route_key(key)).or_default();
+        *operation_count += 1;
+        encode_operation(encoded, kind, Condition::None, key, |members| {
+            encode_document(
+                &index.definition.schema,
+                source.to_string().as_bytes(),
+                members,
+            )
+        })?;
+    }
+    let shards = parts
+        .into_iter()
+        .map(|(shard_id, (operation_count, encoded))| ShardOperations {
+            shard_id,
+            operation_count,
+            encoded: encoded.into(),
+        });
+    node.write_batch(index, shards.collect()).await.map(drop)
 }
 
 /// Treats the result of a request to a cached index as the REST layer does.

@@ -16,6 +16,7 @@ use crate::cluster::Cluster;
 use crate::copied_store::check_copied_store;
 use crate::coverage::{FaultCounts, FaultEffect};
 use crate::degradation::Degradation;
+use crate::mapping_growth::check_mapping_growth;
 use crate::model::{Batch, ReadKind, create_definition};
 use crate::network::{LinkFault, MESSAGE_TYPES};
 use crate::object_loss::list_detectable_losses;
@@ -53,6 +54,7 @@ pub(crate) enum FaultKind {
     Maintenance,
     RecreateIndex,
     ReplaceMapping,
+    GrowMapping,
     CopiedStore,
     DegradedNode,
     SlowStore,
@@ -269,6 +271,11 @@ impl Injector {
             (FaultKind::ReplaceMapping, _) => {
                 let hide_changes = || self.hide_replacement(machine);
                 if check_catalog_changes(cluster, hide_changes).await? {
+                    self.effect.record_effect();
+                }
+            }
+            (FaultKind::GrowMapping, _) => {
+                if check_mapping_growth(cluster, duration, Duration::from_millis(50)).await? {
                     self.effect.record_effect();
                 }
             }

@@ -310,19 +310,7 @@ impl ReadKind {
                 values: (0..=COUNTER_VALUE).map(Scalar::Integer).collect(),
             },
         };
-        let mut request = SearchRequest {
-            query,
-            offset: 0,
-            limit: HIT_LIMIT,
-            sort: Vec::new(),
-            search_after: None,
-            statistics: Default::default(),
-            post_filter: None,
-            collapse_field: None,
-            count_limit: u64::MAX,
-            source_filter: Default::default(),
-            aggregations: Vec::new(),
-        };
+        let mut request = create_search_request(query);
         if self == Self::Aggregation {
             let field_id = find_field("price");
             let terms = AggregationKind::Terms(Terms {
@@ -368,5 +356,22 @@ impl ReadKind {
             Self::ExactVector | Self::Knn => row.embedding.is_some(),
             Self::Aggregation => row.price.is_some(),
         }
+    }
+}
+
+/// Returns a search that counts all matches of `query`.
+pub(crate) fn create_search_request(query: Query) -> SearchRequest {
+    SearchRequest {
+        query,
+        offset: 0,
+        limit: HIT_LIMIT,
+        sort: Vec::new(),
+        search_after: None,
+        statistics: Default::default(),
+        post_filter: None,
+        collapse_field: None,
+        count_limit: u64::MAX,
+        source_filter: Default::default(),
+        aggregations: Vec::new(),
     }
 }

@@ -130,10 +130,58 @@ async fn import_and_export_keep_their_guarantees() {
     check_round_trip(&cluster).await;
     check_restore(&cluster).await;
     check_oversized_row(&cluster).await;
+    check_changed_mapping(&cluster).await;
     check_last_duplicate_wins(&cluster).await;
     check_row_errors(&cluster).await;
     check_snapshot_under_writes(&cluster).await;
     check_export_limit(&cluster).await;
+}
+
+async fn check_changed_mapping(cluster: &Cluster) {
+    for (path, body) in [
+        (
+            "/remapped",
+            r#"{"mappings":{"properties":{"size":{"dynamic":false}}}}"#,
+        ),
+        (
+            "/remapped/_doc/1",
+            r#"{"color":"red","size":{"width":"wide"}}"#,
+        ),
+        ("/remapped/_doc/2", r#"{"color":"red","size":{"width":3}}"#),
+        (
+            "/remapped/_mapping",
+            r#"{"properties":{"size.width":{"type":"long"}}}"#,
+        ),
+    ] {
+        cluster.fetch_text(Method::PUT, path, body).await;
+    }
+    for (command, index_name) in [("export", "remapped"), ("import", "remapped-copy")] {
+        cluster
+            .run_command(&[command, index_name, "remapped.parquet"])
+            .await
+            .unwrap();
+    }
+    let [original, copy] = [
+        cluster.list_sources("remapped").await,
+        cluster.list_sources("remapped-copy").await,
+    ];
+    assert!(
+        original.len() == 2 && original.iter().all(|source| copy.contains(source)),
+        "{copy:?}"
+    );
+    cluster
+        .fetch_text(Method::PUT, "/remapped-copy/_doc/3", r#"{"added":1}"#)
+        .await;
+    for (field, expected_count) in [("color", 2), ("size.width", 1), ("added", 1)] {
+        let body = format!(r#"{{"query":{{"exists":{{"field":"{field}"}}}}}}"#);
+        assert_eq!(
+            cluster
+                .fetch_json(Method::POST, "/remapped-copy/_count", &body)
+                .await["count"],
+            expected_count,
+            "{field}"
+        );
+    }
 }
 
 async fn check_round_trip(cluster: &Cluster) {

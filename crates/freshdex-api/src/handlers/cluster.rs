@@ -299,3 +299,12 @@ pub async fn get_metrics(request: &Request<'_>) -> Result<Response, ApiError> {
     let content_type = "text/plain; version=0.0.4; charset=utf-8";
     Ok(create_response(StatusCode::OK, content_type, text))
 }
+
+/// There are no cluster settings. Data Prepper reads them to detect a plugin.
+pub fn get_cluster_settings(request: &Request<'_>) -> Result<Response, ApiError> {
+    let mut body = json!({"persistent": {}, "transient": {}});
+    if request.parameters.get_flag("include_defaults")? {
+        body["defaults"] = json!({});
+    }
+    Ok(create_json_response(&body))
+}

@@ -132,6 +132,7 @@ async fn run_endpoint(request: &mut Request<'_>) -> Result<Response, ApiError> {
             Box::pin(cluster::set_merges_paused(request, is_paused)).await
         }
         Endpoint::GetInfo => Ok(cluster::get_info(request)),
+        Endpoint::GetClusterSettings => cluster::get_cluster_settings(request),
         Endpoint::ListMethods => Ok(cluster::list_methods()),
         Endpoint::GetStatistics => Ok(cluster::get_statistics(request)),
         Endpoint::GetAsset(asset) => Ok(asset.to_response()),

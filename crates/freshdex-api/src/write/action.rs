@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use freshdex_core::export::OVERSIZED_PARAMETER;
+use freshdex_core::export::{OVERSIZED_PARAMETER, UNCHECKED_PARAMETER};
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::operation::Condition;
@@ -40,6 +40,8 @@ pub struct ActionMetadata<'a> {
     pub error: Option<Box<ApiError>>,
     /// See [`OVERSIZED_PARAMETER`].
     pub allows_oversized_source: bool,
+    /// See [`UNCHECKED_PARAMETER`].
+    pub is_unchecked: bool,
     /// The part of `_source` that the response to an update has.
     pub source_filter: Option<Box<SourceFilter>>,
     requires_alias: Option<bool>,
@@ -72,6 +74,7 @@ impl<'a> ActionMetadata<'a> {
             key,
             error: None,
             allows_oversized_source: false,
+            is_unchecked: false,
             source_filter: None,
             requires_alias: None,
             if_sequence_number: None,
@@ -155,6 +158,7 @@ impl<'a> ActionMetadata<'a> {
                 self.if_primary_term = Some(value.expect_integer(name, 1..=MAX_VERSION)?)
             }
             OVERSIZED_PARAMETER => self.allows_oversized_source = value.expect_boolean(name)?,
+            UNCHECKED_PARAMETER => self.is_unchecked = value.expect_boolean(name)?,
             "version" => self.version = Some(value.expect_integer(name, 0..=MAX_VERSION)?),
             "version_type" => {
                 self.create_version_condition = match value.expect_text(name)? {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use freshdex_core::document::{check_document_size, read_document};
+use freshdex_core::document::{check_document_size, encode_unchecked_document, read_document};
 use freshdex_core::json::{JsonError, JsonReader};
 use freshdex_core::operation::{Condition, OperationKind, encode_operation};
 use freshdex_core::service::ShardOperations;
@@ -252,6 +252,9 @@ fn encode_item(
         }
         if !metadata.allows_oversized_source {
             check_document_size(source)?;
+        }
+        if metadata.is_unchecked {
+            return encode_unchecked_document(schema, source, encoder);
         }
         let mut reader = JsonReader::new(source);
         read_document(schema, &mut reader, encoder)?;

@@ -3,6 +3,7 @@
 mod clients;
 mod delays;
 pub(crate) mod generator;
+mod new_fields;
 mod protocol;
 mod report;
 mod stock;
@@ -178,6 +179,7 @@ impl Workload {
             tasks.spawn(context.clone().run_seller(node));
             tasks.spawn(context.clone().run_liveness_probe(node));
         }
+        tasks.spawn(context.clone().run_field_additions());
         tasks.spawn(context.clone().run_checker());
         Ok(Self { context, tasks })
     }

@@ -31,6 +31,7 @@ pub struct Report {
     pub checked_operation_count: u64,
     /// The acknowledged guarded decrements.
     pub sale_count: u64,
+    pub added_field_count: u64,
     pub violation_count: u64,
     pub violations: Vec<Violation>,
 }
@@ -45,6 +46,7 @@ impl Report {
             urls,
             checked_operation_count: 0,
             sale_count: 0,
+            added_field_count: 0,
             violation_count: 0,
             violations: Vec::new(),
         }
@@ -137,6 +139,7 @@ impl fmt::Display for Report {
             }
         }
         writeln!(formatter, "{} guarded sales", self.sale_count)?;
+        writeln!(formatter, "{} fields added", self.added_field_count)?;
         write!(
             formatter,
             "{} operations checked, {} violations",

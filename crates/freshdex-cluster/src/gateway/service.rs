@@ -209,9 +209,9 @@ impl Service for Gateway {
         if may_be_cached
             && let Ok(index) = resolve_name(
                 self.endpoint.state.load().list_named_indexes(),
-                name,
-                access,
-            )
+                name, access)
+// Owners may not know of a swap that reads already follow.
+&& (access == Access::Read || index.definition.name == name)
         {
             return Ok(index.clone());
         }

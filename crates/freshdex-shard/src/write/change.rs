@@ -50,8 +50,6 @@ pub struct RowChange<'a> {
     pub reread_bytes: usize,
     /// Whether the patch is known to name exactly the row's unmapped members, whose payload is short.
     pub has_all_unmapped: bool,
-    /// Whether a value that does not fit its field is no error. Another semantics version may have accepted a stored one.
-    pub skips_unfit_values: bool,
 }
 
 impl<'a> RowChange<'a> {
@@ -68,7 +66,6 @@ impl<'a> RowChange<'a> {
             is_large: false,
             reread_bytes: 0,
             has_all_unmapped: false,
-            skips_unfit_values: false,
         }
     }
 
@@ -208,10 +205,8 @@ impl<'a> RowChange<'a> {
                 self.values.push((field_id, field_value));
             }
         };
-        if let Err(error) = extract_field_values(schema, member_id, value, self.semantics, sink) {
-            if schema.changes.is_empty() && !self.skips_unfit_values {
-                return Err(error);
-            }
+        // An earlier schema, another semantics version or a restore may have accepted a value that does not fit.
+        if extract_field_values(schema, member_id, value, self.semantics, sink).is_err() {
             self.values.truncate(first_index);
             let values = extract_fitting_values(schema, member_id, value)?.into_iter();
             self.values

@@ -237,10 +237,7 @@ impl ShardWriter {
 
 impl<'a> RowChange<'a> {
     fn for_stored_values(payloads: &'a mut Vec<u8>) -> Self {
-        Self {
-            skips_unfit_values: true,
-            ..Self::new(SemanticsVersion::V2, payloads)
-        }
+        Self::new(SemanticsVersion::V2, payloads)
     }
 
     /// Adds all payloads and field values of `row`, whose delta has no member.

@@ -145,7 +145,11 @@ pub fn merge_json(target: &mut Value, patch: &Value) {
 }
 
 /// Applies a write to the expected sources, given that it had `result`.
-fn update_sources(sources: &mut BTreeMap<String, Value>, write: &Write, result: &OperationResult) {
+pub fn update_sources(
+    sources: &mut BTreeMap<String, Value>,
+    write: &Write,
+    result: &OperationResult,
+) {
     match (result.status, write.kind) {
         (OperationStatus::Created, _) => assert!(
             sources

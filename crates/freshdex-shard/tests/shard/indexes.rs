@@ -48,9 +48,13 @@ fn extract_values(schema: &Schema, source: &Value) -> ExpectedValues {
                 let is_text = matches!(schema.get_field(field_id).kind, FieldKind::Text { .. });
                 let values = expected.attributes.entry(field_id).or_default();
                 match value {
-                    FieldValue::String(text) if is_text => expected
-                        .words
-                        .extend(text.split_whitespace().map(String::from)),
+                    FieldValue::String(text) if is_text => {
+                        if schema.get_field(field_id).name == "content" {
+                            expected
+                                .words
+                                .extend(text.split_whitespace().map(String::from))
+                        }
+                    }
                     FieldValue::String(keyword) if values.contains(&hash_keyword(&keyword)) => {}
                     FieldValue::String(keyword) => values.push(hash_keyword(&keyword)),
                     FieldValue::Integer(integer) => values.push(integer),
@@ -72,10 +76,19 @@ impl ExpectedValues {
 }
 
 pub fn verify_indexes(snapshot: &Snapshot, rows: &BTreeMap<String, Row>) {
+    verify_rows_with_schemas(snapshot, rows, |_| snapshot.get_schema());
+}
+
+/// `get_schema` returns the schema that a row was indexed with.
+pub fn verify_rows_with_schemas<'a>(
+    snapshot: &Snapshot,
+    rows: &BTreeMap<String, Row>,
+    get_schema: impl Fn(&Row) -> &'a Schema,
+) {
     let schema = snapshot.get_schema();
     let expected = rows
         .values()
-        .map(|row| (row.row_id, extract_values(schema, &row.source)))
+        .map(|row| (row.row_id, extract_values(get_schema(row), &row.source)))
         .collect();
     (0..schema.fields.len() as FieldId)
         .for_each(|field_id| verify_column(snapshot, field_id, &expected));

@@ -12,5 +12,6 @@ mod memory;
 mod opening;
 mod packs;
 mod reclamation;
+mod schema_growth;
 mod scripts;
 mod splits;

@@ -2,6 +2,7 @@
 
 mod availability;
 mod cache_cleanup;
+mod catalog_versions;
 mod cluster_state;
 mod containment;
 mod corruption;

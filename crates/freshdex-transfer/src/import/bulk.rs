@@ -3,6 +3,7 @@
 //! Invariant: the last row of a key wins. Rows are partitioned by the hash of their key, and a partition sends its
 //! rows in input order, with one request at a time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -10,7 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use freshdex_core::Schema;
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
-use freshdex_core::export::OVERSIZED_PARAMETER;
+use freshdex_core::export::{OVERSIZED_PARAMETER, UNCHECKED_PARAMETER};
 use freshdex_core::json::write_string;
 use indicatif::ProgressBar;
 use reqwest::{Method, StatusCode};
@@ -137,6 +138,18 @@ fn write_item(body: &mut Vec<u8>, row: &Row<'_>, chunk: &Chunk, restores_version
     }
 }
 
+fn mark_as_unchecked(action_line: &[u8], source_line: &[u8]) -> Option<Vec<u8>> {
+    let suffix = format!(",\"{UNCHECKED_PARAMETER}\":true}}}}\n");
+    Some(
+        [
+            action_line.strip_suffix(b"}}\n")?,
+            suffix.as_bytes(),
+            source_line,
+        ]
+        .concat(),
+    )
+}
+
 #[derive(Deserialize)]
 struct BulkResponse {
     items: Vec<BulkItem>,
@@ -164,6 +177,8 @@ pub struct BulkSender {
     pub client: Client,
     pub schema: Arc<Schema>,
     pub bulk_path: String,
+    /// Whether the index was created from the only input, an export, so that it must take all its rows.
+    pub is_restore: bool,
     pub progress_bar: ProgressBar,
     pub max_error_count: u64,
     pub error_count: AtomicU64,
@@ -208,7 +223,7 @@ impl BulkSender {
         Ok(())
     }
 
-    /// Sends the rows of `parts`, and again those that get 429 individually.
+    /// Sends the rows of `parts`, and again those that get 429 individually or that precede the mapping of a restored index.
     async fn send_bulk(&self, body: Vec<u8>, parts: &[QueuedPart]) -> Result<()> {
         let mut body = Bytes::from(body);
         let mut rows: Vec<_> = parts
@@ -216,6 +231,7 @@ impl BulkSender {
             .flat_map(|(part, _)| part.row_numbers.iter().map(move |&number| (part, number)))
             .collect();
         let mut backoff = self.client.create_backoff();
+        let mut unchecked_rows = BTreeSet::new();
         while let Some(&(first_part, first_row_number)) = rows.first() {
             let outcomes = self
                 .fetch_outcomes(body.clone(), rows.len())
@@ -228,19 +244,34 @@ impl BulkSender {
                 })?;
             let is_refused = |item: &BulkItem| item.index.status == StatusCode::TOO_MANY_REQUESTS;
             let is_repeated = outcomes.iter().any(is_refused) && backoff.wait_for_retry().await;
+            let is_invalid =
+                |item: &BulkItem| self.is_restore && item.index.status == StatusCode::BAD_REQUEST;
+            let has_invalid_rows = outcomes.iter().any(is_invalid);
             let mut lines = body.split_inclusive(|byte| *byte == b'\n');
             let mut repeated_body = Vec::new();
             let mut repeated_rows = Vec::new();
             let mut finished_rows = Vec::new();
             for (index, (part, row_number)) in rows.into_iter().enumerate() {
                 let outcome = outcomes.get(index);
-                if is_repeated {
+                if is_repeated || has_invalid_rows {
                     let item_lines: Vec<_> = lines
                         .by_ref()
                         .take(if part.is_delete { 1 } else { 2 })
                         .collect();
-                    if outcome.is_some_and(is_refused) {
-                        repeated_body.extend(item_lines.concat());
+                    let repetition = match item_lines[..] {
+                        _ if is_repeated && outcome.is_some_and(is_refused) => {
+                            Some(item_lines.concat())
+                        }
+                        [action, source]
+                            if outcome.is_some_and(is_invalid)
+                                && unchecked_rows.insert(row_number) =>
+                        {
+                            mark_as_unchecked(action, source)
+                        }
+                        _ => None,
+                    };
+                    if let Some(item) = repetition {
+                        repeated_body.extend(item);
                         repeated_rows.push((part, row_number));
                         continue;
                     }

@@ -135,7 +135,7 @@ pub async fn run_import(args: ImportArgs) -> Result<()> {
         return Ok(());
     }
     let client = Client::new(&args.connection)?;
-    create_index_if_absent(&client, &args, &sources).await?;
+    let is_created = create_index_if_absent(&client, &args, &sources).await?;
     let mut keyless_sources = sources
         .iter()
         .filter(|source| source.id_field.is_none() && source.file.size_bytes > 0);
@@ -152,6 +152,9 @@ pub async fn run_import(args: ImportArgs) -> Result<()> {
     let sender = Arc::new(BulkSender {
         schema: Arc::new(fetch_schema(&client, &args.connection.index).await?),
         client,
+        is_restore: is_created
+            && args.mapping.is_none()
+            && matches!(&sources[..], [source] if source.file.get_export().is_some()),
         bulk_path: format!("/{}/_bulk", args.connection.index),
         progress_bar: create_progress_bar(
             "importing",
@@ -195,11 +198,12 @@ pub async fn run_import(args: ImportArgs) -> Result<()> {
     Ok(())
 }
 
+/// Returns whether the index was absent.
 async fn create_index_if_absent(
     client: &Client,
     args: &ImportArgs,
     sources: &[Source],
-) -> Result<()> {
+) -> Result<bool> {
     let (name, path) = (
         &args.connection.index,
         format!("/{}", args.connection.index),
@@ -218,7 +222,7 @@ async fn create_index_if_absent(
         if sources.iter().any(|source| source.restores_versions) {
             eprintln!("index [{name}] exists, so it keeps its own mapping and settings");
         }
-        return Ok(());
+        return Ok(false);
     }
     let body = disable_dynamic_by_default(choose_index_body(args, sources).await?)?;
     println!("creating index [{name}] with\n{body}");
@@ -226,7 +230,7 @@ async fn create_index_if_absent(
     response
         .check_status()
         .with_context(|| format!("cannot create index [{name}]"))?;
-    Ok(())
+    Ok(true)
 }
 
 /// Returns `body` with `dynamic: false` unless it has a `dynamic`, so that an import indexes only the fields of its mapping.

@@ -232,6 +232,48 @@ async fn version_1_store_answers_through_every_index_before_and_after_merge() ->
     check_answers(&cluster).await
 }
 
+#[tokio::test]
+async fn version_1_index_keeps_dynamic_false_and_takes_added_fields() -> Result<()> {
+    let (_directory, mut cluster) = start_cluster(read_objects("version-1")?, 1, &[]).await?;
+    cluster.wait_until_green(TIMEOUT).await?;
+    let client = &cluster.get_clients()[0];
+    let mappings = client.get_json("/products/_mapping").await?;
+    assert_eq!(mappings["products"]["mappings"]["dynamic"], "false");
+    let properties = json!({
+        "unmapped.values": {"type": "long"},
+        "category": {"type": "keyword", "fields": {"words": {"type": "text"}}},
+        "description": {"type": "text", "analyzer": "english", "copy_to": "text"},
+    });
+    client
+        .post_json("/products/_mapping", json!({"properties": properties}))
+        .await?;
+    let documents = get_expected_documents();
+    let id = documents.keys().next().unwrap();
+    client
+        .post_json(
+            &format!("/products/_update/{id}"),
+            json!({"doc": {}, "detect_noop": false}),
+        )
+        .await?;
+    client.post_json("/products/_flush", "").await?;
+    cluster.kill_nodes(&[0], CacheFault::Lost).await?;
+    cluster.start_missing_nodes()?;
+    check_answers(&cluster).await?;
+    for query in [
+        json!({"term": {"unmapped.values": id}}),
+        json!({"match": {"category.words": "shoes lamps books"}}),
+    ] {
+        let hits = search_index(
+            &cluster.get_clients()[0],
+            "products",
+            json!({"query": query}),
+        )
+        .await?;
+        assert_eq!(list_ids(&hits), [id], "{query}");
+    }
+    Ok(())
+}
+
 /// Table files and the table manifest have their own versions, whose refusal their crates test.
 #[tokio::test]
 async fn object_with_unknown_format_version_is_refused_by_name() -> Result<()> {

@@ -1,0 +1,184 @@
+//! Changes of mappings, aliases and templates. The differential test compares the rest with OpenSearch.
+
+use std::collections::BTreeMap;
+
+use freshdex_core::catalog::{
+    Alias, AliasAction, AliasOperation, AliasTable, IndexTemplate, TemplateKind, Templates,
+};
+use freshdex_core::json::JsonValue;
+use freshdex_core::mapping::{NewField, parse_index_definition};
+use freshdex_core::schema::{Analyzer, FieldKind};
+use freshdex_core::{IndexDefinition, Result};
+use serde_json::{Value, json};
+
+fn create_definition(body: Value) -> IndexDefinition {
+    parse_index_definition("shop", body.to_string().as_bytes()).unwrap()
+}
+
+fn add_properties(definition: &IndexDefinition, properties: Value) -> Result<IndexDefinition> {
+    definition.merge_mappings(&json!({"properties": properties}).to_string())
+}
+
+fn detect_fields(definition: &IndexDefinition, document: Value) -> Vec<NewField> {
+    let mut new_fields = Vec::new();
+    let mut schema = definition.schema.clone();
+    schema
+        .add_fields_of(
+            &JsonValue::parse_text(&document.to_string()).unwrap(),
+            &mut new_fields,
+        )
+        .unwrap();
+    new_fields
+}
+
+fn get_properties(definition: &IndexDefinition) -> Value {
+    serde_json::from_str::<Value>(&definition.mappings_json).unwrap()["properties"].take()
+}
+
+#[test]
+fn every_earlier_schema_follows_from_the_newest_one() {
+    let mut versions = vec![create_definition(
+        json!({"mappings": {"properties": {"all": {"type": "text"}}}}),
+    )];
+    for properties in [
+        json!({"brand": {"type": "keyword", "copy_to": "all"}, "size.width": {"type": "long"}}),
+        json!({"brand": {"type": "keyword", "copy_to": "all", "ignore_above": 5}}),
+        json!({"all": {"type": "text", "fields": {"raw": {"type": "keyword"}}}}),
+        json!({"size": {"dynamic": "strict"}}),
+    ] {
+        let next = add_properties(versions.last().unwrap(), properties.clone()).unwrap();
+        assert_eq!(add_properties(&next, properties).unwrap(), next);
+        versions.push(next);
+    }
+    for (version, expected) in (0..).zip(&versions) {
+        let mut schema = versions[4].schema.clone();
+        schema.revert_to_version(version);
+        assert_eq!(schema, expected.schema);
+    }
+    let brand_inputs = versions[4].schema.members[1].inputs.iter();
+    let names = brand_inputs.map(|input| &versions[4].schema.get_field(input.field_id).name);
+    assert!(names.eq(["brand", "all", "all.raw"]));
+}
+
+#[test]
+fn existing_field_keeps_its_analyzer_version() {
+    let old_kind = FieldKind::Text {
+        analyzer: Analyzer::StandardV1,
+    };
+    let mut definition =
+        create_definition(json!({"mappings": {"properties": {"title": {"type": "text"}}}}));
+    let new_kind = std::mem::replace(&mut definition.schema.fields[0].kind, old_kind);
+    let update = json!({"title": {"type": "text", "fields": {"copy": {"type": "text"}}}});
+    let fields = add_properties(&definition, update).unwrap().schema.fields;
+    assert_eq!([fields[0].kind, fields[1].kind], [old_kind, new_kind]);
+}
+
+#[test]
+fn first_type_wins_among_documents_that_were_parsed_with_the_same_mapping() {
+    let definition = create_definition(json!({"settings": {"mapping.total_fields.limit": 4}}));
+    let documents = [
+        json!({"a": 1, "b": {"c": true}}),
+        json!({"a": "text", "b": 2}),
+        json!({"a": {"child": 1}, "b": {"c": 0.5}}),
+        json!({"exceeds_limit": "text"}),
+        json!({"b": {"d": 0.5}}),
+    ]
+    .map(|document| detect_fields(&definition, document));
+    let merged = definition.add_new_fields(&documents).unwrap();
+    let expected = json!({"a": {"type": "long"}, "b": {"properties": {"c": {"type": "boolean"}, "d": {"type": "float"}}}});
+    assert_eq!(get_properties(&merged), expected);
+    assert_eq!(
+        merged.schema.fields,
+        create_definition(json!({"mappings": {"properties": expected}}))
+            .schema
+            .fields
+    );
+    assert_eq!(merged.add_new_fields(&documents).unwrap(), merged);
+}
+
+#[test]
+fn dynamic_template_maps_a_whole_array_as_a_vector() {
+    let mapping = json!({"type": "knn_vector", "dimension": 2});
+    let templates = json!([{"vectors": {"match": "*_vector", "mapping": mapping}}]);
+    let definition = create_definition(json!({"mappings": {"dynamic_templates": templates}}));
+    let new_fields = detect_fields(
+        &definition,
+        json!({"image_vector": [1, 0.5], "sizes": [1, 2]}),
+    );
+    let properties = get_properties(&definition.add_new_fields(&[new_fields]).unwrap());
+    assert_eq!(
+        properties,
+        json!({"image_vector": mapping, "sizes": {"type": "long"}})
+    );
+}
+
+#[test]
+fn field_that_stores_its_member_cannot_become_a_copy_target() {
+    let definition =
+        create_definition(json!({"mappings": {"properties": {"label": {"type": "keyword"}}}}));
+    let error = add_properties(
+        &definition,
+        json!({"brand": {"type": "keyword", "copy_to": "label"}}),
+    )
+    .unwrap_err();
+    assert!(
+        error
+            .message
+            .contains("[label] cannot become a [copy_to] target"),
+        "{error}"
+    );
+}
+
+#[test]
+fn alias_change_affects_each_index_that_has_the_alias() {
+    let create_entry = |(index_name, alias): (&str, &str)| {
+        (
+            index_name.to_owned(),
+            BTreeMap::from([(alias.to_owned(), Alias::default())]),
+        )
+    };
+    let previous = AliasTable(
+        [("a", "live"), ("b", "other"), ("c", "other")]
+            .map(create_entry)
+            .into(),
+    );
+    let action = AliasAction {
+        indexes: vec!["b".to_owned()],
+        aliases: vec!["live".to_owned()],
+        operation: AliasOperation::Add(Alias {
+            is_write_index: Some(true),
+        }),
+    };
+    let next = previous
+        .apply_actions(std::slice::from_ref(&action))
+        .unwrap();
+    assert_eq!(previous.list_affected_indexes(&next), ["a", "b"]);
+    let second_writer = AliasAction {
+        indexes: vec!["c".to_owned()],
+        ..action
+    };
+    assert!(
+        next.apply_actions(&[second_writer])
+            .unwrap_err()
+            .message
+            .contains("more than one write index")
+    );
+}
+
+#[test]
+fn template_stores_the_field_types_that_cannot_be_searched() {
+    let properties =
+        json!({"address": {"type": "ip"}, "message": {"type": "text", "norms": false}});
+    let body =
+        json!({"index_patterns": "log-*", "mappings": {"properties": properties}}).to_string();
+    let template =
+        IndexTemplate::parse_body(TemplateKind::Legacy, "logs", body.as_bytes()).unwrap();
+    let templates = Templates::default().put_template(template, false).unwrap();
+    let expected =
+        json!({"address": {"type": "object", "enabled": false}, "message": {"type": "text"}});
+    assert_eq!(
+        get_properties(&templates.parse_index_definition("log-1", b"").unwrap()),
+        expected
+    );
+    assert!(templates.list_matching("shop").is_empty());
+}

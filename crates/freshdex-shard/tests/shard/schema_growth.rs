@@ -1,0 +1,228 @@
+//! Shards whose schema gains fields between batches, freezes and reopenings.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use freshdex_core::batch_header::BatchHeader;
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::operation::OperationKind::{Index, Update};
+use freshdex_core::operation::{OperationResult, OperationStatus, SemanticsVersion};
+use freshdex_core::{ErrorKind, IndexDefinition, Timestamp};
+use freshdex_shard::MergeGoal;
+use rand::prelude::*;
+use serde_json::{Value, json};
+
+use crate::harness::{Row, TestShard, Write, encode_writes, read_rows};
+use crate::histories::{generate_write, update_sources};
+use crate::indexes::verify_rows_with_schemas;
+
+/// Returns each version of a definition that starts with the first of `properties` and gains the others.
+fn create_versions(properties: &[Value]) -> Vec<Arc<IndexDefinition>> {
+    let body = json!({"mappings": {"dynamic": false, "properties": properties[0]}});
+    let mut versions = vec![Arc::new(
+        parse_index_definition("listings", body.to_string().as_bytes()).unwrap(),
+    )];
+    for properties in &properties[1..] {
+        let update = json!({"properties": properties}).to_string();
+        versions.push(Arc::new(
+            versions.last().unwrap().merge_mappings(&update).unwrap(),
+        ));
+    }
+    versions
+}
+
+fn encode_batch(definition: &IndexDefinition, writes: &[Write]) -> bytes::Bytes {
+    BatchHeader::new(definition).encode_batch(&[&encode_writes(definition, writes).into()])
+}
+
+fn apply_with(
+    shard: &mut TestShard,
+    definition: &IndexDefinition,
+    writes: &[Write],
+) -> Vec<OperationResult> {
+    let timestamp = shard.advance_clock();
+    shard
+        .writer
+        .apply_batch(timestamp, &encode_batch(definition, writes))
+        .unwrap()
+}
+
+fn generate_versions(random: &mut StdRng) -> Vec<Arc<IndexDefinition>> {
+    let copy_text = json!({"type": "text", "index": false, "copy_to": "content"});
+    let copy_keyword = json!({"type": "keyword", "copy_to": "labels"});
+    let mut properties = [
+        json!({"category": {"type": "keyword"}}),
+        json!({"category": {"type": "keyword", "ignore_above": 1, "fields": {"words": {"type": "text"}}}}),
+        json!({"brand": copy_keyword, "labels": {"type": "keyword"}}),
+        json!({"tags": copy_keyword, "labels": {"type": "keyword", "fields": {"copy": {"type": "keyword"}}}}),
+        json!({"price": {"type": "integer"}}),
+        json!({"price": {"type": "integer", "fields": {"exact": {"type": "double"}}}}),
+        json!({"views": {"type": "long"}, "is_active": {"type": "boolean"}, "updated_at": {"type": "date"}}),
+        json!({"title": copy_text, "content": {"type": "text"}}),
+        json!({"description": copy_text, "content": {"type": "text"}}),
+        json!({"details.color": {"type": "keyword", "copy_to": "content"}, "content": {"type": "text"}}),
+        json!({"details.weight": {"type": "integer"}}),
+        json!({"extra": {"enabled": false}}),
+        json!({"note": {"type": "text"}}),
+        json!({"embedding": {"type": "knn_vector", "dimension": 4}}),
+        json!({"note": {"type": "text", "copy_to": "content"}}),
+    ];
+    properties.split_last_mut().unwrap().1.shuffle(random);
+    create_versions(&properties)
+}
+
+fn run_history(seed: u64) {
+    let random = &mut StdRng::seed_from_u64(seed);
+    let versions = generate_versions(random);
+    let newest = versions.last().unwrap();
+    let mut shard = TestShard::with_definition(newest.clone());
+    // It is never flushed or reopened.
+    let mut standby = TestShard::with_definition(newest.clone());
+    let mut sources = BTreeMap::new();
+    let mut versions_by_sequence_number = BTreeMap::new();
+    let mut snapshots = Vec::new();
+    let mut shard_version = 0;
+    for step in 0..versions.len() * 4 {
+        let batch_version = (step / 4).saturating_sub(random.random_range(0..4) / 3);
+        shard_version = shard_version.max(batch_version);
+        let mut generate_item = |_| {
+            let key = random.random_range(0..30).to_string();
+            generate_write(random, &key).with_semantics(SemanticsVersion::CURRENT)
+        };
+        let writes: Vec<_> = (0..6).map(&mut generate_item).collect();
+        standby.clock_millis = shard.clock_millis;
+        let results = apply_with(&mut shard, &versions[batch_version], &writes);
+        assert_eq!(
+            apply_with(&mut standby, &versions[batch_version], &writes),
+            results,
+            "seed {seed}"
+        );
+        for (write, result) in writes.iter().zip(&results) {
+            update_sources(&mut sources, write, result);
+            versions_by_sequence_number
+                .entry(result.sequence_number)
+                .or_insert(shard_version);
+        }
+        match random.random_range(0..12) {
+            0 => shard.freeze_memtables(),
+            1 => shard.flush_memtables(),
+            2 => shard.reopen_shard(),
+            3 => shard.finish_merges(MergeGoal::Base {
+                through: Timestamp::MAX,
+            }),
+            4 => shard
+                .plan_flush()
+                .into_iter()
+                .for_each(|job| shard.commit_edit(job.run().unwrap())),
+            _ => continue,
+        }
+        snapshots.push((shard.get_snapshot(), sources.clone()));
+    }
+    snapshots.push((standby.get_snapshot().detach_from_shard().unwrap(), sources));
+    for (snapshot, sources) in snapshots {
+        let snapshot = snapshot.extend_schema(&newest.schema).unwrap();
+        let rows = read_rows(&snapshot);
+        assert!(
+            rows.iter()
+                .map(|(key, row)| (key, &row.source))
+                .eq(&sources),
+            "seed {seed}"
+        );
+        let get_schema =
+            |row: &Row| &versions[versions_by_sequence_number[&row.sequence_number]].schema;
+        verify_rows_with_schemas(&snapshot, &rows, get_schema);
+    }
+}
+
+#[test]
+fn each_row_is_indexed_with_the_schema_of_its_last_change() {
+    (0..40).for_each(run_history);
+}
+
+fn list_values(shard: &TestShard, field_name: &str) -> Vec<i64> {
+    let snapshot = shard.get_snapshot();
+    let column = snapshot.get_attribute(snapshot.get_schema().find_field(field_name).unwrap());
+    column
+        .unwrap()
+        .get_values(snapshot.find_row("key").unwrap())
+        .to_vec()
+}
+
+#[test]
+fn patch_indexes_the_old_values_that_fit_and_keeps_the_others_in_the_source() {
+    let long = json!({"type": "long"});
+    let vector = json!({"type": "knn_vector", "dimension": 2});
+    let added = json!({"word": long, "mixed": long, "scalar.a": long, "size.width": long, "inner.a.b": long, "vector": vector});
+    let versions = create_versions(&[json!({"price": long}), added]);
+    let mut shard = TestShard::with_definition(versions[1].clone());
+    let mut source = json!({"price": 1, "word": "x", "mixed": [1, "x", {}, "2"], "scalar": 3, "size.width": 4, "inner": {"a.b": 5}, "vector": [1]});
+    apply_with(
+        &mut shard,
+        &versions[0],
+        &[Write::new(Index, "key", source.clone())],
+    );
+    let results = apply_with(
+        &mut shard,
+        &versions[1],
+        &[Write::new(Update, "key", json!({"price": 1}))],
+    );
+    assert_eq!(results[0].status, OperationStatus::Noop);
+    assert!(list_values(&shard, "mixed").is_empty());
+
+    shard.reopen_shard();
+    apply_with(
+        &mut shard,
+        &versions[1],
+        &[Write::new(Update, "key", json!({"price": 2}))],
+    );
+    source["price"] = json!(2);
+    source["size"] = json!({"width": source.as_object_mut().unwrap().remove("size.width")});
+    assert_eq!(shard.get_source("key"), Some(source));
+    let values = ["word", "mixed", "scalar.a", "size.width", "inner.a.b"]
+        .map(|name| list_values(&shard, name));
+    assert_eq!(values, [vec![], vec![1, 2], vec![], vec![4], vec![5]]);
+}
+
+#[test]
+fn script_reads_a_member_that_was_stored_before_it_was_mapped() {
+    let versions = create_versions(&[json!({}), json!({"stock": {"type": "long"}})]);
+    let mut shard = TestShard::with_definition(versions[1].clone());
+    apply_with(
+        &mut shard,
+        &versions[0],
+        &[Write::new(Index, "key", json!({"stock": 5}))],
+    );
+    let decrement = Write {
+        script: Some("ctx._source.stock -= 1"),
+        ..Write::new(Update, "key", json!({}))
+    };
+    apply_with(&mut shard, &versions[1], &[decrement]);
+    assert_eq!(shard.get_source("key"), Some(json!({"stock": 4})));
+    assert_eq!(list_values(&shard, "stock"), [4]);
+}
+
+#[test]
+fn batch_of_an_unknown_schema_version_changes_nothing() {
+    let versions = create_versions(&[json!({}), json!({"stock": {"type": "long"}})]);
+    let mut shard = TestShard::with_definition(versions[0].clone());
+    let batch = encode_batch(
+        &versions[1],
+        &[Write::new(Index, "key", json!({"stock": 5}))],
+    );
+    let timestamp = shard.advance_clock();
+    assert_eq!(
+        shard
+            .writer
+            .apply_batch(timestamp, &batch)
+            .unwrap_err()
+            .kind,
+        ErrorKind::Unavailable
+    );
+    shard.writer.learn_definition(&versions[1]);
+    shard.writer.apply_batch(timestamp, &batch).unwrap();
+    assert_eq!(list_values(&shard, "stock"), [5]);
+    assert!(
+        shard.plan_flush().is_none(),
+        "a new schema version freezes nothing"
+    );
+}

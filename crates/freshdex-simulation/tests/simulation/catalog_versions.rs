@@ -1,0 +1,259 @@
+//! Changes of mappings and aliases that nodes learn of at different times.
+
+use anyhow::{Context, Result, ensure};
+use freshdex_core::ErrorKind;
+use freshdex_core::catalog::{Access, Alias, AliasAction, AliasOperation, CatalogChange};
+use freshdex_core::json::JsonValue;
+use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::operation::OperationKind;
+use freshdex_simulation::catalog_changes::{is_retryable, write_rows};
+use freshdex_simulation::cluster::{Cluster, NodeHandle};
+use freshdex_simulation::mapping_growth::check_mapping_growth;
+use freshdex_simulation::network::LinkFault;
+use futures::future::join_all;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::{SECOND, Topology, run_directed};
+
+const TOPOLOGY: Topology = Topology {
+    node_count: 4,
+    shard_count: 1,
+    standby_count: 1,
+};
+const ALIAS: &str = "live";
+
+fn find_coordinator(cluster: &Cluster) -> Result<NodeHandle> {
+    cluster
+        .list_gateways()
+        .into_iter()
+        .find(NodeHandle::is_coordinator)
+        .context("the cluster is green")
+}
+
+async fn create_indexes(cluster: &Cluster) -> Result<()> {
+    let creation = find_coordinator(cluster)?.call_node(|node| async move {
+        for name in ["old", "new"] {
+            let body = br#"{"settings":{"number_of_shards":1}}"#;
+            node.create_index(parse_index_definition(name, body)?)
+                .await?;
+        }
+        Ok(())
+    });
+    creation.await.context("the node is running")?
+}
+
+async fn move_alias(gateway: &NodeHandle, index_name: &str) -> Result<()> {
+    let create_action = |(index_name, operation): (&str, _)| AliasAction {
+        indexes: vec![index_name.to_owned()],
+        aliases: vec![ALIAS.to_owned()],
+        operation,
+    };
+    let actions = [
+        ("*", AliasOperation::Remove { must_exist: None }),
+        (index_name, AliasOperation::Add(Alias::default())),
+    ];
+    let change = CatalogChange::UpdateAliases(actions.map(create_action).into());
+    let call = gateway.call_node(|node| async move { node.change_catalog(change).await });
+    Ok(call.await.context("the node is running")??)
+}
+
+/// Fails if a read or a write through the alias succeeds on another index than `expected_name`.
+async fn check_alias(
+    gateway: &NodeHandle,
+    access: Access,
+    expected_name: &'static str,
+) -> Result<()> {
+    let call = gateway.call_node(move |node| async move {
+        let index = node.resolve_index(ALIAS, access, true).await?;
+        let result = match access {
+            Access::Read => node
+                .get_documents(&index, vec!["key".to_owned()], Default::default())
+                .await
+                .map(drop),
+            Access::Write => {
+                write_rows(&node, &index, OperationKind::Index, &["key"], &json!({})).await
+            }
+        };
+        result.map(|()| index.definition.name.clone())
+    });
+    match call.await.context("the node is running")? {
+        Ok(name) => ensure!(
+            name == expected_name,
+            "stale answer: {access:?} went to [{name}]"
+        ),
+        Err(error) => ensure!(is_retryable(&error), "{error}"),
+    }
+    Ok(())
+}
+
+#[test]
+fn added_fields_are_atomic_and_fresh_while_states_and_prepares_are_delayed() {
+    run_directed(24, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let machines = cluster.list_machines();
+        for (message_type, delay_ms) in [("State", 200), ("Prepare", 150)] {
+            let fault = LinkFault::Delay(0.7, delay_ms);
+            cluster.network.add_selective_fault(
+                &machines,
+                &machines,
+                Some(message_type),
+                fault,
+                6 * SECOND,
+            );
+        }
+        ensure!(
+            check_mapping_growth(cluster, 3 * SECOND, SECOND / 200).await?,
+            "incomplete schedule: no field was indexed"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn node_that_missed_an_alias_swap_reaches_only_the_new_index() {
+    run_directed(16, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let coordinator = find_coordinator(cluster)?;
+        create_indexes(cluster).await?;
+        move_alias(&coordinator, "old").await?;
+        let mut others = cluster.list_gateways();
+        others.retain(|gateway| !gateway.is_coordinator());
+        let stale_node = &others[fixture.seed as usize % others.len()];
+        cluster.network.add_selective_fault(
+            &cluster.list_machines(),
+            &[stale_node.process.machine],
+            Some("State"),
+            LinkFault::Lose(1.0),
+            2 * SECOND,
+        );
+        let check = async {
+            sleep(SECOND * 3 / 4).await;
+            check_alias(&coordinator, Access::Read, "new")
+                .await
+                .context("incomplete schedule")?;
+            let checks =
+                [Access::Read, Access::Write].map(|access| check_alias(stale_node, access, "new"));
+            join_all(checks).await.into_iter().collect::<Result<()>>()
+        };
+        tokio::try_join!(move_alias(&coordinator, "new"), check).map(drop)
+    });
+}
+
+#[test]
+fn gateway_that_missed_a_strict_mapping_commits_nothing_on_an_owner_that_has_it() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let mut others = fixture
+            .other_machines
+            .iter()
+            .filter_map(|&machine| cluster.find_node(machine));
+        let stale_node = others
+            .find(|node| !node.is_coordinator())
+            .context("the cluster has four nodes")?;
+        cluster.network.add_selective_fault(
+            &cluster.list_machines(),
+            &[stale_node.process.machine],
+            Some("State"),
+            LinkFault::Lose(1.0),
+            2 * SECOND,
+        );
+        let index = fixture.workload.index.clone();
+        let change = CatalogChange::MergeMappings {
+            index_names: vec![index.definition.name.clone()],
+            mappings_json: r#"{"dynamic":"strict"}"#.to_owned(),
+        };
+        let update = fixture
+            .owner
+            .call_node(|node| async move { node.change_catalog(change).await });
+        sleep(SECOND * 3 / 4).await;
+        let write = stale_node.call_node(|node| async move {
+            write_rows(
+                &node,
+                &index,
+                OperationKind::Index,
+                &["key"],
+                &json!({"unmapped": 1}),
+            )
+            .await
+        });
+        let kind = write
+            .await
+            .context("the node is running")?
+            .err()
+            .map(|error| error.kind);
+        ensure!(
+            kind == Some(ErrorKind::OutdatedDefinition),
+            "stale answer: the write ended with {kind:?}"
+        );
+        Ok(update.await.context("the node is running")??)
+    });
+}
+
+#[test]
+fn delayed_copy_of_an_alias_swap_does_not_undo_a_later_one() {
+    run_directed(16, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let machines = cluster.list_machines();
+        create_indexes(cluster).await?;
+        let gateway = cluster.choose_gateway().await;
+        cluster.network.add_selective_fault(
+            &machines,
+            &machines,
+            Some("Request"),
+            LinkFault::Delay(1.0, 5000),
+            SECOND / 20,
+        );
+        move_alias(&gateway, "old").await?;
+        move_alias(&gateway, "new").await?;
+        sleep(5 * SECOND).await;
+        check_alias(&gateway, Access::Read, "new").await
+    });
+}
+
+#[test]
+fn gateways_that_detect_different_types_agree_on_one() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        create_indexes(cluster).await?;
+        let documents = [
+            r#"{"a":1}"#,
+            r#"{"a":"x"}"#,
+            r#"{"a":{"b":1}}"#,
+            r#"{"a":true}"#,
+        ];
+        let calls =
+            cluster
+                .list_gateways()
+                .into_iter()
+                .zip(documents)
+                .map(|(gateway, document)| {
+                    gateway.call_node(move |node| async move {
+                        let index = node.find_cached_index("new").await?;
+                        let mut new_fields = Vec::new();
+                        index
+                            .definition
+                            .schema
+                            .clone()
+                            .add_fields_of(&JsonValue::parse_text(document)?, &mut new_fields)?;
+                        let own_result = index
+                            .definition
+                            .add_new_fields(std::slice::from_ref(&new_fields))?;
+                        node.add_new_fields(index.id, vec![new_fields]).await?;
+                        let definition = node.find_cached_index("new").await?.definition;
+                        anyhow::Ok((definition.schema == own_result.schema, definition))
+                    })
+                });
+        let results = join_all(calls)
+            .await
+            .into_iter()
+            .flatten()
+            .collect::<Result<Vec<_>>>()?;
+        let winner_count = results.iter().filter(|(has_won, _)| *has_won).count();
+        ensure!(
+            winner_count == 1 && results.iter().all(|result| result.1 == results[0].1),
+            "wrong answer: {results:?}"
+        );
+        Ok(())
+    });
+}
