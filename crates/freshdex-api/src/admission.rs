@@ -1,8 +1,8 @@
 //! Sheds the reads of an HTTP thread while it has a standing queue.
 //!
 //! A short read runs on the thread that receives it, so under overload reads wait in sockets and in the scheduler,
-//! where no count of reads in flight sees them. The signal is therefore the duration of the scheduler's passes. As in
-//! CoDel, a backlog that drains is tolerated and a standing one is not. While the thread sheds, each pass admits
+//! where no count of reads in flight sees them. The signal is therefore the duration of the scheduler's passes.
+//! While the thread sheds, each pass admits
 //! [`READ_TIME_PER_PASS`] of reads and answers the others with 429, which costs a small fraction of a search. So the
 //! thread stays busy, writes wait only briefly for it, and they cannot starve the reads either.
 //! `journal/threads.md` has the measurements.
@@ -14,54 +14,68 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use freshdex_core::{Error, Result};
+use freshdex_flow::QueueController;
 use freshdex_runtime::contain_panic;
-
-use crate::limits::MAX_READS_PER_THREAD;
 
 /// A read that waits for a longer pass cannot meet the search service level.
 const LONG_PASS_DURATION: Duration = Duration::from_millis(20);
 /// A pass admits this much, or a quarter of the previous pass if writes have made that longer.
 const READ_TIME_PER_PASS: Duration = Duration::from_millis(10);
-const WINDOW_DURATION: Duration = Duration::from_millis(250);
+const WINDOW_DURATION: Duration = Duration::from_millis(200);
 /// The backlog of a 300 ms stall drains within this time at up to 80% utilization.
-const STANDING_QUEUE_PERIOD: Duration = Duration::from_secs(2);
+const BURST_TOLERANCE: Duration = Duration::from_secs(2);
 /// Shedding ends after a window in which at most one of this many reads was refused.
 const NEGLIGIBLE_REFUSAL_DIVISOR: u32 = 50;
+/// Reads that need a larger part of a thread overload it, whatever the writes need.
+const MAX_READ_UTILIZATION: f64 = 0.8;
 
 pub struct ReadAdmission {
-    window_start_time: Instant,
+    origin: Instant,
+    /// Since `origin`.
+    window_start_time: Duration,
     window: Window,
-    /// For how long consecutive windows have consisted mostly of long passes.
-    backlog_period: Duration,
+    controller: QueueController,
     is_shedding: bool,
     /// The thread's time per admitted read in the latest window that had any. A read is charged when it is admitted,
     /// because one that waits for other nodes does its work in later passes.
     mean_read_time: Duration,
     pass_read_count: u32,
     pass_read_limit: Duration,
-    in_flight_count: usize,
 }
 
 #[derive(Default)]
 struct Window {
     pass_time: Duration,
     long_pass_time: Duration,
+    squared_pass_seconds: f64,
     read_time: Duration,
     admitted_count: u32,
     refused_count: u32,
 }
 
+impl Window {
+    /// Returns how long a read has waited on average, unless there was none or they overload the thread by themselves.
+    fn find_read_delay(&self, elapsed: Duration) -> Option<Duration> {
+        let offered_count = self.admitted_count + self.refused_count;
+        let offered_time = self.read_time.checked_div(self.admitted_count)? * offered_count;
+        // A read arrives during a pass with a probability of its duration, and waits about as long.
+        let delay_seconds = self.squared_pass_seconds / elapsed.as_secs_f64();
+        (offered_time < elapsed.mul_f64(MAX_READ_UTILIZATION))
+            .then(|| Duration::from_secs_f64(delay_seconds))
+    }
+}
+
 impl ReadAdmission {
     pub fn new(now: Instant) -> Self {
         Self {
-            window_start_time: now,
+            origin: now,
+            window_start_time: Duration::ZERO,
             window: Window::default(),
-            backlog_period: Duration::ZERO,
+            controller: QueueController::new(BURST_TOLERANCE),
             is_shedding: false,
             mean_read_time: Duration::ZERO,
             pass_read_count: 0,
             pass_read_limit: READ_TIME_PER_PASS,
-            in_flight_count: 0,
         }
     }
 
@@ -72,21 +86,19 @@ impl ReadAdmission {
                 "the node receives more requests than its HTTP threads can serve",
             ));
         }
-        if self.in_flight_count >= MAX_READS_PER_THREAD {
-            let message =
-                format!("the HTTP thread has its limit of {MAX_READS_PER_THREAD} reads in flight");
-            return Err(Error::overloaded(message));
-        }
-        self.in_flight_count += 1;
         self.pass_read_count += 1;
         self.window.admitted_count += 1;
         Ok(())
     }
 
-    /// Records a pass of `duration` that has ended at `now`.
-    pub fn finish_pass(&mut self, now: Instant, duration: Duration) {
-        (self.pass_read_count, self.pass_read_limit) = (0, READ_TIME_PER_PASS.max(duration / 4));
+    /// Records a pass of `duration` that has ended at `now`. At the end of a window, returns the delay that other work
+    /// has caused for reads.
+    pub fn finish_pass(&mut self, now: Instant, duration: Duration) -> Option<Duration> {
+        let now = now - self.origin;
+        self.pass_read_count = 0;
+        self.pass_read_limit = READ_TIME_PER_PASS.max(duration / 4);
         self.window.pass_time += duration;
+        self.window.squared_pass_seconds += duration.as_secs_f64().powi(2);
         self.window.long_pass_time += if duration > LONG_PASS_DURATION {
             duration
         } else {
@@ -94,7 +106,7 @@ impl ReadAdmission {
         };
         let elapsed = now - self.window_start_time;
         if elapsed < WINDOW_DURATION {
-            return;
+            return None;
         }
         let window = std::mem::take(&mut self.window);
         self.window_start_time = now;
@@ -102,23 +114,25 @@ impl ReadAdmission {
             .read_time
             .checked_div(window.admitted_count)
             .unwrap_or(self.mean_read_time);
-        let has_backlog = !self.is_shedding && window.long_pass_time > elapsed / 2;
-        self.backlog_period = if has_backlog {
-            self.backlog_period + elapsed
+        let has_backlog = if self.is_shedding {
+            window.refused_count * NEGLIGIBLE_REFUSAL_DIVISOR > window.admitted_count
+                && window.pass_time > elapsed / 4
         } else {
-            Duration::ZERO
+            window.long_pass_time > elapsed / 2
         };
-        let has_refusals =
-            window.refused_count * NEGLIGIBLE_REFUSAL_DIVISOR > window.admitted_count;
-        let is_shedding = self.backlog_period > STANDING_QUEUE_PERIOD
-            || (has_refusals && window.pass_time > elapsed / 4);
-        if std::mem::replace(&mut self.is_shedding, is_shedding) != is_shedding && is_shedding {
-            tracing::warn!(backlog_period = ?self.backlog_period, "an HTTP thread is overloaded and sheds reads");
+        if has_backlog {
+            self.controller.record_backlog(now - elapsed..now);
         }
+        let was_shedding = self.is_shedding;
+        self.is_shedding = self.controller.is_standing(now);
+        if self.is_shedding && !was_shedding {
+            tracing::warn!("an HTTP thread is overloaded and sheds reads");
+        }
+        window.find_read_delay(elapsed)
     }
 }
 
-/// Counts an admitted read as in flight until it is dropped.
+/// Shows that a read was admitted.
 pub struct ReadPermit<'a>(&'a RefCell<ReadAdmission>);
 
 impl<'a> ReadPermit<'a> {
@@ -141,12 +155,6 @@ impl<'a> ReadPermit<'a> {
             self.0.borrow_mut().window.read_time += start_time.elapsed();
             poll.unwrap_or_else(|message| Poll::Ready(Err(Error::internal(message).into())))
         })
-    }
-}
-
-impl Drop for ReadPermit<'_> {
-    fn drop(&mut self) {
-        self.0.borrow_mut().in_flight_count -= 1;
     }
 }
 
@@ -199,7 +207,6 @@ mod tests {
                     totals.max_delay = totals.max_delay.max(self.now - self.next_arrival_time);
                     if self.admission.admit_read().is_ok() {
                         self.admission.window.read_time += READ_COST;
-                        self.admission.in_flight_count -= 1;
                         totals.admitted_count += 1;
                         self.now += READ_COST;
                     } else {
@@ -259,17 +266,5 @@ mod tests {
             totals.refused_count > 0 && READ_COST * totals.admitted_count > Duration::from_secs(1),
             "{totals:?}"
         );
-    }
-
-    #[test]
-    fn read_beyond_in_flight_limit_is_refused_until_permit_is_dropped() {
-        let admission = RefCell::new(ReadAdmission::new(Instant::now()));
-        let acquire_permit = || ReadPermit::acquire_permit(&admission);
-        let mut permits: Vec<_> = (0..MAX_READS_PER_THREAD)
-            .map(|_| acquire_permit().unwrap())
-            .collect();
-        assert!(acquire_permit().is_err());
-        permits.pop();
-        assert!(acquire_permit().is_ok());
     }
 }

@@ -8,12 +8,13 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use flate2::bufread::{MultiGzDecoder, ZlibDecoder};
 use freshdex_core::Error;
+use freshdex_flow::{Credit, CreditPool};
 use freshdex_runtime::{contain_panic, is_panic_contained};
 use http::StatusCode;
 use tokio::sync::Semaphore;
 
 use crate::ApiArgs;
-use crate::budget::{MemoryBudget, Reservation};
+use crate::budget::create_budget;
 use crate::error::ApiError;
 use crate::protocol::{Connection, RequestHead};
 
@@ -23,7 +24,7 @@ pub const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The memory of one body, which may not exceed `size_limit_bytes`.
 pub struct BodyReservation {
-    reservation: Reservation,
+    reservation: Credit,
     size_limit_bytes: u64,
 }
 
@@ -46,7 +47,7 @@ impl BodyReservation {
 }
 
 pub struct BodyReader {
-    budget: Arc<MemoryBudget>,
+    budget: Arc<CreditPool>,
     timeout: Duration,
     /// Bounds the threads, and with them the temporary memory, of [`Self::run_sized_work`].
     worker_permits: Semaphore,
@@ -56,7 +57,7 @@ impl BodyReader {
     pub fn new(args: &ApiArgs) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
-            budget: MemoryBudget::new("request bodies", args.max_in_flight_mib),
+            budget: create_budget("request bodies", args.max_in_flight_mib),
             timeout: args.body_timeout,
             worker_permits: Semaphore::new(core_count.div_ceil(2)),
         }
@@ -82,7 +83,7 @@ impl BodyReader {
         let declared_bytes = connection.get_declared_bytes();
         let create_decoder = select_decoder(head.content_encoding)?;
         let mut reservation = BodyReservation {
-            reservation: self.budget.create_reservation(),
+            reservation: self.budget.create_credit(None),
             size_limit_bytes,
         };
         reservation.reserve_bytes(declared_bytes)?;

@@ -9,13 +9,14 @@ use std::time::Instant;
 
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::service::Service;
+use freshdex_flow::CreditPool;
 use http::StatusCode;
 
 use crate::ApiArgs;
 use crate::access::check_role;
 use crate::admission::{ReadAdmission, ReadPermit};
 use crate::body::{BodyReader, discard_body};
-use crate::budget::MemoryBudget;
+use crate::budget::{create_budget, reserve_response};
 use crate::contexts::{BackgroundThread, Contexts};
 use crate::credentials::Credentials;
 use crate::error::ApiError;
@@ -35,7 +36,7 @@ pub struct Api {
     request_log: RequestLog,
     pub body_reader: BodyReader,
     /// Separate from the budget of bodies, so that slow readers cannot block writes.
-    pub response_budget: Arc<MemoryBudget>,
+    pub response_budget: Arc<CreditPool>,
     /// Fails the readiness endpoint. Other requests are still served.
     pub is_stopping: AtomicBool,
     pub credentials: Credentials,
@@ -56,7 +57,7 @@ impl Api {
             metrics: Metrics::new()?,
             request_log: RequestLog::new(args.slow_query_threshold),
             body_reader: BodyReader::new(args),
-            response_budget: MemoryBudget::new("responses", args.max_in_flight_mib),
+            response_budget: create_budget("responses", args.max_in_flight_mib),
             is_stopping: AtomicBool::new(false),
             credentials: Credentials::load_files(args, listen_address)?,
             contexts: Contexts::default(),
@@ -178,7 +179,7 @@ impl Api {
         }
         // A 429 promises that nothing was applied, so only the response to a read can be refused.
         if read_permit.is_some() {
-            response.body = self.response_budget.reserve_response(response.body)?;
+            response.body = reserve_response(&self.response_budget, response.body)?;
         }
         Ok(response)
     }

@@ -15,8 +15,6 @@ pub const MAX_BULK_ITEM_COUNT: usize = 100_000;
 pub const MAX_BULK_INDEX_COUNT: usize = 1000;
 pub const MAX_MULTI_GET_COUNT: usize = 10_000;
 pub const MAX_MULTI_SEARCH_COUNT: usize = 256;
-/// Gets and searches that one HTTP thread has admitted and not answered.
-pub const MAX_READS_PER_THREAD: usize = 2048;
 /// The sources of one search or `_mget`, and the whole response of `_msearch`.
 pub const MAX_RESPONSE_BYTES: u64 = 100 << 20;
 /// Queries and analyzed tokens in one search.

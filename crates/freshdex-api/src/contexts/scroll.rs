@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ContextId;
 use crate::budget::SourceQuota;
+use crate::budget::reserve_response;
 use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::handlers::write_search_response;
@@ -172,7 +173,7 @@ impl ScrollContext {
             .push_raw("}");
         drop(quota);
         let mut response = output.into_response(StatusCode::OK);
-        response.body = api.response_budget.reserve_response(response.body)?;
+        response.body = reserve_response(&api.response_budget, response.body)?;
         self.returned_hit_count = Some(hit_count);
         Ok(response)
     }

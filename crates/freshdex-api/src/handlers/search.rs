@@ -116,7 +116,7 @@ pub async fn run_many_searches(request: &mut Request<'_>) -> Result<Response, Ap
         .map(run_entry)
         .buffered(MULTI_SEARCH_CONCURRENCY);
     let mut output = JsonBuffer::with_capacity(4096);
-    let mut reservation = api.response_budget.create_reservation();
+    let mut reservation = api.response_budget.create_credit(None);
     output.push_raw(r#"{"responses":["#);
     while let Some(result) = results.next().await {
         match result {

@@ -25,8 +25,6 @@ const TAKEOVER_DURATION: Duration = Duration::from_secs(1);
 pub(super) struct IndexProgress {
     pub publication: IndexPublication,
     pub shards: Vec<ShardProgress>,
-    /// The least admission pressure, because of queues on the owners' links.
-    pub link_pressure: f32,
 }
 
 #[derive(Default)]
@@ -232,7 +230,6 @@ impl IndexProgress {
         let mut next = IndexPublication {
             read_timestamp: limit,
             settled_through: limit,
-            pressure: self.link_pressure,
             is_writable: true,
             ..Default::default()
         };

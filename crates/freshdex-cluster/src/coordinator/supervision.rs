@@ -44,19 +44,6 @@ impl Coordinator {
         }
         let previous = self.health.get_summary().clone();
         self.health.update_verdicts(context.now, &input);
-        for (index_id, progress) in &mut self.progress {
-            let placements = self.state.indexes[index_id].shards.iter();
-            progress.link_pressure = self.health.get_summary().get_link_pressure(
-                placements.filter_map(|placement| placement.owner),
-                self.membership.get_cluster_size(),
-                |owner| {
-                    input
-                        .observations
-                        .get(&owner)
-                        .map_or(0.0, |observation| observation.link_pressure)
-                },
-            );
-        }
         self.log_verdicts(context, &previous);
     }
 

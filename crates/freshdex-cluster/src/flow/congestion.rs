@@ -1,9 +1,9 @@
-//! Keeps the queue on this node's network link short.
+//! Keeps the queues on this node's network link and processors short.
 //!
 //! TCP shares a saturated link equally among connections. File chunks and WAL PUTs have one each, so they would starve
 //! the single connections of replication and queries: standbys would fall behind, and leave the node more work. While
-//! pings queue, the node therefore first transfers fewer chunks at once, and then asks the coordinator for fewer writes.
-//! See `journal/congestion.md`.
+//! pings queue, the node therefore first transfers fewer chunks at once, and then shrinks its own write window. No
+//! other gateway is affected unless its pings queue too. See `journal/congestion.md` and `journal/admission.md`.
 
 use std::time::Duration;
 
@@ -12,19 +12,38 @@ use super::throttle::MAX_CHUNK_LIMIT;
 /// Above this queueing delay, the chunk limit is halved.
 const TRANSFER_TARGET_DELAY: Duration = Duration::from_millis(20);
 
-/// Above this queueing delay, the gateways' write window shrinks by about a quarter.
-const WRITE_TARGET_DELAY: Duration = Duration::from_millis(50);
+/// Above this queueing delay, the write window shrinks by about a quarter.
+const WRITE_TARGET_DELAY: Duration = Duration::from_millis(40);
 
-/// Replaces both targets while a standby waits for its stream, whose one connection carries a window per round trip.
-const CATCH_UP_TARGET_DELAY: Duration = Duration::from_millis(10);
+/// While writes overload the node, the window also shrinks if reads wait longer than this for their thread.
+const READ_TARGET_DELAY: Duration = Duration::from_millis(10);
 
-/// Leaves each gateway 256 KiB in flight, so that a link which queries saturate does not stop all writes.
+/// Leaves 1.5 MiB in flight, because another process may be what delays the reads.
+const MAX_PRESSURE_FOR_READS: f32 = 0.6;
+
+/// Leaves 256 KiB in flight.
 const MAX_PRESSURE: f32 = 0.78;
+
+/// Keeps flushes and merges going while reads saturate the link, because their backlog would throttle writes.
+const MIN_CHUNK_LIMIT_BESIDE_READS: u32 = 3;
+
+/// The state of the node during one interval.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CongestionSample {
+    pub queueing_delay: Duration,
+    pub read_delay: Duration,
+    /// The gateway receives more writes than the cluster takes.
+    pub is_overloaded: bool,
+    /// A standby waits for its stream, whose one connection carries a window per round trip.
+    pub has_stream_backlog: bool,
+    /// Peers have sent more bytes for reads than for writes. Fewer writes would then only make room for more reads.
+    pub is_dominated_by_reads: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Congestion {
     pub chunk_limit: u32,
-    /// The admission pressure that this node asks for. The health model decides whether it applies.
+    /// The least pressure on this gateway's write windows.
     pub write_pressure: f32,
 }
 
@@ -34,19 +53,78 @@ impl Congestion {
         write_pressure: 0.0,
     };
 
-    pub(crate) fn record_delay(&mut self, queueing_delay: Duration, has_stream_backlog: bool) {
-        let write_target_delay = if has_stream_backlog {
-            CATCH_UP_TARGET_DELAY
+    pub(crate) fn record_sample(&mut self, sample: CongestionSample) {
+        let transfer_target_delay =
+            TRANSFER_TARGET_DELAY / if sample.has_stream_backlog { 2 } else { 1 };
+        let chunk_limit = match sample.queueing_delay > transfer_target_delay {
+            true => self.chunk_limit / 2,
+            false => self.chunk_limit + 1,
+        };
+        let min_chunk_limit = if sample.is_dominated_by_reads {
+            MIN_CHUNK_LIMIT_BESIDE_READS
         } else {
-            WRITE_TARGET_DELAY
+            1
         };
-        let (chunk_limit, headroom_factor) = match queueing_delay {
-            delay if delay > write_target_delay => (self.chunk_limit / 2, 0.9),
-            delay if delay > TRANSFER_TARGET_DELAY => (self.chunk_limit / 2, 1.03),
-            _ => (self.chunk_limit + 1, 1.1),
+        self.chunk_limit = chunk_limit.clamp(min_chunk_limit, MAX_CHUNK_LIMIT);
+        let mut headroom_factor = match sample.queueing_delay {
+            delay if delay <= TRANSFER_TARGET_DELAY || sample.is_dominated_by_reads => 1.1,
+            delay if delay <= WRITE_TARGET_DELAY => 1.03,
+            _ => 0.9,
         };
-        self.chunk_limit = chunk_limit.clamp(1, MAX_CHUNK_LIMIT);
+        // Small steps keep the processors nearly busy.
+        if sample.is_overloaded && !sample.read_delay.is_zero() {
+            let delay_ratio = sample.read_delay.div_duration_f32(READ_TARGET_DELAY);
+            let min_factor = if self.write_pressure < MAX_PRESSURE_FOR_READS {
+                0.95
+            } else {
+                1.0
+            };
+            headroom_factor = (1.02 - 0.02 * delay_ratio)
+                .max(min_factor)
+                .min(headroom_factor);
+        }
         self.write_pressure =
             (1.0 - (1.0 - self.write_pressure) * headroom_factor).clamp(0.0, MAX_PRESSURE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn link_queue_throttles_writes_unless_reads_cause_it() {
+        let mut congestion = Congestion::NONE;
+        for (is_dominated_by_reads, chunk_limit, write_pressure) in
+            [(false, 1, MAX_PRESSURE), (true, 3, 0.0)]
+        {
+            let sample = CongestionSample {
+                queueing_delay: 2 * WRITE_TARGET_DELAY,
+                is_dominated_by_reads,
+                ..CongestionSample::default()
+            };
+            (0..20).for_each(|_| congestion.record_sample(sample));
+            assert_eq!(
+                congestion,
+                Congestion {
+                    chunk_limit,
+                    write_pressure
+                }
+            );
+        }
+    }
+
+    #[test]
+    fn waiting_reads_throttle_writes_only_during_an_overload() {
+        for (is_overloaded, expected_pressures) in [(false, 0.0..=0.0), (true, 0.6..=0.62)] {
+            let mut congestion = Congestion::NONE;
+            let sample = CongestionSample {
+                read_delay: 5 * READ_TARGET_DELAY,
+                is_overloaded,
+                ..CongestionSample::default()
+            };
+            (0..50).for_each(|_| congestion.record_sample(sample));
+            assert!(expected_pressures.contains(&congestion.write_pressure));
+        }
     }
 }

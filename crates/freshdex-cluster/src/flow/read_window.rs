@@ -2,17 +2,19 @@
 //!
 //! When one replica or link is overloaded, the gateways are idle and their reads queue at that replica. Once they wait
 //! there longer than snapshots are kept, each fails and starts again, which sustains the overload. With a window they
-//! wait at the gateway instead, before they take a read timestamp. As in CoDel, a queue that drains is tolerated and
-//! a standing one is not.
+//! wait at the gateway instead, before they take a read timestamp.
 
 use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::time::Duration;
 
 use freshdex_core::{Error, Result};
-use freshdex_runtime::{Runtime, Time};
+use freshdex_flow::QueueController;
+use freshdex_runtime::Runtime;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::BURST_TOLERANCE;
 
 /// A read takes one permit per shard, within [`PERMITS_PER_READ`]. The window thereby holds 512 reads up to 8 shards,
 /// and fewer beyond, where each read sends more messages.
@@ -22,23 +24,19 @@ const PERMITS_PER_READ: RangeInclusive<u32> = 8..=64;
 /// A read leaves the window after this long, so that expensive ones cannot keep cheap ones out.
 const MAX_OCCUPANCY: Duration = Duration::from_secs(1);
 
-/// Longer than a change of coordinator, during which every read waits.
-const STANDING_QUEUE_PERIOD: Duration = Duration::from_secs(4);
-
 /// How long a read waits in a standing queue.
 const MAX_STANDING_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct ReadWindow {
     permits: Semaphore,
-    /// When the current series of reads that found the window full began, and when its last read arrived.
-    congestion: Mutex<Option<(Time, Time)>>,
+    controller: Mutex<QueueController>,
 }
 
 impl ReadWindow {
     pub(crate) fn new() -> Self {
         Self {
             permits: Semaphore::new(PERMIT_COUNT),
-            congestion: Mutex::default(),
+            controller: QueueController::new(BURST_TOLERANCE).into(),
         }
     }
 
@@ -67,17 +65,13 @@ impl ReadWindow {
             return Ok(permit);
         }
         let now = runtime.get_time();
-        let start_time = {
-            let mut congestion = self.congestion.lock();
-            let ongoing =
-                congestion.filter(|(_, last_time)| now <= *last_time + MAX_STANDING_DELAY);
-            congestion
-                .insert((ongoing.map_or(now, |(start_time, _)| start_time), now))
-                .0
+        let timeout = {
+            let mut controller = self.controller.lock();
+            controller.record_backlog(now..now);
+            controller
+                .get_remaining_tolerance(now)
+                .max(MAX_STANDING_DELAY)
         };
-        let timeout = (start_time + STANDING_QUEUE_PERIOD)
-            .saturating_sub(now)
-            .max(MAX_STANDING_DELAY);
         let permit = runtime
             .run_with_timeout(timeout, self.permits.acquire_many(count))
             .await

@@ -1,16 +1,24 @@
 //! Limits the file chunks in flight, per series of transfers and per node, and the rate of each.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use freshdex_wal::store::PacingRate;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+
+use super::congestion::Congestion;
 
 /// At this value, the node has no limit.
 pub(crate) const MAX_CHUNK_LIMIT: u32 = 12;
 
 /// The rate of a background chunk while flushes and merges keep up (`journal/pacing.md`).
 const BASE_CHUNK_BYTES_PER_SECOND: f64 = 24e6;
+
+/// Smaller chunks wait for the store and not for the link. This many of them count as one, and none toward the node's limit.
+const SMALL_CHUNK_BYTES: usize = 128 << 10;
+const SMALL_CHUNKS_PER_CHUNK: usize = 4;
 
 /// Divisible by every limit.
 const PERMIT_COUNT: u32 = 27_720;
@@ -26,7 +34,9 @@ pub(crate) enum Direction {
 pub(crate) struct TransferThrottle {
     /// Indexed by [`Direction`].
     permits: [Semaphore; 2],
-    permits_per_chunk: AtomicU32,
+    congestion: Mutex<Congestion>,
+    /// The longest that was reported since the last congestion sample.
+    read_delay_micros: AtomicU64,
     chunk_bytes_per_second: AtomicU64,
 }
 
@@ -34,20 +44,23 @@ impl TransferThrottle {
     pub(crate) fn new() -> Self {
         Self {
             permits: std::array::from_fn(|_| Semaphore::new(PERMIT_COUNT as usize)),
-            permits_per_chunk: AtomicU32::new(0),
+            congestion: Congestion::NONE.into(),
+            read_delay_micros: AtomicU64::new(0),
             chunk_bytes_per_second: AtomicU64::new(BASE_CHUNK_BYTES_PER_SECOND as u64),
         }
     }
 
-    pub(crate) fn set_chunk_limit(&self, limit: u32) {
-        self.permits_per_chunk.store(
-            if limit < MAX_CHUNK_LIMIT {
-                PERMIT_COUNT / limit
-            } else {
-                0
-            },
-            Relaxed,
-        );
+    pub(crate) fn set_congestion(&self, congestion: Congestion) {
+        *self.congestion.lock() = congestion;
+    }
+
+    pub(crate) fn record_read_delay(&self, delay: Duration) {
+        self.read_delay_micros
+            .fetch_max(delay.as_micros() as u64, Relaxed);
+    }
+
+    pub(crate) fn take_read_delay(&self) -> Duration {
+        Duration::from_micros(self.read_delay_micros.swap(0, Relaxed))
     }
 
     /// Each level of backlog doubles the rate of background chunks.
@@ -56,10 +69,8 @@ impl TransferThrottle {
         self.chunk_bytes_per_second.store(rate as u64, Relaxed);
     }
 
-    pub(crate) fn get_chunk_limit(&self) -> u32 {
-        PERMIT_COUNT
-            .checked_div(self.permits_per_chunk.load(Relaxed))
-            .unwrap_or(MAX_CHUNK_LIMIT)
+    pub(crate) fn get_congestion(&self) -> Congestion {
+        *self.congestion.lock()
     }
 }
 
@@ -74,7 +85,7 @@ impl TransferLimit {
     /// For a replica that serves requests meanwhile.
     pub(crate) fn for_background(throttle: &Arc<TransferThrottle>) -> Self {
         Self {
-            permits: Semaphore::new(3),
+            permits: Semaphore::new(3 * SMALL_CHUNKS_PER_CHUNK),
             is_paced: true,
             throttle: throttle.clone(),
         }
@@ -83,7 +94,7 @@ impl TransferLimit {
     /// For a replica that serves nothing until the transfer has finished.
     pub(crate) fn for_recovery(throttle: &Arc<TransferThrottle>) -> Self {
         Self {
-            permits: Semaphore::new(8),
+            permits: Semaphore::new(8 * SMALL_CHUNKS_PER_CHUNK),
             is_paced: false,
             throttle: throttle.clone(),
         }
@@ -97,25 +108,29 @@ impl TransferLimit {
     pub(crate) async fn run_transfer<T>(
         &self,
         direction: Direction,
+        size_bytes: usize,
         transfer: impl Future<Output = T>,
     ) -> T {
-        let _permit = self.permits.acquire().await;
-        let TransferThrottle {
-            permits,
-            permits_per_chunk,
-            ..
-        } = &*self.throttle;
-        let _node_permits = permits[direction as usize]
-            .acquire_many(permits_per_chunk.load(Relaxed))
+        if size_bytes < SMALL_CHUNK_BYTES {
+            let _permit = self.permits.acquire().await;
+            return transfer.await;
+        }
+        let _permits = self
+            .permits
+            .acquire_many(SMALL_CHUNKS_PER_CHUNK as u32)
             .await;
+        let permit_count = match self.throttle.get_congestion().chunk_limit {
+            MAX_CHUNK_LIMIT => 0,
+            chunk_limit => PERMIT_COUNT / chunk_limit,
+        };
+        let node_permits = &self.throttle.permits[direction as usize];
+        let _node_permits = node_permits.acquire_many(permit_count).await;
         transfer.await
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::future::join_all;
     use tokio::time::{Instant, sleep};
 
@@ -127,19 +142,21 @@ mod tests {
         let limits: [_; 8] = std::array::from_fn(|_| TransferLimit::for_background(&throttle));
         // Each direction has 24 transfers of one second, and the series allow 12 of them at once.
         for (chunk_limit, expected_seconds) in [(1, 24), (4, 6), (MAX_CHUNK_LIMIT, 2)] {
-            throttle.set_chunk_limit(chunk_limit);
+            throttle.set_congestion(Congestion {
+                chunk_limit,
+                ..Congestion::NONE
+            });
             let start_time = Instant::now();
             let series = limits
                 .iter()
                 .zip([Direction::Upload, Direction::Download].into_iter().cycle());
             let transfers = series.cycle().take(48).map(|(limit, direction)| {
-                limit.run_transfer(direction, async { sleep(Duration::from_secs(1)).await })
+                limit.run_transfer(direction, SMALL_CHUNK_BYTES, async {
+                    sleep(Duration::from_secs(1)).await
+                })
             });
             join_all(transfers).await;
-            assert_eq!(
-                (throttle.get_chunk_limit(), start_time.elapsed().as_secs()),
-                (chunk_limit, expected_seconds)
-            );
+            assert_eq!(start_time.elapsed().as_secs(), expected_seconds);
         }
     }
 }

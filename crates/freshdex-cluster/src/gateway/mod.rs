@@ -23,13 +23,14 @@ pub(crate) mod write;
 use std::sync::{Arc, OnceLock};
 
 use freshdex_core::service::{CallHandler, ReportSource};
+use freshdex_flow::CreditPool;
 use freshdex_runtime::Runtime;
 
 use self::inbox::WriteInbox;
 use crate::config::NodeConfig;
 use crate::coordinator::CoordinatorHost;
 use crate::flow::read_window::ReadWindow;
-use crate::flow::write_credits::WriteCredits;
+use crate::flow::write_admission::create_write_credits;
 use crate::metrics::Metrics;
 use crate::replica::ReplicaHost;
 use crate::rpc::{Context, Endpoint, EventSink};
@@ -44,7 +45,7 @@ pub(crate) struct Gateway {
     coordinator: Arc<CoordinatorHost>,
 
     write_inbox: Arc<WriteInbox>,
-    write_credits: WriteCredits,
+    write_credits: Arc<CreditPool>,
     read_window: ReadWindow,
     adopted_versions: schema_versions::AdoptedVersions,
     pub call_handler: Arc<OnceLock<CallHandler>>,
@@ -70,7 +71,7 @@ impl Gateway {
             coordinator,
 
             write_inbox: Arc::new(WriteInbox::new(write_signal)),
-            write_credits: WriteCredits::new(context.config.max_pending_write_bytes),
+            write_credits: create_write_credits(context.config.max_pending_write_bytes),
             read_window: ReadWindow::new(),
             adopted_versions: Default::default(),
             call_handler: Arc::default(),

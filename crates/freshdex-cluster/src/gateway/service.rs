@@ -79,10 +79,10 @@ impl Gateway {
                 .flatten()
                 .map(|shard| shard.encoded.len())
                 .sum::<usize>();
+        let mut credit = self.write_credits.create_credit(Some(index.id));
         if operations.is_some() {
-            self.check_write_admission(index, size_bytes)?;
+            credit.reserve_bytes(size_bytes as u64)?;
         }
-        let _credit = self.write_credits.take_credit(index.id, size_bytes);
         let (reply, receiver) = oneshot::channel();
         let arrival_time = self.runtime.get_time();
         self.write_inbox.post_write_request(WriteRequest {
@@ -244,7 +244,13 @@ impl Service for Gateway {
     }
 
     fn check_write_admission(&self, index: &Index, size_bytes: usize) -> Result<()> {
-        self.write_credits.check_admission(index.id, size_bytes)
+        self.coordinator
+            .check_health(|verdict| verdict.refuses_writes)?;
+        // The operations are smaller than their JSON, so they may be charged to the account of small requests.
+        self.write_credits
+            .check_admission(index.id, size_bytes as u64 / 4)?;
+        self.write_credits
+            .check_admission(index.id, (size_bytes + REQUEST_OVERHEAD_BYTES) as u64)
     }
 
     async fn write_batch(
@@ -259,6 +265,10 @@ impl Service for Gateway {
             return Box::pin(self.write_to_all_shards(index, shards)).await;
         }
         Ok(self.submit_write(index, Some(shards)).await?.results)
+    }
+
+    fn record_read_delay(&self, delay: Duration) {
+        self.replicas.transfer_throttle.record_read_delay(delay);
     }
 
     fn check_readiness(&self) -> Result<()> {
@@ -385,6 +395,7 @@ impl Service for Gateway {
             .iter()
             .flat_map(|publication| publication.indexes.values())
             .map(|index| index.pressure);
+        let congestion = self.replicas.transfer_throttle.get_congestion();
         let store_answer_time = self.replicas.control_store.get_last_answer_time();
         let store_silence = self.runtime.get_elapsed(store_answer_time);
         let page_cache = self.replicas.cache.get_page_cache();
@@ -393,7 +404,7 @@ impl Service for Gateway {
             ("store_silence_seconds", store_silence.as_secs_f64()),
             (
                 "pending_write_bytes",
-                self.write_credits.get_pending_bytes() as f64,
+                self.write_credits.get_used_bytes() as f64,
             ),
             (
                 "pending_queries",
@@ -416,11 +427,11 @@ impl Service for Gateway {
             ("resident_file_bytes", paging.resident_bytes as f64),
             ("paged_file_bytes", paging.paged_bytes as f64),
             ("paged_index_bytes", paging.paged_index_bytes as f64),
-            ("write_pressure", f64::from(pressures.fold(0.0, f32::max))),
             (
-                "transfer_chunk_limit",
-                f64::from(self.replicas.transfer_throttle.get_chunk_limit()),
+                "write_pressure",
+                f64::from(pressures.fold(congestion.write_pressure, f32::max)),
             ),
+            ("transfer_chunk_limit", f64::from(congestion.chunk_limit)),
             (
                 "is_coordinator",
                 f64::from(u8::from(self.coordinator.views.is_coordinator())),

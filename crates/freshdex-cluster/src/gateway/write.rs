@@ -14,6 +14,7 @@ use freshdex_core::batch_header::BatchHeader;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::service::{IndexId, ShardOperations};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
+use freshdex_flow::CreditPool;
 use freshdex_runtime::Time;
 use tokio::sync::oneshot;
 
@@ -25,6 +26,8 @@ use crate::commit::tally::{StatusRequestSet, Tally};
 use crate::commit::{
     Batch, BatchId, BatchResults, BatchStatus, Outcome, Participant, ParticipantMessage, Payload,
 };
+use crate::coordinator::CoordinatorHost;
+use crate::flow::write_admission::{WaitCause, WriteAdmission};
 use crate::metrics::{Counter, Stage};
 use crate::rpc::Context;
 
@@ -42,14 +45,7 @@ const STATUS_REQUEST_DELAY: Duration = Duration::from_millis(300);
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(40);
 
 /// How long a request waits under full pressure before it is refused.
-const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// The part of the write timeout that a request waits behind others. A longer queue would take longer to drain, and
-/// its requests would commit just as their clients give up.
-const BACKLOG_TIMEOUT_FRACTION: f64 = 0.3;
-
-/// A batch that is undecided for this long indicates an outage. The backlog timeout starts again when that ends.
-const OUTAGE_THRESHOLD: Duration = Duration::from_secs(1);
+const OVERLOAD_TIMEOUT: Duration = Duration::from_millis(800);
 
 /// Requests that are read this soon after a pause were probably waiting in a socket during it.
 const PAUSE_REFUSAL_PERIOD: Duration = Duration::from_millis(300);
@@ -83,6 +79,8 @@ impl WriteRequest {
 
 pub(crate) struct WriteDispatcher {
     inbox: InboxCollector,
+    credits: Arc<CreditPool>,
+    coordinator: Arc<CoordinatorHost>,
     indexes: BTreeMap<IndexId, IndexDispatcher>,
     batch_count: u64,
     /// Requests that arrived before it are refused unless they are committed.
@@ -91,14 +89,13 @@ pub(crate) struct WriteDispatcher {
     has_progress: bool,
 }
 
-#[derive(Default)]
 struct IndexDispatcher {
     queue: VecDeque<WriteRequest>,
     /// By sequence.
     batches: BTreeMap<u64, BatchInFlight>,
     bytes_in_flight: usize,
     next_dispatch_time: Time,
-    last_outage_time: Time,
+    admission: WriteAdmission,
 }
 
 struct BatchInFlight {
@@ -118,6 +115,8 @@ impl WriteDispatcher {
     pub(crate) fn new(gateway: &Gateway) -> Self {
         Self {
             inbox: InboxCollector::new(gateway.write_inbox.clone()),
+            credits: gateway.write_credits.clone(),
+            coordinator: gateway.coordinator.clone(),
             indexes: BTreeMap::new(),
             batch_count: 0,
             pause_refusal_time: Time::ZERO,
@@ -133,7 +132,13 @@ impl WriteDispatcher {
                 false => self
                     .indexes
                     .entry(request.index_id)
-                    .or_default()
+                    .or_insert_with(|| {
+                        IndexDispatcher::new(WriteAdmission::new(
+                            self.credits.clone(),
+                            request.index_id,
+                            context.now,
+                        ))
+                    })
                     .queue
                     .push_back(request),
             }
@@ -143,11 +148,16 @@ impl WriteDispatcher {
     /// The clients of a paused node have probably given up and written newer values elsewhere.
     pub(crate) fn refuse_held_requests(&mut self, now: Time) {
         self.pause_refusal_time = now + PAUSE_REFUSAL_PERIOD;
-        for index in self.indexes.values_mut() {
-            index
-                .queue
-                .drain(..)
-                .for_each(|request| request.fail_request(create_pause_error()));
+        self.refuse_queued_requests(&create_pause_error());
+    }
+
+    fn refuse_queued_requests(&mut self, error: &Error) {
+        for request in self
+            .indexes
+            .values_mut()
+            .flat_map(|index| index.queue.drain(..))
+        {
+            request.fail_request(error.clone());
         }
     }
 
@@ -228,6 +238,12 @@ impl WriteDispatcher {
         let is_timeout_check_due = context.now >= self.next_timeout_check_time;
         if is_timeout_check_due {
             self.next_timeout_check_time = context.now + TIMEOUT_CHECK_INTERVAL;
+            if let Err(error) = self
+                .coordinator
+                .check_health(|verdict| verdict.refuses_writes)
+            {
+                self.refuse_queued_requests(&error);
+            }
         }
         let state = context.state.clone();
         self.indexes.retain(|index_id, index| {
@@ -255,11 +271,30 @@ impl WriteDispatcher {
     }
 }
 
+/// Returns the limit of the bytes in flight, which follows the index's pressure and the congestion of this node's link.
+fn get_window_bytes(context: &Context, index_id: IndexId) -> usize {
+    let pressure = context
+        .get_publication(index_id)
+        .pressure
+        .max(context.congestion.write_pressure);
+    (MAX_BYTES_IN_FLIGHT * (1.0 - pressure).max(0.0).powi(3)) as usize
+}
+
 fn create_pause_error() -> Error {
     Error::unavailable("the node was paused while it held the request")
 }
 
 impl IndexDispatcher {
+    fn new(admission: WriteAdmission) -> Self {
+        Self {
+            queue: VecDeque::new(),
+            batches: BTreeMap::new(),
+            bytes_in_flight: 0,
+            next_dispatch_time: Time::ZERO,
+            admission,
+        }
+    }
+
     /// Returns how long the oldest batch has been waiting for its outcome.
     fn get_undecided_duration(&self, context: &Context) -> Duration {
         let oldest = self
@@ -276,8 +311,7 @@ impl IndexDispatcher {
 
     /// Returns how many more bytes may be in flight.
     fn get_free_window_bytes(&self, context: &Context, index_id: IndexId) -> usize {
-        let headroom = (1.0 - context.get_publication(index_id).pressure).max(0.0);
-        ((MAX_BYTES_IN_FLIGHT * headroom.powi(3)) as usize).saturating_sub(self.bytes_in_flight)
+        get_window_bytes(context, index_id).saturating_sub(self.bytes_in_flight)
     }
 
     /// Requests further back in the queue are refused when they reach its front.
@@ -410,6 +444,7 @@ impl IndexDispatcher {
         for (_, batch) in self.batches.extract_if(..end, is_visible) {
             context.metrics.add_count(Counter::BatchesCommitted, 1);
             self.bytes_in_flight -= batch.size_bytes;
+            self.admission.record_acknowledgement(batch.size_bytes);
             batch.record_stages(context);
             batch.send_results();
         }
@@ -454,23 +489,25 @@ impl IndexDispatcher {
             }
         }
         status_requests.send_status_requests(context, index_id, None);
-        self.refuse_expired_requests(context, index_id);
+        self.control_queue(context, index_id);
     }
 
-    fn refuse_expired_requests(&mut self, context: &Context, index_id: IndexId) {
-        let (publication, write_timeout) = (
-            context.get_publication(index_id),
-            context.config.write_timeout,
-        );
-        if !publication.is_writable || self.get_undecided_duration(context) > OUTAGE_THRESHOLD {
-            self.last_outage_time = context.now;
-        }
-        let backlog_timeout = write_timeout.mul_f64(BACKLOG_TIMEOUT_FRACTION);
+    fn control_queue(&mut self, context: &mut Context, index_id: IndexId) {
+        let publication = context.get_publication(index_id);
         let is_available = publication.is_writable && !self.is_stalled(context);
-        let timeout = match is_available {
-            _ if publication.pressure >= 1.0 => OVERLOAD_TIMEOUT,
-            true if context.get_elapsed(self.last_outage_time) > backlog_timeout => backlog_timeout,
-            _ => write_timeout,
+        let window_bytes = get_window_bytes(context, index_id);
+        let wait_cause = match is_available {
+            true => (self.bytes_in_flight >= window_bytes).then_some(WaitCause::FullWindow),
+            false => Some(WaitCause::Outage),
+        };
+        self.admission
+            .update_limit(context.now, wait_cause, window_bytes);
+        if self.admission.is_overloaded() {
+            context.last_overload_time = Some(context.now);
+        }
+        let timeout = match publication.pressure >= 1.0 {
+            true => OVERLOAD_TIMEOUT,
+            false => context.config.write_timeout,
         };
         // A request whose client has disconnected is dropped too, before it can overwrite that client's retry.
         self.queue.retain(|request| !request.reply.is_closed());

@@ -13,12 +13,15 @@ use super::peers::{PING_INTERVAL, PeerPaths};
 use super::{Body, Endpoint, Header, Message, Notification, NotificationKind, PathMessage};
 use crate::catalog::{ClusterState, IndexPublication, NodeId, ShardKey};
 use crate::config::NodeConfig;
-use crate::flow::congestion::Congestion;
+use crate::flow::congestion::{Congestion, CongestionSample};
 use crate::flow::throttle::TransferThrottle;
 use crate::metrics::Metrics;
 
 /// Covers two pings of each peer.
 const CONGESTION_INTERVAL: Duration = Duration::from_millis(200);
+
+/// An overload counts for this long, which covers its dips in throughput.
+const OVERLOAD_RETENTION: Duration = Duration::from_secs(3);
 
 /// Every member is pinged by this many others even while they send it nothing.
 const OBSERVER_COUNT: usize = 3;
@@ -48,7 +51,11 @@ pub(crate) struct Context {
     clock: ClusterClock,
     pub(crate) paths: PeerPaths,
     pub(crate) congestion: Congestion,
+    /// When this gateway last received more writes than the cluster took.
+    pub(crate) last_overload_time: Option<Time>,
     last_congestion_time: Time,
+    /// As of `last_congestion_time`.
+    read_excess_bytes: i64,
 }
 
 impl Context {
@@ -74,7 +81,9 @@ impl Context {
             clock: ClusterClock::default(),
             paths: PeerPaths::default(),
             congestion: Congestion::NONE,
+            last_overload_time: None,
             last_congestion_time: Time::ZERO,
+            read_excess_bytes: 0,
         }
     }
 
@@ -191,6 +200,11 @@ impl Context {
         }
     }
 
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.last_overload_time
+            .is_some_and(|time| self.get_elapsed(time) < OVERLOAD_RETENTION)
+    }
+
     pub(crate) fn update_congestion(
         &mut self,
         throttle: &TransferThrottle,
@@ -198,12 +212,20 @@ impl Context {
     ) {
         if self.get_elapsed(self.last_congestion_time) >= CONGESTION_INTERVAL {
             self.last_congestion_time = self.now;
-            let delay = self
+            let queueing_delay = self
                 .paths
                 .take_median_delay(|peer| !self.unhealthy_nodes.contains(peer));
-            let has_backlog = has_stream_backlog(self);
-            self.congestion.record_delay(delay, has_backlog);
-            throttle.set_chunk_limit(self.congestion.chunk_limit);
+            let previous_excess_bytes = self.read_excess_bytes;
+            self.read_excess_bytes = self.endpoint.network.get_read_excess_bytes();
+            let sample = CongestionSample {
+                queueing_delay,
+                read_delay: throttle.take_read_delay(),
+                is_overloaded: self.is_overloaded(),
+                has_stream_backlog: has_stream_backlog(self),
+                is_dominated_by_reads: self.read_excess_bytes > previous_excess_bytes,
+            };
+            self.congestion.record_sample(sample);
+            throttle.set_congestion(self.congestion);
         }
     }
 

@@ -23,6 +23,10 @@ pub trait Network: Send + Sync + 'static {
     fn collect_counters(&self) -> Vec<(String, u64)> {
         Vec::new()
     }
+    /// Returns how many more bytes this node has received for reads than for writes and their replication.
+    fn get_read_excess_bytes(&self) -> i64 {
+        0
+    }
     /// Returns what was sent to each peer since the last call.
     fn take_segment_counts(&self) -> Vec<(NodeId, SegmentCounts)>;
 }

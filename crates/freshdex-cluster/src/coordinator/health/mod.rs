@@ -16,8 +16,8 @@ use std::time::Duration;
 use freshdex_runtime::Time;
 use serde::{Deserialize, Serialize};
 
+use self::symptoms::PROBE_THRESHOLD;
 pub(crate) use self::symptoms::{HealthInput, Observation, Symptom};
-use self::symptoms::{PROBE_THRESHOLD, find_median};
 use crate::catalog::NodeId;
 
 /// A suspect may look healthy for this long without restarting its confirmation.
@@ -30,7 +30,7 @@ const SETTLING_PERIOD: Duration = Duration::from_secs(5);
 const STORE_RECOVERY_PERIOD: Duration = Duration::from_secs(6);
 
 /// Without a symptom, a node serves again after the first period and owns shards after the second. Each relapse
-/// quadruples both, because a node that is slow only under load looks healthy without it.
+/// doubles both, because a node that is slow only under load looks healthy without it.
 const RECOVERY_PERIOD: Duration = Duration::from_secs(3);
 const PROBATION_PERIOD: Duration = Duration::from_secs(30);
 const MAX_BACKOFF_FACTOR: u32 = 32;
@@ -88,33 +88,6 @@ impl HealthSummary {
 
     pub(crate) fn is_unhealthy(&self, node_id: NodeId) -> bool {
         self.get_severity(node_id).is_unhealthy()
-    }
-
-    /// Returns the admission pressure that links put on an index whose shards have these `owners`.
-    ///
-    /// A queue counts only where fewer writes would drain it: on most owners' links, or on that of an owner with more
-    /// than its share of the shards.
-    pub(super) fn get_link_pressure(
-        &self,
-        owners: impl Iterator<Item = NodeId>,
-        cluster_size: usize,
-        get_node_pressure: impl Fn(NodeId) -> f32,
-    ) -> f32 {
-        let mut shard_counts = BTreeMap::<_, usize>::new();
-        for owner in owners {
-            *shard_counts.entry(owner).or_default() += 1;
-        }
-        let fair_share = shard_counts
-            .values()
-            .sum::<usize>()
-            .div_ceil(cluster_size.max(1));
-        shard_counts.retain(|owner, _| !self.is_unhealthy(*owner));
-        let shared_pressure = find_median(shard_counts.keys().copied().map(&get_node_pressure));
-        shard_counts.retain(|_, shard_count| *shard_count > fair_share);
-        shard_counts
-            .into_keys()
-            .map(get_node_pressure)
-            .fold(shared_pressure.unwrap_or(0.0), f32::max)
     }
 }
 
@@ -177,13 +150,16 @@ impl HealthModel {
         if input.is_store_stalled() {
             self.store_recovery_time = now + STORE_RECOVERY_PERIOD;
         }
-        if now < self.store_recovery_time {
-            symptoms.retain(|node_id, node_symptoms| {
-                let is_unhealthy = self.summary.is_unhealthy(*node_id);
-                node_symptoms.retain(|symptom| is_unhealthy || !symptom.can_follow_store_stall());
-                !node_symptoms.is_empty()
-            });
-        }
+        let is_overloaded = input.is_overloaded();
+        let has_common_cause = |symptom: &Symptom| {
+            (now < self.store_recovery_time && symptom.can_follow_store_stall())
+                || (is_overloaded && symptom.can_follow_overload())
+        };
+        symptoms.retain(|node_id, node_symptoms| {
+            let is_unhealthy = self.summary.is_unhealthy(*node_id);
+            node_symptoms.retain(|symptom| is_unhealthy || !has_common_cause(symptom));
+            !node_symptoms.is_empty()
+        });
         // A standby can be behind because of its owner or a download, so that only prolongs a verdict.
         for &node_id in input
             .lagging_standbys
@@ -215,7 +191,7 @@ impl HealthModel {
 
     fn relax_verdicts(&mut self, now: Time) {
         self.summary.verdicts.retain(|node_id, verdict| {
-            let backoff_factor = 4_u32
+            let backoff_factor = 2_u32
                 .saturating_pow(verdict.relapse_count)
                 .min(MAX_BACKOFF_FACTOR);
             let healthy_duration = now.saturating_sub(self.last_symptom_times[node_id]);
@@ -247,6 +223,8 @@ impl HealthModel {
             .iter()
             .copied()
             .find(|symptom| symptom.delays_messages());
+        // A returning node has no roles, so its silence has cost the others little.
+        let is_relapse = symptom != Symptom::MissedReports;
         let mut verdict = Verdict {
             severity: match symptom {
                 Symptom::PutFailure => Severity::WithoutStore,
@@ -255,7 +233,8 @@ impl HealthModel {
             },
             symptom,
             refuses_writes: previous.is_some() && symptoms.contains(&Symptom::MissedReports),
-            relapse_count: previous.map_or(0, |previous| previous.relapse_count + 1),
+            relapse_count: previous
+                .map_or(0, |previous| previous.relapse_count + u32::from(is_relapse)),
         };
         if let Some(current) = self.summary.find_current_verdict(node_id) {
             verdict.symptom = symptom.min(current.symptom);

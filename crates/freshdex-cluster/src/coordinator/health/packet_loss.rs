@@ -11,7 +11,7 @@ use crate::rpc::SegmentCounts;
 /// A path's counts cover at least the first period. They extend up to the second to reach [`MIN_SEGMENT_COUNT`].
 const MIN_WINDOW: Duration = Duration::from_secs(1);
 const MAX_WINDOW: Duration = Duration::from_secs(5);
-const MIN_SEGMENT_COUNT: i32 = 100;
+const MIN_SEGMENT_COUNT: i32 = 50;
 
 /// At most one of this many segments of a sample counts as lost, so that a queue that overflows once counts little.
 const SEGMENTS_PER_COUNTED_LOSS: i32 = 14;

@@ -70,9 +70,9 @@ impl HealthSensor {
             round_trips: context.paths.collect_round_trips(context.now),
             segment_counts,
             puts,
+            is_overloaded: context.is_overloaded(),
             has_cache_failure: self.free_cache_bytes < MIN_FREE_CACHE_BYTES
                 || context.now < self.cache_error_end_time,
-            link_pressure: context.congestion.write_pressure,
         }
     }
 

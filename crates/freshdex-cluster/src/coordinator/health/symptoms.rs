@@ -41,8 +41,8 @@ pub(crate) struct Observation {
     pub segment_counts: BTreeMap<NodeId, SegmentCounts>,
     pub puts: PutLatency,
     pub has_cache_failure: bool,
-    /// The admission pressure that would drain the queue on its link.
-    pub link_pressure: f32,
+    /// It receives more writes than the cluster takes, at an undiminished throughput.
+    pub is_overloaded: bool,
 }
 
 impl Observation {
@@ -95,6 +95,11 @@ impl Symptom {
         matches!(self, Self::SlowRoundTrips | Self::PacketLoss)
     }
 
+    /// Returns whether a saturated link causes the symptom. Under overload, its load would saturate the next one.
+    pub(super) fn can_follow_overload(self) -> bool {
+        self.delays_messages() || matches!(self, Self::PutFailure | Self::SlowPuts)
+    }
+
     /// Returns whether a stall of the store causes the symptom too, while requests are repeated and the backlog drains.
     pub(super) fn can_follow_store_stall(self) -> bool {
         matches!(
@@ -119,7 +124,7 @@ pub(crate) struct HealthInput<'a> {
 }
 
 /// Returns the lower median.
-pub(super) fn find_median<T: Copy + PartialOrd>(values: impl Iterator<Item = T>) -> Option<T> {
+fn find_median<T: Copy + PartialOrd>(values: impl Iterator<Item = T>) -> Option<T> {
     let mut values: Vec<_> = values.collect();
     values.sort_unstable_by(|left, right| {
         left.partial_cmp(right).unwrap_or(std::cmp::Ordering::Equal)
@@ -181,6 +186,15 @@ impl HealthInput<'_> {
         let incoming = (self.observations.values())
             .filter_map(|observation| observation.segment_counts.get(&node_id));
         get_shared_loss_ratio(outgoing.copied()).max(get_shared_loss_ratio(incoming.copied()))
+    }
+
+    /// Returns whether several gateways are overloaded. One can be so because of its own slow link.
+    pub(super) fn is_overloaded(&self) -> bool {
+        let gateways = self
+            .observations
+            .values()
+            .filter(|observation| observation.is_overloaded);
+        gateways.count() >= (self.members.len() / 2).max(2)
     }
 
     pub(super) fn is_store_stalled(&self) -> bool {

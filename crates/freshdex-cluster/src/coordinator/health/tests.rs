@@ -33,6 +33,7 @@ struct TestCluster {
     model: HealthModel,
     node_count: u64,
     now: Time,
+    is_overloaded: bool,
 }
 
 impl TestCluster {
@@ -41,6 +42,7 @@ impl TestCluster {
             model: HealthModel::new(Time::ZERO, HealthSummary::default()),
             node_count,
             now: Time::ZERO,
+            is_overloaded: false,
         }
     }
 
@@ -77,11 +79,11 @@ impl TestCluster {
                 },
                 _ => create_puts(50),
             },
+            is_overloaded: self.is_overloaded,
             has_cache_failure: matches!(own_fault, Some(Fault::FullCache)),
             segment_counts: peers
                 .map(|peer| (NodeId(peer), count_segments(peer)))
                 .collect(),
-            link_pressure: 0.0,
         }
     }
 
@@ -204,14 +206,14 @@ fn verdicts_for_slowness_are_limited_in_rate_and_number() {
 }
 
 #[test]
-fn relapse_quadruples_recovery_and_probation() {
+fn relapse_doubles_recovery_and_probation() {
     let mut cluster = TestCluster::new(4);
     cluster.run_fault(DELAY, &[1], 3);
     cluster.run_fault(DELAY, &[], 4);
     assert_eq!(cluster.get_severity(1), Severity::Probation);
     cluster.run_fault(DELAY, &[1], 3);
-    assert_eq!(cluster.run_fault(DELAY, &[], 11), [1]);
-    cluster.run_fault(DELAY, &[], 108);
+    assert_eq!(cluster.run_fault(DELAY, &[], 5), [1]);
+    cluster.run_fault(DELAY, &[], 54);
     assert_eq!(cluster.get_severity(1), Severity::Probation);
     cluster.run_fault(DELAY, &[], 2);
     assert_eq!(cluster.get_severity(1), Severity::Healthy);
@@ -226,16 +228,9 @@ fn next_coordinator_continues_the_verdicts() {
 }
 
 #[test]
-fn link_pressure_needs_most_owners_or_an_owner_with_extra_shards() {
-    let get_pressure = |owners: [u64; 4], congested_nodes: &[u64]| {
-        let get_node_pressure = |node_id: NodeId| f32::from(congested_nodes.contains(&node_id.0));
-        HealthSummary::default().get_link_pressure(
-            owners.into_iter().map(NodeId),
-            4,
-            get_node_pressure,
-        )
-    };
-    assert_eq!(get_pressure([0, 1, 2, 3], &[1, 2]), 0.0);
-    assert_eq!(get_pressure([0, 1, 2, 3], &[1, 2, 3]), 1.0);
-    assert_eq!(get_pressure([1, 1, 2, 3], &[1]), 1.0);
+fn slow_link_gets_no_verdict_during_an_overload() {
+    let mut cluster = TestCluster::new(8);
+    cluster.is_overloaded = true;
+    assert!(cluster.run_fault(DELAY, &[1], 60).is_empty());
+    assert_eq!(cluster.run_fault(Fault::FullCache, &[1], 1), [1]);
 }

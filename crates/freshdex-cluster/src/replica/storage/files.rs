@@ -8,6 +8,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshdex_core::{Error, Result};
 use freshdex_runtime::{Pool, Runtime};
 use freshdex_shard::FileReference;
@@ -132,10 +133,14 @@ impl ShardFiles {
                 chunks.push((path, content.split_to(content.len().min(CHUNK_BYTES))));
             }
         }
-        let upload_chunk = |(path, content): (String, _)| async move {
+        let upload_chunk = |(path, content): (String, Bytes)| async move {
             let store = self.store.with_pacing_rate(limit.get_pacing_rate());
             limit
-                .run_transfer(Direction::Upload, store.put_object(&path, content))
+                .run_transfer(
+                    Direction::Upload,
+                    content.len(),
+                    store.put_object(&path, content),
+                )
                 .await
         };
         stream::iter(chunks)
@@ -258,8 +263,12 @@ impl ShardFiles {
             let deadline = self.runtime.get_time() + upload_timeout;
             loop {
                 let store = self.store.with_pacing_rate(limit.get_pacing_rate());
-                let download = store.get_object(&path, CHUNK_BYTES.min(file.size_bytes as usize));
-                match limit.run_transfer(Direction::Download, download).await {
+                let size_bytes = CHUNK_BYTES.min(file.size_bytes as usize);
+                let download = store.get_object(&path, size_bytes);
+                match limit
+                    .run_transfer(Direction::Download, size_bytes, download)
+                    .await
+                {
                     Some(chunk) => return Ok(chunk),
                     None if self.runtime.get_time() < deadline => {
                         self.runtime.sleep(CHUNK_POLL_INTERVAL).await

@@ -225,6 +225,11 @@ impl Network for TcpNetwork {
         counters
     }
 
+    fn get_read_excess_bytes(&self) -> i64 {
+        let get_bytes = |lane: Lane| self.received[lane as usize].bytes.load(Relaxed) as i64;
+        get_bytes(Lane::Read) - get_bytes(Lane::Write) - get_bytes(Lane::Replication)
+    }
+
     fn take_segment_counts(&self) -> Vec<(NodeId, SegmentCounts)> {
         let take_counts = |peer: &Arc<Peer>| (peer.id, peer.segment_meter.take_counts());
         self.peers.read().values().map(take_counts).collect()
