@@ -164,6 +164,7 @@ impl Coordinator {
         if self.state.find_definition_version(expected.id) != Some(expected.definition.version) {
             return Ok(AdministrationReply::Conflict);
         }
+        self.admit_replicas(Some(&expected.definition), definition)?;
         let shard_count = expected.definition.shard_count;
         if definition.shard_count != shard_count {
             self.start_split(context, expected.id, definition.get_shard_count())?;
@@ -237,6 +238,7 @@ impl Coordinator {
             shard_count: Some(shard_count),
             ..definition.clone()
         };
+        self.admit_replicas(None, &definition)?;
         Ok(self.insert_index(definition, creation_token))
     }
 

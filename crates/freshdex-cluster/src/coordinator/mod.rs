@@ -17,6 +17,7 @@ mod progress;
 mod publisher;
 mod registry;
 mod renewal;
+mod replica_limit;
 mod results;
 mod schedule;
 mod split;

@@ -16,6 +16,7 @@ mod missing_objects;
 mod protocol_rules;
 mod random_faults;
 mod reclamation;
+mod replica_limit;
 mod replication;
 mod search_phases;
 mod slow_nodes;
