@@ -9,14 +9,14 @@ use freshdex_text::{TextSegment, TextSource};
 use freshdex_vector::{Quantizer, VectorSegment, VectorSource};
 
 use crate::file_store::{Residency, read_file};
-use crate::layout::{Family, FamilyId, FamilyKind, Layout, TEXT_FAMILY};
+use crate::layout::{Family, FamilyId, FamilyKind, Layout};
 use crate::manifest::{FamilyManifest, SourceFile};
 use crate::merge::FileEstimator;
 use crate::ordered::{OrderedSegment, OrderedSource};
 use crate::pack::{OpenedPacks, UnpackedStore, open_packs};
 use crate::sources::Source;
 use crate::stored::{StoredSegment, StoredSource, SymbolTable};
-use crate::{FileContent, FileReference, FileStore, Priority, TableManifest};
+use crate::{FileContent, FileReference, FileStore, TableManifest};
 
 #[derive(Clone)]
 pub struct TableFile {
@@ -61,31 +61,24 @@ fn get_quantizer_name(file: &Option<FileReference>) -> &str {
     file.as_ref().map_or("", |file| &file.name)
 }
 
-/// Returns the regions of a file of `family`.
+/// Returns the regions of `file`, which is opened as `source`.
 fn divide_content(
-    family_id: FamilyId,
     family: &Family,
+    file: &FileReference,
     content: Bytes,
     source: &Source,
 ) -> FileContent {
-    let segment = match source {
-        Source::Stored(StoredSource::Segment(segment)) => segment,
-        Source::Text(_) => return FileContent::for_index(content, Priority::TextIndex),
-        _ => return FileContent::for_index(content, Priority::Index),
+    let Source::Stored(StoredSource::Segment(segment)) = source else {
+        return FileContent::for_index(content, file.get_priority());
     };
-    let priority = match family.kind {
-        // Of row records, only the merge planner reads the entries through this mapping.
-        FamilyKind::Rows => None,
-        FamilyKind::Vectors => Some(Priority::Vectors),
-        _ if family_id == TEXT_FAMILY => Some(Priority::Text),
-        _ => Some(Priority::Members),
-    };
+    // Of row records, only the merge planner reads the entries through this mapping.
+    let is_queried = !matches!(family.kind, FamilyKind::Rows);
+    let priority = is_queried.then(|| file.get_priority());
     FileContent::for_stored_segment(content, segment.get_payload_region().clone(), priority)
 }
 
 impl TableFamily {
     fn open(
-        family_id: FamilyId,
         family: &Family,
         manifest: &FamilyManifest,
         store: &dyn FileStore,
@@ -145,7 +138,7 @@ impl TableFamily {
                         })?;
                     TableFile {
                         description: description.clone(),
-                        content: divide_content(family_id, family, content, &source),
+                        content: divide_content(family, &description.file, content, &source),
                         source,
                         opened_version: flushed_version,
                         estimator: Arc::default(),
@@ -242,7 +235,6 @@ impl Table {
             .map(|(family_id, family)| {
                 let previous = previous.map_or(&empty_family, |table| &table.families[family_id]);
                 TableFamily::open(
-                    family_id,
                     family,
                     manifest
                         .families
@@ -291,7 +283,6 @@ impl Table {
     pub fn add_families(&mut self, layout: &Layout, store: &dyn FileStore) -> Result<()> {
         for family in &layout.families[self.families.len()..] {
             let family = TableFamily::open(
-                self.families.len(),
                 family,
                 &FamilyManifest::default(),
                 store,

@@ -24,6 +24,8 @@ pub use content::FileContent;
 pub(crate) use readahead::Readahead;
 pub(crate) use region::Region;
 
+use crate::FileReference;
+
 /// The interval at which the owner of a [`PageCache`] calls [`PageCache::run_tick`].
 pub const PAGE_CACHE_TICK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -47,6 +49,20 @@ pub enum Priority {
     Text,
     Members,
     Vectors,
+}
+
+impl FileReference {
+    /// Returns the priority of the file's payloads if it has any, and otherwise that of the whole file.
+    pub fn get_priority(&self) -> Priority {
+        match self.name.rsplit('.').next().unwrap_or_default() {
+            "text" => Priority::Text,
+            "pack" | "rows" => Priority::TextIndex,
+            family if family.starts_with("text-index-") => Priority::TextIndex,
+            family if family.contains("-index-") => Priority::Index,
+            family if family.starts_with("vectors-") => Priority::Vectors,
+            _ => Priority::Members,
+        }
+    }
 }
 
 /// The sizes of a node's regions.

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use freshdex_shard::{FileStore, MemoryFileStore, PageCache};
+use freshdex_shard::{FileReference, FileStore, MemoryFileStore, PageCache};
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
@@ -72,6 +72,11 @@ impl PersistentWords for [AtomicU64; 4] {
 pub trait CacheDirectory: FileStore {
     fn list_cached_files(&self) -> Vec<String>;
     fn remove_cached_file(&self, name: &str);
+
+    /// Returns whether the cached copy of `file` has its size and checksum.
+    fn has_intact_file(&self, file: &FileReference) -> io::Result<bool> {
+        Ok(file.verify_content(&self.open_file(&file.name)?).is_ok())
+    }
 }
 
 #[derive(Clone, Default)]
@@ -294,6 +299,23 @@ impl DiskDirectory {
 }
 
 impl CacheDirectory for DiskDirectory {
+    /// Unlike page faults, sequential reads overlap with the disk, fill large folios, and mark no page as reused.
+    fn has_intact_file(&self, reference: &FileReference) -> io::Result<bool> {
+        const READ_BUFFER_BYTES: u64 = 256 << 10;
+        let (mut file, _guard) = self.deletions.open_file(&self.path.join(&reference.name))?;
+        _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Sequential);
+        let mut buffer = vec![0; reference.size_bytes.clamp(1, READ_BUFFER_BYTES) as usize];
+        let mut hasher = crc32fast::Hasher::new();
+        let mut size_bytes = 0;
+        while let read_bytes @ 1.. = file.read(&mut buffer)? {
+            hasher.update(&buffer[..read_bytes]);
+            size_bytes += read_bytes as u64;
+        }
+        Ok(reference
+            .verify_checksum(size_bytes, hasher.finalize())
+            .is_ok())
+    }
+
     fn list_cached_files(&self) -> Vec<String> {
         list_names(&self.path)
             .into_iter()
@@ -509,6 +531,28 @@ mod tests {
         let name = "cluster-0000000000000001.processes";
         fs::copy(original.path().join(name), copy.path().join(name)).unwrap();
         assert_eq!(start_process(copy.path(), 4), []);
+    }
+
+    #[test]
+    fn only_a_copy_with_the_same_size_and_checksum_is_intact() {
+        let root = tempfile::tempdir().unwrap();
+        let cache = DiskCache::open(root.path(), 1, None).unwrap();
+        let directory = cache.open_directory("shard").unwrap();
+        let reference = FileReference {
+            name: "file".into(),
+            size_bytes: 600_000,
+            checksum: crc32fast::hash(&[1; 600_000]),
+        };
+        assert!(directory.has_intact_file(&reference).is_err());
+        for (byte, length, expected) in [
+            (1, 600_000, true),
+            (2, 600_000, false),
+            (1, 600_001, false),
+            (1, 0, false),
+        ] {
+            write_file(&*directory, &vec![byte; length], true);
+            assert_eq!(directory.has_intact_file(&reference).unwrap(), expected);
+        }
     }
 
     #[test]

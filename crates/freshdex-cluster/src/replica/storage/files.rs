@@ -3,7 +3,8 @@
 //! A file is stored as the objects `files/<name>/<chunk number>`. Unlike the parts of a multipart upload, chunks
 //! can be hedged and spread over endpoints, and an interrupted upload leaves only objects that a LIST finds.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
@@ -203,27 +204,46 @@ impl ShardFiles {
     pub(super) async fn fetch_files(
         &self,
         host: &ReplicaHost,
-        mut files: Vec<FileReference>,
+        files: Vec<FileReference>,
         limit: &TransferLimit,
     ) -> Result<()> {
+        let results = self.fetch_each_file(host, files, limit).await;
+        results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// Like [`Self::fetch_files`], with a result per file. One that is gone must not cancel the downloads of the others,
+    /// which the next manifest still names, or a replica that lags would never finish them.
+    pub(super) async fn fetch_each_file(
+        &self,
+        host: &ReplicaHost,
+        mut files: Vec<FileReference>,
+        limit: &TransferLimit,
+    ) -> Vec<Result<FileReference>> {
         let fetch_file = |file: FileReference| async move {
             if self.is_cached(&file).await {
-                return Ok(());
+                return Ok(file);
             }
             self.download_file(&file, limit, Duration::ZERO).await?;
             if self.is_cached(&file).await {
-                return Ok(());
+                return Ok(file);
             }
             host.metrics.add_count(Counter::CorruptObjects, 1);
             Err(create_corruption_error(&self.locations, &file))
         };
-        // The owner replaces small files soonest. One that is gone must not cancel the downloads of the large ones,
-        // which the next manifest still names, or a replica that lags would never finish them.
-        files.sort_by_key(|file| file.size_bytes);
+        // Missing files come first, and the owner replaces small ones soonest. Of the cached files, those that are
+        // verified last are still in memory when the shard opens.
+        let cached_names = BTreeSet::from_iter(self.cache.list_cached_files());
+        files.sort_by_cached_key(|file| {
+            let is_present = cached_names.contains(&file.name);
+            (
+                is_present.then(|| Reverse(file.get_priority())),
+                file.size_bytes,
+            )
+        });
         let downloads = stream::iter(files)
             .map(fetch_file)
             .buffer_unordered(CONCURRENT_FILE_DOWNLOADS);
-        downloads.collect::<Vec<_>>().await.into_iter().collect()
+        downloads.collect().await
     }
 
     /// Downloads files that are being uploaded in this order, without verifying them.
@@ -241,10 +261,7 @@ impl ShardFiles {
 
     async fn is_cached(&self, file: &FileReference) -> bool {
         let (cache, file) = (self.cache.clone(), file.clone());
-        let verify_file = move || {
-            let content = cache.open_file(&file.name);
-            content.is_ok_and(|content| file.verify_content(&content).is_ok())
-        };
+        let verify_file = move || cache.has_intact_file(&file).unwrap_or(false);
         self.runtime.run_job(Pool::Flush, verify_file).await
     }
 

@@ -120,15 +120,15 @@ impl CachedManifest {
             let new_bytes: u64 = new_files.iter().map(|file| file.size_bytes).sum();
             files.link_inherited_files(host, &new_files).await;
             files.check_cache_space(host, &new_files).await?;
-            let result = files.fetch_files(host, new_files.clone(), &limit).await;
+            let results = files.fetch_each_file(host, new_files, &limit).await;
+            verified_files.extend(results.iter().flatten().cloned());
+            let result = results.into_iter().try_for_each(|result| result.map(drop));
             if result.is_ok() {
                 // The rounds must shrink, or the owner writes files faster than they arrive.
-                if new_bytes <= MAX_FINAL_ROUND_BYTES
-                    || new_bytes >= std::mem::replace(&mut previous_bytes, new_bytes)
-                {
+                if new_bytes <= MAX_FINAL_ROUND_BYTES || new_bytes >= previous_bytes {
                     break;
                 }
-                verified_files.extend(new_files);
+                previous_bytes = new_bytes;
             }
             let newest = manifest_object.read_existing_manifest().await?.value;
             if result
