@@ -47,7 +47,7 @@ impl Threads {
         ];
         let pools = [
             ("apply", core_count, 0),
-            ("disk-read", core_count.max(8) * 4, REQUEST_NICENESS),
+            ("disk-read", core_count.max(8) * 4, 4),
             ("query", half_count, 4),
             ("urgent-flush", half_count, 4),
             ("deallocation", 1, 4),

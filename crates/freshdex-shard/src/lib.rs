@@ -44,7 +44,10 @@ pub use manifest::{TableEdit, TableManifest};
 pub use merge::{Job, JobInputs, MergeGoal};
 pub use options::{IndexLimits, ShardOptions, StoredLimits};
 pub use ordered::{IndexEntry, IndexKey};
-pub use paging::{FileContent, PAGE_CACHE_TICK_INTERVAL, PageCache, PageCacheStatistics, Priority};
+pub use paging::{
+    FileContent, PAGE_CACHE_TICK_INTERVAL, PageCache, PageCacheStatistics, Priority,
+    is_any_region_paged,
+};
 pub use read::{
     AttributeIndex, IndexRanges, IndexScan, Row, RowReader, Snapshot, TextIndex, VectorIndex,
 };

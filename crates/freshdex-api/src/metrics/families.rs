@@ -91,6 +91,7 @@ pub fn get_help(name: &str) -> &str {
         "resident_bytes" => "Resident memory, with mapped cache files.",
         "running_flushes" => "Flushes that are being written or uploaded.",
         "resident_file_bytes" => "Bytes of table files that the node keeps in memory.",
+        "locked_file_bytes" => "Bytes of resident table files that the kernel cannot evict.",
         "paged_file_bytes" => "Bytes of table files that are read from the disk on demand.",
         "paged_index_bytes" => "Bytes of indexes that do not fit in memory.",
         "running_merges" => "Merges that are being written or uploaded.",

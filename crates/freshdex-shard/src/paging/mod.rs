@@ -4,7 +4,8 @@
 //! regions are *resident* until the budget is spent, and the others are *paged*. A resident region is read like memory,
 //! without a system call. Readers of a paged one announce their reads, so that the disk serves them together.
 //!
-//! All of this is advice to the kernel, and no answer depends on it. See `journal/paging.md`.
+//! While any region is paged, the resident ones are locked if the process may do that, and otherwise referenced in every
+//! tick. No answer depends on any of this. See `journal/paging.md`.
 
 mod content;
 mod readahead;
@@ -14,7 +15,7 @@ mod tests;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 pub use content::FileContent;
 pub(crate) use readahead::Readahead;
 pub(crate) use region::Region;
+pub use region::is_any_region_paged;
 
 use crate::FileReference;
 
@@ -30,8 +32,12 @@ use crate::FileReference;
 pub const PAGE_CACHE_TICK_INTERVAL: Duration = Duration::from_millis(250);
 
 /// This part of the capacity is left for recently read pages of paged regions, and for files that are being written.
-const RESERVE_DIVISOR: u64 = 6;
+const RESERVE_DIVISOR: u64 = 8;
 const MAX_RESERVE_BYTES: u64 = 2 << 30;
+/// The heap can grow by this much between two ticks.
+const MIN_UNLOCKED_BYTES: u64 = 512 << 20;
+/// Bounds the duration of a tick, in which no memory is unlocked.
+const LOCKED_BYTES_PER_TICK: usize = 1 << 30;
 
 /// A paged region is loaded once it has fitted for this long, so that merges and memtables do not move it in and out.
 const PROMOTION_DELAY_TICKS: u64 = 80;
@@ -69,6 +75,8 @@ impl FileReference {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct PageCacheStatistics {
     pub resident_bytes: u64,
+    /// The part of `resident_bytes` that the kernel cannot evict.
+    pub locked_bytes: u64,
     pub paged_bytes: u64,
     /// The part of `paged_bytes` that belongs to indexes.
     pub paged_index_bytes: u64,
@@ -80,6 +88,7 @@ struct Entry {
     resident_bytes: usize,
     /// The last tick at which the region did not fit.
     excluded_tick: u64,
+    may_lock: bool,
 }
 
 #[derive(Default)]
@@ -95,6 +104,8 @@ pub struct PageCache {
     state: Mutex<State>,
     capacity_bytes: AtomicU64,
     first_paged_priority: AtomicU8,
+    /// The process has reached its `RLIMIT_MEMLOCK`.
+    is_locking_refused: AtomicBool,
 }
 
 impl PageCache {
@@ -104,6 +115,7 @@ impl PageCache {
             state: Mutex::default(),
             capacity_bytes: AtomicU64::new(capacity_bytes),
             first_paged_priority: AtomicU8::new(NOTHING_PAGED),
+            is_locking_refused: AtomicBool::new(false),
         }
     }
 
@@ -128,6 +140,7 @@ impl PageCache {
                 region: Arc::downgrade(region),
                 resident_bytes: region.get_size_bytes(),
                 excluded_tick: 0,
+                may_lock: false,
             };
             state.entries.insert(key, entry);
         }
@@ -158,13 +171,23 @@ impl PageCache {
             if region.is_paged() && tick >= entry.excluded_tick + PROMOTION_DELAY_TICKS {
                 promotion_bytes -= entry.continue_promotion(&region, promotion_bytes);
             }
-            if entry.resident_bytes > 0 {
-                extensions.push((entry.region.clone(), loaded_bytes..entry.resident_bytes));
+            if entry.resident_bytes > 0 && !region.is_locked() {
+                let extension = loaded_bytes..entry.resident_bytes;
+                extensions.push((entry.region.clone(), extension, entry.may_lock));
             }
         }
         drop(state);
-        for (region, extension) in extensions {
-            if let Some(region) = region.upgrade() {
+        let mut locked_bytes = 0;
+        for (region, extension, may_lock) in extensions {
+            let Some(region) = region.upgrade() else {
+                continue;
+            };
+            if may_lock && !region.is_paged() && !self.is_locking_refused.load(Relaxed) {
+                if locked_bytes < LOCKED_BYTES_PER_TICK {
+                    self.is_locking_refused.store(!region.lock_pages(), Relaxed);
+                    locked_bytes += region.get_size_bytes();
+                }
+            } else {
                 region.reference_pages(extension.start, tick);
                 region.load_pages(extension);
             }
@@ -176,22 +199,28 @@ impl PageCache {
         let capacity_bytes = self.capacity_bytes.load(Relaxed);
         let budget_bytes =
             capacity_bytes - (capacity_bytes / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
+        let max_locked_bytes = capacity_bytes.saturating_sub(MIN_UNLOCKED_BYTES);
         let mut statistics = PageCacheStatistics::default();
         let mut first_paged_priority = NOTHING_PAGED;
-        // Shards that share a file have regions with the same address. The first one counts, and decides for all.
-        let mut decisions = foldhash::HashMap::default();
+        // Shards that share a file have regions with the same address. Only the first one counts.
+        let mut end_offsets = foldhash::HashMap::default();
         state.entries.retain(|&(priority, _), entry| {
             let Some(region) = entry.region.upgrade() else {
                 return false;
             };
             let mut size_bytes = 0;
-            let exceeds_budget = decisions
+            let end_offset = *end_offsets
                 .entry(region.get_bytes().as_ptr_range())
                 .or_insert_with(|| {
                     size_bytes = region.get_size_bytes() as u64;
-                    statistics.resident_bytes + statistics.paged_bytes + size_bytes > budget_bytes
+                    statistics.resident_bytes + statistics.paged_bytes + size_bytes
                 });
-            if *exceeds_budget {
+            let exceeds_budget = end_offset > budget_bytes;
+            entry.may_lock = !exceeds_budget && end_offset <= max_locked_bytes;
+            if !entry.may_lock {
+                region.unlock_pages();
+            }
+            if exceeds_budget {
                 entry.excluded_tick = state.tick;
                 if std::mem::take(&mut entry.resident_bytes) > 0 {
                     region.start_paging();
@@ -199,6 +228,7 @@ impl PageCache {
             }
             if !region.is_paged() {
                 statistics.resident_bytes += size_bytes;
+                statistics.locked_bytes += size_bytes * u64::from(region.is_locked());
                 return true;
             }
             first_paged_priority = first_paged_priority.min(priority as u8);

@@ -17,6 +17,12 @@ const REFERENCE_STRIDE_PAGES: usize = 16;
 /// In this process. While it is zero, a lookup does not load the cache line of its region.
 static PAGED_REGION_COUNT: AtomicUsize = AtomicUsize::new(0);
 
+/// Returns whether the table files of this process exceed its memory.
+#[inline]
+pub fn is_any_region_paged() -> bool {
+    PAGED_REGION_COUNT.load(Relaxed) > 0
+}
+
 /// The values of `madvise` that are used here. None changes what a reader of the memory sees.
 #[derive(Clone, Copy)]
 #[repr(i32)]
@@ -31,6 +37,7 @@ enum Advice {
 pub struct Region {
     bytes: Bytes,
     is_paged: AtomicBool,
+    is_locked: AtomicBool,
 }
 
 impl Region {
@@ -38,6 +45,7 @@ impl Region {
         Self {
             bytes,
             is_paged: AtomicBool::new(false),
+            is_locked: AtomicBool::new(false),
         }
     }
 
@@ -51,7 +59,7 @@ impl Region {
 
     #[inline]
     pub fn is_paged(&self) -> bool {
-        PAGED_REGION_COUNT.load(Relaxed) > 0 && self.is_paged.load(Relaxed)
+        is_any_region_paged() && self.is_paged.load(Relaxed)
     }
 
     /// Starts reading `bytes` of this region's file from the disk, unless the region is resident.
@@ -81,6 +89,27 @@ impl Region {
         }
     }
 
+    pub(super) fn is_locked(&self) -> bool {
+        self.is_locked.load(Relaxed)
+    }
+
+    /// Keeps the pages that are or will be in memory there. Returns false if the process may lock no more.
+    pub(super) fn lock_pages(&self) -> bool {
+        let (start, length) = align_to_pages(&self.bytes);
+        // SAFETY: the pages are mapped, and the call does not change their content.
+        let is_locked = unsafe { libc::mlock2(start, length, libc::MLOCK_ONFAULT) == 0 };
+        self.is_locked.store(is_locked, Relaxed);
+        is_locked
+    }
+
+    pub(super) fn unlock_pages(&self) {
+        if self.is_locked.swap(false, Relaxed) {
+            let (start, length) = align_to_pages(&self.bytes);
+            // SAFETY: as in `lock_pages`.
+            unsafe { libc::munlock(start, length) };
+        }
+    }
+
     /// Reads and maps the pages of `range`, so that no reader takes a page fault.
     pub(super) fn load_pages(&self, range: Range<usize>) {
         for step in self.bytes[range].chunks(LOAD_STEP_BYTES) {
@@ -91,8 +120,7 @@ impl Region {
         }
     }
 
-    /// Reads the share of `tick` of the pages in the first `prefix_bytes`. The kernel keeps referenced pages, and unlike
-    /// `mlock` this needs no privilege and cannot exhaust the memory.
+    /// Reads the share of `tick` of the pages in the first `prefix_bytes`. The kernel prefers to keep referenced pages.
     pub(super) fn reference_pages(&self, prefix_bytes: usize, tick: u64) {
         let offset = tick as usize % REFERENCE_STRIDE_PAGES * get_page_bytes();
         let bytes = self.bytes.get(offset..prefix_bytes).unwrap_or_default();

@@ -33,7 +33,7 @@ fn get_region(file: &FileContent) -> &Region {
 
 #[test]
 fn regions_leave_memory_by_priority_and_age_and_return_after_a_delay() {
-    let get_capacity = |budget_mib: usize| (budget_mib * MIB) as u64 * 6 / 5 + 6;
+    let get_capacity = |budget_mib: usize| (budget_mib * MIB) as u64 * 8 / 7 + 8;
     let cache = PageCache::new(get_capacity(4));
     let priorities = [
         Priority::Index,
@@ -54,6 +54,7 @@ fn regions_leave_memory_by_priority_and_age_and_return_after_a_delay() {
     cache.run_tick(get_capacity(1));
     let expected = PageCacheStatistics {
         resident_bytes: MIB as u64,
+        locked_bytes: 0,
         paged_bytes: 4 * MIB as u64,
         paged_index_bytes: MIB as u64,
     };
@@ -116,4 +117,24 @@ fn regions_of_a_shared_mapping_count_once() {
     cache.run_tick(0);
     assert_eq!(cache.get_statistics().paged_bytes, MIB as u64);
     assert!(files.iter().all(|file| get_region(file).is_paged()));
+}
+
+#[test]
+fn resident_regions_are_locked_while_others_are_paged_and_memory_is_left() {
+    const INDEX_BYTES: usize = 16 << 10;
+    let capacity_bytes = MIN_UNLOCKED_BYTES + MIB as u64;
+    let cache = PageCache::new(capacity_bytes);
+    let index = add_file(&cache, map_uncached_file(INDEX_BYTES).0, Priority::Index);
+    cache.run_tick(capacity_bytes);
+    assert!(!get_region(&index).is_locked());
+
+    let untouched = memmap2::MmapMut::map_anon(capacity_bytes as usize).unwrap();
+    let _vectors = add_file(&cache, Bytes::from_owner(untouched), Priority::Vectors);
+    (0..2).for_each(|_| cache.run_tick(capacity_bytes));
+    assert_eq!(cache.get_statistics().locked_bytes, INDEX_BYTES as u64);
+    region::evict_pages(get_region(&index).get_bytes());
+    assert_eq!(measure_cached_fraction(get_region(&index).get_bytes()), 1.0);
+
+    cache.run_tick(MIN_UNLOCKED_BYTES);
+    assert!(!get_region(&index).is_locked() && !get_region(&index).is_paged());
 }

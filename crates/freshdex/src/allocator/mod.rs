@@ -3,7 +3,8 @@
 //! A node frees and allocates whole memtables every second. With mimalloc's default purge delay of 1 s, the kernel
 //! unmaps that memory and zeroes it again. mimalloc also purges on whichever thread allocates after the delay, and a
 //! write waits for the slowest thread of every node. So a thread of its own purges before the delay expires.
-//! A busy node takes the purged memory back within seconds, and meanwhile answers more slowly, so it purges rarely.
+//! A busy node takes the purged memory back within seconds, and meanwhile answers more slowly, so it purges rarely,
+//! unless its heap has grown.
 //! `journal/threads.md` has the measurements.
 
 mod thread_cache;
@@ -40,10 +41,51 @@ fn extend_purge_delay() {
     unsafe { mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MILLIS) }
 }
 
-/// `run_interval` returns the CPU time that the process has used during one `interval`.
-fn wait_for_purge(interval: Duration, mut run_interval: impl FnMut() -> Duration) {
-    for _interval in 0..INTERVALS_PER_BUSY_PURGE {
-        if run_interval() < interval.mul_f64(BUSY_CORE_COUNT) {
+/// What has happened since the last purge.
+struct PurgeState {
+    interval_count: u32,
+    /// In the last interval.
+    busy_core_count: f64,
+    purged_heap_bytes: u64,
+    heap_bytes: u64,
+    is_memory_short: bool,
+}
+
+impl PurgeState {
+    fn is_purge_due(&self) -> bool {
+        let max_growth_bytes = match self.is_memory_short {
+            true => self.purged_heap_bytes / 5,
+            false => (self.purged_heap_bytes / 3).max(1 << 30),
+        };
+        self.busy_core_count < BUSY_CORE_COUNT
+            || self.interval_count >= INTERVALS_PER_BUSY_PURGE
+            || self.heap_bytes > self.purged_heap_bytes + max_growth_bytes
+    }
+}
+
+/// Returns the resident anonymous memory of this process.
+fn read_heap_bytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mut words = status
+        .split_whitespace()
+        .skip_while(|&word| word != "RssAnon:");
+    let heap_kib: Option<u64> = words.nth(1).and_then(|word| word.parse().ok());
+    heap_kib.unwrap_or(0) << 10
+}
+
+fn wait_for_purge(interval: Duration) {
+    let purged_heap_bytes = read_heap_bytes();
+    for interval_count in 1.. {
+        let start_cpu_time = get_process_cpu_time();
+        thread::sleep(interval);
+        let state = PurgeState {
+            interval_count,
+            busy_core_count: (get_process_cpu_time() - start_cpu_time).div_duration_f64(interval),
+            purged_heap_bytes,
+            heap_bytes: read_heap_bytes(),
+            is_memory_short: freshdex_cluster::is_any_region_paged(),
+        };
+        if state.is_purge_due() {
             return;
         }
     }
@@ -54,11 +96,7 @@ fn spawn_purge_thread(interval: Duration) -> io::Result<()> {
         // SAFETY: the call is idempotent. `mi_collect` does nothing on a thread that has not been initialized.
         unsafe { mi_thread_init() };
         loop {
-            wait_for_purge(interval, || {
-                let start_cpu_time = get_process_cpu_time();
-                thread::sleep(interval);
-                get_process_cpu_time() - start_cpu_time
-            });
+            wait_for_purge(interval);
             // SAFETY: the call is thread-safe, and releases only memory that is not allocated.
             unsafe { mi_collect(true) };
         }
@@ -93,15 +131,6 @@ mod tests {
         String::from_utf8(output.stdout).unwrap()
     }
 
-    fn read_anonymous_mib() -> usize {
-        let status = std::fs::read_to_string("/proc/self/status").unwrap();
-        let line = status
-            .lines()
-            .find_map(|line| line.strip_prefix("RssAnon:"))
-            .unwrap();
-        line.trim_end_matches("kB").trim().parse::<usize>().unwrap() / 1024
-    }
-
     #[test]
     #[ignore = "runs as a child process"]
     fn print_purge_delay() {
@@ -128,7 +157,7 @@ mod tests {
     #[ignore = "runs as a child process"]
     fn print_whether_freed_memory_is_resident() {
         const FREED_MIB: usize = 128;
-        let is_resident = || read_anonymous_mib() > FREED_MIB / 2;
+        let is_resident = || read_heap_bytes() >> 20 > FREED_MIB as u64 / 2;
         extend_purge_delay();
         drop(black_box(vec![1u8; FREED_MIB << 20]));
         let was_resident = is_resident();
@@ -141,14 +170,23 @@ mod tests {
     }
 
     #[test]
-    fn purge_follows_the_first_idle_interval_or_the_last_busy_one() {
-        for (busy_count, expected_count) in [(0, 1), (3, 4), (100, INTERVALS_PER_BUSY_PURGE)] {
-            let mut interval_count = 0;
-            wait_for_purge(PURGE_INTERVAL, || {
-                interval_count += 1;
-                PURGE_INTERVAL * u32::from(interval_count <= busy_count)
-            });
-            assert_eq!(interval_count, expected_count);
+    fn busy_process_purges_only_after_many_intervals_or_growth() {
+        for (interval_count, busy_core_count, heap_mib, is_memory_short, expected) in [
+            (1, 0.1, 4000, false, true),
+            (1, 2.0, 5000, false, false),
+            (INTERVALS_PER_BUSY_PURGE, 2.0, 4000, false, true),
+            (1, 2.0, 5500, false, true),
+            (1, 2.0, 4500, true, false),
+            (1, 2.0, 5000, true, true),
+        ] {
+            let state = PurgeState {
+                interval_count,
+                busy_core_count,
+                purged_heap_bytes: 4000 << 20,
+                heap_bytes: heap_mib << 20,
+                is_memory_short,
+            };
+            assert_eq!(state.is_purge_due(), expected, "{heap_mib} MiB");
         }
     }
 
