@@ -306,6 +306,9 @@ pub struct ShardStatus {
     pub standbys: Vec<String>,
     /// The standbys that are catching up.
     pub recovering_standbys: Vec<String>,
+    /// How many standbys have no node.
+    #[serde(default)]
+    pub unassigned_standby_count: usize,
     pub read_timestamp: Timestamp,
     #[serde(flatten)]
     pub tiers: TierStatistics,

@@ -120,6 +120,7 @@ mod tests {
             owner: Some("a".into()),
             standbys: vec![],
             recovering_standbys: vec!["b".into()],
+            unassigned_standby_count: 0,
             read_timestamp: Default::default(),
             tiers: TierStatistics {
                 row_count: 1500,

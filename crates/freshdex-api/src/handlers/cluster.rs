@@ -212,7 +212,11 @@ fn create_health_response(status: &ClusterStatus, is_timed_out: bool) -> Respons
         .iter()
         .map(|shard| shard.recovering_standbys.len())
         .sum();
-    let unassigned_count = shards.len() - owner_count;
+    let unassigned_standby_count: usize = shards
+        .iter()
+        .map(|shard| shard.unassigned_standby_count)
+        .sum();
+    let unassigned_count = shards.len() - owner_count + unassigned_standby_count;
     let total_count = active_count + recovering_count + unassigned_count;
     let mut body = json!({
         "cluster_name": CLUSTER_NAME,

@@ -329,6 +329,7 @@ impl Service for MockService {
             owner: Some(nodes[shard].clone()),
             standbys: vec![nodes[1 - shard].clone()],
             recovering_standbys: Vec::new(),
+            unassigned_standby_count: 0,
             read_timestamp: Timestamp::ZERO,
             tiers: TierStatistics {
                 row_count: 10,

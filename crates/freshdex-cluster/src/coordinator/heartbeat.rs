@@ -93,6 +93,7 @@ impl Heartbeat {
                 is_draining: self.is_draining,
                 free_cache_bytes: self.sensor.free_cache_bytes,
             },
+            cached_shards: replicas.list_initially_cached_shards(context),
             observation,
             has_only_progress: !has_statistics,
             replicas: replicas.collect_reports(has_statistics),

@@ -7,8 +7,9 @@ use freshdex_runtime::Time;
 
 use super::health::Observation;
 use super::losses::Losses;
+use super::placement::get_desired_replica_count;
 use super::{NodeCondition, Report};
-use crate::catalog::{ClusterState, NodeId};
+use crate::catalog::{ClusterState, NodeId, ShardKey};
 
 /// A member that is silent for this long is removed.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -154,7 +155,11 @@ impl Membership {
             if loss.as_ref().is_some_and(|loss| loss.node_id == member.id) {
                 self.returned_nodes.push(member.id);
             }
-            for key in loss.into_iter().flat_map(|loss| loss.shards) {
+            // After a restart of all nodes, no one remembers a loss.
+            let mut former_shards = report.cached_shards.clone();
+            former_shards.retain(|key| is_replica_missing(state, *key));
+            former_shards.extend(loss.into_iter().flat_map(|loss| loss.shards));
+            for key in former_shards {
                 let placement = state
                     .indexes
                     .get_mut(&key.index_id)
@@ -271,6 +276,15 @@ impl Membership {
     }
 }
 
+fn is_replica_missing(state: &ClusterState, key: ShardKey) -> bool {
+    state.find_placement(key).is_some_and(|placement| {
+        let desired_count =
+            get_desired_replica_count(&state.indexes[&key.index_id], state.members.len());
+        let is_member = |node_id: &NodeId| state.members.contains_key(node_id);
+        placement.list_replicas().filter(is_member).count() < desired_count
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use std::ops::RangeInclusive;
@@ -301,6 +315,7 @@ mod tests {
                 hears_coordinator: true,
                 ..NodeCondition::default()
             },
+            cached_shards: Vec::new(),
             observation: None,
             has_only_progress: false,
             replicas: Vec::new(),

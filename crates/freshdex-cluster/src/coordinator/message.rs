@@ -13,7 +13,7 @@ use strum::IntoStaticStr;
 use super::health::{HealthSummary, Observation};
 use super::schedule::{ClockSample, Validity};
 use super::view::{Routing, RoutingRevision};
-use crate::catalog::{ClusterState, IndexPublication, NodeDescriptor};
+use crate::catalog::{ClusterState, IndexPublication, NodeDescriptor, ShardKey};
 use crate::commit::BatchResults;
 use crate::replica::ReplicaReport;
 use crate::rpc::{Notification, NotificationKind};
@@ -57,6 +57,8 @@ pub(crate) struct Report {
     pub state_revision: u64,
     pub clock_micros: u64,
     pub condition: NodeCondition,
+    /// Until the process has joined: the shards whose files an earlier one has left in its cache.
+    pub cached_shards: Vec<ShardKey>,
     /// Omitted between heartbeats.
     pub observation: Option<Box<Observation>>,
     /// The report is sent between heartbeats, possibly very often, so it prompts no reply.

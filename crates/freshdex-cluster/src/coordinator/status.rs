@@ -161,8 +161,7 @@ impl Coordinator {
                 .describe_unhealthy_node(replica)
                 .or_else(|| Some(format!("the replica on {name} is catching up")));
         }
-        let node_count = self.state.members.len() - self.state.draining.len();
-        let desired_count = get_desired_replica_count(index, node_count);
+        let desired_count = self.count_desired_replicas(index);
         let serving_count = condition.serving_replicas.len();
         (serving_count < desired_count).then(|| format!("{serving_count} of {desired_count} replicas; waiting for a node to return, or for cache space on another"))
     }
@@ -185,6 +184,11 @@ impl Coordinator {
             .list_placements()
             .filter(|(child_key, _)| self.state.find_parent(*child_key) == Some(key))
             .find_map(|(child_key, child)| self.find_failure(child_key, child.list_replicas()))
+    }
+
+    fn count_desired_replicas(&self, index: &IndexState) -> usize {
+        let node_count = self.state.members.len() - self.state.draining.len();
+        get_desired_replica_count(index, node_count)
     }
 
     fn get_member_name(&self, node_id: NodeId) -> String {
@@ -228,6 +232,9 @@ impl Coordinator {
             owner: placement.owner.map(|owner| self.get_member_name(owner)),
             standbys: list_names(standbys),
             recovering_standbys: list_names(recovering_standbys),
+            unassigned_standby_count: self
+                .count_desired_replicas(index)
+                .saturating_sub(1 + placement.standbys.len()),
             read_timestamp: progress.publication.read_timestamp,
             tiers: progress.shards[key.shard_id as usize]
                 .tiers

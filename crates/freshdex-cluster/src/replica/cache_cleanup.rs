@@ -14,8 +14,9 @@ use crate::rpc::Context;
 const CACHE_RETENTION: Duration = Duration::from_secs(30);
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
 pub(super) struct CacheCleaner {
+    /// The directories that an earlier process has left, until this one is a member.
+    initial_names: BTreeSet<String>,
     /// When each replica was closed, for [`CACHE_RETENTION`].
     closing_times: BTreeMap<ShardKey, Time>,
     /// `None` while the node is not a member.
@@ -23,12 +24,32 @@ pub(super) struct CacheCleaner {
 }
 
 impl CacheCleaner {
+    pub(super) fn new(host: &ReplicaHost) -> Self {
+        Self {
+            initial_names: BTreeSet::from_iter(host.cache.list_directories()),
+            closing_times: BTreeMap::new(),
+            next_cleanup_time: None,
+        }
+    }
+
+    pub(super) fn list_initial_shards(&self, context: &Context) -> Vec<ShardKey> {
+        if self.initial_names.is_empty() {
+            return Vec::new();
+        }
+        let keys = context.state.list_placements().map(|(key, _)| key);
+        keys.filter(|key| self.initial_names.contains(&key.to_cache_name()))
+            .collect()
+    }
+
     pub(super) fn record_closed_replica(&mut self, now: Time, key: ShardKey) {
         self.closing_times.insert(key, now);
     }
 
     /// A node that joins keeps the files of its earlier process for [`CACHE_RETENTION`] too.
     pub(super) fn record_membership(&mut self, now: Time, is_member: bool) {
+        if is_member {
+            self.initial_names.clear();
+        }
         let cleanup_time = self.next_cleanup_time.unwrap_or(now + CACHE_RETENTION);
         self.next_cleanup_time = is_member.then_some(cleanup_time);
     }

@@ -131,12 +131,18 @@ pub(crate) struct ReplicaSet {
 
 impl ReplicaSet {
     pub(crate) fn new(host: Arc<ReplicaHost>) -> Self {
+        let cache_cleaner = CacheCleaner::new(&host);
         Self {
             host,
             replicas: BTreeMap::new(),
             next_housekeeping_time: Time::ZERO,
-            cache_cleaner: CacheCleaner::default(),
+            cache_cleaner,
         }
+    }
+
+    /// Returns the shards that an earlier process has left in the cache, until this one is a member.
+    pub(crate) fn list_initially_cached_shards(&self, context: &Context) -> Vec<ShardKey> {
+        self.cache_cleaner.list_initial_shards(context)
     }
 
     /// Opens, closes, promotes and demotes replicas to match the cluster state.

@@ -22,6 +22,9 @@ use crate::catalog::{ClusterState, IndexState, NodeId, Placement, ShardKey};
 /// The most planning steps before a new index is announced. Any further move follows once its replicas serve.
 const MAX_INITIAL_STEP_COUNT: usize = 16;
 
+/// Merges of any shard continue with this much free space.
+const MAX_MERGE_RESERVE_BYTES: u64 = 2 << 30;
+
 /// What the coordinator has observed about a shard.
 #[derive(Default)]
 pub(super) struct ShardCondition {
@@ -235,7 +238,7 @@ impl Planner<'_> {
         }
     }
 
-    /// Returns whether a node's cache fits the shard, and a quarter more for the output of merges. A full cache would
+    /// Returns whether a node's cache fits the shard, and up to a quarter more for the output of merges. A full cache would
     /// also stop the flushes of the node's other shards.
     fn has_cache_space(&self, condition: &ShardCondition, node_id: NodeId) -> bool {
         let reserved_bytes = self
@@ -245,9 +248,9 @@ impl Planner<'_> {
         let free_bytes = (self.input.get_free_cache_bytes)(node_id).saturating_sub(reserved_bytes);
         // An owner that cannot open the shard never reports its size, and only a standby can replace that owner.
         let is_size_due = condition.has_been_active && condition.failed_replicas.is_empty();
-        condition
-            .size_bytes
-            .map_or(!is_size_due, |size_bytes| free_bytes >= size_bytes * 5 / 4)
+        condition.size_bytes.map_or(!is_size_due, |size_bytes| {
+            free_bytes >= size_bytes + MAX_MERGE_RESERVE_BYTES.min(size_bytes / 4)
+        })
     }
 
     fn get_severity(&self, node_id: NodeId) -> Severity {
