@@ -1,4 +1,4 @@
-//! An executor of one thread, which passes tasks to further threads only while it has a backlog.
+//! An executor that uses each of its threads only while the earlier ones have a backlog.
 //!
 //! A work-stealing runtime wakes a second thread for almost every task, and each has cold caches. That costs about
 //! as much as a short query. See `journal/busy-threads.md`.
@@ -10,35 +10,46 @@ use std::time::Instant;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 
-/// The most work that the primary thread accepts, which bounds the delay of the messages that it also reads.
+/// The most work that a thread accepts while another has less. For the primary thread this always holds, which bounds
+/// the delay of the messages that it also reads.
 const MAX_BACKLOG_NANOS: u64 = 1_500_000;
 
 pub(crate) struct OverflowExecutor {
-    primary: Handle,
-    overflow: Handle,
+    /// Runtimes of one thread each, the primary one first.
+    handles: Vec<Handle>,
     backlog: Arc<Backlog>,
 }
 
-#[derive(Default)]
 struct Backlog {
-    /// The tasks of the primary thread that have not finished their first poll.
-    task_count: AtomicU64,
+    /// Per thread, the tasks that have not finished their first poll.
+    task_counts: Vec<AtomicU64>,
     /// A moving average of the duration of a first poll, in which a task does most of its work.
     mean_poll_nanos: AtomicU64,
 }
 
 impl Backlog {
-    fn admit_task(&self) -> bool {
-        let mean_nanos = self.mean_poll_nanos.load(Relaxed);
-        let add_task =
-            |count: u64| Some(count + 1).filter(|count| count * mean_nanos <= MAX_BACKLOG_NANOS);
-        self.task_count
-            .try_update(Relaxed, Relaxed, add_task)
-            .is_ok()
+    fn new(thread_count: usize) -> Self {
+        Self {
+            task_counts: (0..thread_count).map(|_| AtomicU64::new(0)).collect(),
+            mean_poll_nanos: AtomicU64::new(0),
+        }
     }
 
-    fn record_poll(&self, duration_nanos: u64, was_admitted: bool) {
-        self.task_count.fetch_sub(was_admitted.into(), Relaxed);
+    /// Returns the index of the thread that runs the task.
+    fn assign_task(&self) -> usize {
+        let max_count = MAX_BACKLOG_NANOS / self.mean_poll_nanos.load(Relaxed).max(1);
+        let get_count = |index: &usize| self.task_counts[*index].load(Relaxed);
+        let indexes = 0..self.task_counts.len();
+        let first_free = indexes.clone().find(|index| get_count(index) < max_count);
+        let index = first_free
+            .or_else(|| indexes.skip(1).min_by_key(get_count))
+            .unwrap_or(0);
+        self.task_counts[index].fetch_add(1, Relaxed);
+        index
+    }
+
+    fn record_poll(&self, thread_index: usize, duration_nanos: u64) {
+        self.task_counts[thread_index].fetch_sub(1, Relaxed);
         let sample_nanos = duration_nanos.min(MAX_BACKLOG_NANOS * 2);
         self.mean_poll_nanos
             .update(Relaxed, Relaxed, |mean| (mean * 15 + sample_nanos) / 16);
@@ -46,26 +57,21 @@ impl Backlog {
 }
 
 impl OverflowExecutor {
-    pub(crate) fn new(primary: Handle, overflow: Handle) -> Self {
+    pub(crate) fn new(primary: Handle, mut handles: Vec<Handle>) -> Self {
+        handles.insert(0, primary);
         Self {
-            primary,
-            overflow,
-            backlog: Arc::default(),
+            backlog: Arc::new(Backlog::new(handles.len())),
+            handles,
         }
     }
 
     pub(crate) fn spawn_task(&self, mut task: BoxFuture<'static, ()>) {
         let backlog = self.backlog.clone();
-        let is_admitted = backlog.admit_task();
-        let handle = if is_admitted {
-            &self.primary
-        } else {
-            &self.overflow
-        };
-        handle.spawn(async move {
+        let thread_index = backlog.assign_task();
+        self.handles[thread_index].spawn(async move {
             let start_time = Instant::now();
             let poll = futures::poll!(&mut task);
-            backlog.record_poll(start_time.elapsed().as_nanos() as u64, is_admitted);
+            backlog.record_poll(thread_index, start_time.elapsed().as_nanos() as u64);
             if poll.is_pending() {
                 task.await;
             }
@@ -78,13 +84,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn primary_thread_admits_fewer_tasks_the_longer_they_take() {
-        let backlog = Backlog::default();
-        for (duration_nanos, expected_count) in [(140_000, 10), (3_000_000, 0), (700_000, 2)] {
-            (0..200).for_each(|_| backlog.record_poll(duration_nanos, false));
-            let admitted_count = (0..100).filter(|_| backlog.admit_task()).count();
-            assert_eq!(admitted_count, expected_count);
-            (0..admitted_count).for_each(|_| backlog.record_poll(duration_nanos, true));
+    fn longer_tasks_spread_over_more_threads_and_spare_the_primary_one() {
+        let backlog = Backlog::new(4);
+        let cases = [
+            (50_000, [24, 0, 0, 0]),
+            (140_000, [10, 10, 4, 0]),
+            (450_000, [3, 7, 7, 7]),
+            (3_000_000, [0, 8, 8, 8]),
+        ];
+        for (duration_nanos, expected_counts) in cases {
+            (0..200).for_each(|_| backlog.record_poll(backlog.assign_task(), duration_nanos));
+            let indexes: Vec<_> = (0..24).map(|_| backlog.assign_task()).collect();
+            let mut counts = [0; 4];
+            for index in indexes {
+                counts[index] += 1;
+                backlog.record_poll(index, duration_nanos);
+            }
+            assert_eq!(counts, expected_counts);
         }
     }
 }

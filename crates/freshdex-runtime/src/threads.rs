@@ -42,9 +42,9 @@ impl Threads {
             ("control", 1, 0),
             ("request", 1, REQUEST_NICENESS),
             ("transfer", core_count.div_ceil(8), 4),
-            // The overflow threads of `Executor::Request`.
-            ("request", core_count, REQUEST_NICENESS),
         ];
+        let overflow_threads =
+            std::iter::repeat_n(executors[Executor::Request as usize], core_count);
         let pools = [
             ("apply", core_count, 0),
             ("disk-read", core_count.max(8) * 4, 4),
@@ -56,7 +56,7 @@ impl Threads {
             ("merge", half_count.max(2), 10),
         ];
         let mut runtimes = Vec::new();
-        for (name, thread_count, niceness) in executors {
+        for (name, thread_count, niceness) in executors.into_iter().chain(overflow_threads) {
             let mut builder = Builder::new_multi_thread();
             runtimes.push(build_runtime(
                 builder.worker_threads(thread_count).enable_all(),
@@ -74,7 +74,7 @@ impl Threads {
             .map(|runtime| runtime.handle().clone())
             .collect();
 
-        let overflow = handles.pop().expect("the last executor is the overflow");
+        let overflow = handles.split_off(executors.len());
         let request_executor =
             OverflowExecutor::new(handles[Executor::Request as usize].clone(), overflow);
         Ok(Self {
