@@ -23,6 +23,11 @@ use crate::vector_scan::score_rows;
 /// If scoring the matches exactly costs this many times the index search, enumerating them need not be estimated.
 const UNPLANNED_COST_RATIO: f64 = 10.0;
 
+const FIRST_SAMPLE_BLOCK_COUNT: u32 = 8;
+/// Below this estimate, the first sample has too few matches, and a fixed fraction of the table is sampled.
+const MIN_FIRST_SAMPLE_SELECTIVITY: f64 = 0.04;
+const BLOCKS_PER_SAMPLED_BLOCK: u32 = 128;
+
 /// Estimated cost of an index entry that the filter rejects, with its share of scanning and selection.
 const REJECTION_NANOS: f64 = 70.0;
 
@@ -66,11 +71,25 @@ impl KnnSearch<'_, '_> {
         };
         let access_plan = LazyCell::new(|| AccessPlan::new(context, filter));
 
-        let selectivity = if filter.is_all() {
+        let mut selectivity = if filter.is_all() {
             1.0
         } else {
-            estimate_selectivity(context, filter)?
+            estimate_selectivity(context, filter, FIRST_SAMPLE_BLOCK_COUNT)?
         };
+        if selectivity < MIN_FIRST_SAMPLE_SELECTIVITY {
+            // An index counts the rows of one seller for far less than a sample would cost.
+            if let Some(path) = &access_plan.index_path {
+                let max_selectivity = path.candidate_count as f64 / row_count;
+                let exact_nanos = estimate_exact_nanos(max_selectivity) + path.cost_nanos as f64;
+                if !context.chooses_index(estimate_index_nanos(max_selectivity) < exact_nanos) {
+                    return self.search_exactly(&access_plan.collect_matches()?);
+                }
+            }
+            let block_count = context.snapshot.get_block_count() / BLOCKS_PER_SAMPLED_BLOCK;
+            if block_count > FIRST_SAMPLE_BLOCK_COUNT {
+                selectivity = estimate_selectivity(context, filter, block_count)?;
+            }
+        }
         let (index_nanos, mut exact_nanos) = (
             estimate_index_nanos(selectivity),
             estimate_exact_nanos(selectivity),

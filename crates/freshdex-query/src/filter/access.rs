@@ -389,8 +389,12 @@ impl<'a> AccessPlan<'a> {
 }
 
 /// Estimates the fraction of the rows that match `filter` from a sample of blocks. The sample grows until it has
-/// enough matches or is about 1/128 of the table, so a filter that most rows pass costs a few cache misses.
-pub(crate) fn estimate_selectivity(context: SearchContext<'_>, filter: &Filter<'_>) -> Result<f64> {
+/// enough matches or `max_block_count` blocks, so a filter that most rows pass costs a few cache misses.
+pub(crate) fn estimate_selectivity(
+    context: SearchContext<'_>,
+    filter: &Filter<'_>,
+    max_block_count: u32,
+) -> Result<f64> {
     const MIN_BLOCK_COUNT: u32 = 4;
     const SUFFICIENT_MATCH_COUNT: u32 = 24;
     /// 2^32 divided by the golden ratio: every prefix of its multiples is evenly spread.
@@ -402,7 +406,7 @@ pub(crate) fn estimate_selectivity(context: SearchContext<'_>, filter: &Filter<'
     let block_count = snapshot.get_block_count();
     let block_nanos = 4 * BLOCK_NANOS * filter.count_leaves();
     let (mut row_count, mut match_count) = (0, 0);
-    for sample_index in 0..block_count.min(MIN_BLOCK_COUNT.max(block_count / 128)) {
+    for sample_index in 0..block_count.min(MIN_BLOCK_COUNT.max(max_block_count)) {
         if sample_index >= MIN_BLOCK_COUNT && match_count >= SUFFICIENT_MATCH_COUNT {
             break;
         }
