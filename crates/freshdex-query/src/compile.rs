@@ -17,7 +17,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::context::SearchContext;
 use crate::filter::attribute::{Attribute, AttributeFilter};
-use crate::filter::score::ScoreFilter;
+use crate::filter::score::apply_min_score;
 use crate::filter::text::{ScoreUsage, TextClause};
 use crate::filter::{Filter, get_field};
 use crate::function_score::ScoreFunctions;
@@ -274,7 +274,9 @@ impl<'a> Compiler<'a> {
             .filters
             .iter()
             .map(|filter| self.compile_filter(filter));
-        let functions = ScoreFunctions::new(self.context, query, filters.collect::<Result<_>>()?)?;
+        let mut functions =
+            ScoreFunctions::new(self.context, query, filters.collect::<Result<_>>()?)?;
+        functions.tighten_bounds(&filter)?;
         let scorer = Scorer::Functions {
             functions: Rc::new(functions),
             scorer: Box::new(scorer),
@@ -288,17 +290,14 @@ impl<'a> Compiler<'a> {
             ..self
         };
         let CompiledQuery { filter, scorer } = compiler.compile_query(query)?;
-        let score_filter = match scorer.get_constant() {
-            Some(score) if score >= min_score => Filter::ALL,
-            Some(_) => Filter::NONE,
-            None => Filter::Score(Rc::new(ScoreFilter {
-                scorer: scorer.clone(),
-                min_score,
-                budget: self.context.budget,
-            })),
-        };
         Ok(CompiledQuery {
-            filter: Filter::from_conjuncts([filter, score_filter]),
+            filter: apply_min_score(
+                filter,
+                &scorer,
+                min_score,
+                self.score_usage,
+                self.context.budget,
+            ),
             scorer,
         })
     }

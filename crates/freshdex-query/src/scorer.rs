@@ -248,6 +248,20 @@ impl<'a> Scorer<'a> {
     }
 }
 
+/// Returns the lowest score for which `is_too_low` is false. Floats that are not negative order like their bits.
+pub(crate) fn find_lowest_score(is_too_low: impl Fn(f32) -> bool) -> f32 {
+    let mut candidates = 0..f32::MAX.to_bits();
+    while !candidates.is_empty() {
+        let middle = candidates.start.midpoint(candidates.end);
+        if is_too_low(f32::from_bits(middle)) {
+            candidates.start = middle + 1;
+        } else {
+            candidates.end = middle;
+        }
+    }
+    f32::from_bits(candidates.start)
+}
+
 /// The state of a [`Scorer::Combination`] for one row.
 #[derive(Clone, Copy, Default)]
 struct ScoreCombination {

@@ -117,6 +117,17 @@ impl<'a> Filter<'a> {
         }
     }
 
+    /// Returns the filters of which a row must satisfy one.
+    pub fn get_alternatives(&self) -> &[Self] {
+        match self {
+            Self::AtLeast {
+                match_count: 1,
+                filters,
+            } => filters,
+            filter => std::slice::from_ref(filter),
+        }
+    }
+
     /// Returns the conjuncts that constrain the attribute `field_id`.
     pub fn list_attribute_conjuncts(
         &self,

@@ -1,17 +1,149 @@
 //! `min_score` as a predicate.
 
-use freshdex_core::RowId;
+use std::ops::ControlFlow;
+use std::rc::Rc;
 
+use freshdex_core::{EntryId, Result, RowId};
+use freshdex_text::TextQuery;
+
+use super::Filter;
+use super::text::{ScoreUsage, TextClause};
 use crate::Budget;
 use crate::row_set::{BLOCK_SIZE, iterate_mask, retain_rows};
-use crate::scorer::Scorer;
+use crate::scorer::{Scorer, find_lowest_score};
+
+/// Scoring one candidate by itself costs as much as scoring this many matches in order.
+const MATCHES_PER_CANDIDATE: u64 = 16;
+const CANDIDATE_NANOS: u64 = 200;
+
+/// Returns `filter` without the rows below `min_score`. `score_usage` is that of the enclosing query.
+///
+/// If the best text clause determines the score, each clause gets the minimum, and skips postings by it.
+pub(crate) fn apply_min_score<'a>(
+    filter: Filter<'a>,
+    scorer: &Scorer<'a>,
+    min_score: f32,
+    score_usage: ScoreUsage,
+    budget: &'a Budget<'a>,
+) -> Filter<'a> {
+    let mut minimums = Vec::new();
+    let score_filter = match scorer.get_constant() {
+        Some(score) if score >= min_score => return filter,
+        Some(_) => Filter::NONE,
+        None if min_score > 0.0 && list_clause_minimums(scorer, min_score, &mut minimums) => {
+            let is_listed = |filter: &Filter<'a>| matches!(filter, Filter::Text(text) if minimums.iter().any(|(clause, _)| Rc::ptr_eq(clause, text)));
+            for (clause, min_score) in &minimums {
+                clause.raise_min_score(*min_score, score_usage);
+            }
+            if filter
+                .get_conjuncts()
+                .iter()
+                .any(|conjunct| conjunct.get_alternatives().iter().all(is_listed))
+            {
+                return filter;
+            }
+            Filter::from_minimum_matches(
+                1,
+                minimums
+                    .into_iter()
+                    .map(|(clause, _)| Filter::Text(clause))
+                    .collect(),
+            )
+        }
+        None => Filter::Score(Rc::new(ScoreFilter {
+            scorer: scorer.clone(),
+            min_score,
+            budget,
+        })),
+    };
+    Filter::from_conjuncts([filter, score_filter])
+}
+
+/// Appends each text clause with the score at which it reaches `min_score`. Returns false if the score has other parts.
+fn list_clause_minimums<'a>(
+    scorer: &Scorer<'a>,
+    min_score: f32,
+    minimums: &mut Vec<(Rc<TextClause<'a>>, f32)>,
+) -> bool {
+    match scorer {
+        Scorer::Text(clause) => {
+            minimums.push((clause.clone(), min_score));
+            true
+        }
+        Scorer::Boost { factor, scorer } => {
+            let inner_minimum = find_lowest_score(|score| score * factor < min_score);
+            list_clause_minimums(scorer, inner_minimum, minimums)
+        }
+        Scorer::Combination {
+            tie_breaker: 0.0,
+            scorers,
+        } => scorers
+            .iter()
+            .all(|scorer| list_clause_minimums(scorer, min_score, minimums)),
+        _ => false,
+    }
+}
+
+/// Visits the matches of `query` that reach `min_score`, with their scores and with some dead entries.
+///
+/// It starts with the candidates whose bounds reach `min_score`, and scores all matches once that is cheaper.
+pub(super) fn stream_entries_above(
+    query: &TextQuery<'_>,
+    min_score: f32,
+    budget: &Budget<'_>,
+    mut visit: impl FnMut(&[EntryId], &[f32]) -> ControlFlow<()>,
+) -> Result<()> {
+    let mut visited_versions = foldhash::HashSet::default();
+    let mut batch = (Vec::new(), Vec::new());
+    let mut visit_batch = |scored_entries: &mut dyn Iterator<Item = (EntryId, f32)>| {
+        batch.0.clear();
+        batch.1.clear();
+        batch.extend(scored_entries);
+        visit(&batch.0, &batch.1)
+    };
+    if query.count_candidate_passes().is_some() {
+        let mut remaining_count = Some(query.estimate_match_count() / MATCHES_PER_CANDIDATE);
+        let mut is_stopped = false;
+        query.for_each_candidate(|candidates| {
+            let indexes = (0..candidates.entries.len())
+                .filter(|&index| candidates.bounds[index] >= min_score);
+            let candidate_count = indexes.clone().count() as u64;
+            remaining_count = remaining_count.and_then(|count| count.checked_sub(candidate_count));
+            if remaining_count.is_none() {
+                return f32::INFINITY;
+            }
+            let mut scored_entries = indexes
+                .filter_map(|index| {
+                    Some((candidates.entries[index], candidates.compute_score(index)?))
+                })
+                .filter(|(entry, score)| {
+                    *score >= min_score && visited_versions.insert(entry.version)
+                });
+            is_stopped = is_stopped
+                || budget
+                    .charge_work(candidate_count * CANDIDATE_NANOS)
+                    .is_err()
+                || visit_batch(&mut scored_entries).is_break();
+            if is_stopped { f32::INFINITY } else { min_score }
+        })?;
+        if is_stopped || remaining_count.is_some() {
+            return budget.check_never_exceeded();
+        }
+    }
+    query.for_each_match(true, |entries, scores| {
+        let scored_entries = entries.iter().copied().zip(scores.iter().copied());
+        visit_batch(&mut scored_entries.filter(|(entry, score)| {
+            *score >= min_score && !visited_versions.contains(&entry.version)
+        }))
+    })
+}
 
 /// Matches the rows whose score reaches `min_score`. It follows its query's filter in a conjunction, because only a
 /// match has a score.
 pub(crate) struct ScoreFilter<'a> {
-    pub scorer: Scorer<'a>,
-    pub min_score: f32,
-    pub budget: &'a Budget<'a>,
+    scorer: Scorer<'a>,
+    min_score: f32,
+    budget: &'a Budget<'a>,
 }
 
 impl ScoreFilter<'_> {

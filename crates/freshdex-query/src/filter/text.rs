@@ -7,6 +7,7 @@ use freshdex_core::{EntryId, Result, RowId};
 use freshdex_shard::Liveness;
 use freshdex_text::TextQuery;
 
+use super::score::stream_entries_above;
 use crate::context::SearchContext;
 use crate::row_set::{RowSetBuilder, ScoredRows};
 
@@ -55,6 +56,8 @@ pub(crate) struct TextClause<'a> {
     score_usage: Cell<ScoreUsage>,
     context: SearchContext<'a>,
     probe_count: Cell<u64>,
+    /// A row with a lower score does not match, although `query` lists it.
+    min_score: Cell<f32>,
     matches: OnceCell<ScoredRows>,
 }
 
@@ -71,6 +74,7 @@ impl<'a> TextClause<'a> {
             score_usage: Cell::new(score_usage),
             context,
             probe_count: Cell::new(0),
+            min_score: Cell::new(0.0),
             matches: OnceCell::new(),
         }
     }
@@ -80,6 +84,16 @@ impl<'a> TextClause<'a> {
         if self.score_usage.get() == ScoreUsage::Ranking {
             self.score_usage.set(ScoreUsage::None);
         }
+    }
+
+    pub fn get_min_score(&self) -> f32 {
+        self.min_score.get()
+    }
+
+    /// Must precede any evaluation. `score_usage` is what remains once the clause itself applies `min_score`.
+    pub fn raise_min_score(&self, min_score: f32, score_usage: ScoreUsage) {
+        self.min_score.set(self.min_score.get().max(min_score));
+        self.score_usage.set(score_usage);
     }
 
     fn needs_scores(&self) -> bool {
@@ -207,7 +221,10 @@ impl<'a> TextClause<'a> {
         needs_scores: bool,
         visit: impl FnMut(&[EntryId], &[f32]) -> ControlFlow<()>,
     ) -> Result<()> {
-        self.query.for_each_match(needs_scores, visit)
+        match self.min_score.get() {
+            0.0 => self.query.for_each_match(needs_scores, visit),
+            min_score => stream_entries_above(&self.query, min_score, self.context.budget, visit),
+        }
     }
 
     fn probe_row(&self, row_id: RowId) -> Option<f32> {
@@ -215,5 +232,6 @@ impl<'a> TextClause<'a> {
         self.context.budget.charge_work(PROBE_NANOS).ok()?;
         self.query
             .score_entry(self.liveness.get_entry(row_id)?.version)
+            .filter(|&score| score >= self.min_score.get())
     }
 }

@@ -1,10 +1,13 @@
 //! The score functions of one numeric attribute.
 
-use freshdex_core::RowId;
 use freshdex_core::function_score::{Decay, DecayCurve, FieldFunction, Modifier, ValueFactor};
+use freshdex_core::{Result, RowId};
 use freshdex_shard::{MISSING_CELL, MULTIPLE_CELL};
 
+use crate::context::SearchContext;
+use crate::filter::access::BLOCK_NANOS;
 use crate::filter::attribute::Attribute;
+use crate::span::{SpanMasks, list_spans};
 
 /// Replaces `results` with the function's value for each row. A value that is negative or NaN is invalid.
 pub fn evaluate_function(
@@ -50,6 +53,45 @@ pub fn evaluate_function(
             }));
         }
     }
+}
+
+/// Returns the highest valid result for any row, or `None` if that need not be the result for the highest value.
+pub fn find_max_factor(
+    context: SearchContext<'_>,
+    attribute: Attribute<'_>,
+    function: ValueFactor,
+) -> Result<Option<f64>> {
+    if function.factor < 0.0 || matches!(function.modifier, Modifier::Square | Modifier::Reciprocal)
+    {
+        return Ok(None);
+    }
+    let mut max_value = None;
+    for span in list_spans(context.snapshot.get_block_count()) {
+        context
+            .budget
+            .charge_work(span.len() as u64 * BLOCK_NANOS)?;
+        let mut masks = SpanMasks::from_elem(u64::MAX, span.len());
+        let lower = max_value.map_or(i64::MIN, |value: i64| value.saturating_add(1));
+        attribute
+            .column
+            .skip_blocks_outside_range(span.start, &mut masks, lower, i64::MAX);
+        attribute
+            .column
+            .retain_in_range(span.start, &mut masks, lower, i64::MAX);
+        attribute.filter_span(span.start, &mut masks, |row_id, cell| {
+            attribute.visit_values(row_id, cell, |value| max_value = max_value.max(Some(value)));
+            true
+        });
+    }
+    let numbers = max_value
+        .map(|value| attribute.convert_to_number(value))
+        .into_iter()
+        .chain(function.missing);
+    Ok(Some(
+        numbers
+            .map(|number| apply_factor(function, number))
+            .fold(0.0, f64::max),
+    ))
 }
 
 #[inline]

@@ -8,9 +8,10 @@ use freshdex_core::function_score::{FieldFunction, FunctionScore, ScoreMode};
 use freshdex_core::{Error, Result, RowId};
 use freshdex_shard::MISSING_CELL;
 
-use self::field_function::evaluate_function;
+use self::field_function::{evaluate_function, find_max_factor};
 use crate::context::SearchContext;
 use crate::filter::Filter;
+use crate::filter::access::BLOCK_NANOS;
 use crate::filter::attribute::Attribute;
 
 /// Estimated cost of reading a cell and evaluating a function of it.
@@ -19,6 +20,8 @@ const FUNCTION_NANOS: u64 = 15;
 struct Function<'a> {
     filter: Filter<'a>,
     weight: f64,
+    /// An upper bound on the value before the weight.
+    max_value: f64,
     field_function: Option<(Attribute<'a>, FieldFunction)>,
 }
 
@@ -52,6 +55,10 @@ impl<'a> ScoreFunctions<'a> {
             functions.push(Function {
                 filter,
                 weight: function.weight.into(),
+                max_value: match function.field_function {
+                    Some((_, FieldFunction::ValueFactor(_))) => f64::MAX,
+                    _ => 1.0,
+                },
                 field_function: function.field_function.map(open_attribute).transpose()?,
             });
         }
@@ -62,6 +69,28 @@ impl<'a> ScoreFunctions<'a> {
             max_boost: query.max_boost.into(),
             context,
         })
+    }
+
+    /// Finds the highest values of the attributes, if that is cheap beside scoring every text match of `filter`.
+    pub fn tighten_bounds(&mut self, filter: &Filter<'_>) -> Result<()> {
+        let text_nanos: u64 = filter
+            .list_text_clauses()
+            .iter()
+            .map(|clause| clause.estimate_cost_nanos())
+            .sum();
+        if !self.context.chooses_index(
+            text_nanos > u64::from(self.context.snapshot.get_block_count()) * BLOCK_NANOS,
+        ) {
+            return Ok(());
+        }
+        for function in &mut self.functions {
+            if let Some((attribute, FieldFunction::ValueFactor(factor))) = function.field_function
+                && let Some(max_value) = find_max_factor(self.context, attribute, factor)?
+            {
+                function.max_value = max_value;
+            }
+        }
+        Ok(())
     }
 
     pub fn estimate_row_nanos(&self) -> u64 {
@@ -116,10 +145,7 @@ impl<'a> ScoreFunctions<'a> {
     /// Returns an upper bound on the final score of any row whose inner score is at most `inner_bound`.
     pub fn compute_bound(&self, inner_bound: f32) -> f32 {
         let compute_max_value = |function: &Function<'_>| {
-            let max_value = match function.field_function {
-                Some((_, FieldFunction::ValueFactor(_))) => f64::MAX,
-                _ => 1.0,
-            };
+            let max_value = function.max_value;
             match self.score_mode {
                 ScoreMode::Average => max_value,
                 ScoreMode::Multiply if !function.filter.is_all() => {

@@ -12,7 +12,7 @@ use super::Ranker;
 use crate::context::SearchContext;
 use crate::filter::Filter;
 use crate::filter::text::TextClause;
-use crate::scorer::{Scorer, TextScores};
+use crate::scorer::{Scorer, TextScores, find_lowest_score};
 
 /// The threshold rises between chunks of candidates. Chunks double from this length, as the rises become rare.
 const FIRST_CHUNK_LENGTH: usize = 16;
@@ -45,8 +45,10 @@ impl TextScan<'_, '_> {
         let Some(pass_count) = self.clause.query.count_candidate_passes() else {
             return Ok(false);
         };
-        // Several passes can list a match repeatedly.
-        let count_limit = ranker.get_count_limit().filter(|_| pass_count <= 1);
+        // Several passes can list a match repeatedly, and a candidate can be below the minimum score.
+        let count_limit = ranker
+            .get_count_limit()
+            .filter(|_| pass_count <= 1 && self.clause.get_min_score() == 0.0);
         if has_top_search && count_limit.is_none() {
             return Ok(false);
         }
@@ -169,7 +171,11 @@ impl TextScan<'_, '_> {
             let entry = candidates.entries[index];
             let is_match =
                 self.clause.liveness.is_live(entry) && self.residual.matches_row(entry.row_id);
-            let Some(score) = is_match.then(|| candidates.compute_score(index)).flatten() else {
+            let Some(score) = is_match
+                .then(|| candidates.compute_score(index))
+                .flatten()
+                .filter(|&score| score >= self.clause.get_min_score())
+            else {
                 return false;
             };
             row_ids.push(entry.row_id);
@@ -198,19 +204,13 @@ impl TextScan<'_, '_> {
         }
     }
 
-    /// Returns a text score below which no row reaches `last_score`. Floats that are not negative order like their bits.
+    /// Returns a text score below which no row reaches `last_score`.
     fn find_min_text_score(&self, last_score: f32) -> f32 {
-        let (mut low, mut high) = (0, f32::MAX.to_bits());
-        while low < high {
-            let middle = low.midpoint(high);
-            let bound = self.scorer.compute_bound(&mut |_| f32::from_bits(middle));
-            if bound.is_some_and(|bound| bound < last_score) {
-                low = middle + 1
-            } else {
-                high = middle
-            }
-        }
-        f32::from_bits(low)
+        find_lowest_score(|score| {
+            self.scorer
+                .compute_bound(&mut |_| score)
+                .is_some_and(|bound| bound < last_score)
+        })
     }
 }
 

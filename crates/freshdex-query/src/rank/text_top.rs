@@ -61,7 +61,7 @@ pub(crate) fn rank_by_text_index<'a>(
     let is_scored =
         |branch: &Filter<'a>| bounds.iter().any(|(clause, _)| is_clause(branch, clause));
     let is_text_conjunct =
-        |conjunct: &Filter<'a>| list_alternatives(conjunct).iter().all(is_scored);
+        |conjunct: &Filter<'a>| conjunct.get_alternatives().iter().all(is_scored);
     let requires_text = filter.get_conjuncts().iter().any(is_text_conjunct);
     let exhaustive_nanos: u64 = bounds
         .iter()
@@ -129,7 +129,8 @@ pub(crate) fn rank_by_text_index<'a>(
         let mut row_ids = Vec::new();
         for (clause, bound) in &mut bounds {
             let is_implied = |conjunct: &Filter<'a>| {
-                list_alternatives(conjunct)
+                conjunct
+                    .get_alternatives()
                     .iter()
                     .any(|branch| is_clause(branch, clause))
             };
@@ -138,7 +139,8 @@ pub(crate) fn rank_by_text_index<'a>(
                 liveness: clause.liveness,
                 filter: &residual,
             };
-            let top_entries = clause.query.search_top(depth, &mut entry_filter)?;
+            let mut top_entries = clause.query.search_top(depth, &mut entry_filter)?;
+            top_entries.retain(|hit| hit.score >= clause.get_min_score());
             *bound = top_entries.get(depth - 1).map_or(0.0, |last| last.score);
             for hit in top_entries {
                 if has_final_scores {
@@ -169,17 +171,6 @@ pub(crate) fn rank_by_text_index<'a>(
             return Ok(false);
         }
         depth *= DEPTH_FACTOR;
-    }
-}
-
-/// Returns the filters of which `conjunct` is the disjunction.
-fn list_alternatives<'f, 'a>(conjunct: &'f Filter<'a>) -> &'f [Filter<'a>] {
-    match conjunct {
-        Filter::AtLeast {
-            match_count: 1,
-            filters,
-        } => filters,
-        conjunct => std::slice::from_ref(conjunct),
     }
 }
 

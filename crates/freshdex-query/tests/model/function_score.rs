@@ -4,13 +4,21 @@ use freshdex_core::function_score::{
     Decay, DecayCurve, FieldFunction, FunctionScore, Modifier, ScoreFunction, ScoreMode,
     ValueFactor,
 };
-use freshdex_core::query::Query;
+use freshdex_core::operation::OperationKind;
+use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::search::ValueMode;
+use freshdex_core::value::Scalar;
+use freshdex_query::{Budget, PlanHint, search_shard_with_hint};
 use rand::Rng;
+use serde_json::json;
 
 use crate::evaluate::{list_numbers, reduce_numbers};
-use crate::generate::{Generator, NUMERIC_FIELDS, VALUE_MODES, get_field_id};
-use crate::table::Row;
+use crate::generate::{
+    DEFINITION, Generator, NUMERIC_FIELDS, VALUE_MODES, build_match, build_request, build_terms,
+    get_field_id,
+};
+use crate::harness::{Harness, Role};
+use crate::table::{Row, Write};
 
 const SCORE_MODES: [ScoreMode; 6] = [
     ScoreMode::Multiply,
@@ -142,6 +150,57 @@ impl Generator {
         ScoreFunction {
             weight: self.choose_item(&[0.0, 0.5, 1.0, 1.0, 3.0]),
             field_function: function.map(|function| (get_field_id(field_name), function)),
+        }
+    }
+}
+
+#[test]
+fn search_names_a_match_that_it_cannot_score_or_collapse_and_ignores_other_rows() {
+    let mut harness = Harness::with_definition(DEFINITION.clone(), 1, 1);
+    let create_write = |(key, price): (&str, _)| Write {
+        kind: OperationKind::Index,
+        key: key.to_owned(),
+        document: json!({"title": "red", "category": key, "price": price}),
+    };
+    let prices = [
+        ("valid", json!(3)),
+        ("missing", json!(null)),
+        ("negative", json!(-1)),
+        ("array", json!([1, 2])),
+    ];
+    harness.apply_writes(&prices.map(create_write));
+    let snapshot = harness.get_view(Role::Owner).snapshot;
+    let factor = FieldFunction::ValueFactor(ValueFactor {
+        factor: 1.0,
+        modifier: Modifier::None,
+        missing: None,
+    });
+    for key in ["valid", "missing", "negative", "array"] {
+        let query = BoolQuery {
+            must: vec![build_match("red")],
+            filter: vec![build_terms("category", Scalar::String(key.to_owned()))],
+            ..BoolQuery::default()
+        };
+        let query = Query::FunctionScore(FunctionScore {
+            query: Query::Bool(query).into(),
+            functions: vec![ScoreFunction {
+                weight: 1.0,
+                field_function: Some((get_field_id("price"), factor)),
+            }],
+            filters: vec![Query::MatchAll],
+            score_mode: ScoreMode::Multiply,
+            boost_mode: ScoreMode::Multiply,
+            max_boost: f32::MAX,
+        });
+        let mut request = build_request(query, 10);
+        request.collapse_field = Some(get_field_id("price"));
+        for plan_hint in [PlanHint::ScanOnly, PlanHint::PreferIndexes] {
+            let result =
+                search_shard_with_hint(&snapshot, 0, &request, &Budget::unlimited(), plan_hint);
+            assert_eq!(result.is_ok(), key == "valid");
+            if let Err(error) = result {
+                assert!(error.to_string().contains(&format!("[{key}]")), "{error}");
+            }
         }
     }
 }

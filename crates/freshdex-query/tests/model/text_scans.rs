@@ -124,6 +124,33 @@ fn ranking_and_counting_of_many_text_matches_equal_model() {
 }
 
 #[test]
+fn score_functions_and_minimums_over_many_text_matches_equal_model() {
+    let (mut harness, view) = create_view();
+    let generator = &mut harness.generator;
+    for _ in 0..40 {
+        let generate_clause = |generator: &mut Generator| Query::Boost {
+            query: build_title_match(
+                &generator.generate_list(1, 3, |generator| generator.choose_item(&WORDS)),
+                1,
+            )
+            .into(),
+            factor: generator.choose_item(&[0.7, 1.0, 3.0]),
+        };
+        let query = Query::DisjunctionMax {
+            queries: generator.generate_list(1, 2, generate_clause),
+            tie_breaker: generator.choose_item(&[0.0, 0.0, 0.3]),
+        };
+        let mut request = build_request(generator.generate_ranking(query), 10);
+        request.count_limit = generator.choose_item(&[0, 20, u64::MAX]);
+        request.collapse_field = generator
+            .rng
+            .random_bool(0.3)
+            .then(|| get_field_id("category"));
+        check_search(std::slice::from_ref(&view), &request);
+    }
+}
+
+#[test]
 fn count_of_dense_matches_equals_model_and_fails_at_once_only_if_they_exceed_the_time_slice() {
     const LARGE_ROW_COUNT: u32 = 70_000;
     let mut harness = Harness::new(7, LARGE_ROW_COUNT);
