@@ -20,6 +20,7 @@ mod replica_limit;
 mod replication;
 mod search_phases;
 mod slow_nodes;
+mod splits;
 mod votes;
 mod write_groups;
 

@@ -1,0 +1,309 @@
+//! Splits and changes of the standby count, under load and with a fault at each step.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use freshdex_core::service::Index;
+use freshdex_simulation::cluster::{Cluster, NodeHandle, create_node_config};
+use freshdex_simulation::network::LinkFault;
+use freshdex_simulation::runner::run_simulation;
+use freshdex_simulation::scenario::check_garbage_collection;
+use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
+use freshdex_simulation::workload::Workload;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::{SECOND, assert_seeds_pass};
+
+const NODE_COUNT: usize = 4;
+
+/// Like `run_directed`, for an index of 2 shards that can be split into 8.
+fn run_splittable(seed_count: u64, scenario: impl AsyncFn(u64, &Workload) -> Result<()> + Sync) {
+    assert_seeds_pass(seed_count, |seed| {
+        run_simulation(seed, async |random| {
+            let cluster = Cluster::start(random, create_node_config(), NODE_COUNT);
+            let workload = Workload::create(cluster.clone(), 2, 1)
+                .await?
+                .with_split_factor(4);
+            run_clients(&workload, SECOND).await;
+            cluster.wait_until_green().await?;
+            scenario(seed, &workload).await
+        })
+    });
+}
+
+async fn run_clients(workload: &Workload, duration: Duration) {
+    let _clients = workload.start_clients(2, 100);
+    sleep(duration).await;
+}
+
+async fn update_settings(workload: &Workload, settings: Value) -> Result<Index> {
+    let update = workload.update_settings(&workload.cluster.choose_gateway().await, &settings);
+    Ok(update.await.context("the gateway was killed")??)
+}
+
+async fn set_merges_paused(workload: &Workload, is_paused: bool) -> Result<()> {
+    let gateway = workload.cluster.choose_gateway().await;
+    let call =
+        gateway.call_node(move |node| async move { node.set_merges_paused(is_paused).await });
+    Ok(call.await.context("the gateway was killed")??)
+}
+
+fn find_other_node(workload: &Workload) -> NodeHandle {
+    let mut nodes = workload.cluster.list_gateways().into_iter();
+    nodes
+        .find(|node| !node.is_coordinator())
+        .expect("one node is the coordinator")
+}
+
+/// Lists objects of the shards that the index was created with.
+fn list_parent_objects(workload: &Workload, kind: ObjectKind) -> BTreeSet<String> {
+    let prefix = format!("indexes/{}/", workload.index.id);
+    let mut objects = workload.cluster.store.list_objects();
+    objects.retain(|path, content| {
+        path.starts_with(&prefix) && ObjectKind::classify_object(path, content.len()) == kind
+    });
+    objects.into_keys().collect()
+}
+
+fn restart_without_caches(cluster: &Cluster) {
+    cluster.kill_all_nodes();
+    for machine in cluster.list_machines() {
+        cluster.clear_cache(machine);
+        cluster.start_node(machine);
+    }
+}
+
+#[test]
+fn cluster_grows_without_a_failed_request_and_frees_the_parents_files() {
+    run_splittable(3, async |_, workload| {
+        let cluster = &workload.cluster;
+        let clients = workload.start_clients(2, 200);
+        for standby_count in [2, 0, 1] {
+            update_settings(workload, json!({"number_of_replicas": standby_count})).await?;
+            sleep(2 * SECOND).await;
+            for shard in cluster.wait_until_green().await?.shards {
+                ensure!(shard.standbys.len() == standby_count, "{shard:?}");
+            }
+        }
+        update_settings(workload, json!({"number_of_shards": 4})).await?;
+        sleep(SECOND / 2).await;
+        update_settings(workload, json!({"number_of_shards": 8})).await?;
+        (NODE_COUNT..8).for_each(|machine| cluster.start_node(machine));
+        sleep(8 * SECOND).await;
+        drop(clients);
+        let shards = cluster.wait_until_green().await?.shards;
+        let owners: BTreeSet<_> = shards.iter().map(|shard| &shard.owner).collect();
+        ensure!(shards.len() == 8 && owners.len() >= 7, "{shards:?}");
+        check_garbage_collection(workload).await?;
+        let writes = workload.history.lock().summarize_writes();
+        let reads = workload.history.lock().summarize_reads();
+        for (calls, max_latency) in [(writes, 2 * SECOND), (reads, SECOND / 4)] {
+            for call in calls {
+                ensure!(call.is_success && call.latency < max_latency, "{call:?}");
+            }
+        }
+        workload.restart_and_check().await
+    });
+}
+
+#[test]
+fn split_survives_loss_of_one_or_all_nodes_at_each_step() {
+    run_splittable(24, async |seed, workload| {
+        let cluster = &workload.cluster;
+        let clients = workload.start_clients(3, 150);
+        drop(workload.update_settings(&find_other_node(workload), &json!({"number_of_shards": 4})));
+        sleep(Duration::from_millis(70 * seed)).await;
+        let status = cluster.wait_until_green().await?;
+        let machines = match seed % 3 {
+            0 => vec![status.coordinator.parse()?],
+            1 => vec![status.shards[0].owner.clone().unwrap_or_default().parse()?],
+            _ => cluster.list_machines(),
+        };
+        machines
+            .iter()
+            .for_each(|&machine| cluster.kill_node(machine));
+        sleep(2 * SECOND).await;
+        machines
+            .iter()
+            .for_each(|&machine| cluster.start_node(machine));
+        workload.finish_splits().await?;
+        drop(clients);
+        workload.restart_and_check().await
+    });
+}
+
+#[test]
+fn split_continues_without_its_caller_unless_the_current_count_cancels_it() {
+    run_splittable(4, async |seed, workload| {
+        let cluster = &workload.cluster;
+        // No child can load meanwhile.
+        for node in cluster.list_gateways() {
+            node.process.block_jobs(2 * SECOND);
+        }
+        let caller = find_other_node(workload);
+        let split = workload.update_settings(&caller, &json!({"number_of_shards": 4}));
+        sleep(SECOND * 2 / 3).await;
+        let expected_count = if seed % 2 == 0 {
+            cluster.kill_node(caller.process.machine);
+            cluster.start_node(caller.process.machine);
+            4
+        } else {
+            update_settings(workload, json!({"number_of_shards": 2})).await?;
+            let error = split
+                .await
+                .and_then(Result::err)
+                .context("the split did not fail")?;
+            ensure!(error.message.contains("cancelled"), "{error}");
+            2
+        };
+        run_clients(workload, 6 * SECOND).await;
+        let shards = cluster.wait_until_green().await?.shards;
+        ensure!(shards.len() == expected_count, "{shards:?}");
+        workload.restart_and_check().await
+    });
+}
+
+#[test]
+fn write_whose_results_are_lost_until_after_a_split_is_not_repeated() {
+    run_splittable(2, async |_, workload| {
+        let cluster = &workload.cluster;
+        let gateway = find_other_node(workload);
+        cluster.network.add_selective_fault(
+            &cluster.list_machines(),
+            &[gateway.process.machine],
+            Some("Statuses"),
+            LinkFault::Lose(1.0),
+            8 * SECOND,
+        );
+        (0..4).for_each(|_| drop(workload.send_write(&gateway)));
+        workload.finish_splits().await?;
+        sleep(10 * SECOND).await;
+        workload.restart_and_check().await
+    });
+}
+
+#[test]
+fn parent_keeps_its_files_while_the_switch_is_delayed() {
+    run_splittable(2, async |_, workload| {
+        let cluster = &workload.cluster;
+        // The children have created their manifests when they list their logs.
+        cluster.store.add_rule(8 * SECOND, |request| {
+            let is_log_listing =
+                request.method == Method::List && request.object_kind == ObjectKind::Segment;
+            (request.is_control && is_log_listing).then_some(StoreFault::Hold)
+        });
+        drop(workload.update_settings(&find_other_node(workload), &json!({"number_of_shards": 4})));
+        run_clients(workload, 2 * SECOND).await;
+        sleep(5 * SECOND).await;
+        let shard_count = cluster.wait_until_green().await?.shards.len();
+        ensure!(
+            shard_count == 2,
+            "incomplete schedule: the switch was not delayed"
+        );
+        restart_without_caches(cluster);
+        workload.finish_splits().await?;
+        workload.restart_and_check().await
+    });
+}
+
+#[test]
+fn ancestors_keep_their_seals_and_the_files_of_a_missing_manifest() {
+    run_splittable(2, async |_, workload| {
+        let cluster = &workload.cluster;
+        restart_without_caches(cluster);
+        cluster.wait_until_green().await?;
+        let seals = list_parent_objects(workload, ObjectKind::Seal);
+        set_merges_paused(workload, true).await?;
+        let index = update_settings(workload, json!({"number_of_shards": 4})).await?;
+        let path = format!("indexes/{}/0/manifest", index.id);
+        let manifest = cluster
+            .store
+            .remove_object(&path)
+            .context("a child has no manifest")?;
+        set_merges_paused(workload, false).await?;
+        sleep(15 * SECOND).await;
+        cluster.kill_all_nodes();
+        cluster.store.replace_object(&path, manifest);
+        workload.restart_and_check().await?;
+        sleep(5 * SECOND).await;
+        let remaining_seals = list_parent_objects(workload, ObjectKind::Seal);
+        ensure!(
+            !seals.is_empty() && remaining_seals.is_superset(&seals),
+            "a seal was deleted"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn lost_inherited_file_is_uploaded_again_or_named_in_the_status() {
+    run_splittable(2, async |_, workload| {
+        let cluster = &workload.cluster;
+        set_merges_paused(workload, true).await?;
+        update_settings(workload, json!({"number_of_shards": 4})).await?;
+        workload.finish_splits().await?;
+        sleep(10 * SECOND).await;
+        let paths = list_parent_objects(workload, ObjectKind::TableFile);
+        let path = paths
+            .first()
+            .context("the children have inherited no file")?;
+        cluster.store.remove_object(path);
+        sleep(70 * SECOND).await;
+
+        let content = cluster
+            .store
+            .remove_object(path)
+            .context("the file was not uploaded again")?;
+        restart_without_caches(cluster);
+        let error = cluster
+            .wait_until_green()
+            .await
+            .err()
+            .context("the loss was not detected")?;
+        ensure!(
+            error.to_string().contains(&format!("{path} is missing")),
+            "{error}"
+        );
+        cluster.store.replace_object(path, content);
+        workload.restart_and_check().await
+    });
+}
+
+#[test]
+fn deletion_at_each_step_of_a_split_leaves_no_object() {
+    run_splittable(6, async |seed, workload| {
+        let gateway = find_other_node(workload);
+        drop(workload.update_settings(&gateway, &json!({"number_of_shards": 4})));
+        sleep(Duration::from_millis(250 * seed * seed)).await;
+        let name = workload.index.definition.name.clone();
+        let deletion = gateway.call_node(|node| async move { node.delete_index(&name).await });
+        deletion.await.context("the gateway was killed")??;
+        check_garbage_collection(workload).await?;
+        let shards = workload.cluster.wait_until_green().await?.shards;
+        ensure!(shards.is_empty(), "{shards:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn concurrent_updates_of_different_settings_all_take_effect() {
+    run_splittable(2, async |_, workload| {
+        futures::try_join!(
+            update_settings(workload, json!({"number_of_replicas": 2})),
+            update_settings(workload, json!({"number_of_shards": 4})),
+            update_settings(workload, json!({"refresh_interval": "5s"})),
+        )?;
+        let definition = update_settings(workload, json!({"knn": true}))
+            .await?
+            .definition;
+        ensure!(
+            definition.replica_count == Some(2)
+                && definition.shard_count == Some(4)
+                && definition.refresh_interval.is_some(),
+            "lost update: {definition:?}"
+        );
+        Ok(())
+    });
+}
