@@ -67,6 +67,23 @@ fn list_parent_objects(workload: &Workload, kind: ObjectKind) -> BTreeSet<String
     objects.into_keys().collect()
 }
 
+fn block_messages(
+    workload: &Workload,
+    receivers: &[usize],
+    message_type: &'static str,
+    duration: Duration,
+) {
+    let cluster = &workload.cluster;
+    let senders = cluster.list_machines();
+    cluster.network.add_selective_fault(
+        &senders,
+        receivers,
+        Some(message_type),
+        LinkFault::Lose(1.0),
+        duration,
+    );
+}
+
 fn restart_without_caches(cluster: &Cluster) {
     cluster.kill_all_nodes();
     for machine in cluster.list_machines() {
@@ -168,18 +185,58 @@ fn split_continues_without_its_caller_unless_the_current_count_cancels_it() {
 #[test]
 fn write_whose_results_are_lost_until_after_a_split_is_not_repeated() {
     run_splittable(2, async |_, workload| {
-        let cluster = &workload.cluster;
         let gateway = find_other_node(workload);
-        cluster.network.add_selective_fault(
-            &cluster.list_machines(),
-            &[gateway.process.machine],
-            Some("Statuses"),
-            LinkFault::Lose(1.0),
-            8 * SECOND,
-        );
+        for message_type in ["Statuses", "Results"] {
+            block_messages(
+                workload,
+                &[gateway.process.machine],
+                message_type,
+                8 * SECOND,
+            );
+        }
         (0..4).for_each(|_| drop(workload.send_write(&gateway)));
         workload.finish_splits().await?;
         sleep(10 * SECOND).await;
+        workload.restart_and_check().await
+    });
+}
+
+#[test]
+fn batches_that_are_undecided_at_the_closing_reach_all_children_or_none() {
+    run_splittable(4, async |seed, workload| {
+        let cluster = &workload.cluster;
+        let status = cluster.wait_until_green().await?;
+        let owner_name = status.shards[seed as usize % 2].owner.clone();
+        let late_owner = owner_name.unwrap_or_default().parse()?;
+        // This owner logs its parts of some batches after the other one has seen the closing.
+        let clients = workload.start_clients(6, 20);
+        drop(workload.update_settings(&find_other_node(workload), &json!({"number_of_shards": 4})));
+        sleep(Duration::from_millis(250)).await;
+        for (message_type, duration) in [("Prepare", SECOND * 7 / 10), ("State", SECOND * 9 / 10)] {
+            cluster.network.add_selective_fault(
+                &cluster.list_machines(),
+                &[late_owner],
+                Some(message_type),
+                LinkFault::Hold,
+                duration,
+            );
+        }
+        workload.finish_splits().await?;
+        drop(clients);
+        workload.restart_and_check().await
+    });
+}
+
+#[test]
+fn gateway_without_the_switch_does_not_read_the_parents() {
+    run_splittable(2, async |_, workload| {
+        let cluster = &workload.cluster;
+        // The new node gets no replica, so the split does not wait for it.
+        cluster.start_node(NODE_COUNT);
+        cluster.wait_until_green().await?;
+        block_messages(workload, &[NODE_COUNT], "State", 5 * SECOND);
+        drop(workload.update_settings(&find_other_node(workload), &json!({"number_of_shards": 4})));
+        run_clients(workload, 6 * SECOND).await;
         workload.restart_and_check().await
     });
 }
