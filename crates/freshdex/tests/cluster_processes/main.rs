@@ -12,6 +12,7 @@ mod overload;
 mod released_format;
 mod scores;
 mod search;
+mod splits;
 mod startup;
 mod storage;
 mod values;

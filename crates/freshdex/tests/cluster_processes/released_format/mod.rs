@@ -21,6 +21,7 @@ use serde_json::{Value, json};
 
 use self::content::{Documents, GRID_POINT_COUNT, get_expected_documents, get_grid_point};
 use crate::fixture::*;
+use crate::splits::split_index;
 
 /// The content of a store, by path below the cluster's prefix.
 type Objects = BTreeMap<String, Vec<u8>>;
@@ -272,6 +273,18 @@ async fn version_1_index_keeps_dynamic_false_and_takes_added_fields() -> Result<
         assert_eq!(list_ids(&hits), [id], "{query}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn version_1_store_answers_through_every_index_after_a_split() -> Result<()> {
+    let (_directory, cluster) = start_cluster(read_objects("version-1")?, 2, &[]).await?;
+    cluster.wait_until_green(TIMEOUT).await?;
+    let client = &cluster.get_clients()[0];
+    tokio::try_join!(
+        split_index(client, "products", 3),
+        split_index(client, "grid", 2)
+    )?;
+    check_answers(&cluster).await
 }
 
 /// Table files and the table manifest have their own versions, whose refusal their crates test.
