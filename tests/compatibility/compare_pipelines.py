@@ -1,4 +1,4 @@
-"""Measures the CPU time of scripts, scrolls and changes by query on Freshdex and OpenSearch."""
+"""Measures the CPU time of scripts, scrolls, changes by query and catalog changes on Freshdex and OpenSearch."""
 
 import argparse
 import itertools
@@ -37,7 +37,7 @@ class Features:
 
     def send_request(self, path: str, body: Json = None, method: str = "POST") -> Json:
         response = self.connection.send_request(Request(method, path, body))
-        if response.status != 200 or response.body.get("errors"):
+        if response.status not in (200, 201) or response.body.get("errors"):
             raise RuntimeError(f"{method} {path} failed: {response!r:.500}")
         return response.body
 
@@ -92,8 +92,30 @@ class Features:
     def delete_rows(self) -> int:
         return self.change_by_query("_delete_by_query", {"query": {"match_all": {}}, "max_docs": self.row_count // 20})
 
+    def swap_alias(self) -> int:
+        """Moves the alias to another index and back, and so leaves it on the table."""
+        for index_name in ["other", INDEX_NAME]:
+            actions = [{"remove": {"index": "*", "alias": "live"}}, {"add": {"index": index_name, "alias": "live"}}]
+            self.send_request("/_aliases", {"actions": actions})
+        return 2
 
-# Each feature with its number of connections. Deletes come last, because the other features need the rows.
+    def get_statistics(self) -> int:
+        self.send_request(f"/{INDEX_NAME}/_stats/docs,store", method="GET")
+        return 1
+
+    def draw_name(self) -> str:
+        return f"added_{self.random.getrandbits(64):x}"
+
+    def add_field(self) -> int:
+        self.send_request(f"/{INDEX_NAME}/_mapping", {"properties": {self.draw_name(): {"type": "keyword"}}}, "PUT")
+        return 1
+
+    def write_new_field(self) -> int:
+        self.send_request(f"/{INDEX_NAME}/_doc", {self.draw_name(): 1})
+        return 1
+
+
+# Each feature with its number of connections. Deletes follow the features that need all rows.
 FEATURES: list[tuple[str, Callable[[Features], int], int]] = [
     ("Guarded decrement in bulks of 100, per item", Features.sell_in_bulk, 32),
     ("Guarded decrement in `_update` with `_source`", Features.sell_one_unit, 200),
@@ -126,6 +148,11 @@ FEATURES: list[tuple[str, Callable[[Features], int], int]] = [
         1,
     ),
     ("`_delete_by_query`, per row", Features.delete_rows, 1),
+    ("Alias swap", Features.swap_alias, 1),
+    ("Alias in a search", partial(Features.search_rows, options={}, path="/live/_search"), 3),
+    ("`_stats`", Features.get_statistics, 3),
+    ("New field by `PUT _mapping`", Features.add_field, 1),
+    ("New field by a write", Features.write_new_field, 1),
 ]
 
 
@@ -158,6 +185,10 @@ def measure_system(system: str, options: argparse.Namespace) -> dict[str, list[f
         subprocess.run([options.freshdex, *arguments.split()], check=True, stdout=sys.stderr)
         with closing(Connection(node.url)) as connection:
             connection.send_request(Request("POST", f"/{INDEX_NAME}/_forcemerge"))
+            connection.send_request(Request("PUT", f"/{INDEX_NAME}/_settings", {"mapping.total_fields.limit": 10_000}))
+            connection.send_request(Request("PUT", f"/{INDEX_NAME}/_mapping", {"dynamic": True}))
+            connection.send_request(Request("PUT", f"/{INDEX_NAME}/_alias/live"))
+            connection.send_request(Request("PUT", "/other", {"settings": {"number_of_shards": 1}}))
         for name, feature, connection_count in FEATURES:
             if re.search(options.features, name):
                 print(f"{system}: {name}", file=sys.stderr)
