@@ -21,7 +21,8 @@ impl TestNode {
         let cluster = Cluster::start(options).await?;
         let client = cluster.get_clients()[0].clone();
         let settings = json!({"number_of_shards": 1, "number_of_replicas": 0});
-        let body = json!({"settings": settings, "mappings": {"properties": properties}});
+        let body =
+            json!({"settings": settings, "mappings": {"dynamic": false, "properties": properties}});
         client.send_request(Method::PUT, "/items", body).await?;
         Ok(Self {
             client,

@@ -235,7 +235,7 @@ async fn deepest_document_and_unpaired_surrogate_survive_patch_flush_and_source_
         .send_request(
             Method::PUT,
             "/values",
-            json!({"mappings": {"properties": properties}}),
+            json!({"mappings": {"dynamic": false, "properties": properties}}),
         )
         .await?;
     let nest_value = |open: &str, value, close: &str| {
