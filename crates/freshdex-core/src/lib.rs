@@ -14,6 +14,7 @@ pub mod export;
 pub mod function_score;
 pub mod json;
 pub mod mapping;
+mod member_index;
 pub mod number;
 pub mod operation;
 pub mod pinned_index;

@@ -10,6 +10,7 @@ use crate::date::DateFormat;
 use crate::mapping::{
     DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, DynamicRules, complete_definition,
 };
+use crate::member_index::MemberIndex;
 use crate::placeholder::find_placeholder;
 use crate::schema_history::SchemaChange;
 use crate::service::IndexId;
@@ -157,6 +158,8 @@ pub struct Schema {
     /// Oldest first.
     #[serde(default)]
     pub changes: Vec<SchemaChange>,
+    #[serde(skip)]
+    pub(crate) member_index: MemberIndex,
 }
 
 /// What happens to an unmapped member of an object.
@@ -244,10 +247,7 @@ impl Schema {
 
     /// Finds a mapped top-level member by name.
     pub fn find_member(&self, name: &str) -> Option<MemberId> {
-        self.members
-            .iter()
-            .position(|member| member.name == name)
-            .map(|index| index as MemberId)
+        self.member_index.find_member(&self.members, name)
     }
 }
 

@@ -60,6 +60,7 @@ impl Schema {
         for change in self.changes.drain(version as usize..).rev() {
             self.fields.truncate(change.field_count);
             self.members.truncate(change.member_count);
+            self.member_index = Default::default();
             for (member_id, input_count) in change.input_counts {
                 self.members[usize::from(member_id)]
                     .inputs

@@ -7,6 +7,7 @@
 use super::field::{create_field_error, parse_field};
 use super::{METADATA_FIELDS, create_conflict_error, create_unsupported_error, join_path};
 use crate::json::JsonValue;
+use crate::member_index::scan_members;
 use crate::schema::{Dynamic, Field, FieldInput, FieldKind, Member, MemberId, ObjectMapping};
 use crate::{Error, FieldId, Result, Schema};
 
@@ -92,7 +93,8 @@ impl<'a> SchemaBuilder<'a> {
         if path.split('.').any(str::is_empty) || METADATA_FIELDS.contains(&member_name) {
             return Err(create_field_error(path, "has an empty or reserved name"));
         }
-        if self.schema.find_member(member_name).is_none() {
+        if scan_members(&self.schema.members, member_name).is_none() {
+            self.schema.member_index = Default::default();
             self.schema.members.push(Member {
                 name: member_name.to_owned(),
                 inputs: Vec::new(),
@@ -226,7 +228,7 @@ impl<'a> SchemaBuilder<'a> {
         let mut segments = path.split('.');
         let member_id = segments
             .next()
-            .and_then(|name| self.schema.find_member(name));
+            .and_then(|name| scan_members(&self.schema.members, name));
         (
             member_id.expect("a property's member is added first"),
             segments.map(str::to_owned).collect(),
