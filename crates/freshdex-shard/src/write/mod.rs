@@ -8,6 +8,7 @@ mod change;
 mod cleanup;
 mod condition;
 mod extension;
+mod keyword_prefetch;
 mod large_patch;
 mod lookahead;
 mod maintenance;
@@ -200,7 +201,7 @@ impl ShardWriter {
             let mut window = Window::new();
             let mut results = Vec::new();
             while window.decode_operations(&mut decoder, context.layout)? {
-                window.prefetch_rows(&writer.rows, context, writer.unmeasured_version, |_, _| {});
+                window.prefetch_rows(&writer.rows, context, |_, _| {});
                 results.reserve(window.list_operations().len());
                 for item in window.list_operations() {
                     writer.expire_deletes(context.layout, EXPIRIES_PER_OPERATION);

@@ -25,12 +25,7 @@ impl ShardWriter {
         let mut decoder = OperationDecoder::new(encoded_operations);
         let mut window = Window::new();
         while let Ok(true) = window.decode_operations(&mut decoder, context.layout) {
-            window.prefetch_rows(
-                &self.rows,
-                context,
-                self.unmeasured_version,
-                request_payload,
-            );
+            window.prefetch_rows(&self.rows, context, request_payload);
         }
     }
 }

@@ -10,13 +10,14 @@ use freshdex_core::operation::{
     MemberDecoder, MemberName, Operation, OperationDecoder, OperationKind,
 };
 use freshdex_core::value::is_object;
-use freshdex_core::{Error, Result, RowId, Version};
+use freshdex_core::{Error, Result, RowId};
 use smallvec::SmallVec;
 
 use super::BatchContext;
+use super::keyword_prefetch::KeywordPrefetches;
 use super::row::RowWriter;
 use crate::directory::{CellPrefetches, hash_key};
-use crate::layout::{FamilyId, IDENTITY_COLUMNS, Layout, STATE_COLUMN, UNMAPPED_FAMILY};
+use crate::layout::{FamilyId, IDENTITY_COLUMNS, Layout, UNMAPPED_FAMILY};
 use crate::memory::prefetch_slices;
 use crate::read::SourceMember;
 use crate::stored::{StoredSource, StoredSources};
@@ -104,18 +105,20 @@ impl<'a> Window<'a> {
             })
     }
 
-    /// A row whose last change is not after `unmeasured_version` has all its groups measured by a patch.
     /// `visit_payload` gets each payload that the operations may read.
     pub fn prefetch_rows(
         &self,
         rows: &RowWriter,
         context: BatchContext<'_>,
-        unmeasured_version: Version,
+
         visit_payload: impl Fn(&StoredSource, &[u8]),
     ) {
         let view = rows.directory.get_view();
         self.list_operations()
             .for_each(|item| view.prefetch_key_slot(item.key_hash));
+
+        let mut keywords = KeywordPrefetches::default();
+        keywords.prefetch_slots(view, &self.members);
 
         let mut found_items = SmallVec::<[_; WINDOW_OPERATION_COUNT]>::new();
         let mut reads = PayloadReads::new();
@@ -144,20 +147,14 @@ impl<'a> Window<'a> {
         }
 
         cells.prefetch_cells();
+        keywords.prefetch_addresses();
         for &(row_id, members, patches_unmapped) in &found_items {
             view.prefetch_key(row_id);
-            if unmeasured_version > 0
-                && view.read_stamp(STATE_COLUMN, row_id).get_version() <= unmeasured_version
-            {
-                for group in context.layout.list_groups() {
-                    view.get_liveness(group).prefetch_row(row_id);
-                    reads.push((group, row_id));
-                }
-            }
             if patches_unmapped && !rows.unmapped_names.has_same_names(row_id, members) {
                 reads.push((UNMAPPED_FAMILY, row_id));
             }
         }
+        keywords.prefetch_values();
         reads.dedup();
         let mut lookups = SmallVec::<[_; 2 * WINDOW_OPERATION_COUNT]>::new();
         for &(family_id, row_id) in &reads {
