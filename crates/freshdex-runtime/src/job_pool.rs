@@ -7,6 +7,10 @@ use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+/// A thread without a job calls its idle hook this often.
+const IDLE_INTERVAL: Duration = Duration::from_secs(10);
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -25,6 +29,7 @@ pub(crate) struct JobPool {
     name: &'static str,
     max_thread_count: usize,
     initialize_thread: Arc<dyn Fn() + Send + Sync>,
+    idle_hook: fn(),
     state: Arc<Mutex<PoolState>>,
 }
 
@@ -33,11 +38,13 @@ impl JobPool {
         name: &'static str,
         max_thread_count: usize,
         initialize_thread: impl Fn() + Send + Sync + 'static,
+        idle_hook: fn(),
     ) -> Self {
         Self {
             name,
             max_thread_count,
             initialize_thread: Arc::new(initialize_thread),
+            idle_hook,
             state: Arc::default(),
         }
     }
@@ -58,9 +65,10 @@ impl JobPool {
         } else if state.thread_count < self.max_thread_count {
             let shared_state = self.state.clone();
             let initialize_thread = self.initialize_thread.clone();
+            let idle_hook = self.idle_hook;
             let run_thread = move || {
                 initialize_thread();
-                while let Some(job) = wait_for_job(&shared_state) {
+                while let Some(job) = wait_for_job(&shared_state, idle_hook) {
                     // The panic hook has reported it, and in a node has aborted the process.
                     let _ = catch_unwind(AssertUnwindSafe(job));
                 }
@@ -92,7 +100,7 @@ impl JobPool {
 }
 
 /// Returns `None` once the pool is closed.
-fn wait_for_job(shared_state: &Mutex<PoolState>) -> Option<Job> {
+fn wait_for_job(shared_state: &Mutex<PoolState>, idle_hook: fn()) -> Option<Job> {
     let own_thread = thread::current();
     loop {
         let mut state = shared_state.lock().unwrap();
@@ -105,7 +113,11 @@ fn wait_for_job(shared_state: &Mutex<PoolState>) -> Option<Job> {
         }
         state.idle_threads.push(own_thread.clone());
         drop(state);
-        thread::park();
+        let park_time = Instant::now();
+        thread::park_timeout(IDLE_INTERVAL);
+        if park_time.elapsed() >= IDLE_INTERVAL {
+            idle_hook();
+        }
     }
 }
 
@@ -138,7 +150,7 @@ mod tests {
 
     #[test]
     fn concurrent_jobs_use_all_threads_and_consecutive_jobs_use_one() {
-        let pool = JobPool::new("test", 3, || {});
+        let pool = JobPool::new("test", 3, || {}, || {});
         assert_eq!(run_jobs(&pool, 30, 3).len(), 3);
         let thread_ids: HashSet<_> = (0..10).flat_map(|_| run_jobs(&pool, 1, 1)).collect();
         assert_eq!(thread_ids.len(), 1);

@@ -37,6 +37,11 @@ pub struct ThreadEnvironment {
 impl Threads {
     /// Starts threads for `core_count` cores.
     pub fn start(core_count: usize) -> io::Result<Self> {
+        Self::start_with_idle_hook(core_count, || {})
+    }
+
+    /// Like [`Self::start`]. Each thread of a [`Pool`] calls `idle_hook` regularly while it has no job.
+    pub fn start_with_idle_hook(core_count: usize, idle_hook: fn()) -> io::Result<Self> {
         let half_count = core_count.div_ceil(2);
         let executors = [
             ("control", 1, 0),
@@ -65,9 +70,12 @@ impl Threads {
             )?);
         }
         let pools = pools.map(|(name, thread_count, niceness)| {
-            JobPool::new(name, thread_count, move || {
-                initialize_thread(name, niceness)
-            })
+            JobPool::new(
+                name,
+                thread_count,
+                move || initialize_thread(name, niceness),
+                idle_hook,
+            )
         });
         let mut handles: Vec<_> = runtimes
             .iter()

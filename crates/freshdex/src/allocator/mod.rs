@@ -36,6 +36,12 @@ pub fn start_background_purge() -> io::Result<()> {
     spawn_purge_thread(PURGE_INTERVAL)
 }
 
+/// Gives up the calling thread's pages whose blocks other threads have freed. Only a thread that allocates does that by itself.
+pub fn release_thread_pages() {
+    // SAFETY: the call is thread-safe, and releases only memory that is not allocated.
+    unsafe { mi_collect(false) }
+}
+
 fn extend_purge_delay() {
     // SAFETY: the call takes no pointer, and no other thread reads the options yet.
     unsafe { mi_option_set_default(PURGE_DELAY_OPTION, PURGE_DELAY_MILLIS) }

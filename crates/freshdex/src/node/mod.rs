@@ -166,7 +166,8 @@ pub fn run(args: NodeArgs, available_core_count: usize) -> anyhow::Result<()> {
         .cores
         .or(NonZeroUsize::new(available_core_count))
         .unwrap_or(NonZeroUsize::MIN);
-    let threads = Threads::start(core_count.get())?;
+    let threads =
+        Threads::start_with_idle_hook(core_count.get(), crate::allocator::release_thread_pages)?;
     threads
         .get_handle(Executor::Request)
         .block_on(run_node(args, &threads, core_count))
