@@ -80,10 +80,12 @@ impl Heartbeat {
         self.report_pacer
             .record_message(context.now, context.get_progress_interval());
         context.report_time = context.now + HEARTBEAT_INTERVAL;
+        let mut results = Vec::new();
         let report = Report {
             member: context.endpoint.member.clone(),
             sequence: self.report_count,
             supported_versions: SUPPORTED_CLUSTER_VERSIONS,
+            publication_id: self.subscriber.get_publication_id(),
             routing_revision: self.subscriber.get_routing_revision(),
             state_revision: context.state.revision,
             clock_micros: context.read_clock(),
@@ -96,8 +98,8 @@ impl Heartbeat {
             cached_shards: replicas.list_initially_cached_shards(context),
             observation,
             has_only_progress: !has_statistics,
-            replicas: replicas.collect_reports(has_statistics),
-            results: replicas.take_relayed_results(),
+            replicas: replicas.collect_reports(has_statistics, &mut results),
+            results,
         };
         context.send_directly(
             context.state.coordinator,

@@ -308,6 +308,7 @@ mod tests {
             }),
             sequence,
             supported_versions,
+            publication_id: (0, 0),
             routing_revision: (0, 0),
             state_revision: 0,
             clock_micros: 0,

@@ -1,6 +1,5 @@
 //! The messages between the coordinator and the other nodes.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -11,9 +10,10 @@ use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 use super::health::{HealthSummary, Observation};
+use super::index_publications::IndexPublications;
 use super::schedule::{ClockSample, Validity};
 use super::view::{Routing, RoutingRevision};
-use crate::catalog::{ClusterState, IndexPublication, NodeDescriptor, ShardKey};
+use crate::catalog::{ClusterState, NodeDescriptor, ShardKey};
 use crate::commit::BatchResults;
 use crate::replica::ReplicaReport;
 use crate::rpc::{Notification, NotificationKind};
@@ -53,6 +53,7 @@ pub(crate) struct Report {
     pub member: Arc<NodeDescriptor>,
     pub sequence: u64,
     pub supported_versions: RangeInclusive<u32>,
+    pub publication_id: PublicationId,
     pub routing_revision: RoutingRevision,
     pub state_revision: u64,
     pub clock_micros: u64,
@@ -63,6 +64,7 @@ pub(crate) struct Report {
     pub observation: Option<Box<Observation>>,
     /// The report is sent between heartbeats, possibly very often, so it prompts no reply.
     pub has_only_progress: bool,
+    /// Those that have advanced, and with a heartbeat also the others that were polled.
     pub replicas: Vec<ReplicaReport>,
     /// For the coordinator to forward.
     pub results: Vec<BatchResults>,
@@ -97,11 +99,19 @@ pub(crate) struct Publication {
     pub term_start: Timestamp,
     pub catalog_version: u64,
     pub routing_revision: RoutingRevision,
-    pub indexes: BTreeMap<IndexId, IndexPublication>,
+    pub indexes: IndexPublications,
     pub health: HealthSummary,
 }
 
 impl Publication {
+    pub(super) fn replace_indexes(&self, indexes: IndexPublications) -> Arc<Self> {
+        Arc::new(Self {
+            indexes,
+            health: self.health.clone(),
+            ..*self
+        })
+    }
+
     pub(crate) fn get_term(&self) -> u64 {
         self.id.0
     }

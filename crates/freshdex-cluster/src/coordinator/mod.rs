@@ -8,6 +8,7 @@ mod election;
 mod health;
 pub(crate) mod heartbeat;
 mod host;
+mod index_publications;
 mod lease;
 mod losses;
 mod membership;
@@ -44,6 +45,7 @@ pub(crate) use self::host::{CoordinatorEvent, CoordinatorHost};
 use self::losses::Losses;
 use self::membership::Membership;
 pub(crate) use self::message::{CoordinationMessage, NodeCondition, Publication, Report};
+use self::placement::trigger::PlanningTrigger;
 use self::placement::{PlacementInput, ShardCondition};
 use self::progress::IndexProgress;
 use self::publisher::Publisher;
@@ -83,6 +85,9 @@ pub(crate) struct Coordinator {
     update_pacer: Pacer,
     last_update_time: Time,
     last_planning_time: Time,
+    planning_trigger: PlanningTrigger,
+    /// The inputs of the last update that all indexes share: the state revisions and the clock limit.
+    updated_revisions: (u64, u64, Timestamp),
     pub(crate) publisher: Publisher,
     result_relay: ResultRelay,
     deferred_replies: Vec<DeferredReply>,
@@ -148,6 +153,8 @@ impl Coordinator {
             update_pacer: Pacer::default(),
             last_update_time: Time::ZERO,
             last_planning_time: Time::ZERO,
+            planning_trigger: PlanningTrigger::default(),
+            updated_revisions: Default::default(),
             publisher: Publisher::new(&state, term_start),
             result_relay: ResultRelay::default(),
             deferred_replies: Vec::new(),
@@ -267,6 +274,7 @@ impl Coordinator {
                 continue;
             };
             self.can_advance_read_timestamp |= progress.can_advance_read_timestamp(from, replica);
+            progress.is_current = false;
             // A standby relays its owner's watermark, which can be ahead of the standby's own clock.
             context.observe_clock(
                 replica
@@ -396,13 +404,17 @@ impl Coordinator {
                 Self::get_shard_condition(&self.progress[&key.index_id], key, placement)
             },
         };
-        let hidden_indexes: Vec<_> = self
-            .state
-            .indexes
-            .extract_if(.., |_, index| index.is_hidden())
-            .collect();
-        placement::update_placement(&mut self.state, &input);
-        self.state.indexes.extend(hidden_indexes);
+        let are_all_serving = self.unsteady_index_ids.is_empty();
+        let trigger = &mut self.planning_trigger;
+        if trigger.start_planning(now, &self.state, &input, are_all_serving) {
+            let hidden_indexes: Vec<_> = self
+                .state
+                .indexes
+                .extract_if(.., |_, index| index.is_hidden())
+                .collect();
+            placement::update_placement(&mut self.state, &input);
+            self.state.indexes.extend(hidden_indexes);
+        }
         self.advance_splits(context);
     }
 
@@ -413,7 +425,14 @@ impl Coordinator {
         let health = self.health.get_summary();
         let mut is_routing_current = self.routing.replicas.len() == self.progress.len();
         let mut has_advanced = false;
+        // Each renewal of the lease updates all indexes, which also covers changes of health.
+        let revisions = (self.state.revision, durable.state.revision, limit);
+        let is_state_current =
+            std::mem::replace(&mut self.updated_revisions, revisions) == revisions;
         for (index_id, progress) in &mut self.progress {
+            if std::mem::replace(&mut progress.is_current, true) && is_state_current {
+                continue;
+            }
             let previous_read_timestamp = progress.publication.read_timestamp;
             progress.update_publication(
                 context.now,
@@ -458,8 +477,7 @@ impl Coordinator {
         let indexes = self
             .progress
             .iter()
-            .map(|(index_id, progress)| (*index_id, progress.publication))
-            .collect();
+            .map(|(index_id, progress)| (*index_id, progress.publication));
         self.publisher.set_content(
             durable.state.catalog_version,
             indexes,

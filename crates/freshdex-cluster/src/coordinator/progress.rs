@@ -25,6 +25,8 @@ const TAKEOVER_DURATION: Duration = Duration::from_secs(1);
 pub(super) struct IndexProgress {
     pub publication: IndexPublication,
     pub shards: Vec<ShardProgress>,
+    /// `publication` reflects every report.
+    pub is_current: bool,
 }
 
 #[derive(Default)]
@@ -205,6 +207,18 @@ impl IndexProgress {
             shards: (0..shard_count).map(|_| ShardProgress::default()).collect(),
             ..Self::default()
         }
+    }
+
+    /// Returns whether every shard has an active owner, and every replica serves.
+    pub(super) fn are_all_replicas_serving(&self, placements: &[Placement]) -> bool {
+        self.shards
+            .iter()
+            .zip(placements)
+            .all(|(shard, placement)| {
+                let serving_replicas = shard.list_serving_replicas(self.publication.read_timestamp);
+                shard.is_owner_active(placement)
+                    && serving_replicas.count() == placement.list_replicas().count()
+            })
     }
 
     /// Returns whether `report` moves a replica past the read timestamp, which may have been waiting for it.

@@ -12,7 +12,8 @@ use freshdex_core::service::IndexId;
 use freshdex_runtime::Time;
 
 use super::health::HealthSummary;
-use super::message::{Timing, ViewRequest};
+use super::index_publications::IndexPublications;
+use super::message::{PublicationId, Timing, ViewRequest};
 use super::schedule::{ClockSample, Schedule};
 use super::view::{Routing, RoutingRevision, View, Views};
 use super::{CoordinationMessage, Publication, Report};
@@ -61,6 +62,8 @@ pub(crate) struct Publisher {
 #[derive(Default)]
 struct Receiver {
     last_request: Option<ClockSample>,
+    /// It has this publication or a later one.
+    publication_id: PublicationId,
     routing_revision: RoutingRevision,
     /// It is sent extensions until then.
     demand_end_time: Time,
@@ -77,6 +80,7 @@ impl Publisher {
                 id: (state.term, 0),
                 catalog_version: state.catalog_version,
                 term_start,
+                indexes: IndexPublications::new((state.term, 0)),
                 ..Publication::default()
             }),
             routing: Arc::default(),
@@ -112,6 +116,7 @@ impl Publisher {
     pub(super) fn receive_report(&mut self, report: &Report) {
         let receiver = self.receivers.entry(report.member.id).or_default();
         receiver.routing_revision = report.routing_revision;
+        receiver.publication_id = report.publication_id;
     }
 
     /// Sends the node a publication in the next poll, whether or not it is a member.
@@ -163,26 +168,27 @@ impl Publisher {
     pub(super) fn set_content(
         &mut self,
         catalog_version: u64,
-        indexes: BTreeMap<IndexId, IndexPublication>,
+        indexes: impl Iterator<Item = (IndexId, IndexPublication)>,
         routing: &Arc<Routing>,
         health: &HealthSummary,
     ) {
         let previous = &self.publication;
+        let id = (previous.get_term(), previous.id.1 + 1);
+        let indexes = previous.indexes.create_successor(id, indexes);
         if catalog_version != previous.catalog_version {
             self.catalog_visible_time = None;
-        } else if indexes == previous.indexes
+        } else if indexes.is_none()
             && routing.revision == previous.routing_revision
             && *health == previous.health
         {
             return;
         }
-        let (term, sequence) = previous.id;
         self.publication = Arc::new(Publication {
-            id: (term, sequence + 1),
+            id,
             term_start: previous.term_start,
             catalog_version,
             routing_revision: routing.revision,
-            indexes,
+            indexes: indexes.unwrap_or_else(|| previous.indexes.clone()),
             health: health.clone(),
         });
         self.routing = routing.clone();
@@ -252,7 +258,16 @@ impl Publisher {
             };
             let is_waiting = std::mem::take(&mut receiver.is_waiting);
             if std::mem::take(&mut receiver.needs_publication) || is_broadcast {
-                let publication = self.publication.clone();
+                let publication = match self
+                    .publication
+                    .indexes
+                    .create_delta(receiver.publication_id)
+                {
+                    Some(delta) if node_id != context.node_id => {
+                        self.publication.replace_indexes(delta)
+                    }
+                    _ => self.publication.clone(),
+                };
                 let routing = (receiver.routing_revision != self.routing.revision)
                     .then(|| self.routing.clone());
                 context.send_directly(

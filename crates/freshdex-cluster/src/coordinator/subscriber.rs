@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use freshdex_core::service::IndexId;
 use freshdex_runtime::Time;
 
 use super::health::HealthSummary;
@@ -28,6 +29,9 @@ pub(crate) struct Subscriber {
     bounds: ClockBounds,
     /// The publications that are not visible yet, each with the time of the lease clock at which it is.
     scheduled: VecDeque<(Time, Arc<Publication>)>,
+    visible_id: PublicationId,
+    /// The indexes whose highest prepare timestamp has changed, until their replicas are woken.
+    pub(crate) written_index_ids: Vec<IndexId>,
     last_request_time: Time,
     next_request_time: Time,
 }
@@ -40,9 +44,15 @@ impl Subscriber {
             routing: Arc::default(),
             bounds: ClockBounds::default(),
             scheduled: VecDeque::new(),
+            visible_id: PublicationId::default(),
+            written_index_ids: Vec::new(),
             last_request_time: Time::ZERO,
             next_request_time: Time::ZERO,
         }
+    }
+
+    pub(super) fn get_publication_id(&self) -> PublicationId {
+        self.publication.id
     }
 
     pub(super) fn get_routing_revision(&self) -> RoutingRevision {
@@ -79,11 +89,23 @@ impl Subscriber {
         if let Some(routing) = routing {
             self.routing = routing;
         }
-        context
-            .publications
-            .retain(|index_id, _| publication.indexes.contains_key(index_id));
-        for (&index_id, received) in &publication.indexes {
+        let publication = match self.publication.indexes.apply_delta(&publication.indexes) {
+            Some(indexes) => publication.replace_indexes(indexes),
+            None => publication,
+        };
+        if publication
+            .indexes
+            .has_index_set_changed(self.publication.id)
+        {
+            context
+                .publications
+                .retain(|index_id, _| publication.indexes.get(index_id).is_some());
+        }
+        for (index_id, received) in publication.indexes.list_changes(self.publication.id) {
             let known = context.publications.entry(index_id).or_default();
+            if known.highest_prepare_timestamp != received.highest_prepare_timestamp {
+                self.written_index_ids.push(index_id);
+            }
             *known = IndexPublication {
                 read_timestamp: known.read_timestamp,
                 // A new coordinator starts from zero, but what its predecessor published stays true.
@@ -144,8 +166,9 @@ impl Subscriber {
             .scheduled
             .pop_front_if(|(time, _)| context.poll_lease_deadline(*time))
         {
-            for (index_id, visible) in &publication.indexes {
-                if let Some(known) = context.publications.get_mut(index_id)
+            let previous_id = std::mem::replace(&mut self.visible_id, publication.id);
+            for (index_id, visible) in publication.indexes.list_changes(previous_id) {
+                if let Some(known) = context.publications.get_mut(&index_id)
                     && visible.read_timestamp > known.read_timestamp
                 {
                     known.read_timestamp = visible.read_timestamp;

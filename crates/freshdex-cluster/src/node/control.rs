@@ -219,6 +219,9 @@ impl ControlLoop {
                 if publication.get_term() == context.state.term {
                     self.heartbeat
                         .receive_publication(context, publication, routing, timing);
+                    for index_id in self.heartbeat.subscriber.written_index_ids.drain(..) {
+                        self.replicas.wake_index(index_id);
+                    }
                 }
             }
             CoordinationMessage::Extension {

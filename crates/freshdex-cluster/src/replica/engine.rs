@@ -169,6 +169,7 @@ impl Engine {
         self.storage.signals.lock().settled_through = publication.settled_through;
         let split_phase = context.state.find_split_phase(self.events.key.index_id);
         self.storage.signals.lock().is_splitting = split_phase.is_some();
+        self.storage.housekeeping.notify_waiters();
         self.history
             .forget_outcomes(context.now, publication.settled_through);
         let flushed_timestamp = self.storage.get_manifest().table.get_flushed_timestamp();

@@ -15,6 +15,7 @@ use freshdex_wal::{Epoch, WalWriter};
 use super::engine::Engine;
 use super::owner::Owner;
 use super::recovery::{OpenReplica, OpenStorage, Takeover, open_standby, take_over_shard};
+use super::schedule::ReplicaProgress;
 use super::storage::ReplicaStorage;
 use super::storage::maintenance::{follow_manifests, maintain_storage};
 use super::storage::preload::Preloader;
@@ -350,6 +351,25 @@ impl Replica {
             }
         }
         engine.poll_engine(context);
+    }
+
+    /// Returns `None` while the replica has not taken up its role, or a write to its index is unsettled or delayed.
+    pub(super) fn find_settled_progress(&self, context: &Context) -> Option<ReplicaProgress> {
+        let engine = self.engine.as_ref()?;
+        let publication = context.get_publication(self.events.key.index_id);
+        let is_role_settled = match &self.role {
+            Role::Owner(owner) => !owner.participant.has_pending_prepares(),
+            Role::Standby { .. } => engine.applied.is_some(),
+            _ => false,
+        };
+        let is_index_settled = publication.is_writable
+            && publication.pressure == 0.0
+            && publication.settled_through >= publication.highest_prepare_timestamp;
+        (is_role_settled && is_index_settled).then(|| ReplicaProgress {
+            highest_prepare_timestamp: publication.highest_prepare_timestamp,
+            received_through: engine.history.get_last_timestamp(),
+            manifest_revision: engine.storage.get_manifest().revision,
+        })
     }
 
     pub(super) fn create_report(&self, has_statistics: bool) -> ReplicaReport {

@@ -18,14 +18,16 @@ pub(crate) mod requests;
 mod retained_snapshots;
 mod retention;
 mod split;
+mod schedule;
 pub(crate) mod storage;
 mod stream;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshdex_core::{Error, Result};
+use freshdex_core::service::IndexId;
+use freshdex_core::{Error, Result, ShardId};
 use freshdex_runtime::Time;
 use freshdex_wal::LogPosition;
 
@@ -37,13 +39,14 @@ pub(crate) use self::message::{
     OwnerReport, ReplicaReport, ReplicaState, Replication, StreamMessage, Subscription,
 };
 use self::recovery::{OpenStorage, Takeover};
+use self::schedule::PollSchedule;
 use crate::catalog::ShardKey;
 use crate::commit::{
     BatchResults, BatchStatus, GatewayStatuses, Outcome, ParticipantMessage, Payload,
 };
 use crate::rpc::Context;
 
-const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 const OPERATION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -125,7 +128,11 @@ impl EventSender {
 pub(crate) struct ReplicaSet {
     pub host: Arc<ReplicaHost>,
     replicas: BTreeMap<ShardKey, Replica>,
-    next_housekeeping_time: Time,
+    schedule: PollSchedule,
+    /// The replicas for the next report, and those for the next heartbeat.
+    advanced_keys: BTreeSet<ShardKey>,
+    polled_keys: BTreeSet<ShardKey>,
+    next_backlog_check_time: Time,
     cache_cleaner: CacheCleaner,
 }
 
@@ -135,7 +142,10 @@ impl ReplicaSet {
         Self {
             host,
             replicas: BTreeMap::new(),
-            next_housekeeping_time: Time::ZERO,
+            schedule: PollSchedule::default(),
+            advanced_keys: BTreeSet::new(),
+            polled_keys: BTreeSet::new(),
+            next_backlog_check_time: Time::ZERO,
             cache_cleaner,
         }
     }
@@ -158,6 +168,7 @@ impl ReplicaSet {
         for (key, mut replica) in self.replicas.extract_if(.., is_removed) {
             tracing::info!(shard = ?key, "closing replica");
             replica.close_engine(context);
+            self.schedule.remove_replica(key);
             self.cache_cleaner.record_closed_replica(context.now, key);
         }
         for (key, placement) in state.list_placements() {
@@ -169,39 +180,85 @@ impl ReplicaSet {
             }
             if let Some(replica) = self.replicas.get_mut(&key) {
                 replica.apply_placement(context, placement);
+                self.schedule.activate_replica(key);
+                self.advanced_keys.insert(key);
             }
         }
         self.cache_cleaner.record_membership(context.now, is_member);
     }
 
+    /// Returns the replica, which the next poll then covers.
+    fn wake_replica(&mut self, key: ShardKey) -> Option<&mut Replica> {
+        self.schedule.wake_replica(key);
+        self.replicas.get_mut(&key)
+    }
+
+    pub(crate) fn wake_index(&mut self, index_id: IndexId) {
+        let create_key = |shard_id| ShardKey { index_id, shard_id };
+        for (&key, _) in self
+            .replicas
+            .range(create_key(0)..=create_key(ShardId::MAX))
+        {
+            self.schedule.wake_replica(key);
+        }
+    }
+
     pub(crate) fn poll_replicas(&mut self, context: &mut Context) {
-        let is_housekeeping_due = context.now >= self.next_housekeeping_time;
-        if is_housekeeping_due {
-            self.next_housekeeping_time = context.now + HOUSEKEEPING_INTERVAL;
+        if context.now >= self.next_backlog_check_time {
+            self.next_backlog_check_time = context.now + BACKLOG_CHECK_INTERVAL;
             let backlog_levels = self.replicas.values().map(Replica::get_backlog_level);
             self.host
                 .transfer_throttle
                 .set_backlog_level(backlog_levels.fold(0.0, f64::max));
         }
-        self.replicas
-            .values_mut()
-            .for_each(|replica| replica.poll_replica(context, is_housekeeping_due));
+        for key in self.schedule.take_due_keys(context.now) {
+            self.poll_replica(context, key);
+        }
+        context.poll_deadline(self.schedule.get_next_time());
         self.cache_cleaner.poll_cleaner(context, &self.host);
     }
 
-    pub(crate) fn collect_reports(&self, has_statistics: bool) -> Vec<ReplicaReport> {
-        self.replicas
-            .values()
-            .map(|replica| replica.create_report(has_statistics))
-            .collect()
+    fn poll_replica(&mut self, context: &mut Context, key: ShardKey) {
+        let Some(replica) = self.replicas.get_mut(&key) else {
+            return;
+        };
+        // Meanwhile the context collects the deadlines of this replica alone.
+        let wake_time = std::mem::replace(&mut context.wake_time, Time::MAX);
+        let report_time = std::mem::replace(&mut context.report_time, Time::MAX);
+        let is_housekeeping_due = self.schedule.start_housekeeping(context.now, key);
+        replica.poll_replica(context, is_housekeeping_due);
+        let progress = replica.find_settled_progress(context);
+        self.schedule
+            .finish_poll(context.now, key, progress, context.wake_time);
+        self.polled_keys.insert(key);
+        if context.report_time < Time::MAX {
+            self.advanced_keys.insert(key);
+        }
+        context.wake_time = context.wake_time.min(wake_time);
+        context.report_time = context.report_time.min(report_time);
     }
 
-    /// Removes and returns the results that the coordinator forwards to the gateways.
-    pub(crate) fn take_relayed_results(&mut self) -> Vec<BatchResults> {
-        let owners = self.replicas.values_mut().filter_map(Replica::get_owner);
-        owners
-            .flat_map(|(owner, _)| owner.relayed_results.drain(..))
-            .collect()
+    /// Also moves to `results` what the coordinator forwards to the gateways.
+    pub(crate) fn collect_reports(
+        &mut self,
+        is_heartbeat: bool,
+        results: &mut Vec<BatchResults>,
+    ) -> Vec<ReplicaReport> {
+        let mut keys = std::mem::take(&mut self.advanced_keys);
+        if is_heartbeat {
+            keys.append(&mut self.polled_keys);
+        }
+        let mut reports = Vec::with_capacity(keys.len());
+        for key in keys {
+            let Some(replica) = self.replicas.get_mut(&key) else {
+                continue;
+            };
+            reports.push(replica.create_report(is_heartbeat));
+            if let Some((owner, _)) = replica.get_owner() {
+                results.append(&mut owner.relayed_results);
+            }
+        }
+        reports
     }
 
     /// Returns whether the network limits the stream to a healthy standby.
@@ -225,8 +282,9 @@ impl ReplicaSet {
             generation,
             event,
         } = event;
-        if let Some(replica) = self.replicas.get_mut(&key) {
+        if let Some(replica) = self.wake_replica(key) {
             replica.handle_event(context, generation, event);
+            self.advanced_keys.insert(key);
         }
     }
 
@@ -298,7 +356,7 @@ impl ReplicaSet {
     }
 
     pub(crate) fn receive_replication(&mut self, context: &Context, replication: Replication) {
-        if let Some(replica) = self.replicas.get_mut(&replication.key) {
+        if let Some(replica) = self.wake_replica(replication.key) {
             replica.receive_replication(context, replication);
         }
     }
@@ -314,7 +372,7 @@ impl ReplicaSet {
                 key,
                 received_through,
             } => {
-                if let Some(replica) = self.replicas.get_mut(&key) {
+                if let Some(replica) = self.wake_replica(key) {
                     replica.handle_expired_stream(context, received_through);
                 }
             }
@@ -322,6 +380,6 @@ impl ReplicaSet {
     }
 
     fn find_owner(&mut self, key: ShardKey) -> Option<(&mut owner::Owner, &engine::Engine)> {
-        self.replicas.get_mut(&key)?.get_owner()
+        self.wake_replica(key)?.get_owner()
     }
 }

@@ -8,6 +8,7 @@ mod loads;
 mod overlaps;
 #[cfg(test)]
 mod tests;
+pub(super) mod trigger;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

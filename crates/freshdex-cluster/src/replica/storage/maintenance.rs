@@ -38,7 +38,9 @@ pub(crate) async fn follow_manifests(events: EventSender, storage: Arc<ReplicaSt
         storage.adopt_manifest(&events.host, manifest.value).await
     };
     loop {
-        wait_until(&events.host, || storage.has_pending_manifest()).await;
+        while !storage.has_pending_manifest() {
+            storage.housekeeping.notified().await;
+        }
         events.retry_operation(adopt_newest).await;
     }
 }
@@ -61,6 +63,7 @@ pub(crate) async fn maintain_storage(
         rewrite_window: RewriteWindow::default(),
         committed: tokio::sync::Mutex::new(claimed),
         jobs: Mutex::default(),
+        planner_locks: Default::default(),
         upload_limits: std::array::from_fn(|_| {
             TransferLimit::for_background(&host.transfer_throttle)
         }),
@@ -112,6 +115,8 @@ struct Maintainer<'a> {
     rewrite_window: RewriteWindow,
     committed: tokio::sync::Mutex<Versioned<Manifest>>,
     jobs: Mutex<JobNumbers>,
+    /// Per [`JobKind`], held by the one idle worker that looks for a job.
+    planner_locks: [tokio::sync::Mutex<()>; 3],
     /// Per [`JobKind`], so that a flush never waits behind merges.
     upload_limits: [TransferLimit; 3],
 }
@@ -125,10 +130,7 @@ impl Maintainer<'_> {
                     .wait_for_space(self.host, self.storage)
                     .await;
             }
-            let Some((job_number, job)) = self.plan_job(kind) else {
-                self.host.runtime.sleep(POLL_INTERVAL).await;
-                continue;
-            };
+            let (job_number, job) = self.wait_for_job(kind).await;
             let _running_job = match kind {
                 JobKind::Flush => self.host.metrics.running_flushes.track_job(),
                 _ => self.host.metrics.running_merges.track_job(),
@@ -166,6 +168,19 @@ impl Maintainer<'_> {
     /// The children of a split would rewrite the output again.
     fn are_large_merges_deferred(&self) -> bool {
         self.host.endpoint.state.load().merges_paused || self.storage.signals.lock().is_splitting
+    }
+
+    async fn wait_for_job(&self, kind: JobKind) -> (u64, Job) {
+        if let Some(planned) = self.plan_job(kind) {
+            return planned;
+        }
+        let _planner_guard = self.planner_locks[kind as usize].lock().await;
+        loop {
+            match self.plan_job(kind) {
+                Some(planned) => return planned,
+                None => self.storage.housekeeping.notified().await,
+            }
+        }
     }
 
     fn plan_job(&self, kind: JobKind) -> Option<(u64, Job)> {

@@ -25,6 +25,7 @@ use freshdex_runtime::{Pool, Time};
 use freshdex_shard::{PreloadedShard, Shard, ShardOpener, ShardWriter, Snapshot, TableManifest};
 use freshdex_wal::LogPosition;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use self::files::ShardFiles;
 use self::manifest::{Manifest, ManifestObject};
@@ -42,6 +43,8 @@ const MAX_FINAL_ROUND_BYTES: u64 = 512 << 20;
 pub(crate) struct ReplicaStorage {
     pub shard: Arc<Shard>,
     pub signals: Mutex<Signals>,
+    /// Wakes the background tasks, which so check for work as rarely as the replica is polled.
+    pub(super) housekeeping: Notify,
     pub(super) apply_marker: Arc<ApplyMarker>,
     key: ShardKey,
     manifest_object: ManifestObject,
@@ -171,6 +174,7 @@ impl ReplicaStorage {
         let flushed_timestamp = manifest.table.get_flushed_timestamp();
         let storage = Self {
             shard,
+            housekeeping: Notify::new(),
             signals: Mutex::new(Signals {
                 frozen_through: flushed_timestamp,
                 ..Signals::default()
