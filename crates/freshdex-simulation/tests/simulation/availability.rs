@@ -45,16 +45,26 @@ impl Fixture {
         ))
     }
 
-    /// Sends open-loop requests through every node but `victim`, and checks that each succeeds within its limit.
     async fn check_delays(
         &self,
         victim: usize,
         search_delay_limit: Duration,
         event: impl Future<Output = ()>,
     ) -> Result<()> {
+        self.check_delays_without(&[victim], search_delay_limit, event)
+            .await
+    }
+
+    /// Sends open-loop requests through every node but `victims`, and checks that each succeeds within its limit.
+    pub(crate) async fn check_delays_without(
+        &self,
+        victims: &[usize],
+        search_delay_limit: Duration,
+        event: impl Future<Output = ()>,
+    ) -> Result<()> {
         let (workload, start_time) = (&self.workload, Instant::now());
         let mut gateways = workload.cluster.list_gateways();
-        gateways.retain(|node| node.process.machine != victim);
+        gateways.retain(|node| !victims.contains(&node.process.machine));
         let send_requests = async {
             while start_time.elapsed() < 5 * SECOND {
                 drop(workload.send_write(&workload.cluster.random.choose_element(&gateways)));
@@ -71,7 +81,7 @@ impl Fixture {
         let check_calls = |name: &str, calls: Vec<CallSummary>, limit: Duration| {
             let measured = calls
                 .into_iter()
-                .filter(|call| call.start_time >= start_time && call.machine != victim);
+                .filter(|call| call.start_time >= start_time && !victims.contains(&call.machine));
             let worst = measured
                 .max_by_key(|call| (!call.is_success, call.latency))
                 .context("no request was sent")?;
@@ -112,6 +122,30 @@ fn killed_coordinator_delays_searches_by_at_most_one_and_a_half_seconds() {
         let kill_coordinator = async { fixture.workload.cluster.kill_node(machine) };
         fixture
             .check_delays(machine, SECOND * 3 / 2, kill_coordinator)
+            .await
+    });
+}
+
+#[test]
+fn ten_of_a_hundred_nodes_fail_at_once_and_delay_requests_within_limits() {
+    let topology = Topology {
+        node_count: 100,
+        shard_count: 50,
+        standby_count: 1,
+    };
+    run_directed(1, topology, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let mut victims = vec![fixture.find_coordinator().process.machine];
+        let coordinator = victims[0].to_string();
+        for shard in cluster.wait_until_green().await?.shards {
+            let owner = shard.owner.context("a green shard has an owner")?;
+            if victims.len() < 10 && !shard.standbys.contains(&coordinator) {
+                victims.push(owner.parse()?);
+            }
+        }
+        let kill_victims = async { victims.iter().for_each(|victim| cluster.kill_node(*victim)) };
+        fixture
+            .check_delays_without(&victims, COORDINATOR_SEARCH_DELAY_LIMIT, kill_victims)
             .await
     });
 }

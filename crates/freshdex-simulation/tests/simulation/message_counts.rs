@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use freshdex_core::IndexDefinition;
 use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::network::{LinkFault, MessageCounts};
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Fixture, SECOND, Topology, run_directed};
 
@@ -117,6 +118,44 @@ fn participants_do_not_ask_each_other_while_all_commits_are_slow() {
         ensure!(
             counts.sum_types(&["StatusRequests"]) <= 2 * 11 * 25,
             "{counts:?}"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn idle_indexes_add_few_bytes_to_the_coordination_of_an_active_one() {
+    const INDEX_COUNT: u64 = 40;
+    let topology = Topology {
+        node_count: 3,
+        shard_count: 2,
+        standby_count: 1,
+    };
+    run_directed(2, topology, async |fixture| {
+        let send_write = |gateway: &NodeHandle| fixture.workload.send_write(gateway);
+        let counts_alone = fixture.count_request_messages(1, 900, send_write).await?;
+        let create_index = |number| {
+            let definition = IndexDefinition {
+                name: format!("idle-{number}"),
+                ..IndexDefinition::clone(&fixture.workload.index.definition)
+            };
+            let node = &fixture.owner;
+            node.call_node(|node| async move { node.create_index(definition).await })
+        };
+        for result in join_all((0..INDEX_COUNT).map(create_index)).await {
+            result.context("the gateway has stopped")??;
+        }
+        sleep(12 * SECOND).await;
+        for _ in 0..3 {
+            let gateway = fixture.choose_other_node();
+            let write = timeout(100 * MILLISECOND, send_write(&gateway));
+            ensure!(write.await == Ok(true), "a write to an idle index is slow");
+            sleep(8 * SECOND).await;
+        }
+        let counts = fixture.count_request_messages(1, 900, send_write).await?;
+        ensure!(
+            counts.total_bytes <= counts_alone.total_bytes + INDEX_COUNT * 3000,
+            "{counts:?} against {counts_alone:?}"
         );
         Ok(())
     });
