@@ -28,7 +28,7 @@ mod subscriber;
 mod supervision;
 pub(crate) mod view;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,8 +86,10 @@ pub(crate) struct Coordinator {
     last_update_time: Time,
     last_planning_time: Time,
     planning_trigger: PlanningTrigger,
-    /// The inputs of the last update that all indexes share: the state revisions and the clock limit.
-    updated_revisions: (u64, u64, Timestamp),
+    /// The revisions of the decided and of the durable state at the last update.
+    updated_revisions: [u64; 2],
+    /// The indexes with a replica that does not serve, or with admission pressure.
+    unsteady_index_ids: BTreeSet<IndexId>,
     pub(crate) publisher: Publisher,
     result_relay: ResultRelay,
     deferred_replies: Vec<DeferredReply>,
@@ -154,7 +156,8 @@ impl Coordinator {
             last_update_time: Time::ZERO,
             last_planning_time: Time::ZERO,
             planning_trigger: PlanningTrigger::default(),
-            updated_revisions: Default::default(),
+            updated_revisions: [0; 2],
+            unsteady_index_ids: BTreeSet::new(),
             publisher: Publisher::new(&state, term_start),
             result_relay: ResultRelay::default(),
             deferred_replies: Vec::new(),
@@ -425,12 +428,14 @@ impl Coordinator {
         let health = self.health.get_summary();
         let mut is_routing_current = self.routing.replicas.len() == self.progress.len();
         let mut has_advanced = false;
-        // Each renewal of the lease updates all indexes, which also covers changes of health.
-        let revisions = (self.state.revision, durable.state.revision, limit);
-        let is_state_current =
-            std::mem::replace(&mut self.updated_revisions, revisions) == revisions;
+        let revisions = [self.state.revision, durable.state.revision];
+        let is_full_update = std::mem::replace(&mut self.updated_revisions, revisions) != revisions
+            || health != self.publisher.get_published_health();
+        if is_full_update {
+            self.unsteady_index_ids.clear();
+        }
         for (index_id, progress) in &mut self.progress {
-            if std::mem::replace(&mut progress.is_current, true) && is_state_current {
+            if progress.is_current && !is_full_update {
                 continue;
             }
             let previous_read_timestamp = progress.publication.read_timestamp;
@@ -446,6 +451,12 @@ impl Coordinator {
                 .find_definition_version(*index_id)
                 .unwrap_or(0);
             let read_timestamp = progress.publication.read_timestamp;
+            progress.is_current = read_timestamp < limit;
+            if progress.is_steady(&self.state.indexes[index_id].shards) {
+                self.unsteady_index_ids.remove(index_id);
+            } else {
+                self.unsteady_index_ids.insert(*index_id);
+            }
             has_advanced |= read_timestamp > previous_read_timestamp;
             is_routing_current &= self.routing.replicas.get(index_id).is_some_and(|routes| {
                 let mut shards = progress.shards.iter().zip(routes);

@@ -25,7 +25,7 @@ const TAKEOVER_DURATION: Duration = Duration::from_secs(1);
 pub(super) struct IndexProgress {
     pub publication: IndexPublication,
     pub shards: Vec<ShardProgress>,
-    /// `publication` reflects every report.
+    /// `publication` reflects every report, and the clock limit does not hold it back.
     pub is_current: bool,
 }
 
@@ -209,16 +209,19 @@ impl IndexProgress {
         }
     }
 
-    /// Returns whether every shard has an active owner, and every replica serves.
-    pub(super) fn are_all_replicas_serving(&self, placements: &[Placement]) -> bool {
-        self.shards
-            .iter()
-            .zip(placements)
-            .all(|(shard, placement)| {
-                let serving_replicas = shard.list_serving_replicas(self.publication.read_timestamp);
-                shard.is_owner_active(placement)
-                    && serving_replicas.count() == placement.list_replicas().count()
-            })
+    /// Returns whether every shard has an active owner, and every replica serves without admission pressure.
+    pub(super) fn is_steady(&self, placements: &[Placement]) -> bool {
+        self.publication.pressure == 0.0
+            && self
+                .shards
+                .iter()
+                .zip(placements)
+                .all(|(shard, placement)| {
+                    let serving_replicas =
+                        shard.list_serving_replicas(self.publication.read_timestamp);
+                    shard.is_owner_active(placement)
+                        && serving_replicas.count() == placement.list_replicas().count()
+                })
     }
 
     /// Returns whether `report` moves a replica past the read timestamp, which may have been waiting for it.

@@ -103,13 +103,18 @@ impl Subscriber {
         }
         for (index_id, received) in publication.indexes.list_changes(self.publication.id) {
             let known = context.publications.entry(index_id).or_default();
-            if known.highest_prepare_timestamp != received.highest_prepare_timestamp {
+            // A new coordinator serves no read until the idle shards have passed its predecessor's timestamps too.
+            let highest_prepare_timestamp = received
+                .highest_prepare_timestamp
+                .max(publication.term_start);
+            if known.highest_prepare_timestamp != highest_prepare_timestamp {
                 self.written_index_ids.push(index_id);
             }
             *known = IndexPublication {
                 read_timestamp: known.read_timestamp,
                 // A new coordinator starts from zero, but what its predecessor published stays true.
                 settled_through: known.settled_through.max(received.settled_through),
+                highest_prepare_timestamp,
                 ..*received
             };
         }

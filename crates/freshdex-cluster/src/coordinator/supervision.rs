@@ -19,7 +19,9 @@ impl Coordinator {
                 input.observations.insert(node_id, observation);
             }
         }
-        for (key, placement) in self.state.list_placements() {
+        let find_index = |index_id| self.state.indexes.get(index_id);
+        let unsteady_indexes = self.unsteady_index_ids.iter().filter_map(find_index);
+        for (key, placement) in unsteady_indexes.flat_map(|index| index.list_placements()) {
             let shard = &self.progress[&key.index_id].shards[key.shard_id as usize];
             let active_owner = placement.owner.filter(|_| shard.is_owner_active(placement));
             input

@@ -258,7 +258,12 @@ impl Replica {
                 }
                 self.failure = error.map(|error| error.message);
             }
-            (ReplicaEvent::Uploaded(_) | ReplicaEvent::Applied(_), ..) => {}
+            (
+                ReplicaEvent::Uploaded(_)
+                | ReplicaEvent::Applied(_)
+                | ReplicaEvent::ManifestInstalled,
+                ..,
+            ) => {}
         }
     }
 
@@ -353,19 +358,30 @@ impl Replica {
         engine.poll_engine(context);
     }
 
-    /// Returns `None` while the replica has not taken up its role, or a write to its index is unsettled or delayed.
+    /// Returns `None` while the replica has not taken up its role, has a backlog, or a write to its index waits.
     pub(super) fn find_settled_progress(&self, context: &Context) -> Option<ReplicaProgress> {
         let engine = self.engine.as_ref()?;
         let publication = context.get_publication(self.events.key.index_id);
         let is_role_settled = match &self.role {
-            Role::Owner(owner) => !owner.participant.has_pending_prepares(),
-            Role::Standby { .. } => engine.applied.is_some(),
+            Role::Owner(owner) => {
+                !owner.participant.has_pending_prepares() && !self.has_stream_backlog(context)
+            }
+            Role::Standby { .. } => true,
             _ => false,
         };
+        let applied = engine.applied?;
+        let is_engine_settled = applied.epoch
+            == context.state.find_placement(self.events.key)?.epoch
+            && applied.timestamp >= publication.highest_prepare_timestamp;
         let is_index_settled = publication.is_writable
+            && context
+                .state
+                .find_split_phase(self.events.key.index_id)
+                .is_none()
             && publication.pressure == 0.0
-            && publication.settled_through >= publication.highest_prepare_timestamp;
-        (is_role_settled && is_index_settled).then(|| ReplicaProgress {
+            && publication.read_timestamp >= publication.highest_prepare_timestamp;
+        let is_settled = is_role_settled && is_engine_settled && is_index_settled;
+        (is_settled && engine.get_backlog_level() == 0.0).then(|| ReplicaProgress {
             highest_prepare_timestamp: publication.highest_prepare_timestamp,
             received_through: engine.history.get_last_timestamp(),
             manifest_revision: engine.storage.get_manifest().revision,

@@ -17,8 +17,8 @@ mod recovery;
 pub(crate) mod requests;
 mod retained_snapshots;
 mod retention;
-mod split;
 mod schedule;
+mod split;
 pub(crate) mod storage;
 mod stream;
 
@@ -57,6 +57,8 @@ pub(crate) enum ReplicaEvent {
     TakenOver(Box<Takeover>),
     Uploaded(LogPosition),
     Applied(ApplyProgress),
+    /// The owner has a new manifest, which its next poll announces.
+    ManifestInstalled,
     /// A later epoch has claimed the shard.
     Fenced,
     /// The replica cannot continue, and is opened again after a delay.
@@ -193,6 +195,11 @@ impl ReplicaSet {
         self.replicas.get_mut(&key)
     }
 
+    fn list_unsettled_replicas(&self) -> impl Iterator<Item = &Replica> {
+        let keys = self.schedule.unsettled_keys.iter();
+        keys.filter_map(|key| self.replicas.get(key))
+    }
+
     pub(crate) fn wake_index(&mut self, index_id: IndexId) {
         let create_key = |shard_id| ShardKey { index_id, shard_id };
         for (&key, _) in self
@@ -206,7 +213,9 @@ impl ReplicaSet {
     pub(crate) fn poll_replicas(&mut self, context: &mut Context) {
         if context.now >= self.next_backlog_check_time {
             self.next_backlog_check_time = context.now + BACKLOG_CHECK_INTERVAL;
-            let backlog_levels = self.replicas.values().map(Replica::get_backlog_level);
+            let backlog_levels = self
+                .list_unsettled_replicas()
+                .map(Replica::get_backlog_level);
             self.host
                 .transfer_throttle
                 .set_backlog_level(backlog_levels.fold(0.0, f64::max));
@@ -263,15 +272,13 @@ impl ReplicaSet {
 
     /// Returns whether the network limits the stream to a healthy standby.
     pub(crate) fn has_stream_backlog(&self, context: &Context) -> bool {
-        self.replicas
-            .values()
+        self.list_unsettled_replicas()
             .any(|replica| replica.has_stream_backlog(context))
     }
 
     /// Returns since when an owner on this node has been waiting for the store.
     pub(crate) fn get_store_wait_start(&self) -> Option<Time> {
-        self.replicas
-            .values()
+        self.list_unsettled_replicas()
             .filter_map(Replica::get_store_wait_start)
             .min()
     }

@@ -1,8 +1,8 @@
 //! Decides when each replica is polled, so that a node's work follows its active indexes.
 //!
-//! A replica is polled after each of its events and messages, at its own deadlines, and on a timer. An idle replica's
-//! timer is slow, and with it its watermarks, stream heartbeats, reports and housekeeping. Timers expire at multiples of
-//! their interval, so the replicas of a node share wake-ups and packets.
+//! A replica is polled after each of its events and messages, at its own deadlines, and on a timer. Once it is settled, the
+//! timer backs off, and with it the replica's watermarks, stream heartbeats, reports and housekeeping. Timers expire at
+//! multiples of their interval, so the replicas of a node share wake-ups and packets.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,13 +11,20 @@ use freshdex_core::Timestamp;
 use freshdex_runtime::Time;
 
 use crate::catalog::ShardKey;
+use crate::flow::HEARTBEAT_INTERVAL;
 
 const ACTIVE_POLL_INTERVAL: Duration = Duration::from_millis(25);
-const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Covers the retention of snapshots, and the repetition of lost messages.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A settled replica's interval doubles this many times from [`HEARTBEAT_INTERVAL`], to 1.6 s.
+const MAX_BACKOFF_EXPONENT: u32 = 4;
+
+/// Returns an interval that is at most `settled_duration`, unless that is very short.
+fn get_settled_interval(settled_duration: Duration) -> Duration {
+    let heartbeat_count = settled_duration.as_millis() / HEARTBEAT_INTERVAL.as_millis();
+    let exponent = heartbeat_count.max(1).ilog2().min(MAX_BACKOFF_EXPONENT);
+    HEARTBEAT_INTERVAL * (1 << exponent)
+}
 
 /// Returns the first multiple of `interval` after `now`.
 fn get_next_multiple(now: Time, interval: Duration) -> Time {
@@ -38,7 +45,7 @@ pub(super) struct ReplicaProgress {
 struct Timers {
     poll_time: Time,
     housekeeping_time: Time,
-    idle_time: Time,
+    progress_time: Time,
     progress: Option<ReplicaProgress>,
 }
 
@@ -47,6 +54,7 @@ pub(super) struct PollSchedule {
     timers: BTreeMap<ShardKey, Timers>,
     queue: BTreeSet<(Time, ShardKey)>,
     woken_keys: Vec<ShardKey>,
+    pub unsettled_keys: BTreeSet<ShardKey>,
 }
 
 impl PollSchedule {
@@ -54,13 +62,15 @@ impl PollSchedule {
         self.woken_keys.push(key);
     }
 
-    /// Wakes a replica, and restarts its idle timeout.
+    /// Wakes a replica, and ends its backoff.
     pub(super) fn activate_replica(&mut self, key: ShardKey) {
         self.timers.entry(key).or_default().progress = None;
+        self.unsettled_keys.insert(key);
         self.wake_replica(key);
     }
 
     pub(super) fn remove_replica(&mut self, key: ShardKey) {
+        self.unsettled_keys.remove(&key);
         if let Some(timers) = self.timers.remove(&key) {
             self.queue.remove(&(timers.poll_time, key));
         }
@@ -102,13 +112,17 @@ impl PollSchedule {
         deadline: Time,
     ) {
         let timers = self.timers.entry(key).or_default();
-        if progress.is_none() || progress != timers.progress {
+        if progress != timers.progress {
             timers.progress = progress;
-            timers.idle_time = now + IDLE_TIMEOUT;
+            timers.progress_time = now;
+            match progress {
+                Some(_) => self.unsettled_keys.remove(&key),
+                None => self.unsettled_keys.insert(key),
+            };
         }
-        let interval = match now < timers.idle_time {
-            true => ACTIVE_POLL_INTERVAL,
-            false => IDLE_POLL_INTERVAL,
+        let interval = match progress {
+            Some(_) => get_settled_interval(now - timers.progress_time),
+            None => ACTIVE_POLL_INTERVAL,
         };
         let poll_time = deadline.min(get_next_multiple(now, interval));
         if poll_time != timers.poll_time {

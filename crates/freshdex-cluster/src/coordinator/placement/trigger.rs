@@ -8,7 +8,7 @@ use super::{PlacementInput, Severity};
 use crate::catalog::{ClusterState, NodeId};
 
 /// Covers the inputs that change gradually: the shards' sizes and the free cache space.
-const MAX_PLANNING_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_PLANNING_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(PartialEq)]
 struct InputSummary {

@@ -58,7 +58,10 @@ pub(super) async fn collect_garbage_forever(
     let mut collected_progress = None;
     let mut late_collection_time = None;
     loop {
-        runtime.sleep(COLLECTION_INTERVAL).await;
+        let collection_time = runtime.get_time() + COLLECTION_INTERVAL;
+        while runtime.get_time() < collection_time {
+            storage.housekeeping.notified().await;
+        }
         // Nothing is settled while a shard of the index cannot open, and its repair may need what looks like garbage.
         if storage.signals.lock().settled_through == Timestamp::ZERO {
             continue;

@@ -315,6 +315,7 @@ impl Maintainer<'_> {
             .install_manifest(host, value)
             .await
             .map_err(ReplicaEvent::Failed)?;
+        self.events.send_event(ReplicaEvent::ManifestInstalled);
         host.metrics.add_count(
             if kind == JobKind::Flush {
                 Counter::Flushes
