@@ -282,6 +282,11 @@ impl Replica {
         Some((owner, self.engine.as_ref()?))
     }
 
+    pub(super) fn get_received_bytes(&self) -> u64 {
+        let history = self.engine.as_ref().map(|engine| &engine.history);
+        history.map_or(0, |history| history.get_offset(Timestamp::MAX))
+    }
+
     pub(super) fn get_backlog_level(&self) -> f64 {
         self.engine.as_ref().map_or(0.0, Engine::get_backlog_level)
     }
@@ -350,7 +355,9 @@ impl Replica {
                 if is_housekeeping_due {
                     engine.perform_housekeeping(context, Timestamp::MAX);
                 }
-                if let Role::Standby { receiver, .. } = role {
+                if let Role::Standby { receiver, .. } = role
+                    && (is_housekeeping_due || receiver.has_gap())
+                {
                     receiver.poll_receiver(context, key, engine);
                 }
             }

@@ -234,7 +234,9 @@ impl ReplicaSet {
         // Meanwhile the context collects the deadlines of this replica alone.
         let wake_time = std::mem::replace(&mut context.wake_time, Time::MAX);
         let report_time = std::mem::replace(&mut context.report_time, Time::MAX);
-        let is_housekeeping_due = self.schedule.start_housekeeping(context.now, key);
+        let is_housekeeping_due =
+            self.schedule
+                .start_housekeeping(context.now, key, replica.get_received_bytes());
         replica.poll_replica(context, is_housekeeping_due);
         let progress = replica.find_settled_progress(context);
         self.schedule

@@ -16,6 +16,14 @@ use crate::flow::HEARTBEAT_INTERVAL;
 const ACTIVE_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(50);
 
+/// With more unsettled replicas, their intervals grow in proportion. A slow node has more of them, and their timers
+/// would otherwise keep it slow.
+const FULL_RATE_REPLICA_COUNT: usize = 48;
+const MAX_INTERVAL_FACTOR: usize = 16;
+
+/// A replica that has received this much has its housekeeping at the full rate regardless.
+const HOUSEKEEPING_BYTES: u64 = 256 << 10;
+
 /// A settled replica's interval doubles this many times from [`HEARTBEAT_INTERVAL`], to 1.6 s.
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 
@@ -44,7 +52,8 @@ pub(super) struct ReplicaProgress {
 #[derive(Default)]
 struct Timers {
     poll_time: Time,
-    housekeeping_time: Time,
+    /// The time and the stream offset of the last housekeeping.
+    last_housekeeping: Option<(Time, u64)>,
     progress_time: Time,
     progress: Option<ReplicaProgress>,
 }
@@ -93,12 +102,31 @@ impl PollSchedule {
         self.queue.first().map_or(Time::MAX, |(time, _)| *time)
     }
 
+    fn get_interval_factor(&self) -> u32 {
+        let factor = self.unsettled_keys.len().div_ceil(FULL_RATE_REPLICA_COUNT);
+        factor.next_power_of_two().min(MAX_INTERVAL_FACTOR) as u32
+    }
+
     /// Returns whether the replica's housekeeping is due, which the caller must then perform.
-    pub(super) fn start_housekeeping(&mut self, now: Time, key: ShardKey) -> bool {
+    pub(super) fn start_housekeeping(
+        &mut self,
+        now: Time,
+        key: ShardKey,
+        received_bytes: u64,
+    ) -> bool {
+        let slow_interval = HOUSEKEEPING_INTERVAL * self.get_interval_factor();
         let timers = self.timers.entry(key).or_default();
-        let is_due = now >= timers.housekeeping_time;
+        let is_due = timers
+            .last_housekeeping
+            .is_none_or(|(time, previous_bytes)| {
+                let interval = match received_bytes >= previous_bytes + HOUSEKEEPING_BYTES {
+                    true => HOUSEKEEPING_INTERVAL,
+                    false => slow_interval,
+                };
+                now >= get_next_multiple(time, interval)
+            });
         if is_due {
-            timers.housekeeping_time = get_next_multiple(now, HOUSEKEEPING_INTERVAL);
+            timers.last_housekeeping = Some((now, received_bytes));
         }
         is_due
     }
@@ -111,6 +139,7 @@ impl PollSchedule {
         progress: Option<ReplicaProgress>,
         deadline: Time,
     ) {
+        let min_interval = ACTIVE_POLL_INTERVAL * self.get_interval_factor();
         let timers = self.timers.entry(key).or_default();
         if progress != timers.progress {
             timers.progress = progress;
@@ -121,8 +150,8 @@ impl PollSchedule {
             };
         }
         let interval = match progress {
-            Some(_) => get_settled_interval(now - timers.progress_time),
-            None => ACTIVE_POLL_INTERVAL,
+            Some(_) => get_settled_interval(now - timers.progress_time).max(min_interval),
+            None => min_interval,
         };
         let poll_time = deadline.min(get_next_multiple(now, interval));
         if poll_time != timers.poll_time {

@@ -233,6 +233,10 @@ impl StreamReceiver {
         }
     }
 
+    pub(super) fn has_gap(&self) -> bool {
+        self.gap_stream_id.is_some()
+    }
+
     pub(super) fn poll_receiver(&mut self, context: &mut Context, key: ShardKey, engine: &Engine) {
         if context.get_elapsed(self.last_subscription_time) < ACKNOWLEDGEMENT_INTERVAL {
             return;
