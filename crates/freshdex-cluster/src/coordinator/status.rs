@@ -154,6 +154,12 @@ impl Coordinator {
         if let Some(failure) = self.find_child_failure(index, key) {
             return Some(format!("the split is delayed: {failure}"));
         }
+        let desired_count = self.count_desired_replicas(index);
+        let serving_count = condition.serving_replicas.len();
+        // A replica that moves serves until its replacement does.
+        if placement.leaving.is_some() && serving_count >= desired_count {
+            return None;
+        }
         let is_behind = |replica: &NodeId| !condition.serving_replicas.contains(replica);
         if let Some(replica) = placement.list_replicas().find(is_behind) {
             let name = self.get_member_name(replica);
@@ -161,8 +167,6 @@ impl Coordinator {
                 .describe_unhealthy_node(replica)
                 .or_else(|| Some(format!("the replica on {name} is catching up")));
         }
-        let desired_count = self.count_desired_replicas(index);
-        let serving_count = condition.serving_replicas.len();
         (serving_count < desired_count).then(|| format!("{serving_count} of {desired_count} replicas; waiting for a node to return, or for cache space on another"))
     }
 
