@@ -212,7 +212,8 @@ fn batches_that_are_undecided_at_the_closing_reach_all_children_or_none() {
         let clients = workload.start_clients(6, 20);
         drop(workload.update_settings(&find_other_node(workload), &json!({"number_of_shards": 4})));
         sleep(Duration::from_millis(250)).await;
-        for (message_type, duration) in [("Prepare", SECOND * 7 / 10), ("State", SECOND * 9 / 10)] {
+        for (message_type, tenths) in [("Prepare", 8), ("StatusRequests", 9), ("State", 10)] {
+            let duration = SECOND * tenths / 10;
             cluster.network.add_selective_fault(
                 &cluster.list_machines(),
                 &[late_owner],
