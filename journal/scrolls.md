@@ -1,0 +1,32 @@
+# Scrolls, points in time and changes by query
+
+## Pins are detached lazily
+
+An [export](export-snapshot.md) copies the row directory when it opens, which took 1.2 s for 1M rows on a loaded machine. A point in time
+for three searches cannot pay that. A pin now holds the ordinary snapshot, and is detached only once the later writes outnumber its rows,
+when their undo records approach the size of the copy. The price is that the limit on copies can end a scroll that is already open.
+Exports still copy at once.
+
+## Where the state lives
+
+| Option | Verdict |
+|---|---|
+| The position in the scroll id, as in an export's cursor | A client that keeps sending the first id, which works on OpenSearch, would loop forever |
+| A constant id, as in OpenSearch | The official clients repeat a request after a broken connection, and would skip a page silently |
+| **State on the opening node, and a page number in the id** | A repetition returns the same page, and the first id always advances |
+
+## Pages
+
+A search per page visits all matches each time. Without an order, each shard sends a bitmap of its matches once, and a page only fetches.
+With an order, up to 10,000 hits are ranked at a time. A scroll fails unless it ends at exactly the counted number of hits.
+
+A slice is a predicate on the key's hash, because slices are opened at different timestamps, between which row ids can move. It reads every
+key: 13 µs per returned row against 4 without it, for one of four slices of a query that matches a tenth of 20,000 rows.
+
+## Changes by query run their script at the gateway
+
+Logging the script with each row would log its parameters too: 2 GB for a map of 10,000 prices of 20 bytes. At the gateway they are parsed
+once per batch, a `noop` writes nothing, and the result is an ordinary conditional patch. Only the members that the script names are fetched.
+
+One batch of 1,000 rows in flight would give 12,500 rows/s at an 80 ms commit. Rounds of up to 8 batches, 25 ms apart, are estimated
+at twice that without a burst on the apply thread.
