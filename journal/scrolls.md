@@ -20,6 +20,11 @@ Exports still copy at once.
 A search per page visits all matches each time. Without an order, each shard sends a bitmap of its matches once, and a page only fetches.
 With an order, up to 10,000 hits are ranked at a time. A scroll fails unless it ends at exactly the counted number of hits.
 
+Wrong guess: that a snapshot always gives the same scores. On 240,000 rows, 26 of 30 keyword searches of one point in time changed after 3 s
+of writes, by about 0.1%, which is enough to repeat or skip a hit after `search_after`. The document frequency in a memtable is estimated from
+the length of its list, which keeps growing. Tests with fewer than 100,000 rows per shard never reach that estimate. Pinned snapshots now count
+exactly. One of 5 `knn` searches changed too, so a scroll resolves its neighbors once.
+
 A slice is a predicate on the key's hash, because slices are opened at different timestamps, between which row ids can move. It reads every
 key: 13 µs per returned row against 4 without it, for one of four slices of a query that matches a tenth of 20,000 rows.
 

@@ -184,13 +184,15 @@ def measure_system(system: str, options: argparse.Namespace) -> dict[str, list[f
         arguments += f" --shards {options.shards} --replicas 0 --load-concurrency {2 * options.cores} --load-only"
         subprocess.run([options.freshdex, *arguments.split()], check=True, stdout=sys.stderr)
         with closing(Connection(node.url)) as connection:
-            connection.send_request(Request("POST", f"/{INDEX_NAME}/_forcemerge"))
             connection.send_request(Request("PUT", f"/{INDEX_NAME}/_settings", {"mapping.total_fields.limit": 10_000}))
             connection.send_request(Request("PUT", f"/{INDEX_NAME}/_mapping", {"dynamic": True}))
             connection.send_request(Request("PUT", f"/{INDEX_NAME}/_alias/live"))
             connection.send_request(Request("PUT", "/other", {"settings": {"number_of_shards": 1}}))
         for name, feature, connection_count in FEATURES:
             if re.search(options.features, name):
+                # Otherwise the merges after an earlier feature would count for this one.
+                with closing(Connection(node.url)) as connection:
+                    connection.send_request(Request("POST", f"/{INDEX_NAME}/_forcemerge"))
                 print(f"{system}: {name}", file=sys.stderr)
                 rounds = [
                     [generator.random() for _ in range(connection_count)]

@@ -56,7 +56,7 @@ pub struct Batch {
     buffers: Vec<ShardBuffer>,
     buffer_capacity_bytes: usize,
     pub new_fields: NewFields,
-    /// Whether an item would write a document to a [`Target::Unresolved`].
+    /// Whether an item would write a document to an index that was not found.
     pub needs_index: bool,
 }
 

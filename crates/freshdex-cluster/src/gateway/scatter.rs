@@ -33,7 +33,7 @@ pub(super) struct ReadPlan {
     index_id: u64,
     schema_version: SchemaVersion,
     pub timestamp: Timestamp,
-    pin_id: Option<PinId>,
+    pub pin_id: Option<PinId>,
     /// One element per node, with the shards that it reads.
     pub assignments: Vec<Assignment>,
 }

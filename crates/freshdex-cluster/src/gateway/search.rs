@@ -194,7 +194,8 @@ impl Gateway {
         mut request: Arc<SearchRequest>,
         is_slow: bool,
     ) -> Result<Arc<SearchRequest>> {
-        if plan.count_shards() == 1 {
+        // A scroll repeats its query, and approximate results can differ between searches of one snapshot.
+        if plan.count_shards() == 1 && plan.pin_id.is_none() {
             return Ok(request);
         }
         loop {

@@ -66,7 +66,8 @@ impl Request for ExportRequest {
                 let get_snapshot = |&shard_id| {
                     let key = ShardKey { index_id, shard_id };
                     let snapshot = host.find_snapshot(key, timestamp)?;
-                    Ok((shard_id, host.extend_schema(key, snapshot, schema_version)?))
+                    let snapshot = host.extend_schema(key, snapshot, schema_version)?;
+                    Ok((shard_id, snapshot.with_repeatable_scores()))
                 };
                 let snapshots = shard_ids.iter().map(get_snapshot).collect::<Result<_>>()?;
                 host.add_pin(pin_id, index_id, snapshots, is_export)?;

@@ -22,6 +22,9 @@ impl Snapshot {
             self.context.definition.clone(),
             writer.get_directory().clone(),
         );
-        Ok(Self::new(context, point, self.sources.clone()))
+        Ok(Self {
+            has_repeatable_scores: self.has_repeatable_scores,
+            ..Self::new(context, point, self.sources.clone())
+        })
     }
 }

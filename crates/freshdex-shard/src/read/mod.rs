@@ -31,6 +31,7 @@ pub struct Snapshot {
     context: Arc<ShardContext>,
     point: CommitPoint,
     sources: Arc<SourceLists>,
+    has_repeatable_scores: bool,
 }
 
 impl Snapshot {
@@ -44,6 +45,15 @@ impl Snapshot {
             context,
             point,
             sources,
+            has_repeatable_scores: false,
+        }
+    }
+
+    /// Makes BM25 scores independent of later writes, which costs keyword searches a count of the memtables' entries.
+    pub fn with_repeatable_scores(self) -> Self {
+        Self {
+            has_repeatable_scores: true,
+            ..self
         }
     }
 
@@ -189,6 +199,7 @@ impl Snapshot {
             return None;
         };
         Some(TextIndex {
+            has_repeatable_scores: self.has_repeatable_scores,
             field: FieldSnapshot {
                 sources: &self.sources.get_family(index).text,
                 version: self.point.version,
@@ -224,6 +235,7 @@ impl Snapshot {
 #[derive(Clone, Copy)]
 pub struct TextIndex<'a> {
     field: FieldSnapshot<'a>,
+    has_repeatable_scores: bool,
     liveness: Liveness<'a>,
 }
 
@@ -241,6 +253,7 @@ impl<'a> TextIndex<'a> {
             move |entry| liveness.is_live(entry),
             is_cancelled,
         )
+        .with_repeatable_scores(self.has_repeatable_scores)
     }
 
     pub fn get_liveness(&self) -> Liveness<'a> {

@@ -95,7 +95,7 @@ pub fn count_segment_postings(
             counts.push(TermCounts {
                 posting_count: term.posting_count,
                 live_count,
-                is_rough: is_typical || !needs_live_counts,
+                is_rough: (is_typical && !searcher.is_repeatable) || !needs_live_counts,
             });
         }
     }

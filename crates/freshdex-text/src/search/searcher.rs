@@ -42,6 +42,7 @@ pub struct TextSearcher<'a> {
     pub(super) statistics: FieldStatistics,
     /// The number of entries with at least one token, dead ones included.
     pub(super) stored_document_count: u64,
+    pub(super) is_repeatable: bool,
     given_statistics: Option<&'a TokenStatistics>,
 }
 
@@ -86,6 +87,7 @@ impl<'a> TextSearcher<'a> {
             is_live: Rc::new(is_live),
             statistics,
             stored_document_count: stored_totals.document_count,
+            is_repeatable: false,
             given_statistics: None,
         }
     }
@@ -99,6 +101,15 @@ impl<'a> TextSearcher<'a> {
         Self {
             bm25,
             given_statistics: Some(statistics),
+            ..self
+        }
+    }
+
+    /// If `is_repeatable`, a memtable's entries are counted exactly. The estimate from the length of a list includes those
+    /// that were appended after the snapshot, so it changes while a snapshot is held.
+    pub fn with_repeatable_scores(self, is_repeatable: bool) -> Self {
+        Self {
+            is_repeatable,
             ..self
         }
     }

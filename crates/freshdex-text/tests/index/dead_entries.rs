@@ -227,3 +227,34 @@ fn search_skips_ties_around_a_few_better_entries() {
         );
     }
 }
+
+#[test]
+fn repeatable_scores_do_not_change_with_later_entries() {
+    const ENTRY_COUNT: u64 = 110_000;
+    let texts = Vec::from_iter((0..ENTRY_COUNT).map(|index| format!("w{}", index % 7)));
+    let mut sources = create_segments(&texts, 1);
+    let mut writer = TextMemtableWriter::new(Analyzer::Standard);
+    sources.push(TextSource::Memtable(writer.get_reader()));
+    let mut append_entry = |version| {
+        writer.append_entry(EntryId { row_id: 0, version }, &["w0"]);
+    };
+    append_entry(ENTRY_COUNT + 1);
+    let mut field = create_snapshot(&sources);
+    field.version = ENTRY_COUNT + 1;
+    field.live_totals -= mark_removed_entries(&sources, &[1], field.version);
+    let count_documents = |is_repeatable| {
+        let searcher = TextSearcher::new(field, |entry| entry.version != 1, || false);
+        searcher
+            .with_repeatable_scores(is_repeatable)
+            .count_documents("w0")
+            .unwrap()
+    };
+    let expected_count = count_documents(true);
+    (ENTRY_COUNT + 2..ENTRY_COUNT + 50).for_each(append_entry);
+    assert_eq!(count_documents(true), expected_count);
+    assert_ne!(
+        count_documents(false),
+        expected_count,
+        "the test does not reach the estimate"
+    );
+}
