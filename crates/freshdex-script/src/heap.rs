@@ -61,6 +61,12 @@ impl<'a> Heap<'a> {
         Ok(())
     }
 
+    /// Lets the run fail after at most `work_bytes` more.
+    pub fn limit_work(&self, work_bytes: usize) {
+        self.work_bytes
+            .update(|total| total.max(MAX_WORK_BYTES.saturating_sub(work_bytes)));
+    }
+
     /// Counts the visit of an element at `depth`.
     fn count_element(&self, depth: u32) -> ScriptResult<()> {
         if depth > MAX_NESTING_DEPTH {

@@ -12,6 +12,9 @@ use crate::{Interpreter, RowMetadata, Script};
 
 /// A noncharacter. A key that contains it is computed from the row, and so cannot be predicted.
 const SAMPLE_TEXT: &str = "\u{fdd0}";
+/// A prediction can run on a thread that serves connections, so its work is proportional to the size of the request.
+const WORK_PER_INPUT_BYTE: usize = 64;
+const MIN_WORK_BYTES: usize = 64 << 10;
 
 impl Script {
     fn names_only_leaves(&self, schema: &Schema) -> bool {
@@ -47,6 +50,9 @@ impl Script {
         let mut interpreter = Interpreter::new(self.create_call(params_json, 1), &arena);
         let mut run = interpreter.start_run(row, &mut read_sample).ok()?;
         run.is_prediction = true;
+        let code_bytes: usize = self.statements.iter().map(Vec::len).sum();
+        run.heap
+            .limit_work(MIN_WORK_BYTES + WORK_PER_INPUT_BYTE * (code_bytes + params_json.len()));
         for code in &self.statements {
             // A statement can fail because its condition is false for the sample.
             run.execute_code(code).ok();

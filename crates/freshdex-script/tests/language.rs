@@ -136,12 +136,19 @@ fn prediction_has_the_unmapped_members_of_all_branches_with_their_types() {
         "price": {"type": "integer"}, "tag": {"type": "keyword"}, "size": {"properties": {"width": {"type": "long"}}}
     }}}"#;
     let schema = parse_index_definition("rows", mapping).unwrap().schema;
-    let predict = |text| {
+    let predict = |text: &str| {
         Script::compile_text(text)
             .unwrap()
             .predict_members(&schema, r#"{"doc":{"on":true}}"#)
     };
     assert_eq!(predict("ctx._source.price--"), None);
+    assert_eq!(
+        predict(&format!(
+            "def s = 'x'; {} ctx._source.s = s",
+            "s += s;".repeat(20)
+        )),
+        None
+    );
     let text = "if (ctx._source.absent > 1) ctx._source.sale = ctx._source.price * 0.5; else ctx._source.putAll(params.doc);
                 ctx._source.absent++; ctx._source.size.unit = 'cm'; ctx._source[ctx._source.tag] = 1; ctx._source.remove('on')";
     assert_eq!(
