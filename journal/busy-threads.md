@@ -37,7 +37,27 @@ Five phases each in a later run. The p99 is the mean of the seconds' p99s.
 
 The last row should have the second one's latency, so the gain is probable and not established. A fixed replica was expected to combine more frames, and saved no packet. Huge
 pages for code save about 1% and need `unsafe` remapping, so they were dropped. Purging only whole huge pages (`MIMALLOC_ALLOW_THP=2`, on half of the nodes) raised their share of the heap from 89% to 99%,
-for 0.2 GB a node and no visible gain. Hedging per node is not built.
+for 0.2 GB a node and no visible gain. 
+
+## Still fewer threads
+The same method on 60M rows, with six phases per row. The profile is flat and mostly cache misses: when a cache in the allocator removed its 0.6 cores, the total did not fall, probably because
+the first write to each block then missed instead.
+
+| Change, against the first row of its run | `http` + `request` cores | Keyword p50 / p99, ms | Choice |
+|---|---|---|---|
+| *Run 1*: each overflow thread fills before the next is used | 10.39 | 21 / 91 | Kept |
+| Instead, overflow to a work-stealing runtime | 10.51 | 26 / 116 | Replaced |
+| Non-temporal prefetches for vector codes and intersected postings | 10.26 | 20 / 115 | Kept |
+| HTTP threads double at 97% utilization and aim for 70%, not 85% and 55% | 9.90 | 22 / 82 | Kept |
+| *Run 2*, with two replicas missing | 10.26 | 19 / 108 | |
+| The same non-temporal prefetches | 10.14 | 17 / 63 | |
+| Every prefetch non-temporal | 10.47 | 18 / 71 | No |
+| Overflow at 5.5 ms of queued work instead of 1.5 | 9.67 | 25 / 84 | No: a quarter of the search limit |
+| That, and always one HTTP thread | 9.25 | 23 / 82 | A bound |
+
+A vector scan reads about as much as the L2 cache holds, so non-temporal prefetches were expected to save 0.6 cores of later misses. They save 0.1.
+Two smaller changes are from the profile alone. Reading the thread's CPU clock twice per shard read took about 0.15 cores, so the first millisecond now counts as CPU time. An exact scan that
+drops a vector after a quarter of its components took the `scan` threads from 0.53-0.61 cores to 0.37-0.40.
 
 ## On three nodes
 With TLS, publications and the write path's new checks included, two alternating series against `9180795` at 100,000 writes/s gave 5.14, 4.70 and 4.26 cores against 4.86, 4.72 and 4.90, and later

@@ -16,6 +16,18 @@ pub fn prefetch_line<T>(address: *const T) {
     let _ = address;
 }
 
+/// Like [`prefetch_line`], for a line that is read once and should not evict others.
+#[inline(always)]
+pub fn prefetch_nontemporal_line<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: SSE is part of x86-64, and a prefetch never faults.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_NTA }>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
+
 /// Collects addresses, and requests their lines when it is full or dropped.
 ///
 /// A prefetch that misses the TLB retires only after its page walk. Walks therefore overlap only if few instructions
@@ -95,6 +107,7 @@ mod tests {
     fn prefetch_out_of_bounds_has_no_effect() {
         let values = [7u64];
         super::prefetch_line(values.as_ptr().wrapping_add(1 << 50));
+        super::prefetch_nontemporal_line(values.as_ptr().wrapping_add(1 << 50));
         assert_eq!(values, [7]);
     }
 }

@@ -8,3 +8,9 @@ pub use freshdex_core::prefetch::{CACHE_LINE_BYTES, PrefetchQueue};
 pub fn prefetch_element<T>(slice: &[T], index: usize) {
     prefetch_line(slice.as_ptr().wrapping_add(index));
 }
+
+/// Like [`prefetch_element`], for an element that is read once.
+#[inline(always)]
+pub(crate) fn prefetch_nontemporal_element<T>(slice: &[T], index: usize) {
+    freshdex_core::prefetch::prefetch_nontemporal_line(slice.as_ptr().wrapping_add(index));
+}

@@ -4,7 +4,7 @@
 //! contiguously, so one register holds the same 32 bits of each code. Every 4 bits index a table of 16 partial inner
 //! products with the query. The entries are rounded to bytes, so that one `vpermb` looks up 64 of them.
 
-use freshdex_core::prefetch::prefetch_line;
+use freshdex_core::prefetch::prefetch_nontemporal_line;
 
 use super::factors::unpack_factors;
 use super::register::{NIBBLES_PER_WORD, NibbleTables, Register, WordLanes};
@@ -100,7 +100,9 @@ impl Prefetcher<'_> {
                 .map_or(&[], |range| range.blocks.as_chunks().0);
         }
         if let Some(block) = self.lines.split_off(..word_count) {
-            block.iter().for_each(|line| prefetch_line(line));
+            block
+                .iter()
+                .for_each(|line| prefetch_nontemporal_line(line));
         }
     }
 }

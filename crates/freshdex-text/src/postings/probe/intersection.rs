@@ -12,7 +12,7 @@ use bytemuck::cast;
 use super::ImpactFilter;
 use crate::encoding::read_array;
 use crate::postings::Postings;
-use crate::prefetch::{CACHE_LINE_BYTES, prefetch_element};
+use crate::prefetch::{CACHE_LINE_BYTES, prefetch_nontemporal_element};
 
 const KEY_COUNT: usize = 32;
 const TABLE_LENGTH: usize = 64;
@@ -48,9 +48,9 @@ pub fn mark_common_postings<const IS_FILTERED: bool>(
         let lead_end = lead.get_window_start(window + 1).min(indexes.end);
         let other_end = other.get_window_start(window + 1);
         while (lead_index < lead_end) & (other_index < other_end) {
-            prefetch_element(lead.low_ordinals, lead_index + PREFETCH_DISTANCE);
-            prefetch_element(other.low_ordinals, other_index + PREFETCH_DISTANCE);
-            prefetch_element(
+            prefetch_nontemporal_element(lead.low_ordinals, lead_index + PREFETCH_DISTANCE);
+            prefetch_nontemporal_element(other.low_ordinals, other_index + PREFETCH_DISTANCE);
+            prefetch_nontemporal_element(
                 other.low_ordinals,
                 other_index + PREFETCH_DISTANCE + KEY_COUNT,
             );
@@ -69,8 +69,8 @@ pub fn mark_common_postings<const IS_FILTERED: bool>(
             mask &= lanes;
             common_count += mask.count_ones() as usize;
             if IS_FILTERED {
-                prefetch_element(lead_impacts, lead_index + PREFETCH_DISTANCE);
-                prefetch_element(other_impacts, other_index + PREFETCH_DISTANCE);
+                prefetch_nontemporal_element(lead_impacts, lead_index + PREFETCH_DISTANCE);
+                prefetch_nontemporal_element(other_impacts, other_index + PREFETCH_DISTANCE);
                 let load_impacts = |impacts, index| {
                     _mm512_cvtepu8_epi16(cast(read_array::<KEY_COUNT>(impacts, index)))
                 };
@@ -105,10 +105,10 @@ fn prefetch_stream<T>(values: &[T], range: Range<usize>) {
     for index in (range.start..range.end.min(range.start + PREFETCH_DISTANCE))
         .step_by(CACHE_LINE_BYTES / size_of::<T>())
     {
-        prefetch_element(values, index);
+        prefetch_nontemporal_element(values, index);
     }
     for index in range.rev().step_by(PAGE_BYTES / size_of::<T>()) {
-        prefetch_element(values, index);
+        prefetch_nontemporal_element(values, index);
     }
 }
 
