@@ -14,9 +14,10 @@ use crate::{FileContent, FileReference, FileStore, MemoryFileStore, Priority, Ta
 
 /// Segments expect their content to start at a cache line.
 const ALIGNMENT_BYTES: usize = 64;
+const PACK_EXTENSION: &str = "pack";
 
 fn format_pack_name(job_name: &str) -> String {
-    format!("{job_name}.pack")
+    format!("{job_name}.{PACK_EXTENSION}")
 }
 
 fn get_job_name(file: &FileReference) -> Option<&str> {
@@ -29,7 +30,8 @@ impl SourceFile {
     }
 
     pub fn is_in_pack(&self, pack: &FileReference) -> bool {
-        self.is_packed() && get_job_name(&self.file) == get_job_name(pack)
+        let prefix = pack.name.strip_suffix(PACK_EXTENSION);
+        self.is_packed() && prefix.is_some_and(|prefix| self.file.name.starts_with(prefix))
     }
 }
 

@@ -75,8 +75,12 @@ fn measure_capacity(root: &Path, limit_bytes: Option<u64>) -> u64 {
         let directories = version.list_directories(root, &memberships).into_iter();
         directories.filter_map(|directory| version.measure_capacity(&directory))
     });
-    let capacities = cgroup_bytes.chain(machine_bytes).chain(process_bytes);
-    capacities.min().unwrap_or(u64::MAX)
+    // The kernel does not count locked pages as page cache. A locked range can have pages that are not locked yet.
+    let locked_kib = sum_fields(&root.join("proc/self/status"), &["VmLck:"])
+        .min(sum_fields(&root.join("proc/meminfo"), &["Mlocked:"]));
+    let unlocked_capacities = cgroup_bytes.chain(machine_bytes);
+    let capacities = unlocked_capacities.map(|bytes| bytes + (locked_kib.unwrap_or(0) << 10));
+    capacities.chain(process_bytes).min().unwrap_or(u64::MAX)
 }
 
 /// Adds the numbers that follow `names` on lines of a file. Returns `None` if one is missing.
@@ -158,6 +162,10 @@ mod tests {
             "active_file 1\ntotal_inactive_file 100\ntotal_active_file 200\n",
         );
         assert_eq!(measure(None), 600);
+
+        write_file("proc/meminfo", "Mlocked: 5 kB\n");
+        write_file("proc/self/status", "VmLck:\t 3 kB\n");
+        assert_eq!(measure(None), 600 + (3 << 10));
     }
 
     #[test]
