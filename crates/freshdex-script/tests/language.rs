@@ -147,7 +147,7 @@ fn prediction_has_the_unmapped_members_of_all_branches_with_their_types() {
             "def s = 'x'; {} ctx._source.s = s",
             "s += s;".repeat(20)
         )),
-        None
+        Some("{}".to_owned())
     );
     let text = "if (ctx._source.absent > 1) ctx._source.sale = ctx._source.price * 0.5; else ctx._source.putAll(params.doc);
                 ctx._source.absent++; ctx._source.size.unit = 'cm'; ctx._source[ctx._source.tag] = 1; ctx._source.remove('on')";
