@@ -134,9 +134,13 @@ pub(super) async fn fetch_status_as_member(
 ) -> freshdex_core::Result<ClusterStatus> {
     let status = fetch_status(request).await?;
     if status.nodes.is_empty() {
-        return Err(Error::unavailable(
-            "the node has not joined the cluster, or reaches no coordinator",
-        ));
+        let cause = status
+            .reason
+            .map(|reason| format!(": {reason}"))
+            .unwrap_or_default();
+        return Err(Error::unavailable(format!(
+            "the node has not joined the cluster, or reaches no coordinator{cause}"
+        )));
     }
     Ok(status)
 }

@@ -38,6 +38,7 @@ pub(crate) struct CoordinatorHost {
     pub verified_peers: ArcSwap<BTreeSet<NodeId>>,
     /// Why the stored cluster state cannot be used.
     pub(super) state_error: RwLock<Option<Error>>,
+    pub(super) join_error: RwLock<Option<Error>>,
     pub(super) control_store: Store,
     pub(super) transfer_store: Store,
     pub(super) runtime: Runtime,
@@ -58,6 +59,7 @@ impl CoordinatorHost {
             loss_ratio_bits: AtomicU32::new(0),
             verified_peers: ArcSwap::default(),
             state_error: RwLock::default(),
+            join_error: RwLock::default(),
             control_store,
             transfer_store,
             runtime,
@@ -99,6 +101,9 @@ impl CoordinatorHost {
 
     /// Returns the error for a request that needs a coordinator while this node has none.
     pub(crate) fn explain_outage(&self) -> Error {
+        if let Some(error) = &*self.join_error.read() {
+            return error.clone();
+        }
         match &*self.state_error.read() {
             Some(error) => Error::unavailable(format!("cannot read the cluster state: {error}")),
             None => Error::unavailable("the node reaches no coordinator that holds the lease"),

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::Error;
 use freshdex_runtime::Time;
 use freshdex_wal::Store;
 use freshdex_wal::envelope::Record;
@@ -30,6 +31,10 @@ const MAX_LOOKUP_DELAY: Duration = Duration::from_millis(1600);
 /// A former member's messages stay welcome for this long, so that it can rejoin without the store.
 const PEER_RETENTION: Duration = Duration::from_secs(600);
 
+/// A process that has ended gives up its name within a failover.
+const NAME_CONFLICT_DELAY: Duration = Duration::from_secs(3);
+const NAME_WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
 pub(super) struct Registry {
     host: Arc<CoordinatorHost>,
     /// When each process was last found in the store.
@@ -41,6 +46,8 @@ pub(super) struct Registry {
     next_discovery_time: Time,
     /// Registered processes that the state does not name.
     discovered: Vec<NodeDescriptor>,
+    /// Set while a member has this process's name.
+    name_warning_time: Option<Time>,
 }
 
 #[derive(Default)]
@@ -77,6 +84,7 @@ impl Registry {
             discovery: None,
             next_discovery_time: Time::ZERO,
             discovered: Vec::new(),
+            name_warning_time: None,
         }
     }
 
@@ -175,6 +183,36 @@ impl Registry {
             context.endpoint.network.set_members(&nodes);
         }
         self.poll_lookups(context);
+        self.check_name(context);
+    }
+
+    /// Reports another running process with this one's name, which keeps this one from joining.
+    fn check_name(&mut self, context: &Context) {
+        let member = &context.endpoint.member;
+        let members = &context.state.members;
+        // Only a coordinator that has answered this process can have refused it.
+        let is_refused =
+            !members.contains_key(&member.id) && self.host.publication.read().is_some();
+        let mut candidates = members.values().take_while(|_| is_refused);
+        let Some(namesake) = candidates.find(|other| other.name == member.name) else {
+            if self.name_warning_time.take().is_some() {
+                *self.host.join_error.write() = None;
+            }
+            return;
+        };
+        if context.now
+            >= *self
+                .name_warning_time
+                .get_or_insert(context.now + NAME_CONFLICT_DELAY)
+        {
+            self.name_warning_time = Some(context.now + NAME_WARNING_INTERVAL);
+            let error = Error::unavailable(format!(
+                "--node-id [{}] is in use by the running process at {}",
+                member.name, namesake.address
+            ));
+            tracing::warn!(%error, "cannot join the cluster");
+            *self.host.join_error.write() = Some(error);
+        }
     }
 
     fn poll_lookups(&mut self, context: &Context) {

@@ -1,4 +1,4 @@
-//! Finds out at start how an endpoint verifies uploads and deletes objects.
+//! Finds out at start how an endpoint verifies uploads and deletes objects, and whether it can hold the lease.
 //!
 //! A store ignores a checksum header that it does not know, so only the refusal of an altered body proves that it
 //! verifies one.
@@ -12,13 +12,16 @@ use object_store::path::Path;
 use object_store::{Error as StoreError, ObjectStore, ObjectStoreExt, PutOptions};
 
 use super::build_client;
-use super::transport::{AlteredBody, Refusal};
+use super::transport::{AlteredBody, RateLimitProbe, Refusal};
 
 const PROBE_BODY: &str = "0";
 const ALTERED_PROBE_BODY: &str = "1";
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const ATTEMPTS_PER_WARNING: usize = 10;
+
+/// Random errors do not refuse this many overwrites in a row while they spare the PUTs between them.
+const OVERWRITE_ATTEMPT_COUNT: usize = 8;
 
 /// Returns `builder` with the cheapest checksum that the store verifies, and a way to delete that it supports.
 pub(super) async fn adapt_builder(
@@ -30,18 +33,35 @@ pub(super) async fn adapt_builder(
         rand::random::<u64>()
     ))?;
     let (builder, client) = select_checksum(builder, &path).await?;
+    let overwrite_result = check_overwrite_rate(&client, &path).await;
     // A server that does not know DeleteObjects can answer 404 too.
     let is_unsupported =
         |error: &StoreError| is_denied(error) || Refusal::find_cause(error).is_some();
     let Err(bulk_error) = retry_request(|| client.delete(&path), is_unsupported).await else {
-        return Ok(builder);
+        return overwrite_result.map(|()| builder);
     };
     let builder = builder.with_disable_bulk_delete(true);
     let client = build_client(builder.clone())?;
     let deletion = retry_request(|| client.delete(&path), is_denied).await;
     deletion.context("the object store refuses both DeleteObjects and DeleteObject")?;
     tracing::info!(%bulk_error, "the object store refuses DeleteObjects; deleting objects one by one");
-    Ok(builder)
+    overwrite_result.map(|()| builder)
+}
+
+/// Fails if the store consistently refuses to overwrite an object at once. `path` must have just been written.
+async fn check_overwrite_rate(client: &AmazonS3, path: &Path) -> Result<()> {
+    let mut options = PutOptions::default();
+    options.extensions.insert(RateLimitProbe);
+    for _ in 1..OVERWRITE_ATTEMPT_COUNT {
+        if put_probe(client, path, options.clone()).await.is_ok() {
+            return Ok(());
+        }
+        put_probe(client, path, PutOptions::default()).await?;
+    }
+    put_probe(client, path, options).await.context(
+        "the object store limits the writes per second to one object, as Google Cloud Storage and Cloudflare R2 do, \
+         and the coordinator's lease needs 7",
+    )
 }
 
 /// Returns the ways to have an upload verified, in ascending order of CPU cost.

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
 use http::request::Parts;
@@ -170,5 +171,24 @@ async fn probe_names_the_operation_that_the_store_refuses() {
         let (mut factory, _) = start_server(&[], deny_deletion).await;
         let error = factory.probe_endpoints().await.unwrap_err();
         assert!(error.to_string().contains(expected_text), "{error:#}");
+    }
+}
+
+#[tokio::test]
+async fn probe_refuses_store_that_limits_overwrites() {
+    for status in [429, 503] {
+        static PUT_COUNT: AtomicU32 = AtomicU32::new(0);
+        let refuse_every_second_put = move |request: &Parts, _: &[u8]| match request.method {
+            Method::PUT if PUT_COUNT.fetch_add(1, Relaxed) % 2 == 1 => (status, ""),
+            _ => (200, DELETE_RESULT),
+        };
+        let (mut factory, _) = start_server(&[], refuse_every_second_put).await;
+        let error = factory.probe_endpoints().await.unwrap_err();
+        assert!(
+            error
+                .to_string()
+                .contains("writes per second to one object"),
+            "{error:#}"
+        );
     }
 }

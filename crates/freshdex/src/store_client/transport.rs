@@ -21,6 +21,10 @@ const REFUSAL_STATUSES: [StatusCode; 4] = [
     StatusCode::METHOD_NOT_ALLOWED,
     StatusCode::NOT_IMPLEMENTED,
 ];
+const RATE_LIMIT_STATUSES: [StatusCode; 2] = [
+    StatusCode::TOO_MANY_REQUESTS,
+    StatusCode::SERVICE_UNAVAILABLE,
+];
 const MAX_QUOTED_BODY_BYTES: usize = 512;
 
 /// The store does not know the request's target, or does not support or accept the request.
@@ -41,6 +45,10 @@ impl Refusal {
 /// A request extension that replaces the body after its checksum has been computed, to test the store.
 #[derive(Clone)]
 pub(super) struct AlteredBody(pub &'static str);
+
+/// A request extension that makes a 429 or 503 a [`Refusal`] too.
+#[derive(Clone)]
+pub(super) struct RateLimitProbe;
 
 #[derive(Deserialize)]
 struct ErrorDocument {
@@ -75,6 +83,10 @@ impl HttpService for StoreService {
         if let Some(AlteredBody(body)) = request.extensions_mut().remove() {
             *request.body_mut() = body.to_owned().into();
         }
+        let is_probe = request
+            .extensions_mut()
+            .remove::<RateLimitProbe>()
+            .is_some();
         let response = match request.extensions_mut().remove::<PacingRate>() {
             None => self.client.execute(request).await?,
             Some(rate) if request.body().is_empty() => {
@@ -83,7 +95,8 @@ impl HttpService for StoreService {
             Some(rate) => self.uploader.send_request(request, rate).await?,
         };
         let status = response.status();
-        if !REFUSAL_STATUSES.contains(&status) {
+        let is_rate_limited = is_probe && RATE_LIMIT_STATUSES.contains(&status);
+        if !is_rate_limited && !REFUSAL_STATUSES.contains(&status) {
             return Ok(response);
         }
         let (head, body) = response.into_parts();

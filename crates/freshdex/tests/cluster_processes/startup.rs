@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use bytes::Bytes;
-use freshdex_check::cluster::{Cluster, ClusterOptions, Process};
+use freshdex_check::cluster::{CacheFault, Cluster, ClusterOptions, Process};
+use freshdex_check::wait_until;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::{Method, Request, Response, StatusCode};
@@ -131,4 +132,47 @@ async fn node_with_store_endpoint_and_no_keys_stops_without_connecting() -> Resu
         std::io::ErrorKind::WouldBlock
     );
     Ok(())
+}
+
+#[tokio::test]
+async fn second_process_with_the_same_node_id_warns_and_joins_when_the_first_has_ended()
+-> Result<()> {
+    let (_directory, options) = create_options(2, &[])?;
+    let mut cluster = Cluster::start_without_nodes(options).await?;
+    cluster.start_node(0)?;
+    cluster.wait_until_green(TIMEOUT).await?;
+    let template = cluster
+        .build_node_command(1, &cluster.get_store_urls())
+        .into_std();
+    let mut command = Command::new(template.get_program());
+    command
+        .args(
+            template
+                .get_args()
+                .filter(|argument| *argument != "--node-id=node-1"),
+        )
+        .arg("--node-id=node-0")
+        .env_clear()
+        .envs(
+            template
+                .get_envs()
+                .filter_map(|(name, value)| Some((name, value?))),
+        );
+    let log_path = cluster.get_log_path("duplicate");
+    let _duplicate = Process::spawn(command, &log_path)?;
+    let client = cluster.get_clients()[1].clone();
+    wait_until(TIMEOUT, async || {
+        let readiness = format!("{:?}", client.get_json("/_freshdex/ready").await);
+        for text in [readiness, std::fs::read_to_string(&log_path)?] {
+            anyhow::ensure!(text.contains("--node-id [node-0] is in use"), "{text}");
+        }
+        Ok(())
+    })
+    .await?;
+    cluster.kill_nodes(&[0], CacheFault::Intact).await?;
+    wait_until(TIMEOUT, async || {
+        Ok(client.get_json("/_freshdex/ready").await?)
+    })
+    .await
+    .map(drop)
 }
