@@ -10,6 +10,8 @@
 
 mod config;
 
+mod timings;
+
 mod metrics;
 
 mod catalog;

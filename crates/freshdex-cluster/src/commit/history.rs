@@ -12,9 +12,10 @@ use freshdex_runtime::Time;
 use freshdex_wal::LogPosition;
 
 use super::{BatchId, BatchStatus, CommittedBatch, Outcome};
+use crate::timings::TIMINGS;
 
 /// How long a settled batch's results are kept for a gateway that has missed them.
-const OUTCOME_RETENTION: Duration = Duration::from_secs(10);
+const OUTCOME_RETENTION: Duration = TIMINGS.outcome_retention;
 
 /// Flushed batches are dropped beyond this size even if a standby still needs them.
 const MAX_STREAM_BYTES: u64 = 512 << 20;

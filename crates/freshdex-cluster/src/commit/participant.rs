@@ -31,14 +31,15 @@ use super::{
 use crate::catalog::{ShardKey, Watermark};
 use crate::flow::HEARTBEAT_INTERVAL;
 use crate::rpc::Context;
+use crate::timings::TIMINGS;
 
 /// A prepare that took longer to arrive is refused, which bounds how long refusals are remembered.
-const MAX_PREPARE_AGE: Duration = Duration::from_secs(5);
+const MAX_PREPARE_AGE: Duration = TIMINGS.max_prepare_age;
 
 /// Another participant's status request can overtake a prepare on a congested link, and an abort would send the whole
 /// batch again. So the prepare gets this long to arrive. The gateway's own status request follows the prepare, and is
 /// not delayed.
-const PREPARE_GRACE_PERIOD: Duration = Duration::from_millis(1000);
+const PREPARE_GRACE_PERIOD: Duration = TIMINGS.prepare_grace_period;
 
 /// A new prepare timestamp matters only to the shards outside its batch, once its PUT has finished.
 const PREPARE_REPORT_DELAY: Duration = Duration::from_millis(8);

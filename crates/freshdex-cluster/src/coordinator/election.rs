@@ -23,9 +23,10 @@ use crate::catalog::{
 };
 use crate::metrics::Counter;
 use crate::rpc::Context;
+use crate::timings::TIMINGS;
 
 /// A node polls the record and pings its peers once it has not had a heartbeat for this long.
-const SUSPICION_DELAY: Duration = Duration::from_millis(200);
+const SUSPICION_DELAY: Duration = TIMINGS.suspicion_delay;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -34,7 +35,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const MINORITY_PROBE_COUNT: u32 = 15;
 
 /// A node that has resigned, drains or is unhealthy leaves a vacant lease to the others for this long.
-const CANDIDACY_DELAY: Duration = Duration::from_millis(1400);
+const CANDIDACY_DELAY: Duration = TIMINGS.candidacy_delay;
 
 /// A claim that has taken effect.
 pub(super) struct Election {

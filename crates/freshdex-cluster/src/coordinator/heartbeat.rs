@@ -15,8 +15,9 @@ use crate::flow::HEARTBEAT_INTERVAL;
 use crate::flow::pacer::Pacer;
 use crate::replica::ReplicaSet;
 use crate::rpc::Context;
+use crate::timings::TIMINGS;
 
-const COORDINATOR_SILENCE_LIMIT: Duration = Duration::from_millis(400);
+const COORDINATOR_SILENCE_LIMIT: Duration = TIMINGS.coordinator_silence_limit;
 
 pub(crate) struct Heartbeat {
     host: Arc<CoordinatorHost>,

@@ -10,12 +10,13 @@ use super::losses::Losses;
 use super::placement::get_desired_replica_count;
 use super::{NodeCondition, Report};
 use crate::catalog::{ClusterState, NodeId, ShardKey};
+use crate::timings::TIMINGS;
 
 /// A member that is silent for this long is removed.
-const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
+const MEMBER_TIMEOUT: Duration = TIMINGS.member_timeout;
 
 /// A member that is silent for this long is replaced by a new process with the same name.
-const RESTART_TIMEOUT: Duration = Duration::from_millis(300);
+const RESTART_TIMEOUT: Duration = TIMINGS.restart_timeout;
 
 /// Even a member that was silent before the election gets this long to report to the new coordinator.
 const ELECTION_GRACE_PERIOD: Duration = Duration::from_millis(80);

@@ -14,9 +14,10 @@ use freshdex_wal::Epoch;
 use super::health::HealthSummary;
 use crate::catalog::{IndexPublication, NodeId, Placement};
 use crate::replica::{OwnerReport, ReplicaReport, ReplicaState};
+use crate::timings::TIMINGS;
 
 /// A replica that needs longer to reach another replica's watermark stops holding back the read timestamp.
-const MAX_REPLICA_LAG: Duration = Duration::from_millis(250);
+const MAX_REPLICA_LAG: Duration = TIMINGS.max_replica_lag;
 
 /// An owner that starts together with its standby opens about this much later, because it also reads and seals the log.
 const TAKEOVER_DURATION: Duration = Duration::from_secs(1);

@@ -19,6 +19,7 @@ use super::view::{Routing, RoutingRevision, View, Views};
 use super::{CoordinationMessage, Publication, Report};
 use crate::catalog::{ClusterState, IndexPublication, NodeId};
 use crate::rpc::Context;
+use crate::timings::TIMINGS;
 
 /// The time between two messages to a gateway with queries is a round trip, within these bounds. In a large cluster it
 /// is longer.
@@ -40,7 +41,7 @@ const REQUESTED_VALIDITY: Duration = Duration::from_micros(500);
 const DEMAND_PERIOD: Duration = Duration::from_millis(30);
 
 /// The longest time between two publications to every member.
-const BROADCAST_INTERVAL: Duration = Duration::from_millis(80);
+const BROADCAST_INTERVAL: Duration = TIMINGS.broadcast_interval;
 
 pub(crate) struct Publisher {
     schedule: Schedule,

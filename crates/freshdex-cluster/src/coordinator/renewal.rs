@@ -15,12 +15,13 @@ use crate::catalog::{
 };
 use crate::flow::HEARTBEAT_INTERVAL;
 use crate::rpc::Context;
+use crate::timings::TIMINGS;
 
-const RENEWAL_INTERVAL: Duration = Duration::from_millis(150);
+const RENEWAL_INTERVAL: Duration = TIMINGS.renewal_interval;
 
 /// How far a record's clock limit is ahead of the clock: acknowledgements continue this long without a renewal, and
 /// timestamps jump by up to this much at an election. A slow store raises it to [`CLOCK_LEAD_PUT_COUNT`] PUTs.
-pub(super) const MIN_CLOCK_LEAD: Duration = Duration::from_millis(1400);
+pub(super) const MIN_CLOCK_LEAD: Duration = TIMINGS.min_clock_lead;
 const MAX_CLOCK_LEAD: Duration = Duration::from_secs(8);
 const CLOCK_LEAD_PUT_COUNT: u32 = 3;
 

@@ -8,8 +8,10 @@ pub(crate) mod write_admission;
 
 use std::time::Duration;
 
+use crate::timings::TIMINGS;
+
 /// The longest time between two reports, publications or replication messages.
-pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+pub(crate) const HEARTBEAT_INTERVAL: Duration = TIMINGS.heartbeat_interval;
 
 /// A gateway's queues tolerate a backlog for this long, so that a failover causes no refusal.
-const BURST_TOLERANCE: Duration = Duration::from_secs(4);
+const BURST_TOLERANCE: Duration = TIMINGS.burst_tolerance;

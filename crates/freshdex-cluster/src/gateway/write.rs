@@ -30,6 +30,7 @@ use crate::coordinator::CoordinatorHost;
 use crate::flow::write_admission::{WaitCause, WriteAdmission};
 use crate::metrics::{Counter, Stage};
 use crate::rpc::Context;
+use crate::timings::TIMINGS;
 
 /// Requests are added to a batch until it has this size.
 const TARGET_BATCH_BYTES: usize = 1 << 20;
@@ -41,7 +42,7 @@ const MAX_BYTES_IN_FLIGHT: f32 = (24 << 20) as f32;
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// The gateway asks about a batch that has not finished after this long, and sends no new one after twice as long.
-const STATUS_REQUEST_DELAY: Duration = Duration::from_millis(300);
+const STATUS_REQUEST_DELAY: Duration = TIMINGS.status_request_delay;
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(40);
 
 /// How long a request waits under full pressure before it is refused.

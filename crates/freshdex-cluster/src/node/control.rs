@@ -18,13 +18,14 @@ use crate::gateway::Gateway;
 use crate::gateway::write::WriteDispatcher;
 use crate::replica::{AddressedEvent, ReplicaHost, ReplicaSet};
 use crate::rpc::{Body, Context, NotificationKind};
+use crate::timings::TIMINGS;
 
 /// The longest time between two polls, and so the resolution of every timeout that does not use
 /// [`Context::poll_deadline`].
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// A longer gap between two polls means that the process was paused.
-const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+const PAUSE_THRESHOLD: Duration = TIMINGS.pause_threshold;
 
 const MAX_EVENTS_PER_POLL: usize = 256;
 

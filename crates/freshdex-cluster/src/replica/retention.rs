@@ -9,8 +9,10 @@ use std::time::Duration;
 use freshdex_core::Timestamp;
 use freshdex_runtime::Time;
 
+use crate::timings::TIMINGS;
+
 /// How long after a read timestamp was replaced a query may still start at it.
-const SNAPSHOT_RETENTION: Duration = Duration::from_secs(2);
+const SNAPSHOT_RETENTION: Duration = TIMINGS.snapshot_retention;
 
 /// The recent read timestamps, each with the time at which it was first seen.
 #[derive(Default)]

@@ -9,17 +9,18 @@ use strum::IntoStaticStr;
 
 use super::{Notification, NotificationKind};
 use crate::catalog::NodeId;
+use crate::timings::TIMINGS;
 
-pub(super) const PING_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const PING_INTERVAL: Duration = TIMINGS.ping_interval;
 
 /// A path that has left pings unanswered for this long is broken.
-const PATH_TIMEOUT: Duration = Duration::from_millis(400);
+const PATH_TIMEOUT: Duration = TIMINGS.path_timeout;
 
 /// The base round trip rises by this much per sample, so that it follows a change of route.
 const BASE_DRIFT: Duration = Duration::from_micros(20);
 
 /// A median round trip covers the pings that were sent in this period.
-const ROUND_TRIP_WINDOW: Duration = Duration::from_secs(1);
+const ROUND_TRIP_WINDOW: Duration = TIMINGS.round_trip_window;
 const MIN_SAMPLE_COUNT: usize = 4;
 
 #[derive(Debug, IntoStaticStr, Serialize, Deserialize)]

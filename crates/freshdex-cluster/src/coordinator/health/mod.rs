@@ -19,9 +19,10 @@ use serde::{Deserialize, Serialize};
 use self::symptoms::PROBE_THRESHOLD;
 pub(crate) use self::symptoms::{HealthInput, Observation, Symptom};
 use crate::catalog::NodeId;
+use crate::timings::TIMINGS;
 
 /// A suspect may look healthy for this long without restarting its confirmation.
-const MAX_EVIDENCE_GAP: Duration = Duration::from_millis(300);
+const MAX_EVIDENCE_GAP: Duration = TIMINGS.max_evidence_gap;
 
 /// Slowness that begins after a verdict may come from the moved shards, so it leads to no verdict for this long.
 const SETTLING_PERIOD: Duration = Duration::from_secs(5);
@@ -31,7 +32,7 @@ const STORE_RECOVERY_PERIOD: Duration = Duration::from_secs(6);
 
 /// Without a symptom, a node serves again after the first period and owns shards after the second. Each relapse
 /// doubles both, because a node that is slow only under load looks healthy without it.
-const RECOVERY_PERIOD: Duration = Duration::from_secs(3);
+const RECOVERY_PERIOD: Duration = TIMINGS.recovery_period;
 const PROBATION_PERIOD: Duration = Duration::from_secs(30);
 const MAX_BACKOFF_FACTOR: u32 = 32;
 
@@ -101,18 +102,21 @@ struct Suspicion {
 
 impl Suspicion {
     fn is_confirmed(&self, now: Time, symptom: Symptom) -> bool {
-        let (start_time, period_ms) = match symptom {
+        let (start_time, period) = match symptom {
             // Covers the next reports of the other nodes, which may have the same failure.
-            Symptom::PutFailure | Symptom::CacheFailure => {
-                (self.failure_start_time.unwrap_or(now), 250)
+            Symptom::PutFailure | Symptom::CacheFailure => (
+                self.failure_start_time.unwrap_or(now),
+                Duration::from_millis(250),
+            ),
+            Symptom::MissedReports => (self.start_time, Duration::ZERO),
+            Symptom::SlowRoundTrips | Symptom::PacketLoss => {
+                (self.start_time, TIMINGS.link_confirmation_period)
             }
-            Symptom::MissedReports => (self.start_time, 0),
-            Symptom::SlowRoundTrips | Symptom::PacketLoss => (self.start_time, 1500),
-            Symptom::SlowPuts => (self.start_time, 2000),
+            Symptom::SlowPuts => (self.start_time, Duration::from_secs(2)),
             // Longer than a new owner needs to catch up.
-            Symptom::DownloadLag | Symptom::ApplyLag => (self.start_time, 3000),
+            Symptom::DownloadLag | Symptom::ApplyLag => (self.start_time, Duration::from_secs(3)),
         };
-        now >= start_time + Duration::from_millis(period_ms)
+        now >= start_time + period
     }
 }
 

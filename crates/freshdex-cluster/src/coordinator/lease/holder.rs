@@ -7,9 +7,10 @@ use freshdex_runtime::Time;
 
 use super::{LEASE_DURATION, LeaseParameters, is_quorum};
 use crate::catalog::NodeId;
+use crate::timings::TIMINGS;
 
 /// A voter that has not granted for this long is replaced.
-const VOTER_TIMEOUT: Duration = Duration::from_secs(1);
+const VOTER_TIMEOUT: Duration = TIMINGS.voter_timeout;
 
 pub(crate) struct LeaseHolder {
     node_id: NodeId,
