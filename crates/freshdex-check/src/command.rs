@@ -12,6 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::client::Client;
 use crate::cluster::{Cluster, ClusterOptions, Process};
+use crate::degradation::check_degradations;
 use crate::failover::measure_failover;
 use crate::faults::{FaultInjector, FaultKind};
 use crate::workload::{Workload, WorkloadOptions};
@@ -25,6 +26,8 @@ enum Scenario {
     Faults,
     /// Kill or pause one node at a time, and print the delays through the others
     Failover,
+    /// Make one node at a time slow or half broken, then the store, and limit the delays; takes 13 minutes
+    Degradation,
     /// 1% of PUTs take 0.5-2 s; the background load measures the acknowledgement latency
     SlowStore,
 }
@@ -177,7 +180,7 @@ async fn check_local_cluster(args: &CheckArgs, directory: PathBuf) -> anyhow::Re
         node_count: local.nodes.into(),
         store_count: 1,
         minio_binary: None,
-        has_proxies: local.scenario == Scenario::Faults,
+        has_proxies: matches!(local.scenario, Scenario::Faults | Scenario::Degradation),
         node_flags: split_flags(&local.node_flags),
         request_timeout: args.request_timeout,
     })
@@ -190,7 +193,9 @@ async fn check_local_cluster(args: &CheckArgs, directory: PathBuf) -> anyhow::Re
     workload.wait_for_progress().await?;
     let result = match local.scenario {
         Scenario::Faults => run_faults(&mut cluster, &workload, args).await,
-        Scenario::Failover => run_failover(&mut cluster, &workload, local.repetitions).await,
+        Scenario::Failover | Scenario::Degradation => {
+            run_single_faults(&mut cluster, &workload, local).await
+        }
         Scenario::SlowStore => {
             cluster
                 .set_store_faults(&json!({"slow_put_fraction": 0.01}))
@@ -233,13 +238,16 @@ async fn start_bench(
     )))
 }
 
-async fn run_failover(
+async fn run_single_faults(
     cluster: &mut Cluster,
     workload: &Workload,
-    repetition_count: usize,
+    local: &LocalArgs,
 ) -> anyhow::Result<bool> {
-    let is_complete =
-        run_until_signal(measure_failover(cluster, workload, repetition_count)).await?;
+    let is_complete = match local.scenario {
+        Scenario::Degradation => run_until_signal(check_degradations(cluster, workload)).await?,
+        _ => run_until_signal(measure_failover(cluster, workload, local.repetitions)).await?,
+    };
+    cluster.set_store_faults(&json!({})).await?;
     FaultInjector::new(cluster, workload).heal_faults().await?;
     Ok(is_complete)
 }

@@ -1,5 +1,6 @@
 //! Measures how long the loss of one node delays the clients of the others.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -45,20 +46,10 @@ pub async fn measure_failover(
             }
             sleep(FAULT_DURATION).await;
             let window = start..workload.get_time();
-            let mut injector = FaultInjector::new(cluster, workload);
-            injector.heal_faults().await?;
-            injector.wait_for_recovery().await?;
+            heal_cluster(cluster, workload).await?;
             for (class, milliseconds) in RequestClass::ALL.into_iter().zip(result) {
-                milliseconds.extend(workload.read_report(|report| {
-                    let others = report
-                        .delays
-                        .iter()
-                        .enumerate()
-                        .filter(|(node, _)| *node != target);
-                    let delays =
-                        others.filter_map(|(_, delays)| delays.find_longest_delay(class, &window));
-                    delays.map(|delay| delay.duration.as_millis()).max()
-                }));
+                let delay = find_longest_delay(workload, class, &window, Some(target));
+                milliseconds.extend(delay.map(|delay| delay.as_millis()));
             }
         }
     }
@@ -72,4 +63,29 @@ pub async fn measure_failover(
         println!("  {signal_name} of {role}: writes {writes:?}, searches {searches:?}");
     }
     Ok(())
+}
+
+pub(crate) async fn heal_cluster(cluster: &mut Cluster, workload: &Workload) -> anyhow::Result<()> {
+    let mut injector = FaultInjector::new(cluster, workload);
+    injector.heal_faults().await?;
+    injector.wait_for_recovery().await
+}
+
+/// Returns the longest delay that overlaps `window`, through the nodes other than `victim`.
+pub(crate) fn find_longest_delay(
+    workload: &Workload,
+    class: RequestClass,
+    window: &Range<Duration>,
+    victim: Option<usize>,
+) -> Option<Duration> {
+    workload.read_report(|report| {
+        let delays = report
+            .delays
+            .iter()
+            .filter_map(|delays| delays.find_longest_delay(class, window));
+        delays
+            .filter(|delay| Some(delay.node) != victim)
+            .map(|delay| delay.duration)
+            .max()
+    })
 }

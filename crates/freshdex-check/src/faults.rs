@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Context;
+use clap::ValueEnum;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -15,6 +16,7 @@ use tokio::time::sleep;
 
 use crate::client::Failure;
 use crate::cluster::{CacheFault, Cluster, Cut, CutMode, Endpoint, Signal};
+use crate::degradation::Degradation;
 use crate::workload::Workload;
 
 /// A type of fault.
@@ -36,6 +38,8 @@ pub enum FaultKind {
     Pause,
     /// SIGSTOP of one node for 450 ms of every 500 ms, so that it stays a member and loses its roles
     SlowNode,
+    /// A delayed, lossy or limited link, slow or failing PUTs, a full disk or little CPU time, on one or two nodes
+    DegradedNode,
     /// SIGTERM of one node
     Terminate,
     /// A two-way partition of the nodes into two sets
@@ -44,6 +48,8 @@ pub enum FaultKind {
     OneWayPartition,
     /// A cut between two nodes that both reach the others
     PartialPartition,
+    /// The links of one node fail one after another, 1.5 s apart
+    StaggeredPartition,
     /// A two-way partition of one node from the store
     StorePartition,
     /// A one-way partition of one node from the store
@@ -196,8 +202,24 @@ impl<'a> FaultInjector<'a> {
                         .log_event(format_args!("SIGSTOP/SIGCONT duty cycle of node {node}"));
                     self.cluster.start_throttling(node)?;
                 }
-                // Detection takes at least 3 s, so the episode's next fault arrives around the handover.
+                // Detection takes over 2 s, so the episode's next fault arrives around the handover.
                 self.sleep_randomly(3000..6000).await;
+            }
+            FaultKind::DegradedNode => {
+                let degradation = Degradation::value_variants()
+                    .choose(&mut self.random)
+                    .expect("there are variants");
+                nodes.retain(|node| !self.paused_nodes.contains(node));
+                nodes.truncate(self.random.random_range(1..=2));
+                for node in nodes {
+                    degradation.degrade_node(self.cluster, self.workload, node)?;
+                }
+            }
+            FaultKind::StaggeredPartition => {
+                for peer in endpoints[1..].chunks(1) {
+                    self.cut_both_directions(target, peer, mode);
+                    sleep(Duration::from_millis(1500)).await;
+                }
             }
             FaultKind::Terminate if self.draining_nodes.contains(&nodes[0]) => {}
             FaultKind::Terminate => {
@@ -359,6 +381,7 @@ impl<'a> FaultInjector<'a> {
         }
         for node in 0..self.cluster.options.node_count {
             self.cluster.stop_throttling(node).await;
+            self.cluster.set_disk_failing(node, false)?;
             self.cluster.signal_node(node, Signal::CONT)?;
         }
         self.paused_nodes.clear();

@@ -7,6 +7,7 @@ mod checker;
 pub mod client;
 pub mod cluster;
 mod command;
+mod degradation;
 mod failover;
 pub mod faults;
 mod history;

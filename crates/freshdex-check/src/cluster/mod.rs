@@ -321,6 +321,13 @@ impl Cluster {
             .map_or(Ok(()), Process::start_throttling)
     }
 
+    /// Makes the disk of `node` fail or work, if the node is running.
+    pub fn set_disk_failing(&self, node: usize, is_failing: bool) -> anyhow::Result<()> {
+        self.nodes.get(&node).map_or(Ok(()), |process| {
+            process.set_file_writes_failing(is_failing)
+        })
+    }
+
     /// Ends the throttling of `node`, which then needs SIGSTOP or SIGCONT to be in a known state.
     pub async fn stop_throttling(&mut self, node: usize) {
         if let Some(process) = self.nodes.get_mut(&node) {

@@ -6,7 +6,9 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::Context;
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::process::{
+    Pid, PidfdFlags, Resource, Rlimit, Signal, getrlimit, pidfd_open, pidfd_send_signal, prlimit,
+};
 use tokio::process::{Child, Command};
 use tokio::task::JoinSet;
 
@@ -42,9 +44,11 @@ impl Process {
             .stderr(open_log(stderr_path)?);
         // A separate process group keeps Ctrl-C away from the child, so that the final reads still find the cluster.
         command.process_group(0).kill_on_drop(true);
-        // SAFETY: the closure makes one system call, and neither allocates nor locks, so it is async-signal-safe.
+        // SAFETY: the closure makes two system calls, and neither allocates nor locks, so it is async-signal-safe.
         unsafe {
             command.pre_exec(|| {
+                // A write beyond the file size limit then fails, as on a full disk.
+                libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
                 Ok(rustix::process::set_parent_process_death_signal(Some(
                     Signal::KILL,
                 ))?)
@@ -63,12 +67,30 @@ impl Process {
         self.child.id()
     }
 
+    fn find_process(&self) -> Option<Pid> {
+        Pid::from_raw(self.get_pid()?.cast_signed())
+    }
+
+    /// Makes every write to a file fail, also to the log, or lets them succeed again.
+    pub(super) fn set_file_writes_failing(&self, is_failing: bool) -> anyhow::Result<()> {
+        let inherited = getrlimit(Resource::Fsize);
+        let limit = Rlimit {
+            current: if is_failing {
+                Some(0)
+            } else {
+                inherited.current
+            },
+            ..inherited
+        };
+        if let Some(pid) = self.find_process() {
+            prlimit(Some(pid), Resource::Fsize, limit)?;
+        }
+        Ok(())
+    }
+
     /// Sends `signal`, unless the process has been reaped.
     pub fn send_signal(&self, signal: Signal) -> anyhow::Result<()> {
-        match self
-            .get_pid()
-            .and_then(|pid| Pid::from_raw(pid.cast_signed()))
-        {
+        match self.find_process() {
             Some(pid) => Ok(rustix::process::kill_process(pid, signal)?),
             None => Ok(()),
         }
@@ -76,9 +98,7 @@ impl Process {
 
     /// Alternates SIGSTOP and SIGCONT until [`Self::stop_throttling`] or the end of the process.
     pub(super) fn start_throttling(&mut self) -> anyhow::Result<()> {
-        let pid = self
-            .get_pid()
-            .and_then(|pid| Pid::from_raw(pid.cast_signed()));
+        let pid = self.find_process();
         let Some(pid) = pid.filter(|_| self.duty_cycle_task.is_empty()) else {
             return Ok(());
         };

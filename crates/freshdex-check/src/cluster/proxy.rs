@@ -1,4 +1,4 @@
-//! Network partitions without privileges: every peer and store connection passes through a TCP proxy.
+//! Network faults without privileges: every peer and store connection passes through a TCP proxy.
 //!
 //! All nodes dial the same proxy of a destination, so the proxy identifies the source by finding the process that owns
 //! the connection's other socket in `/proc`. That scan is slow, and happens only while a link is cut.
@@ -6,16 +6,19 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use socket2::{SockFilter, SockRef};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OnceCell, watch};
+use tokio::sync::{OnceCell, mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::sleep_until;
 
 const BUFFER_BYTES: usize = 64 * 1024;
+const MAX_BUFFERS_IN_TRANSIT: usize = 256;
 
 /// One end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +34,15 @@ pub enum CutMode {
     Delay,
     /// They are dropped and their connection is closed.
     Disconnect,
+    /// They arrive this much later.
+    AddLatency(Duration),
+    /// Like [`Self::AddLatency`] and [`Self::Disconnect`], for HTTP PUT requests.
+    DelayPuts(Duration),
+    FailPuts,
+    /// The kernel drops this percentage of their packets.
+    LosePackets(u32),
+    /// They share this many bytes per second with all other bytes under such a cut.
+    LimitBandwidth(u32),
 }
 
 /// A cut of one direction of a link.
@@ -44,10 +56,15 @@ pub struct Cut {
 /// The node that owns each socket, by local and remote port.
 type SocketOwners = HashMap<(u16, u16), usize>;
 
+/// What a read has returned, and when it reaches the other end.
+type Delivery = (Instant, std::io::Result<Vec<u8>>);
+
 /// The state that the proxies of one cluster share.
 #[derive(Default)]
 pub struct Network {
     cuts: watch::Sender<Vec<Cut>>,
+    /// When the bytes under a bandwidth limit will have been sent.
+    drain_time: Mutex<Option<Instant>>,
     node_pids: Mutex<HashMap<usize, u32>>,
     last_scan: tokio::sync::Mutex<Option<(Instant, SocketOwners)>>,
 }
@@ -103,6 +120,14 @@ impl Network {
         }
     }
 
+    /// Returns when `transfer_time` on the limited link has passed.
+    fn reserve_link(&self, transfer_time: Duration) -> Instant {
+        let now = Instant::now();
+        let mut drain_time = self.drain_time.lock();
+        let start_time = drain_time.map_or(now, |time| time.max(now));
+        *drain_time.insert(start_time + transfer_time)
+    }
+
     /// Connections that were accepted before a scan started share that scan.
     async fn find_source(&self, ports: (u16, u16), accept_time: Instant) -> Option<Endpoint> {
         let mut last_scan = self.last_scan.lock().await;
@@ -147,29 +172,71 @@ impl Connection {
 
     async fn forward_bytes(
         &self,
-        mut reader: ReadHalf<'_>,
+        reader: ReadHalf<'_>,
         mut writer: WriteHalf<'_>,
+        is_request: bool,
+    ) -> std::io::Result<()> {
+        let (sender, mut receiver) = mpsc::channel::<Delivery>(MAX_BUFFERS_IN_TRANSIT);
+        let write_buffers = async {
+            while let Some((delivery_time, result)) = receiver.recv().await {
+                if delivery_time > Instant::now() {
+                    sleep_until(delivery_time.into()).await;
+                }
+                writer.write_all(&result?).await?;
+            }
+            writer.shutdown().await
+        };
+        tokio::try_join!(self.read_buffers(reader, sender, is_request), write_buffers).map(drop)
+    }
+
+    async fn read_buffers(
+        &self,
+        mut reader: ReadHalf<'_>,
+        sender: mpsc::Sender<Delivery>,
         is_request: bool,
     ) -> std::io::Result<()> {
         let mut cuts = self.network.cuts.subscribe();
         let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+        let mut loss_percent = 0;
         loop {
             buffer.clear();
             let read_result = reader.read_buf(&mut buffer).await;
+            let mut delivery_time = Instant::now();
+            let previous_loss_percent = std::mem::take(&mut loss_percent);
+            let is_put = buffer.starts_with(b"PUT ");
             // The end of the stream and a reset cannot cross a cut either.
             while !cuts.borrow_and_update().is_empty() {
                 match self.find_cut_mode(is_request).await {
-                    None => break,
-                    Some(CutMode::Disconnect) => {
+                    None => {}
+                    Some(CutMode::DelayPuts(_) | CutMode::FailPuts) if !is_put => {}
+                    Some(CutMode::Disconnect | CutMode::FailPuts) => {
                         return Err(std::io::ErrorKind::ConnectionReset.into());
                     }
-                    Some(CutMode::Delay) => cuts.changed().await.map_err(std::io::Error::other)?,
+                    Some(CutMode::AddLatency(delay) | CutMode::DelayPuts(delay)) => {
+                        delivery_time += delay
+                    }
+                    Some(CutMode::LosePackets(percent)) => loss_percent = percent,
+                    Some(CutMode::LimitBandwidth(bytes_per_second)) => {
+                        let transfer_time =
+                            Duration::from_secs(buffer.len() as u64) / bytes_per_second;
+                        delivery_time = self.network.reserve_link(transfer_time);
+                        // The sender must feel the limit, so nothing is read meanwhile.
+                        sleep_until(delivery_time.into()).await;
+                    }
+                    Some(CutMode::Delay) => {
+                        cuts.changed().await.map_err(std::io::Error::other)?;
+                        continue;
+                    }
                 }
+                break;
             }
-            if read_result? == 0 {
-                return writer.shutdown().await;
+            if loss_percent != previous_loss_percent {
+                set_packet_loss(reader.as_ref(), loss_percent)?;
             }
-            writer.write_all(&buffer).await?;
+            let delivery = (delivery_time, read_result.map(|_| buffer.clone()));
+            if sender.send(delivery).await.is_err() || buffer.is_empty() {
+                return Ok(());
+            }
         }
     }
 
@@ -189,6 +256,22 @@ impl Connection {
                 .then_some(cut.mode)
         })
     }
+}
+
+/// Makes the kernel drop `percent` of the packets that arrive at `stream`, at random.
+fn set_packet_loss(stream: &TcpStream, percent: u32) -> std::io::Result<()> {
+    use libc::{BPF_ABS, BPF_JGE, BPF_JMP, BPF_LD, BPF_RET, SKF_AD_OFF, SKF_AD_RANDOM};
+    SockRef::from(stream).attach_filter(&[
+        SockFilter::new(
+            (BPF_LD | BPF_ABS) as u16,
+            0,
+            0,
+            (SKF_AD_OFF + SKF_AD_RANDOM).cast_unsigned(),
+        ),
+        SockFilter::new((BPF_JMP | BPF_JGE) as u16, 0, 1, u32::MAX / 100 * percent),
+        SockFilter::new(BPF_RET as u16, 0, 0, u32::MAX),
+        SockFilter::new(BPF_RET as u16, 0, 0, 0),
+    ])
 }
 
 fn scan_sockets(node_pids: &HashMap<usize, u32>) -> SocketOwners {
