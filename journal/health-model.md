@@ -42,8 +42,23 @@ Simulation, six nodes, two seeds per role: the start of the last request through
 
 With 100 ms on both replicas of a shard, a third node owned it after 4.2-6.0 s.
 
+## Second version
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What shows a loss of 5%? | `TCP_INFO` of the peer connections: retransmissions less the duplicates that the peer reports, in each direction, without the worst path | Late pings, the first version: they missed it at the full peak. All retransmissions: on healthy VMs 1,591 of 1,593 were spurious |
+| What about bursts? | A sample of 100 ms counts at most 7% | Dropping the worst samples, which leaves nothing of a light load's evidence |
+| How fast? | 1 s of pings and 1.5 s of confirmation | 2 s and 2 s, with which the p99s were back only after 7 s |
+| A node returns after its removal | It is unhealthy for 3 s and owns nothing for 30 s | A failure timeout of 1.8 s for all nodes, the first version: a kill then delayed writes by 2.2 s |
+| A store stall ends later for one node | No PUT or lag verdict for 6 s after most nodes had no answer for 2 s | Counting slow PUTs as a stall: a slow store would hide a node whose PUTs fail |
+| A relapse | Doubles the recovery period | Quadrupling it: random simulations were not green 15 s after their faults |
+
+Wrong guesses that the simulation corrected:
+
+- An unhealthy node refused writes at the first slow ping. A node that returns from a pause always has some, so that now needs its own confirmation.
+- Lower margins for an unhealthy node made slow PUTs count as failing ones.
+- A slow node's chunk limit of 1 also applied to files of a few KiB, so its standbys fell behind. Small files are now exempt.
+
 ## Open
 
-- Nothing here was run on separate machines.
-- **A loss of 5% is near the threshold**: by calculation it is found in both directions, and rarely in one. TCP's retransmission counters would be more sensitive.
 - A node that is slow only under load looks healthy without it, and relapses. Each relapse costs about 3 s, and doubles the time until the next.

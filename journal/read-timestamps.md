@@ -54,3 +54,15 @@ by the time of its own request, so a whole round trip comes off the lead, which 
 
 The interval is now one round trip and the lead two, up to 4 and 8 ms. The CPU gain recurred in a second run. The latencies differ by no more than the noise: a fourth setting with
 the first row's timing had 16.8 and 138 ms.
+
+## A clock that jumps forward
+
+No defence was built, because none of these is sound:
+
+| Idea | Why it fails |
+|---|---|
+| The coordinator caps how far its schedule's clock advances per poll | A pause looks the same. After one, the capped clock is slow, and the lease outlasts its successor's claim. So expiry needs the raw clock, and waiting the capped one |
+| Two such clocks | A poll is up to 20 ms late and a publication lasts 4 ms, so every jump below the cap still ends a wait early. Queries would also have to wait for the control loop |
+| The acknowledging gateway also waits a whole validity by its own clock | It adds up to 4 ms to each write, and to each query that sees a new publication. A jump on that gateway, or on a voter, still breaks freshness |
+
+Only a confirmation from every gateway before each acknowledgement needs no clock, and it makes each write wait for the slowest node.

@@ -151,6 +151,31 @@ fn ten_of_a_hundred_nodes_fail_at_once_and_delay_requests_within_limits() {
 }
 
 #[test]
+fn returned_node_prolongs_no_later_failover() {
+    run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let mut members = cluster.list_gateways();
+        members.retain(|node| !node.is_coordinator());
+        members[0].process.pause_process(2 * SECOND);
+        sleep(7 * SECOND).await;
+        cluster.wait_until_green().await?;
+        // The returned node is on probation, so its loss needs no failover.
+        let (victim, limit) =
+            [(&members[0], SECOND), (&members[1], 2 * SECOND)][fixture.seed as usize % 2];
+        let machine = victim.process.machine;
+        let start_time = Instant::now();
+        let kill_victim = async { cluster.kill_node(machine) };
+        fixture
+            .check_delays(machine, SEARCH_DELAY_LIMIT, kill_victim)
+            .await?;
+        let mut writes = fixture.workload.history.lock().summarize_writes();
+        writes.retain(|call| call.start_time >= start_time && call.latency > limit);
+        ensure!(writes.is_empty(), "writes exceeded {limit:?}: {writes:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn frozen_node_delays_requests_within_limits() {
     check_failover(|_, victim| victim.process.pause_process(FAULT_DURATION));
 }
