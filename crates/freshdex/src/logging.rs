@@ -58,7 +58,9 @@ pub fn initialize_logging(args: &LogArgs) -> anyhow::Result<()> {
         .with_context(|| format!("--log-level {level:?} is not a valid filter"))?;
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr);
+        .with_writer(std::io::stderr)
+        // Reporting a failed write on standard error would panic, and a full disk would abort the node.
+        .log_internal_errors(false);
     match args.log_format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().flatten_event(true).init(),
