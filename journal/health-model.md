@@ -40,7 +40,7 @@ Simulation, six nodes, two seeds per role: the start of the last request through
 | Failing PUTs | 1.9 s | 1.4 s | No effect |
 | Full disk | 1.0 s | 1.1 s | No effect |
 
-With 100 ms on both replicas of a shard, a third node owned it after 4.2-6.0 s.
+With 100 ms on both replicas of a shard, a third node owned it after 4.2-6.0 s, and after 3.0-4.5 s with the second version.
 
 ## Second version
 

@@ -270,7 +270,7 @@ fn shard_with_two_slow_replicas_moves_to_a_third_node() {
         ];
         // The third node has to download the shard.
         fixture
-            .check_degradation(&victims, Degradation::Delay, 7 * SECOND)
+            .check_degradation(&victims, Degradation::Delay, 5 * SECOND)
             .await
     });
 }
