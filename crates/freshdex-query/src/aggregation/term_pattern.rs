@@ -11,7 +11,9 @@ const INVALID_PATTERN: &str = "is invalid";
 
 /// An error completes the sentence "The expression ...".
 pub(super) fn compile_pattern(pattern: &str) -> Result<Regex, &'static str> {
+    // A pattern serves one search, so only the states that it reaches are built.
     let configuration = Regex::config()
+        .dfa(false)
         .nfa_size_limit(Some(MAX_AUTOMATON_BYTES))
         .auto_prefilter(false);
     let translation = format!("(?s)^(?:{})$", translate_pattern(pattern)?);

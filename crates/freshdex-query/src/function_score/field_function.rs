@@ -9,6 +9,9 @@ use crate::filter::access::BLOCK_NANOS;
 use crate::filter::attribute::Attribute;
 use crate::span::{SpanMasks, list_spans};
 
+/// The exponential of a lower value is not a normal `f64`.
+const MIN_EXPONENT: f64 = -708.0;
+
 /// Replaces `results` with the function's value for each row. A value that is negative or NaN is invalid.
 pub fn evaluate_function(
     attribute: Attribute<'_>,
@@ -119,9 +122,17 @@ fn create_curve(
     let exponent = decay.ln();
     move |distance| {
         let ratio = distance / scale;
+        // An underflow takes the slow error path of the C library.
+        let exponentiate = |power: f64| {
+            if power < MIN_EXPONENT {
+                0.0
+            } else {
+                power.exp()
+            }
+        };
         match curve {
-            DecayCurve::Gauss => (exponent * ratio * ratio).exp(),
-            DecayCurve::Exponential => (exponent * ratio).exp(),
+            DecayCurve::Gauss => exponentiate(exponent * ratio * ratio),
+            DecayCurve::Exponential => exponentiate(exponent * ratio),
             DecayCurve::Linear => (1.0 - (1.0 - decay) * ratio).max(0.0),
         }
     }

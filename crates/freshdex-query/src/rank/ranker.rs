@@ -4,15 +4,15 @@
 
 use std::cmp::Ordering;
 
-use freshdex_core::search::{SearchRequest, SortKey, SortTarget, SortValue};
+use freshdex_core::search::{SearchRequest, SortKey, SortTarget};
 use freshdex_core::value::Scalar;
-use freshdex_core::{Error, Result, RowId, ShardId};
+use freshdex_core::{Result, RowId, ShardId};
 use freshdex_shard::{Snapshot, decode_float, encode_float};
 use smallvec::SmallVec;
 
 use super::collapse::Groups;
 use super::competitive::CompetitiveRange;
-use super::sort_value::{is_derived, read_sort_cell, ties_with_missing};
+use super::sort_value::{encode_search_after, is_derived, read_sort_cell};
 use super::sparse_range::SortRange;
 use super::text_ranking::TextRanking;
 use super::top_buffer::TopBuffer;
@@ -31,7 +31,7 @@ pub(super) enum SortCell<'a> {
     String(&'a str),
 }
 
-type SortCells<'a> = SmallVec<[Option<SortCell<'a>>; 2]>;
+pub(super) type SortCells<'a> = SmallVec<[Option<SortCell<'a>>; 2]>;
 
 #[derive(Clone, Copy)]
 pub(super) enum SortSource<'a> {
@@ -422,7 +422,7 @@ impl<'a> Ranker<'a> {
 impl<'a> SortSource<'a> {
     /// Returns the attribute, with the type of its sort values under `key`.
     #[inline]
-    fn get_value_attribute(&self, key: &SortKey) -> Option<Attribute<'a>> {
+    pub fn get_value_attribute(&self, key: &SortKey) -> Option<Attribute<'a>> {
         match *self {
             Self::Attribute(attribute) => Some(attribute),
             Self::Derived(attribute) => Some(Attribute {
@@ -463,45 +463,4 @@ fn compare_candidates(
     right: &Candidate<'_>,
 ) -> Ordering {
     compare_cells(sort_keys, &left.cells, &right.cells).then(left.tie_rank.cmp(&right.tie_rank))
-}
-
-fn encode_search_after<'a>(
-    sort_keys: &[SortKey],
-    sources: &[SortSource<'a>],
-    values: &'a [SortValue],
-) -> Result<SortCells<'a>> {
-    if values.len() != sources.len() {
-        let (value_count, key_count) = (values.len(), sources.len());
-        return Err(Error::invalid_request(format!(
-            "search_after has {value_count} values, but sort has {key_count} keys"
-        )));
-    }
-    let encode_value = |source: &SortSource<'a>, value: &'a Scalar| match (source, value) {
-        (SortSource::Attribute(attribute), _) if attribute.dictionary.is_some() => {
-            attribute.expect_string(value).map(SortCell::String)
-        }
-        (SortSource::Attribute(attribute), _) => {
-            attribute.encode_number(value).map(SortCell::Number)
-        }
-        (SortSource::Key, Scalar::String(key)) => Ok(SortCell::String(key)),
-        // A client echoes the shortest decimal form of the `f32` score.
-        (SortSource::Score, Scalar::Float(score)) => {
-            Ok(SortCell::Number(encode_float((*score as f32).into())))
-        }
-        _ => Err(Error::invalid_request(format!(
-            "search_after value {value:?} does not have the type of its sort key"
-        ))),
-    };
-    (sort_keys.iter().zip(sources).zip(values))
-        .map(|((key, source), value)| {
-            let source = &source
-                .get_value_attribute(key)
-                .map_or(*source, SortSource::Attribute);
-            let cell = value.as_ref().map(|value| encode_value(source, value));
-            Ok(cell.transpose()?.filter(|&cell| match source {
-                SortSource::Attribute(attribute) => !ties_with_missing(key, attribute, cell),
-                _ => true,
-            }))
-        })
-        .collect()
 }

@@ -1,11 +1,12 @@
-//! The value by which a row sorts under an attribute.
+//! The value by which a row sorts under an attribute, and the values of `search_after`.
 
-use freshdex_core::RowId;
 use freshdex_core::schema::FieldKind;
-use freshdex_core::search::{SortKey, ValueMode};
+use freshdex_core::search::{SortKey, SortValue, ValueMode};
+use freshdex_core::value::Scalar;
+use freshdex_core::{Error, Result, RowId};
 use freshdex_shard::{MISSING_CELL, MULTIPLE_CELL, encode_float};
 
-use super::ranker::SortCell;
+use super::ranker::{SortCell, SortCells, SortSource};
 use crate::filter::attribute::Attribute;
 
 /// Returns whether a sort value can differ from each of its row's values, so that no index or cell test applies to it.
@@ -75,10 +76,47 @@ fn reduce_values<'a>(
 }
 
 #[inline]
-pub(super) fn ties_with_missing(
-    key: &SortKey,
-    attribute: &Attribute<'_>,
-    cell: SortCell<'_>,
-) -> bool {
+fn ties_with_missing(key: &SortKey, attribute: &Attribute<'_>, cell: SortCell<'_>) -> bool {
     matches!(cell, SortCell::Number(number) if Some(number) == key.get_missing_integer(attribute.kind))
+}
+
+pub(super) fn encode_search_after<'a>(
+    sort_keys: &[SortKey],
+    sources: &[SortSource<'a>],
+    values: &'a [SortValue],
+) -> Result<SortCells<'a>> {
+    if values.len() != sources.len() {
+        let (value_count, key_count) = (values.len(), sources.len());
+        return Err(Error::invalid_request(format!(
+            "search_after has {value_count} values, but sort has {key_count} keys"
+        )));
+    }
+    let encode_value = |source: &SortSource<'a>, value: &'a Scalar| match (source, value) {
+        (SortSource::Attribute(attribute), _) if attribute.dictionary.is_some() => {
+            attribute.expect_string(value).map(SortCell::String)
+        }
+        (SortSource::Attribute(attribute), _) => {
+            attribute.encode_number(value).map(SortCell::Number)
+        }
+        (SortSource::Key, Scalar::String(key)) => Ok(SortCell::String(key)),
+        // A client echoes the shortest decimal form of the `f32` score.
+        (SortSource::Score, Scalar::Float(score)) => {
+            Ok(SortCell::Number(encode_float((*score as f32).into())))
+        }
+        _ => Err(Error::invalid_request(format!(
+            "search_after value {value:?} does not have the type of its sort key"
+        ))),
+    };
+    (sort_keys.iter().zip(sources).zip(values))
+        .map(|((key, source), value)| {
+            let source = &source
+                .get_value_attribute(key)
+                .map_or(*source, SortSource::Attribute);
+            let cell = value.as_ref().map(|value| encode_value(source, value));
+            Ok(cell.transpose()?.filter(|&cell| match source {
+                SortSource::Attribute(attribute) => !ties_with_missing(key, attribute, cell),
+                _ => true,
+            }))
+        })
+        .collect()
 }

@@ -109,6 +109,15 @@ pub(crate) fn rank_by_text_index<'a>(
     if scorer.compute_bound(&mut |_| 1.0) >= Some(MAX_USEFUL_BOUND) && !needs_one_round {
         return Ok(false);
     }
+    let function_nanos = match scorer {
+        Scorer::Functions { functions, .. } => {
+            let match_counts = bounds
+                .iter()
+                .map(|(clause, _)| clause.query.estimate_match_count());
+            match_counts.sum::<u64>() * functions.estimate_row_nanos()
+        }
+        _ => 0,
+    };
     let has_final_scores = matches!(scorer, Scorer::Text(_));
     let mut depth = if needs_one_round {
         ranker.hit_limit
@@ -123,7 +132,9 @@ pub(crate) fn rank_by_text_index<'a>(
             estimate_scoring_nanos(&bounds, listed_count)
         };
         let round_nanos = listed_count * LIST_ENTRY_NANOS + scoring_nanos;
-        if !context.chooses_index(needs_one_round || 2 * round_nanos < exhaustive_nanos) {
+        if !context
+            .chooses_index(needs_one_round || 2 * round_nanos < exhaustive_nanos + function_nanos)
+        {
             return Ok(false);
         }
         let mut row_ids = Vec::new();

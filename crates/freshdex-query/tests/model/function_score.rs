@@ -91,9 +91,9 @@ fn evaluate_function(function: &ScoreFunction, row: &Row) -> f64 {
             let ratio =
                 reduce_numbers(decay.mode, distances.collect()).unwrap_or(0.0) / decay.scale;
             match decay.curve {
-                DecayCurve::Gauss => decay.decay.powf(ratio.powi(2)),
-                DecayCurve::Exponential => decay.decay.powf(ratio),
-                DecayCurve::Linear => (1.0 - ratio + ratio * decay.decay).max(0.0),
+                DecayCurve::Gauss => (decay.decay.ln() * ratio * ratio).exp(),
+                DecayCurve::Exponential => (decay.decay.ln() * ratio).exp(),
+                DecayCurve::Linear => (1.0 - (1.0 - decay.decay) * ratio).max(0.0),
             }
         }
     }

@@ -124,17 +124,8 @@ pub fn build_sort_key(field_name: &str, is_descending: bool) -> SortKey {
 
 pub fn build_request(query: Query, limit: u32) -> SearchRequest {
     SearchRequest {
-        query,
-        offset: 0,
-        limit,
-        sort: Vec::new(),
-        search_after: None,
-        statistics: Default::default(),
-        post_filter: None,
-        collapse_field: None,
         count_limit: u64::MAX,
-        source_filter: Default::default(),
-        aggregations: Vec::new(),
+        ..SearchRequest::new(query, limit)
     }
 }
 
