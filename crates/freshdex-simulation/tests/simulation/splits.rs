@@ -16,13 +16,13 @@ use tokio::time::sleep;
 
 use crate::{SECOND, assert_seeds_pass};
 
-const NODE_COUNT: usize = 4;
+const MACHINE_COUNT: usize = 4;
 
 /// Like `run_directed`, for an index of 2 shards that can be split into 8.
 fn run_splittable(seed_count: u64, scenario: impl AsyncFn(u64, &Workload) -> Result<()> + Sync) {
     assert_seeds_pass(seed_count, |seed| {
         run_simulation(seed, async |random| {
-            let cluster = Cluster::start(random, create_node_config(), NODE_COUNT);
+            let cluster = Cluster::start(random, create_node_config(), MACHINE_COUNT);
             let workload = Workload::create(cluster.clone(), 2, 1)
                 .await?
                 .with_split_factor(4);
@@ -107,7 +107,7 @@ fn cluster_grows_without_a_failed_request_and_frees_the_parents_files() {
         update_settings(workload, json!({"number_of_shards": 4})).await?;
         sleep(SECOND / 2).await;
         update_settings(workload, json!({"number_of_shards": 8})).await?;
-        (NODE_COUNT..8).for_each(|machine| cluster.start_node(machine));
+        (MACHINE_COUNT..8).for_each(|machine| cluster.start_node(machine));
         sleep(8 * SECOND).await;
         drop(clients);
         let shards = cluster.wait_until_green().await?.shards;
@@ -233,9 +233,9 @@ fn gateway_without_the_switch_does_not_read_the_parents() {
     run_splittable(2, async |_, workload| {
         let cluster = &workload.cluster;
         // The new node gets no replica, so the split does not wait for it.
-        cluster.start_node(NODE_COUNT);
+        cluster.start_node(MACHINE_COUNT);
         cluster.wait_until_green().await?;
-        block_messages(workload, &[NODE_COUNT], "State", 5 * SECOND);
+        block_messages(workload, &[MACHINE_COUNT], "State", 5 * SECOND);
         drop(workload.update_settings(&find_other_node(workload), &json!({"number_of_shards": 4})));
         run_clients(workload, 6 * SECOND).await;
         workload.restart_and_check().await
