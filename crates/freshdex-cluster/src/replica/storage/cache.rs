@@ -227,6 +227,10 @@ impl Cache for DiskCache {
     fn remove_directory(&self, name: &str) {
         let path = self.root.join(name);
         let result = if path.is_dir() {
+            // Freeing a whole shard at once would stall the machine.
+            for file_path in list_names(&path).into_iter().map(|name| path.join(name)) {
+                warn_if_not_removed(&file_path, self.deletions.remove_file(&file_path));
+            }
             fs::remove_dir_all(&path)
         } else {
             fs::remove_file(&path)
@@ -553,6 +557,20 @@ mod tests {
             write_file(&*directory, &vec![byte; length], true);
             assert_eq!(directory.has_intact_file(&reference).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn removed_directory_is_freed_gradually() {
+        let root = tempfile::tempdir().unwrap();
+        let cache = DiskCache::open(root.path(), 1, None).unwrap();
+        write_file(
+            &*cache.open_directory("shard").unwrap(),
+            &vec![1; 4 << 20],
+            true,
+        );
+        cache.remove_directory("shard");
+        assert!(!cache.list_directories().contains(&"shard".to_owned()));
+        assert_eq!(cache.deletions.count_releasable_bytes(), 4 << 20);
     }
 
     #[test]
