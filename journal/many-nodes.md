@@ -41,3 +41,26 @@ The cost: after a loss, one node serves all searches of the lost node's shards, 
 
 **The coordinator as an owner.** Handing over its last shard failed two fault tests: after a slow coordinator's resignation, the handover was a
 second pause of writes. It is now only the last choice among equally loaded nodes, and the lease already prefers voters without a shard.
+
+After a restart with empty caches, a standby opened a few round trips before its owner and replaced it. That cost a second download and a later
+handover, and failed a test's 15 s. An owner now gets 1 s.
+
+## Many indexes
+
+With 500 indexes of 3 shards, a node of three holds 1,000 replicas. Every event polled all of them, every report and publication named all, and four
+tasks per shard looked for a job every 50 ms. Busy cores per node, on a machine at load 60-100, one run each:
+
+| Step | Idle: members; coordinator | 2 rows/s in each index |
+|---|---|---|
+| A timer per replica, 1 s after 3 s without work; deltas; no planning while nothing changes | 0.07; 0.13 | 1.0-1.1; write p99 3.5 s |
+| Backoff from 100 ms to 1.6 s; health and backlog checks skip settled replicas | 0.05; 0.08 | **Collapsed**: a quarter refused, nodes removed |
+
+The collapse sustained itself: slow writes left all replicas unsettled, and their 25 ms timers kept the control thread saturated. The intervals now grow with
+the number of unsettled replicas, except for a replica that receives many bytes.
+
+Not built: no timer at all for an idle shard. A new coordinator, a lost message and an aging run would each need their own wake-up.
+
+## Cluster version
+
+A draining node lowered the cluster size, so the version rose as soon as the last old node had left, even for a plain restart. It now waits for the
+node, or 10 minutes. The tests' next version has no format of its own: they cover the handshake, the rise and the refusal, and no gated format.

@@ -81,6 +81,7 @@ pub enum Endpoint {
     GetHealth,
     GetReadiness,
     CatIndices,
+    CatNodes,
     CatShards,
     GetShards,
     GetStatistics,
@@ -209,6 +210,7 @@ fn match_segments<'a>(
         ("GET", None, ["_cluster", "settings"]) => GetClusterSettings,
         ("GET", _, ["_cluster", "health"]) => GetHealth,
         ("GET", _, ["_cat", "indices"]) => CatIndices,
+        ("GET", None, ["_cat", "nodes"]) => CatNodes,
         ("GET", _, ["_cat", "shards"]) => CatShards,
         ("GET", None, ["metrics"]) => GetMetrics,
         ("GET" | "OPTIONS", None, ["_freshdex", "ready"]) => GetReadiness,
@@ -291,7 +293,7 @@ impl Endpoint {
             | SetMergesPaused(_) => Role::Admin,
             GetDocument | GetSource | MultiGet | Search | MultiSearch | Count | GetIndex
             | GetMapping | GetSettings | Refresh | GetInfo | ListMethods | GetHealth
-            | GetReadiness | CatIndices | CatShards | GetShards | GetStatistics
+            | GetReadiness | CatIndices | CatNodes | CatShards | GetShards | GetStatistics
             | GetClusterStatistics | GetMetrics | OpenExport | ReadExportPage | CloseExport
             | GetAsset(_) => Role::Read,
         }
@@ -393,7 +395,9 @@ impl Endpoint {
             GetClusterSettings | PutAlias | DeleteAlias | UpdateAliases | GetTemplates(_)
             | DeleteTemplates(_) => &[ADMIN_HINTS],
             PutTemplate(_) => &[&["create", "cause"], ADMIN_HINTS],
-            CatIndices | CatShards | CatAliases => &[&["format", "v", "h", "bytes"], ADMIN_HINTS],
+            CatIndices | CatNodes | CatShards | CatAliases => {
+                &[&["format", "v", "h", "bytes"], ADMIN_HINTS]
+            }
             OpenExport | ReadExportPage | CloseExport => &[],
             GetInfo | ListMethods | GetReadiness | GetShards | GetStatistics
             | GetClusterStatistics | GetMetrics | SetMergesPaused(_) | GetAsset(_) => &[],

@@ -1,8 +1,11 @@
 //! A node's tunable limits.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use freshdex_shard::ShardOptions;
+
+use crate::catalog::SUPPORTED_CLUSTER_VERSIONS;
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -29,6 +32,8 @@ pub struct NodeConfig {
     /// How long a lost node's standbys wait for it or a replacement, before other nodes take the extra load.
     pub standby_replacement_delay: Duration,
     pub shard_options: ShardOptions,
+    /// Lets a test of rolling upgrades stand in for the next release. That version has the formats of this one.
+    pub supports_next_version: bool,
 }
 
 impl Default for NodeConfig {
@@ -45,11 +50,18 @@ impl Default for NodeConfig {
             store_grace: Duration::from_secs(15),
             standby_replacement_delay: Duration::from_secs(60),
             shard_options: ShardOptions::default(),
+            supports_next_version: false,
         }
     }
 }
 
 impl NodeConfig {
+    /// Returns the cluster versions at which the node can be a member.
+    pub fn get_supported_versions(&self) -> RangeInclusive<u32> {
+        let (oldest, newest) = SUPPORTED_CLUSTER_VERSIONS.into_inner();
+        oldest..=newest + u32::from(self.supports_next_version)
+    }
+
     /// By default a busy index of up to 8 shards sends at most 800 WAL PUTs a second.
     pub(crate) fn get_wal_interval(&self, shard_count: u32) -> Duration {
         self.wal_interval

@@ -8,7 +8,10 @@ use freshdex_core::{Error, Result, ShardId};
 use freshdex_shard::FileReference;
 use freshdex_wal::{LogContent, Store, read_log};
 
-use crate::catalog::{ClusterIdentity, DurableState, IndexState, LEASE_PATH, ShardKey, load_state};
+use crate::catalog::{
+    ClusterIdentity, DurableState, IndexState, LEASE_PATH, SUPPORTED_CLUSTER_VERSIONS, ShardKey,
+    load_state,
+};
 use crate::commit::record::decode_log;
 use crate::replica::log_check::{LogRequirements, ReplicaPosition};
 use crate::replica::storage::files::verify_stored_file;
@@ -26,7 +29,9 @@ pub struct CatalogInspection {
 }
 
 pub async fn inspect_catalog(store: &Store) -> Result<CatalogInspection> {
-    let Some(DurableState { state, .. }) = load_state(store, &Default::default()).await? else {
+    let Some(DurableState { state, .. }) =
+        load_state(store, &Default::default(), SUPPORTED_CLUSTER_VERSIONS).await?
+    else {
         return Err(Error::invalid_request(format!(
             "the store holds no cluster: object {LEASE_PATH} is missing"
         )));

@@ -235,6 +235,9 @@ pub struct ClusterStatus {
     pub reason: Option<String>,
     pub coordinator: String,
     pub term: u64,
+    /// A node that does not support it cannot join. Version 1 does not report it.
+    #[serde(default)]
+    pub cluster_version: u32,
     /// The ids of the live nodes.
     pub nodes: Vec<String>,
     /// The live nodes and those that have left within a day, by id.
@@ -289,6 +292,9 @@ pub struct NodeStatus {
     pub reason: Option<String>,
     /// `None` for a node that has left.
     pub free_cache_bytes: Option<u64>,
+    pub zone: Option<String>,
+    /// The highest cluster version that the node supports.
+    pub max_cluster_version: Option<u32>,
 }
 
 /// One element of `GET /_freshdex/shards`.

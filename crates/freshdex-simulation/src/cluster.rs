@@ -70,6 +70,8 @@ struct Machine {
     process_ids: Vec<NodeId>,
     running: Option<NodeHandle>,
     is_draining: bool,
+    zone: Option<String>,
+    supports_next_version: bool,
 }
 
 pub struct Cluster {
@@ -120,6 +122,8 @@ impl Cluster {
             cache,
             process_ids,
             running: running @ None,
+            zone,
+            supports_next_version,
             ..
         } = machines.entry(machine).or_default()
         else {
@@ -146,6 +150,7 @@ impl Cluster {
                 id,
                 name: machine.to_string(),
                 address: String::new(),
+                zone: zone.clone(),
             },
             runtime: runtime.clone(),
             network: self.network.create_endpoint(id, machine),
@@ -155,9 +160,24 @@ impl Cluster {
             predecessor_ids: process_ids.clone(),
         };
         process_ids.push(id);
-        let node = Node::start(self.config.clone(), resources);
+        let config = NodeConfig {
+            supports_next_version: *supports_next_version,
+            ..self.config.clone()
+        };
+        let node = Node::start(config, resources);
         self.network.attach_node(id, process.clone(), &node);
         *running = Some(NodeHandle { process, node });
+    }
+
+    /// Sets the zone of the next processes on `machine`.
+    pub fn set_zone(&self, machine: usize, zone: String) {
+        self.machines.lock().entry(machine).or_default().zone = Some(zone);
+    }
+
+    /// Sets whether the next processes on `machine` support the next cluster version.
+    pub fn set_upgraded(&self, machine: usize, is_upgraded: bool) {
+        let mut machines = self.machines.lock();
+        machines.entry(machine).or_default().supports_next_version = is_upgraded;
     }
 
     /// Kills the process on `machine`, if there is one. Its cache stays.

@@ -135,6 +135,7 @@ mod tests {
             health: Health::Yellow,
             coordinator: "b".into(),
             term: 2,
+            cluster_version: 2,
             nodes: vec!["a".into(), "b".into()],
             merges_paused: true,
             shards: vec![shard],

@@ -1,7 +1,7 @@
-//! `_cat/indices` and `_cat/shards`, as aligned text or as JSON.
+//! The tables of `_cat`, as aligned text or as JSON.
 
 use freshdex_core::mapping::create_unsupported_error;
-use freshdex_core::service::{Health, Index, ShardStatus};
+use freshdex_core::service::{ClusterStatus, Health, Index, ShardStatus};
 
 use http::StatusCode;
 use serde_json::{Value, json};
@@ -34,6 +34,13 @@ const ALIAS_COLUMNS: [&str; 6] = [
     "routing.search",
     "is_write_index",
 ];
+const NODE_COLUMNS: [&str; 5] = [
+    "name",
+    "cluster_manager",
+    "state",
+    "zone",
+    "max_cluster_version",
+];
 const SIZE_UNITS: [&str; 5] = ["b", "kb", "mb", "gb", "tb"];
 
 pub async fn list_table(request: &mut Request<'_>) -> Result<Response, ApiError> {
@@ -49,6 +56,7 @@ pub async fn list_table(request: &mut Request<'_>) -> Result<Response, ApiError>
     let all_columns: &[&str] = match endpoint {
         Endpoint::CatIndices => &INDEX_COLUMNS,
         Endpoint::CatAliases => &ALIAS_COLUMNS,
+        Endpoint::CatNodes => &NODE_COLUMNS,
         _ => &SHARD_COLUMNS,
     };
     let columns: Vec<&str> = parameters
@@ -75,6 +83,8 @@ pub async fn list_table(request: &mut Request<'_>) -> Result<Response, ApiError>
                 .iter()
                 .flat_map(|index| create_alias_rows(index, &patterns)),
         );
+    } else if endpoint == Endpoint::CatNodes {
+        rows.extend(create_node_rows(&fetch_status_as_member(request).await?));
     } else {
         let status = fetch_status_as_member(request).await?;
         for index in &indexes {
@@ -118,6 +128,24 @@ pub async fn list_table(request: &mut Request<'_>) -> Result<Response, ApiError>
         }
         format => Err(create_unsupported_error(format, "format").into()),
     }
+}
+
+fn create_node_rows(status: &ClusterStatus) -> impl Iterator<Item = Vec<String>> {
+    status.nodes.iter().filter_map(|name| {
+        let node = status.node_states.get(name)?;
+        let cells = [
+            Some(name.clone()),
+            (*name == status.coordinator).then(|| "*".to_owned()),
+            Some(node.state.to_string()),
+            node.zone.clone(),
+            node.max_cluster_version.map(|version| version.to_string()),
+        ];
+        Some(
+            cells
+                .map(|cell| cell.unwrap_or_else(|| "-".to_owned()))
+                .into(),
+        )
+    })
 }
 
 fn create_index_row(

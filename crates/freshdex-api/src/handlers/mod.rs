@@ -103,7 +103,7 @@ async fn run_endpoint(request: &mut Request<'_>) -> Result<Response, ApiError> {
             Box::pin(templates::delete_templates(request, kind)).await
         }
         Endpoint::GetIndexStatistics => Box::pin(statistics::get_index_statistics(request)).await,
-        Endpoint::CatIndices | Endpoint::CatShards | Endpoint::CatAliases => {
+        Endpoint::CatIndices | Endpoint::CatNodes | Endpoint::CatShards | Endpoint::CatAliases => {
             Box::pin(cat::list_table(request)).await
         }
         Endpoint::ContinueScroll => Box::pin(scroll::continue_scroll(request)).await,

@@ -75,13 +75,13 @@ function describeWork({ gauges }, recoveryCount) {
 export function renderNodes(poll) {
   const shards = poll.cluster?.coordinator ? poll.cluster.shards : null;
   const countShards = (isCounted) => shards?.filter(isCounted).length;
-  return listNodes(poll).map(({ name, state, reason, free_cache_bytes: freeCacheBytes }) => {
+  return listNodes(poll).map(({ name, state, reason, zone, free_cache_bytes: freeCacheBytes }) => {
     const statistics = poll.nodes[name];
     const interval = Interval.fromPolls(poll.previousNodes, poll.nodes, [name]);
     const recoveryCount = countShards((shard) => shard.recovering_standbys.includes(name));
     const label = name === poll.cluster?.coordinator ? `${name} (coordinator)` : name;
     return renderRow(
-      [label, renderState(state, reason), statistics && describeWork(statistics, recoveryCount)],
+      [label, renderState(state, reason), zone, statistics && describeWork(statistics, recoveryCount)],
       [
         countShards((shard) => shard.owner === name),
         countShards((shard) => shard.standbys.includes(name)),

@@ -351,6 +351,7 @@ impl Service for MockService {
             reason: None,
             coordinator,
             term: 1,
+            cluster_version: 2,
             nodes,
             merges_paused: false,
             shards,

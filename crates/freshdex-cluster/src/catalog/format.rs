@@ -70,6 +70,8 @@ pub(crate) struct StoredNode {
     pub id: NodeId,
     name: String,
     address: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    zone: Option<String>,
 }
 
 impl Record for StoredNode {
@@ -85,13 +87,26 @@ impl From<&NodeDescriptor> for StoredNode {
             id: node.id,
             name: node.name.clone(),
             address: node.address.clone(),
+            zone: node.zone.clone(),
         }
     }
 }
 
 impl From<StoredNode> for NodeDescriptor {
-    fn from(StoredNode { id, name, address }: StoredNode) -> Self {
-        Self { id, name, address }
+    fn from(
+        StoredNode {
+            id,
+            name,
+            address,
+            zone,
+        }: StoredNode,
+    ) -> Self {
+        Self {
+            id,
+            name,
+            address,
+            zone,
+        }
     }
 }
 

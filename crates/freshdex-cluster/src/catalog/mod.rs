@@ -10,8 +10,8 @@ mod state;
 pub(crate) use self::format::{LeaseRecord, StateReference, StoredNode};
 pub use self::identity::ClusterIdentity;
 pub(crate) use self::persistence::{
-    DurableState, LEASE_PATH, LoadError, NamedState, collect_state_objects, get_cluster_directory,
-    load_state, replace_record,
+    DurableState, LEASE_PATH, LoadError, NamedState, check_cluster_version, collect_state_objects,
+    get_cluster_directory, load_state, replace_record,
 };
 pub(crate) use self::progress::{IndexPublication, Watermark};
 pub(crate) use self::split::{Split, SplitPhase};

@@ -6,6 +6,7 @@
 //! 3. Apart from the record, every path that a cluster writes or deletes contains its incarnation or an index id
 //!    derived from it. A node that outlives its cluster therefore cannot harm another one in the same prefix.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -102,6 +103,7 @@ pub(super) async fn has_index_data(store: &Store) -> bool {
 pub(crate) async fn load_state(
     store: &Store,
     known: &Arc<ClusterState>,
+    supported_versions: RangeInclusive<u32>,
 ) -> Result<Option<DurableState>, LoadError> {
     let mut failed_reference = None;
     loop {
@@ -110,6 +112,8 @@ pub(crate) async fn load_state(
         };
         let (record, inline_state) = decode_record(&value)?;
         check_record(&record, known)?;
+        check_cluster_version(record.state.cluster_version, &supported_versions)
+            .map_err(LoadError::Incompatible)?;
         let needs_migration = inline_state.is_some();
         match resolve_state(store, &record, inline_state, known).await {
             Ok(state) => {
@@ -156,10 +160,21 @@ fn decode_record(object: &Bytes) -> Result<(LeaseRecord, Option<ClusterState>)> 
     Ok((LeaseRecord::decode_record(LEASE_PATH, object)?, None))
 }
 
+pub(crate) fn check_cluster_version(
+    cluster_version: u32,
+    supported_versions: &RangeInclusive<u32>,
+) -> Result<()> {
+    if supported_versions.contains(&cluster_version) {
+        return Ok(());
+    }
+    Err(Error::internal(format!(
+        "{LEASE_PATH} has cluster version {cluster_version}, but this release supports {supported_versions:?}"
+    )))
+}
+
 fn check_record(record: &LeaseRecord, known: &ClusterState) -> Result<(), LoadError> {
     let StateReference {
         incarnation,
-        cluster_version,
         revision,
         ..
     } = record.state;
@@ -168,12 +183,6 @@ fn check_record(record: &LeaseRecord, known: &ClusterState) -> Result<(), LoadEr
             "the store now holds another cluster: {LEASE_PATH} has incarnation {incarnation}, \
              and this node belongs to incarnation {}",
             known.incarnation
-        ))));
-    }
-    if !SUPPORTED_CLUSTER_VERSIONS.contains(&cluster_version) {
-        return Err(LoadError::Incompatible(Error::internal(format!(
-            "{LEASE_PATH} has cluster version {cluster_version}, but this release supports \
-             {SUPPORTED_CLUSTER_VERSIONS:?}"
         ))));
     }
     if revision < known.revision {

@@ -38,6 +38,8 @@ pub struct NodeDescriptor {
     pub name: String,
     /// Where peers connect.
     pub address: String,
+    /// The operator's `--zone`. The nodes without one form a zone together.
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -254,8 +254,9 @@ impl Candidate {
         if self.read.is_none() && self.claim.is_none() && context.now >= self.next_read_time {
             self.next_read_time = context.now + POLL_INTERVAL;
             let known = context.state.clone();
+            let versions = context.config.get_supported_versions();
             self.read = Some(StoreTask::spawn(&self.host, |host| async move {
-                load_state(&host.control_store, &known).await
+                load_state(&host.control_store, &known, versions).await
             }));
         }
     }

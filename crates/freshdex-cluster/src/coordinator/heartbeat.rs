@@ -10,7 +10,6 @@ use super::message::Timing;
 use super::subscriber::Subscriber;
 use super::view::Routing;
 use super::{CoordinationMessage, CoordinatorHost, NodeCondition, Publication, Report};
-use crate::catalog::SUPPORTED_CLUSTER_VERSIONS;
 use crate::flow::HEARTBEAT_INTERVAL;
 use crate::flow::pacer::Pacer;
 use crate::replica::ReplicaSet;
@@ -85,7 +84,7 @@ impl Heartbeat {
         let report = Report {
             member: context.endpoint.member.clone(),
             sequence: self.report_count,
-            supported_versions: SUPPORTED_CLUSTER_VERSIONS,
+            supported_versions: context.config.get_supported_versions(),
             publication_id: self.subscriber.get_publication_id(),
             routing_revision: self.subscriber.get_routing_revision(),
             state_revision: context.state.revision,

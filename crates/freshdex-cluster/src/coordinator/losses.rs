@@ -20,6 +20,7 @@ pub(super) struct Losses(BTreeMap<String, Loss>);
 #[derive(Clone)]
 pub(super) struct Loss {
     pub node_id: NodeId,
+    pub zone: Option<String>,
     pub time: Time,
     /// The node had begun to drain.
     pub is_planned: bool,
@@ -33,6 +34,7 @@ impl Losses {
         self.0.retain(|_, loss| now < loss.time + RETENTION);
         let loss = self.0.entry(member.name.clone()).or_insert(Loss {
             node_id: member.id,
+            zone: member.zone.clone(),
             time: now,
             is_planned: false,
             shards: Vec::new(),

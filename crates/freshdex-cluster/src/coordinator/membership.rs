@@ -108,14 +108,17 @@ impl Membership {
             .max(state.members.keys().filter(is_counted).count());
     }
 
-    /// Raises the cluster version to the highest that all members support, unless a lost node may return.
-    pub(super) fn raise_cluster_version(&self, state: &mut ClusterState) {
+    /// Raises the cluster version to the highest that all members support, unless a node that has left may return.
+    pub(super) fn raise_cluster_version(&self, now: Time, state: &mut ClusterState) {
         let versions = self
             .nodes
             .values()
             .map(|tracker| tracker.max_supported_version);
         let cluster_version = versions.min().unwrap_or(0);
-        if cluster_version > state.cluster_version && state.members.len() >= self.cluster_size {
+        if cluster_version > state.cluster_version
+            && state.members.len() >= self.cluster_size
+            && self.count_recent_losses(now, CLUSTER_SIZE_RETENTION) == 0
+        {
             tracing::info!(
                 cluster_version,
                 "every node supports a later cluster version"
@@ -261,6 +264,11 @@ impl Membership {
             .then(|| &self.nodes[&node_id].observation)
     }
 
+    /// Returns `None` until the member has reported.
+    pub(super) fn find_max_cluster_version(&self, node_id: NodeId) -> Option<u32> {
+        Some(self.nodes.get(&node_id)?.max_supported_version).filter(|version| *version > 0)
+    }
+
     pub(super) fn get_free_cache_bytes(&self, node_id: NodeId) -> u64 {
         self.nodes
             .get(&node_id)
@@ -306,6 +314,7 @@ mod tests {
                 id: NodeId(node_id),
                 name: node_id.to_string(),
                 address: String::new(),
+                zone: None,
             }),
             sequence,
             supported_versions,
@@ -343,7 +352,7 @@ mod tests {
         let (mut membership, mut state) = create_cluster(2);
         for (node_id, expected_version) in [(0, 2), (1, 3)] {
             membership.accept_report(NOW, &mut state, &create_report(node_id, 2, 2..=3));
-            membership.raise_cluster_version(&mut state);
+            membership.raise_cluster_version(NOW, &mut state);
             assert_eq!(state.cluster_version, expected_version);
         }
         assert!(!membership.accept_report(NOW, &mut state, &create_report(2, 1, 2..=2)));

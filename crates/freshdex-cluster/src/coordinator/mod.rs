@@ -387,7 +387,7 @@ impl Coordinator {
         let (now, membership) = (context.now, &mut self.membership);
         membership.remove_silent_members(now, &mut self.state);
         membership.update_cluster_size(now, &self.state);
-        membership.raise_cluster_version(&mut self.state);
+        membership.raise_cluster_version(now, &mut self.state);
         let members = || self.state.members.keys().copied();
         let input = PlacementInput {
             recent_loss_count: membership

@@ -38,6 +38,7 @@ impl Coordinator {
             coordinator: self.get_member_name(self.state.coordinator),
             reason: None,
             term: self.state.term,
+            cluster_version: self.renewal.get_durable().state.cluster_version,
             nodes,
             node_states: self.list_node_states(now),
             merges_paused: self.state.merges_paused,
@@ -63,6 +64,8 @@ impl Coordinator {
                 state,
                 reason: Some(format!("removed {age} ago, {cause}")),
                 free_cache_bytes: None,
+                zone: loss.zone.clone(),
+                max_cluster_version: None,
             };
             states.insert(name.clone(), status);
         }
@@ -100,6 +103,8 @@ impl Coordinator {
             state,
             reason,
             free_cache_bytes: Some(self.membership.get_free_cache_bytes(node_id)),
+            zone: self.state.members[&node_id].zone.clone(),
+            max_cluster_version: self.membership.find_max_cluster_version(node_id),
         }
     }
 

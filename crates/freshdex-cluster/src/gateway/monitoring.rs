@@ -80,6 +80,7 @@ impl Gateway {
             reason: Some(self.coordinator.explain_outage().to_string()),
             coordinator: String::new(),
             term: state.term,
+            cluster_version: state.cluster_version,
             nodes: Vec::new(),
             node_states: BTreeMap::new(),
             merges_paused: state.merges_paused,

@@ -155,6 +155,7 @@ impl Gateway {
                     (
                         self.endpoint.is_suspected(**node_id),
                         is_sole_replica(**node_id),
+                        self.endpoint.is_in_other_zone(**node_id),
                         Reverse(count_shards(node_id)),
                         // This leaves a stalled or busy node within a few queries.
                         self.endpoint.count_pending_calls(**node_id),

@@ -11,7 +11,7 @@ use freshdex_runtime::Time;
 use tokio::sync::{mpsc, oneshot};
 
 use super::message::ControlMessage;
-use crate::catalog::{ClusterState, NodeId};
+use crate::catalog::{ClusterState, NodeId, check_cluster_version};
 use crate::coordinator::heartbeat::Heartbeat;
 use crate::coordinator::{Candidate, CoordinationMessage, CoordinatorEvent, CoordinatorHost};
 use crate::gateway::Gateway;
@@ -123,6 +123,11 @@ impl ControlLoop {
     }
 
     fn poll_components(&mut self) -> Result<()> {
+        let Context { state, config, .. } = &self.context;
+        // The version can rise while this node is not a member.
+        if state.revision > 0 {
+            check_cluster_version(state.cluster_version, &config.get_supported_versions())?;
+        }
         self.context
             .update_congestion(&self.replicas.host.transfer_throttle, |context| {
                 self.replicas.has_stream_backlog(context)

@@ -21,7 +21,7 @@ pub(crate) use self::message::{Body, Header, Lane, Notification, NotificationKin
 pub use self::message::{Message, MessageReceiver, Network, SegmentCounts};
 pub(crate) use self::peers::PathMessage;
 pub use self::transport::TcpNetwork;
-use crate::catalog::{ClusterState, NodeDescriptor};
+use crate::catalog::{ClusterState, NodeDescriptor, NodeId};
 
 /// This node's end of the network, which all of its threads share.
 pub(crate) struct Endpoint {
@@ -44,5 +44,17 @@ impl Endpoint {
             calls: Calls::default(),
             hedge_delay: HedgeDelay::default(),
         }
+    }
+
+    pub(crate) fn is_in_other_zone(&self, node_id: NodeId) -> bool {
+        let zone = &self.member.zone;
+        let is_in_own_zone = |member: &NodeDescriptor| member.zone == *zone;
+        zone.is_some()
+            && !self
+                .state
+                .load()
+                .members
+                .get(&node_id)
+                .is_some_and(is_in_own_zone)
     }
 }

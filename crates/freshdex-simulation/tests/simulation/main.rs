@@ -21,8 +21,10 @@ mod replication;
 mod search_phases;
 mod slow_nodes;
 mod splits;
+mod upgrades;
 mod votes;
 mod write_groups;
+mod zones;
 
 use std::time::Duration;
 

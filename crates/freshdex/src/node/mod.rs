@@ -27,6 +27,11 @@ pub struct NodeArgs {
     #[arg(long, env = "FRESHDEX_NODE_ID", value_name = "ID")]
     node_id: String,
 
+    /// The group of nodes that can fail together, such as an availability zone. A shard's replicas are placed in
+    /// different zones, and searches prefer their own
+    #[arg(long, env = "FRESHDEX_ZONE", value_name = "NAME")]
+    zone: Option<String>,
+
     #[command(flatten)]
     store: StoreOptions,
 
@@ -104,6 +109,10 @@ pub struct NodeArgs {
     #[arg(default_value = "5m")]
     drain_timeout: Duration,
 
+    /// For tests of rolling upgrades. Once all nodes have had it, the cluster accepts no node without it
+    #[arg(long, hide = true)]
+    test_next_cluster_version: bool,
+
     #[command(flatten)]
     api: ApiArgs,
 }
@@ -112,11 +121,13 @@ impl NodeArgs {
     fn validate_options(&self) -> anyhow::Result<()> {
         let is_valid_character =
             |character: char| character.is_ascii_alphanumeric() || "._-".contains(character);
-        ensure!(
-            (1..=128).contains(&self.node_id.len()) && self.node_id.chars().all(is_valid_character),
-            "--node-id {:?} must be 1 to 128 letters, digits, dots, underscores or hyphens",
-            self.node_id
-        );
+        let zone = self.zone.as_ref().map(|zone| ("--zone", zone));
+        for (option, name) in [("--node-id", &self.node_id)].into_iter().chain(zone) {
+            ensure!(
+                (1..=128).contains(&name.len()) && name.chars().all(is_valid_character),
+                "{option} {name:?} must be 1 to 128 letters, digits, dots, underscores or hyphens"
+            );
+        }
         ensure!(
             self.advertise.is_some() || !self.peer_listen.ip().is_unspecified(),
             "--peer-listen {} names no host, so --advertise is required",
@@ -154,6 +165,7 @@ impl NodeArgs {
             max_merge_backlog_bytes: u64::from(self.max_merge_backlog_mib) << 20,
             query_timeout: self.query_timeout,
             store_grace: self.store_grace,
+            supports_next_version: self.test_next_cluster_version,
             ..NodeConfig::default()
         }
     }
@@ -220,10 +232,13 @@ async fn run_node(
         id: NodeId(runtime.generate_random()),
         name: args.node_id.clone(),
         address,
+        zone: args.zone.clone(),
     };
     tracing::info!(node = member.name, http = %http_listener.local_addr()?, peer = member.address, "node started");
 
-    let network = TcpNetwork::new(member.clone(), &identity, threads);
+    let config = args.to_config();
+    let versions = config.get_supported_versions();
+    let network = TcpNetwork::new(member.clone(), &identity, versions, threads);
     let resources = NodeResources {
         predecessor_ids: cache.register_process(member.id)?,
         member,
@@ -233,7 +248,7 @@ async fn run_node(
         transfer_store,
         cache: Arc::new(cache),
     };
-    let node = Node::start(args.to_config(), resources);
+    let node = Node::start(config, resources);
     control.spawn(network.accept_connections(peer_listener, node.clone()));
 
     let handover = async {

@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use freshdex_check::cluster::{Cluster, Signal};
 use freshdex_check::wait_until;
 use freshdex_check::workload::Workload;
+use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -68,11 +69,18 @@ async fn node_joins_gets_a_shard_and_drains_without_a_failed_request() -> Result
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn rolling_restart_fails_no_request_through_the_other_nodes() -> Result<()> {
+async fn rolling_upgrade_fails_no_request_through_the_other_nodes() -> Result<()> {
     let (_directory, options) = create_options(3, &["--flush-interval=1s"])?;
     let mut cluster = Cluster::start(options).await?;
     let workload = start_workload(&cluster, cluster.get_clients()).await?;
+    let old_flags = cluster.options.node_flags.clone();
     for node in 0..3 {
+        assert_eq!(cluster.get_shards().await?["cluster_version"], 2);
+        let new_flags = [
+            "--test-next-cluster-version".to_owned(),
+            format!("--zone=zone-{node}"),
+        ];
+        cluster.options.node_flags = [&old_flags[..], &new_flags].concat();
         let mut expected_counts = count_failures(&workload);
         drain_node(&mut cluster, node).await?;
         cluster.start_node(node)?;
@@ -87,7 +95,25 @@ async fn rolling_restart_fails_no_request_through_the_other_nodes() -> Result<()
             workload.read_report(ToString::to_string)
         );
     }
-    check_history(workload).await
+    wait_until(TIMEOUT, async || {
+        ensure!(cluster.get_shards().await?["cluster_version"] == 3);
+        Ok(())
+    })
+    .await?;
+    wait_for_batches(&workload, 20).await?;
+    check_history(workload).await?;
+    let path = "/_cat/nodes?format=json&h=name,zone,max_cluster_version";
+    assert_eq!(
+        cluster.get_clients()[0].get_json(path).await?[1],
+        json!({"name": "node-1", "zone": "zone-1", "max_cluster_version": "3"})
+    );
+
+    cluster.options.node_flags = old_flags;
+    let mut old_release = cluster.build_node_command(3, &cluster.get_store_urls());
+    let output = tokio::time::timeout(TIMEOUT, old_release.output()).await??;
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("has cluster version 3"), "{message}");
+    Ok(())
 }
 
 /// Sends a write on `socket`, and returns what arrives until the node closes the connection.

@@ -47,31 +47,39 @@ impl LeaseParameters {
     /// Chooses the voters of `state`'s coordinator among `candidates`, earlier ones first.
     ///
     /// A voter becomes the next coordinator. One that owns no shard is preferred, because the failure of a coordinator
-    /// with a log stops all reads until that log has been taken over.
+    /// with a log stops all reads until that log has been taken over. Before that, the voters are spread over the zones,
+    /// because the loss of all of them delays the election by the grace.
     pub(super) fn choose_voters(
         state: &ClusterState,
-        mut candidates: Vec<NodeId>,
+        candidates: Vec<NodeId>,
         store_grace: Duration,
     ) -> Self {
         let owners: BTreeSet<_> = state
             .list_placements()
             .filter_map(|(_, placement)| placement.owner)
             .collect();
-        candidates.sort_by_key(|node_id| {
-            let is_staying =
-                state.members.contains_key(node_id) && !state.draining.contains(node_id);
-            (!is_staying, owners.contains(node_id))
-        });
-        candidates.truncate(MAX_VOTER_COUNT - 1);
-        let grace = if candidates.is_empty() {
+        let find_zone = |node_id: &NodeId| state.members.get(node_id)?.zone.as_ref();
+        let mut voters = BTreeSet::from([state.coordinator]);
+        for _ in 1..MAX_VOTER_COUNT {
+            let remaining = candidates
+                .iter()
+                .filter(|node_id| !voters.contains(node_id));
+            let voter = remaining.min_by_key(|node_id| {
+                let is_staying =
+                    state.members.contains_key(node_id) && !state.draining.contains(node_id);
+                let shares_zone = voters
+                    .iter()
+                    .any(|voter| find_zone(voter) == find_zone(node_id));
+                (!is_staying, shares_zone, owners.contains(node_id))
+            });
+            voters.extend(voter);
+        }
+        let grace = if voters.len() == 1 {
             store_grace.min(SINGLE_VOTER_GRACE)
         } else {
             store_grace
         };
-        Self {
-            voters: candidates.into_iter().chain([state.coordinator]).collect(),
-            grace,
-        }
+        Self { voters, grace }
     }
 }
 

@@ -1,8 +1,9 @@
 //! Moves the replicas and owners of shards that need no repair.
 //!
-//! A move evens out the nodes' loads. Once they are even, swaps gather the same shards on the same nodes.
+//! A move separates a shard's replicas by zone, or else evens out the nodes' loads. Once those are even, swaps gather the
+//! same shards on the same nodes. No step undoes an earlier kind.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshdex_core::ShardId;
@@ -70,8 +71,45 @@ impl Planner<'_> {
             && self.input.usable_nodes.contains(&target)
             && (source != shard.owner || self.get_severity(target) == Severity::Healthy)
             && self.has_cache_space(&shard.condition, target);
-        is_possible.then_some(Replacement {
+        let replacement = is_possible.then_some(Replacement {
             replicas: &shard.replicas,
+            source,
+            target,
+        });
+        replacement.filter(|replacement| self.compare_zone_peers(replacement).is_le())
+    }
+
+    /// Compares the remaining replicas in the target's zone with those in the source's.
+    fn compare_zone_peers(&self, replacement: &Replacement<'_>) -> Ordering {
+        let count_peers =
+            |node_id| self.count_zone_peers(node_id, replacement.list_remaining_replicas());
+        count_peers(replacement.target).cmp(&count_peers(replacement.source))
+    }
+
+    /// Returns a move that takes one of a shard's replicas to a zone with fewer of them.
+    fn find_separating_move(
+        &self,
+        index_id: IndexId,
+        shard_id: ShardId,
+        shard: &StableShard,
+    ) -> Option<Move> {
+        let replicas = || shard.replicas.iter().copied();
+        let source = replicas().max_by_key(|&replica| {
+            (
+                self.count_zone_peers(replica, replicas()),
+                replica != shard.owner,
+            )
+        })?;
+        let is_target = |target: &NodeId| {
+            !self.get_severity(*target).is_unhealthy()
+                && self
+                    .find_replacement(shard, source, *target)
+                    .is_some_and(|replacement| self.compare_zone_peers(&replacement).is_lt())
+        };
+        let targets = self.input.usable_nodes.iter().copied().filter(is_target);
+        let target = targets.min_by_key(|&target| self.replica_loads.get_load(index_id, target))?;
+        Some(Move {
+            shard_id,
             source,
             target,
         })
@@ -83,10 +121,19 @@ impl Planner<'_> {
         }
         let index_id = index.index.id;
         let mut shards = self.collect_stable_shards(index);
+        if self.members.values().any(|member| member.zone.is_some()) {
+            for shard_id in shards.keys().copied().collect::<Vec<_>>() {
+                if let Some(step) =
+                    self.find_separating_move(index_id, shard_id, &shards[&shard_id])
+                {
+                    self.start_move(index, &mut shards, step);
+                }
+            }
+        }
         let mean_load = self
             .replica_loads
             .get_mean_load(index_id, &self.input.usable_nodes);
-        while let Some(first) = self.find_balancing_move(index_id, &shards, mean_load) {
+        while let Some(first) = self.find_balancing_move(index, &shards, mean_load) {
             self.start_move(index, &mut shards, first);
             // Shards that move between the same two nodes stay together.
             let Move { source, target, .. } = first;
@@ -107,15 +154,18 @@ impl Planner<'_> {
     /// Returns a move from the most loaded to the least loaded node that is possible.
     fn find_balancing_move(
         &self,
-        index_id: IndexId,
+        index: &IndexState,
         shards: &StableShards,
         mean_load: f64,
     ) -> Option<Move> {
+        let index_id = index.index.id;
         let get_load = |node_id: &NodeId| self.replica_loads.get_load(index_id, *node_id);
         let holders: BTreeSet<_> = shards.values().flat_map(|shard| &shard.replicas).collect();
         // A node without a surplus would later get a replica back from one whose shards are moving now.
         let mut sources: Vec<_> = holders.into_iter().copied().collect();
-        sources.retain(|source| get_load(source).0 as f64 > mean_load);
+        if shards.len() < index.shards.len() {
+            sources.retain(|source| get_load(source).0 as f64 > mean_load);
+        }
         sources.sort_by_cached_key(|&source| {
             let owner_load = self.owner_loads.get_load(index_id, source);
             (Reverse(get_load(&source)), owner_load)

@@ -18,7 +18,7 @@ use freshdex_core::service::IndexId;
 use self::loads::Loads;
 use self::overlaps::Overlaps;
 use super::health::Severity;
-use crate::catalog::{ClusterState, IndexState, NodeId, Placement, ShardKey};
+use crate::catalog::{ClusterState, IndexState, NodeDescriptor, NodeId, Placement, ShardKey};
 
 /// The most planning steps before a new index is announced. Any further move follows once its replicas serve.
 const MAX_INITIAL_STEP_COUNT: usize = 16;
@@ -70,6 +70,7 @@ pub(super) fn get_desired_replica_count(index: &IndexState, node_count: usize) -
 
 struct Planner<'a> {
     input: &'a PlacementInput<'a>,
+    members: &'a BTreeMap<NodeId, NodeDescriptor>,
     draining: &'a BTreeSet<NodeId>,
     /// It is the last choice as an owner, because its failure would stop all reads until its log has been taken over.
     coordinator: NodeId,
@@ -105,6 +106,7 @@ pub(super) fn update_placement(state: &mut ClusterState, input: &PlacementInput<
     };
     let mut planner = Planner {
         input,
+        members,
         draining,
         coordinator: *coordinator,
         node_count: members.len() - draining.len(),
@@ -158,15 +160,22 @@ struct IndexShape {
 impl Planner<'_> {
     fn advance_indexes(&mut self, indexes: &mut [&mut IndexState]) {
         // Each step covers all shards before the next, so that new standbys are spread around known owners.
-        let steps: [fn(&mut Self, &mut IndexState); 5] = [
+        let repair_steps: [fn(&mut Self, &mut IndexState); 2] = [
             |planner, index| planner.update_shards(index, Self::replace_owner),
             |planner, index| planner.update_shards(index, Self::adjust_standbys),
+        ];
+        let balancing_steps: [fn(&mut Self, &mut IndexState); 3] = [
             Self::balance_replicas,
             |planner, index| planner.update_shards(index, Self::balance_owner),
             Self::balance_owner_chain,
         ];
-        for step in steps {
+        for step in repair_steps {
             indexes.iter_mut().for_each(|index| step(self, index));
+        }
+        // A handover would add its pause of writes to that of a split.
+        for step in balancing_steps {
+            let unsplit_indexes = indexes.iter_mut().filter(|index| index.split.is_none());
+            unsplit_indexes.for_each(|index| step(self, index));
         }
     }
 
@@ -258,6 +267,17 @@ impl Planner<'_> {
         (self.input.get_severity)(node_id)
     }
 
+    /// Returns how many of `replicas`, other than the node itself, are in the zone of `node_id`.
+    fn count_zone_peers(
+        &self,
+        node_id: NodeId,
+        replicas: impl IntoIterator<Item = NodeId>,
+    ) -> usize {
+        let zone = &self.members[&node_id].zone;
+        let is_peer = |replica: &NodeId| *replica != node_id && self.members[replica].zone == *zone;
+        replicas.into_iter().filter(is_peer).count()
+    }
+
     fn is_departing(&self, placement: &Placement, node_id: NodeId) -> bool {
         placement.leaving == Some(node_id) || self.draining.contains(&node_id)
     }
@@ -298,9 +318,9 @@ impl Planner<'_> {
         })
     }
 
-    /// Returns the least loaded usable node without a replica; among equals, the one that has most in common with the
-    /// replicas. Only a shard without an owner goes to a node that is not known to have the space, which stale files may
-    /// occupy.
+    /// Returns a usable node without a replica: in another zone, then the least loaded, then the one that has most in
+    /// common with the replicas. Only a shard without an owner goes to a node that is not known to have the space, which
+    /// stale files may occupy.
     fn choose_new_node(
         &self,
         shape: &IndexShape,
@@ -320,6 +340,7 @@ impl Planner<'_> {
                 && (accepts_unhealthy || !self.get_severity(node_id).is_unhealthy())
                 && (ignores_space || self.has_cache_space(condition, node_id))
         });
+        let staying_replicas = self.list_staying_replicas(placement);
         candidates.min_by_key(|&node_id| {
             let (index_load, total_load) = self.replica_loads.get_load(shape.index_id, node_id);
             // An owner that ignored the other indexes' owners would make them move.
@@ -333,6 +354,7 @@ impl Planner<'_> {
             (
                 !self.has_cache_space(condition, node_id),
                 self.get_severity(node_id).is_unhealthy(),
+                self.count_zone_peers(node_id, staying_replicas.iter().copied()),
                 index_load,
                 owner_load,
                 Reverse(overlap),
@@ -432,7 +454,15 @@ impl Planner<'_> {
         if placement.list_replicas().filter(is_kept).count() >= shape.replica_count {
             placement.leaving = None;
             placement.standbys.retain(is_kept);
-            placement.standbys.truncate(shape.replica_count - 1);
+            while placement.standbys.len() >= shape.replica_count {
+                let standbys = placement.standbys.iter().copied();
+                let surplus = standbys.max_by_key(|&standby| {
+                    self.count_zone_peers(standby, placement.list_replicas())
+                });
+                placement
+                    .standbys
+                    .retain(|&standby| Some(standby) != surplus);
+            }
         }
     }
 }

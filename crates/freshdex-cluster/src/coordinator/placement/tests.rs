@@ -38,6 +38,7 @@ fn converge_placement(
                 id,
                 name: String::new(),
                 address: String::new(),
+                zone: None,
             },
         )
     };
@@ -128,6 +129,7 @@ fn lost_standbys_are_rebuilt_only_where_they_fit() {
                 id: NodeId(1),
                 name: String::new(),
                 address: String::new(),
+                zone: None,
             },
         );
         let input = PlacementInput {

@@ -21,9 +21,6 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use super::READ_BUFFER_BYTES;
 use crate::catalog::{NodeDescriptor, NodeId};
 
-/// Two nodes connect if their ranges overlap.
-const PROTOCOL_VERSIONS: RangeInclusive<u32> = 2..=2;
-
 /// The name in the certificate. It is never resolved.
 const SERVER_NAME: &str = "peer.freshdex.invalid";
 
@@ -44,6 +41,7 @@ struct Greeting {
 
 pub(super) struct Authenticator {
     member: NodeDescriptor,
+    /// Two nodes connect if their ranges of cluster versions overlap.
     versions: RangeInclusive<u32>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -109,12 +107,16 @@ async fn read_value<T: DeserializeOwned>(stream: &mut PeerStream) -> io::Result<
 }
 
 impl Authenticator {
-    pub(super) fn new(member: NodeDescriptor, secret: &[u8; 32]) -> Self {
+    pub(super) fn new(
+        member: NodeDescriptor,
+        secret: &[u8; 32],
+        versions: RangeInclusive<u32>,
+    ) -> Self {
         let (client, server) =
             create_tls_configs(secret).expect("every seed is a valid Ed25519 key");
         Self {
             member,
-            versions: PROTOCOL_VERSIONS,
+            versions,
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
         }
@@ -195,6 +197,7 @@ mod tests {
     use super::*;
     use crate::rpc::transport::split_stream;
 
+    const PROTOCOL_VERSIONS: RangeInclusive<u32> = 2..=2;
     const SERVER_ID: NodeId = NodeId(2);
 
     fn create_authenticator(id: NodeId, secret_byte: u8) -> Authenticator {
@@ -202,8 +205,9 @@ mod tests {
             id,
             name: "a".into(),
             address: String::new(),
+            zone: None,
         };
-        Authenticator::new(member, &[secret_byte; 32])
+        Authenticator::new(member, &[secret_byte; 32], PROTOCOL_VERSIONS)
     }
 
     /// Returns the client's and the server's result.

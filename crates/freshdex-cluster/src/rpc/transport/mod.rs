@@ -15,6 +15,7 @@ mod segments;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::Shutdown;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -78,11 +79,20 @@ impl Drop for Peer {
 }
 
 impl TcpNetwork {
-    pub fn new(member: NodeDescriptor, identity: &ClusterIdentity, threads: &Threads) -> Arc<Self> {
+    pub fn new(
+        member: NodeDescriptor,
+        identity: &ClusterIdentity,
+        supported_versions: RangeInclusive<u32>,
+        threads: &Threads,
+    ) -> Arc<Self> {
         let handles = Lane::ALL.map(|lane| threads.get_handle(lane.get_executor()).clone());
         Arc::new(Self {
             node_id: member.id,
-            authenticator: Arc::new(Authenticator::new(member, &identity.peer_secret)),
+            authenticator: Arc::new(Authenticator::new(
+                member,
+                &identity.peer_secret,
+                supported_versions,
+            )),
             handles,
             peers: RwLock::default(),
             node: Arc::default(),
