@@ -47,6 +47,8 @@ pub(super) struct Election {
     pub start_micros: u64,
     /// The other nodes that answered the pings.
     pub supporters: Vec<NodeId>,
+    /// The pings started early enough for every running node to answer.
+    pub has_awaited_pongs: bool,
 }
 
 /// Holds the [`Coordinator`] while this node is one.
@@ -390,6 +392,8 @@ impl Candidate {
         record.state.revision += 1;
         let state = Arc::new(record.apply_to_state(state));
         let send_time = context.lease_now;
+        let has_awaited_pongs = self.suspicion_time > Time::ZERO
+            && context.get_elapsed(self.suspicion_time) >= POLL_INTERVAL * 2;
         self.claim = Some(StoreTask::spawn(&self.host, |host| async move {
             let store = &host.control_store;
             if previous
@@ -408,6 +412,7 @@ impl Candidate {
                 send_time,
                 start_micros,
                 supporters,
+                has_awaited_pongs,
             })
         }));
     }

@@ -9,7 +9,7 @@ use super::health::Observation;
 use super::losses::Losses;
 use super::placement::get_desired_replica_count;
 use super::{NodeCondition, Report};
-use crate::catalog::{ClusterState, NodeId, ShardKey};
+use crate::catalog::{ClusterState, NodeDescriptor, NodeId, ShardKey};
 use crate::timings::TIMINGS;
 
 /// A member that is silent for this long is removed.
@@ -46,16 +46,16 @@ struct NodeTracker {
 }
 
 impl Membership {
-    /// `failed_node` is known to have been silent, and is removed unless it reports at once.
+    /// A member for which `has_failed` holds is known to have been silent, and is removed unless it reports at once.
     pub(super) fn new(
         now: Time,
         state: &ClusterState,
         cluster_size: usize,
-        failed_node: Option<NodeId>,
+        has_failed: impl Fn(&NodeDescriptor) -> bool,
         losses: Losses,
     ) -> Self {
         let create_tracker = |node_id: &NodeId| NodeTracker {
-            last_heard_time: if failed_node == Some(*node_id) {
+            last_heard_time: if has_failed(&state.members[node_id]) {
                 Time::ZERO
             } else {
                 now
@@ -300,7 +300,6 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::catalog::NodeDescriptor;
 
     const NOW: Time = Duration::from_secs(100);
 
@@ -339,7 +338,7 @@ mod tests {
             cluster_version: 2,
             ..ClusterState::default()
         };
-        let mut membership = Membership::new(NOW, &state, 1, None, Losses::default());
+        let mut membership = Membership::new(NOW, &state, 1, |_| false, Losses::default());
         for node_id in 0..node_count {
             assert!(membership.accept_report(NOW, &mut state, &create_report(node_id, 1, 2..=2)));
         }

@@ -53,7 +53,7 @@ use self::renewal::LeaseRenewal;
 use self::results::ResultRelay;
 use self::split::SplitTimers;
 use self::view::Routing;
-use crate::catalog::{ClusterState, NodeId, Placement, ShardKey};
+use crate::catalog::{ClusterState, NodeDescriptor, NodeId, Placement, ShardKey};
 use crate::flow::pacer::Pacer;
 use crate::replica::{OwnerReport, ReplicaState};
 use crate::rpc::Context;
@@ -109,6 +109,7 @@ impl Coordinator {
             previous,
             send_time,
             supporters,
+            has_awaited_pongs,
             ..
         } = election;
         let state = ClusterState::clone(&durable.state);
@@ -120,10 +121,17 @@ impl Coordinator {
         let failed_holder = replaced
             .map(|record| record.holder.id)
             .filter(|holder| !supporters.contains(holder));
+        let failed_zone =
+            failed_holder.and_then(|holder| state.members.get(&holder)?.zone.as_ref());
+        let has_failed = |member: &NodeDescriptor| {
+            let is_silent = member.id != context.node_id && !supporters.contains(&member.id);
+            let is_in_failed_zone = failed_zone.is_some() && member.zone.as_ref() == failed_zone;
+            failed_holder == Some(member.id)
+                || (is_in_failed_zone && is_silent && has_awaited_pongs)
+        };
         let cluster_size = durable.record.value.cluster_size;
         let last_publication = host.publication.read().clone().unwrap_or_default();
-        let mut membership =
-            Membership::new(context.now, &state, cluster_size, failed_holder, losses);
+        let mut membership = Membership::new(context.now, &state, cluster_size, has_failed, losses);
         // A released lease is claimed as soon as a quorum has answered.
         if !was_released {
             membership.record_unanswered_pings(&[&supporters[..], &[context.node_id]].concat());
