@@ -48,6 +48,15 @@ def list_detection_requests() -> Iterator[Request]:
     yield search_rows("first-value", {"match": {"d.f": "x"}})
 
 
+def list_wide_mapping_requests() -> Iterator[Request]:
+    values = [7, "text", 0.5, {"a": 1, "b": [True]}, [1, 2]]
+    yield create_index("wide", {})
+    yield index_rows("wide", [{f"f{i}": values[i % 5] for i in range(0, 200, step)} for step in [1, 7]])
+    for options in ["", "_source_includes=f7*,f133.a", "_source_excludes=f1*,f98.b"]:
+        for key in range(2):
+            yield Request("GET", f"/wide/_doc/{key}?{options}")
+
+
 def list_unmapped_searches() -> Iterator[Request]:
     queries: list[Json] = [{kind: {"absent": "x"}} for kind in ["term", "match", "match_phrase", "prefix"]]
     queries += [{"terms": {"absent": [1]}}, {"range": {"d.absent": {"gt": 1}}}, {"exists": {"field": "absent"}}]
@@ -199,6 +208,7 @@ def list_index_template_requests() -> Iterator[Request]:
 
 def list_catalog_cases() -> Iterator[Request]:
     yield from list_detection_requests()
+    yield from list_wide_mapping_requests()
     yield from list_unmapped_searches()
     yield from list_dynamic_template_requests()
     yield from list_mapping_updates()

@@ -19,7 +19,7 @@ pub enum MemberSelection {
 impl SourceFilter {
     /// Classifies the top-level member `name`.
     pub fn select_member(&self, name: &str) -> MemberSelection {
-        // A read calls this for every member of the schema, and most patterns differ from a name at their first byte.
+        // A read calls this for many members, and most patterns differ from a name at their first byte.
         let may_match = |pattern: &String| {
             pattern.starts_with('*')
                 || pattern

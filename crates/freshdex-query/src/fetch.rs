@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use freshdex_core::operation::MemberName;
 use freshdex_core::prefetch::{CACHE_LINE_BYTES, prefetch_line};
-use freshdex_core::schema::FieldKind;
 use freshdex_core::search::{Document, SourceFilter};
 use freshdex_core::source_filter::MemberSelection;
 use freshdex_core::{Result, RowId};
@@ -15,9 +14,6 @@ const SOURCE_CAPACITY_BYTES: usize = 1024;
 
 /// Beyond this many rows, the source buffer grows as needed.
 const MAX_RESERVED_ROW_COUNT: usize = 32;
-
-/// The name of each member of the schema, and how much of it a source filter keeps.
-type MemberSelections<'a> = SmallVec<[(&'a str, MemberSelection); 16]>;
 
 /// Returns the documents of `row_ids`, which a search at the snapshot's timestamp has returned.
 pub fn fetch_documents(
@@ -50,35 +46,23 @@ pub fn get_documents(
 
 /// Returns whether documents with `source_filter` contain a full vector.
 pub fn selects_vectors(snapshot: &Snapshot, source_filter: &SourceFilter) -> bool {
-    snapshot.get_schema().fields.iter().any(|field| {
-        matches!(field.kind, FieldKind::Vector { .. })
-            && source_filter.select_member(&field.name) != MemberSelection::Excluded
+    snapshot.get_vector_fields().iter().any(|&field_id| {
+        let name = &snapshot.get_schema().get_field(field_id).name;
+        source_filter.select_member(name) != MemberSelection::Excluded
     })
 }
 
 struct DocumentReader<'a> {
     source_filter: &'a SourceFilter,
-    members: MemberSelections<'a>,
     rows: RowReader<'a>,
 }
 
 impl<'a> DocumentReader<'a> {
     #[inline]
     fn new(snapshot: &'a Snapshot, source_filter: &'a SourceFilter) -> Self {
-        let names = snapshot
-            .get_schema()
-            .members
-            .iter()
-            .map(|member| member.name.as_str());
-        let members: MemberSelections = names
-            .map(|name| (name, source_filter.select_member(name)))
-            .collect();
-        let is_selected =
-            |member_id| members[usize::from(member_id)].1 != MemberSelection::Excluded;
         Self {
-            rows: RowReader::new(snapshot, is_selected, !source_filter.is_disabled),
+            rows: RowReader::new(snapshot, source_filter),
             source_filter,
-            members,
         }
     }
 
@@ -86,7 +70,7 @@ impl<'a> DocumentReader<'a> {
         json.push(b'{');
         for &(member_name, value) in row.members {
             let (name, selection) = match member_name {
-                MemberName::Mapped(member_id) => self.members[usize::from(member_id)],
+                MemberName::Mapped(member_id) => self.rows.select_member(member_id),
                 MemberName::Unmapped(name) => (name, self.source_filter.select_member(name)),
             };
             self.source_filter

@@ -13,6 +13,7 @@ use freshdex_core::{FieldId, Schema};
 use itertools::Itertools;
 
 use crate::directory::PresenceLayout;
+use crate::read::SourceLayout;
 
 pub type ColumnId = usize;
 pub type FamilyId = usize;
@@ -192,6 +193,7 @@ pub struct Layout {
     /// An upper bound of the JSON text of a row without a delta.
     pub max_small_source_bytes: usize,
     pub presence: PresenceLayout,
+    pub sources: SourceLayout,
 }
 
 /// What the versions of a schema so far have used of the limited families.
@@ -263,6 +265,7 @@ impl Layout {
         layout.connect_members(schema);
         layout.max_small_source_bytes = layout.bound_small_source(schema);
         layout.presence = PresenceLayout::new(&layout);
+        layout.sources = SourceLayout::new(&layout);
         layout
     }
 

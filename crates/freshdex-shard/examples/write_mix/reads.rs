@@ -3,6 +3,7 @@
 use std::hint::black_box;
 use std::ops::ControlFlow;
 
+use freshdex_core::search::SourceFilter;
 use freshdex_shard::{RowReader, Snapshot, hash_keyword};
 
 use crate::get_thread_cpu_time;
@@ -27,15 +28,15 @@ pub fn measure_reads(snapshot: &Snapshot, workload: &mut Workload) {
     };
     let keys: Vec<_> = (0..50_000).map(|_| workload.choose_key()).collect();
     let key_names: Vec<_> = keys.iter().map(|key| format!("listing-{key}")).collect();
-    let embedding = snapshot.get_schema().find_member("embedding");
+    let source_filter = SourceFilter {
+        excludes: vec!["embedding".into()],
+        ..SourceFilter::default()
+    };
     measure_read("get by key, without the vector", &key_names, |key| {
         let Some(row_id) = snapshot.find_row(key) else {
             return 0;
         };
-        let (reader, mut member_count) = (
-            RowReader::new(snapshot, |member_id| Some(member_id) != embedding, true),
-            0,
-        );
+        let (reader, mut member_count) = (RowReader::new(snapshot, &source_filter), 0);
         let outcome = reader.visit_rows(&[row_id], |row| {
             member_count = row.members.len();
             Ok(())

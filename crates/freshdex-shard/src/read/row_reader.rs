@@ -7,7 +7,9 @@
 use bumpalo::Bump;
 use freshdex_core::operation::{MemberDecoder, MemberName, SourceValue};
 use freshdex_core::schema::MemberId;
-use freshdex_core::{EntryId, Error, Result, RowId, Version};
+use freshdex_core::search::SourceFilter;
+use freshdex_core::source_filter::MemberSelection;
+use freshdex_core::{EntryId, Error, FieldId, Result, RowId, Version};
 use itertools::{EitherOrBoth, Itertools};
 use smallvec::{SmallVec, smallvec};
 
@@ -15,7 +17,8 @@ use super::Snapshot;
 use super::row::{Mirror, SourceMember, read_group, read_mirror, report_missing_entry};
 use crate::directory::{ColumnContent, UNLISTED_ATTRIBUTE_COUNT, hash_key};
 use crate::layout::{
-    DOCUMENT_VERSION_COLUMN, FamilyId, FieldTarget, IDENTITY_COLUMNS, STATE_COLUMN, UNMAPPED_FAMILY,
+    DOCUMENT_VERSION_COLUMN, FamilyId, FieldTarget, IDENTITY_COLUMNS, Layout, STATE_COLUMN,
+    UNMAPPED_FAMILY,
 };
 use crate::memory::prefetch_slices;
 use crate::stored::{Delta, StoredSource, StoredSources};
@@ -23,6 +26,9 @@ use crate::{Cell, KeywordId, MISSING_CELL};
 
 /// Rows whose cache misses overlap; their prefetched lines fit into the L1 cache.
 const BATCH_ROW_COUNT: usize = 20;
+
+/// The filter is applied to later members only if a row has them, so that a wide schema does not slow every read.
+const PRESELECTED_MEMBER_COUNT: usize = 32;
 
 const MAX_KEPT_ARENA_BYTES: usize = 64 << 10;
 
@@ -42,11 +48,56 @@ pub struct Row<'a> {
     pub members: &'a [(MemberName<'a>, SourceValue<'a>)],
 }
 
+/// The members of a layout by where they are read from.
+#[derive(Debug, Default)]
+pub struct SourceLayout {
+    groups: Vec<(FamilyId, SmallVec<[MemberId; 4]>)>,
+    /// The members whose mirror field is not a listed attribute.
+    unlisted_mirrors: Vec<MemberId>,
+    vector_fields: Vec<FieldId>,
+}
+
+impl SourceLayout {
+    pub(crate) fn new(layout: &Layout) -> Self {
+        let mut sources = Self::default();
+        for (member_id, member) in (0..).zip(&layout.members) {
+            match sources
+                .groups
+                .iter_mut()
+                .find(|(group, _)| *group == member.group)
+            {
+                Some((_, member_ids)) => member_ids.push(member_id),
+                None => sources.groups.push((member.group, smallvec![member_id])),
+            }
+            let target = member.mirror_field.map(|id| layout.get_field(id).target);
+            if !matches!(
+                target,
+                None | Some(FieldTarget::Attribute(UNLISTED_ATTRIBUTE_COUNT..))
+            ) {
+                sources.unlisted_mirrors.push(member_id);
+            }
+        }
+        let is_vector =
+            |&id: &FieldId| matches!(layout.get_field(id).target, FieldTarget::Vector { .. });
+        sources.vector_fields = (0..layout.fields.len() as FieldId)
+            .filter(is_vector)
+            .collect();
+        sources
+    }
+}
+
+impl Snapshot {
+    pub fn get_vector_fields(&self) -> &[FieldId] {
+        &self.get_layout().sources.vector_fields
+    }
+}
+
 /// Reads a selection of the members of rows. A group is read only if one of its members is selected.
 pub struct RowReader<'a> {
     snapshot: &'a Snapshot,
+    source_filter: &'a SourceFilter,
     /// By member id.
-    selection: SmallVec<[bool; 32]>,
+    selections: SmallVec<[MemberSelection; PRESELECTED_MEMBER_COUNT]>,
     /// Of the selected members, except for those in listed attributes.
     mirrors: SmallVec<[(MemberId, Mirror<'a>); 12]>,
     groups: SmallVec<[FamilyId; 12]>,
@@ -61,44 +112,56 @@ struct Payload<'a> {
 }
 
 impl<'a> RowReader<'a> {
-    pub fn new(
-        snapshot: &'a Snapshot,
-        is_selected: impl Fn(MemberId) -> bool,
-        includes_unmapped: bool,
-    ) -> Self {
-        let layout = snapshot.get_layout();
-        let member_ids = 0..layout.members.len() as MemberId;
-        let selection: SmallVec<[bool; 32]> = member_ids.clone().map(is_selected).collect();
-        let mut mirrors = SmallVec::new();
-        let mut groups = SmallVec::new();
-        let is_listed = |field_id| {
-            matches!(
-                layout.get_field(field_id).target,
-                FieldTarget::Attribute(UNLISTED_ATTRIBUTE_COUNT..)
-            )
-        };
-        for member_id in member_ids.filter(|&member_id| selection[usize::from(member_id)]) {
-            if !layout
-                .get_member(member_id)
-                .mirror_field
-                .is_none_or(is_listed)
-                && let Some(mirror) =
-                    Mirror::find(snapshot.get_schema(), snapshot.get_view(), member_id)
-            {
-                mirrors.push((member_id, mirror));
-            }
-            let group = layout.get_member(member_id).group;
-            if !groups.contains(&group) {
-                groups.push(group);
-            }
-        }
-        groups.extend(includes_unmapped.then_some(UNMAPPED_FAMILY));
-        Self {
+    pub fn new(snapshot: &'a Snapshot, source_filter: &'a SourceFilter) -> Self {
+        let (schema, layout) = (snapshot.get_schema(), snapshot.get_layout());
+        let first_members = schema.members.iter().take(PRESELECTED_MEMBER_COUNT);
+        let mut reader = Self {
             snapshot,
-            selection,
-            mirrors,
-            groups,
+            source_filter,
+            selections: first_members
+                .map(|member| source_filter.select_member(&member.name))
+                .collect(),
+            mirrors: SmallVec::new(),
+            groups: SmallVec::new(),
+        };
+        if source_filter.is_disabled {
+            return reader;
         }
+        for &member_id in &layout.sources.unlisted_mirrors {
+            if reader.is_selected(MemberName::Mapped(member_id))
+                && let Some(mirror) = Mirror::find(schema, snapshot.get_view(), member_id)
+            {
+                reader.mirrors.push((member_id, mirror));
+            }
+        }
+        for (group, member_ids) in &layout.sources.groups {
+            if member_ids
+                .iter()
+                .any(|&id| reader.is_selected(MemberName::Mapped(id)))
+            {
+                reader.groups.push(*group);
+            }
+        }
+        reader.groups.push(UNMAPPED_FAMILY);
+        reader
+    }
+
+    /// Returns the name of a member, and how much of it the source filter keeps.
+    #[inline]
+    pub fn select_member(&self, member_id: MemberId) -> (&'a str, MemberSelection) {
+        let Some(member) = self
+            .snapshot
+            .get_schema()
+            .members
+            .get(usize::from(member_id))
+        else {
+            return ("", MemberSelection::Excluded);
+        };
+        let selection = self.selections.get(usize::from(member_id)).copied();
+        (
+            &member.name,
+            selection.unwrap_or_else(|| self.source_filter.select_member(&member.name)),
+        )
     }
 
     /// Like [`Snapshot::find_row`], but loads the selected cells while it compares the key.
@@ -196,7 +259,7 @@ impl<'a> RowReader<'a> {
                 if let ColumnContent::Attribute(_) = column.content
                     && let Some(field_id) = column.field_id
                     && let Some(member_id) = view.get_layout().find_mirrored_member(field_id)
-                    && self.selection[usize::from(member_id)]
+                    && self.is_selected(MemberName::Mapped(member_id))
                     && let Some(value) = read_mirror(
                         self.snapshot.get_schema(),
                         (view, sources),
@@ -261,7 +324,7 @@ impl<'a> RowReader<'a> {
     fn is_selected(&self, name: MemberName<'_>) -> bool {
         match name {
             MemberName::Mapped(member_id) => {
-                self.selection.get(usize::from(member_id)) == Some(&true)
+                self.select_member(member_id).1 != MemberSelection::Excluded
             }
             MemberName::Unmapped(_) => self.groups.last() == Some(&UNMAPPED_FAMILY),
         }

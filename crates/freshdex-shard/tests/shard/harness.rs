@@ -308,7 +308,8 @@ pub fn read_source(snapshot: &Snapshot, row_id: RowId) -> Value {
 /// Returns the key and the content of an existing row.
 fn read_row(snapshot: &Snapshot, row_id: RowId) -> (String, Row) {
     let mut result = None;
-    let outcome = RowReader::new(snapshot, |_| true, true).visit_rows(&[row_id], |row| {
+    let source_filter = Default::default();
+    let outcome = RowReader::new(snapshot, &source_filter).visit_rows(&[row_id], |row| {
         let mut source = serde_json::Map::new();
         for &(name, value) in row.members {
             let name = match name {
