@@ -31,6 +31,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [earlier-cluster-runs](earlier-cluster-runs.md) | The full peak with 8 shards, its failures, and 2 to 100 nodes |
 | [cluster-stability](cluster-stability.md) | Keeping one slow or lost node from overloading the others |
 | [splits](splits.md) | Splitting shards online: the protocol, its invariants and crash points |
+| [growing-mappings](growing-mappings.md) | Adding fields without a freeze, and requests that meet a changed definition |
 
 ## Storage engine
 

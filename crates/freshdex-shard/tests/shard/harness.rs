@@ -34,7 +34,7 @@ pub fn create_padded_definition(
 ) -> Arc<IndexDefinition> {
     let mut body = json!({
         "settings": {"index.sort.field": sort_fields, "index.gc_deletes": format!("{DELETE_RETENTION_MILLIS}ms")},
-        "mappings": {"properties": {
+        "mappings": {"dynamic": false, "properties": {
             "category": {"type": "keyword"},
             "brand": {"type": "keyword", "copy_to": "labels"},
             "tags": {"type": "keyword", "copy_to": "labels"},

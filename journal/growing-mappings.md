@@ -1,0 +1,51 @@
+# Mappings that grow
+
+An index id used to name one immutable definition. Adding a field has to change it at the same point on every replica and in every
+replay, without pausing a shard that takes 150,000 writes/s. [docs/mappings.md](../docs/mappings.md) describes the behavior.
+
+## Where the layout changes
+
+| Option | Result |
+|---|---|
+| A logged freeze, after which the shard reopens | One flush per new field, so 1,000 fields write thousands of files |
+| A batch with the definition, logged by each owner | Shards change at different timestamps, so an atomic batch enters the new index on only some of them |
+| **Each batch logs its schema version** | No extra record and no freeze. The catalog keeps the schema's history, so the layout of any version follows from the newest definition |
+
+A gateway sends its batches of a new version to all shards until one is acknowledged, so all shards adopt the version at one timestamp.
+
+An older row stores an added member by name. Leaving it there would make every patch of that member rewrite all unmapped members, so the row's
+next change moves it. Two watermarks of `_seq_no` in the manifest tell which rows may need that, and the others pay one comparison.
+
+The coordinator merges mappings. With compare-and-swap by the gateways, each of *n* concurrent new fields would need up to *n* attempts.
+
+## Wrong guesses
+
+- A write could resolve an alias from the cached state, because the owner checks the definition's version. The simulation showed a gateway
+  and an owner that had both missed a swap: the write went to the old index after a read had seen the new one.
+- An array with mixed types is mapped by its first element. OpenSearch refuses it.
+- A field that no row has costs nothing. Each read applied its `_source` filter to every member of the schema, so 1,000 more members raised
+  a get from 13 to 36 µs. The filter is now applied to later members only if the row has them.
+
+## Measurements
+
+One node on 4 cores of a busy machine, with 2M rows, 150,000 writes/s and 1,500 searches/s, in two runs. No request was refused or failed.
+Latency is left out, because phases without any change missed the service levels too.
+
+| Change | Duration |
+|---|---|
+| `PUT _mapping` of a keyword, text, number or vector field | At most 0.19 s |
+| An alias swap | At most 0.16 s |
+| 1,000 writes with one new field each, from 8 clients | 83-84 s, and a median of 0.7 s each. The store gets 20-30 more PUT/s, on 420, and the cache 650 more files |
+
+With those 1,000 members, half of them text, the reference workload on 200,000 rows needs 12% more CPU time: a get 14 µs instead of 11, and a
+filter 141 µs instead of 110. Any member can then be in any of the shared groups, so a read checks all their stamps.
+
+CPU time from `scripts/compare-pipelines.sh`, as the median of three rounds. Freshdex's includes its idle cost while a change waits for the store.
+
+| Feature | 20,000 rows | OpenSearch | 1M rows | OpenSearch |
+|---|---|---|---|---|
+| New field by `PUT _mapping` | 3.9 ms | 29.7 ms | 3.9 ms | 28.5 ms |
+| New field by a write | 6.4 ms | 47.1 ms | 6.5 ms | 47.9 ms |
+| Alias swap | 3.6 ms | 12.4 ms | 3.3 ms | 12.1 ms |
+| Search through an alias | 0.19 ms | 3.6 ms | 0.23 ms | 2.9 ms |
+| `_stats` | 102 µs | 167 µs | 111 µs | 156 µs |
