@@ -39,6 +39,7 @@ impl PolicyArgs {
         override_limits(&mut options.text_index_limits, &self.text_index);
         override_limits(&mut options.attribute_index_limits, &self.attribute_index);
         override_limits(&mut options.vector_index_limits, &self.vector_index);
+        options.pack_limits.max_file_bytes /= scale_down;
         let stored = &mut options.stored_limits;
         stored.max_file_bytes /= scale_down;
         let free_bytes = &mut stored.free_disk_bytes;
