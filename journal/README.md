@@ -40,6 +40,8 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [row-directory](row-directory.md) | Attributes and versions in columns, and the apply path |
 | [large-rows](large-rows.md) | Patches that cost their own size, `noop`, and the limit of a merged row |
 | [unmapped-patches](unmapped-patches.md) | The cost of patching a short unmapped member |
+| [apply-cost](apply-cost.md) | Where the apply path spends its time, and which prefetches help |
+| [live-data](live-data.md) | Sparse fields, tables that shrink, and a deadline for deleted values |
 | [delete-expiry](delete-expiry.md) | A clock for deletes that does not jump |
 | [liveness](liveness.md) | A directory check or cached bitmaps, to tell live entries from dead ones |
 | [merge-policy](merge-policy.md) | Which files merge, and when |

@@ -44,3 +44,6 @@ of those threads' samples, because the noise of the total is larger than they ar
 |---|---|---|
 | Read the keyword hashes of a window's index keys in one loop | 7.1% | 5.6% |
 | Prefetch 32 bytes of a shorter key, which `memcmp` loads anyway | 2.7% | 1.8% |
+
+**On a quieter machine** (load average 32; 300,000 rows without vectors, three windows of 14 s, a build without LTO), the patch took 10.2, 9.4 and 11.1 µs with
+the note unmapped, and 9.5, 9.0 and 10.3 with it mapped. Both miss 8 µs. `apply` was 2.3-2.5 of that, flushes, merges and transfers 1.3-2.7, and `control` and `http` 5.7-6.0.
