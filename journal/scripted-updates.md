@@ -52,4 +52,4 @@ machine with a load average of about 100. Every run took exactly the units that 
 | Script | 76, 75, 101 ms | 111, 98, 340 ms | 38, 43, 26 µs |
 | Patch | 78, 81, 107 ms | 178, 175, 176 ms | 29, 25, 22 µs |
 
-The tails are the machine's, as the patches show. The profile is flat: the interpreter's loop has 2% of the samples, and all of apply 31%.
+The tails are the machine's: on an idle one, the p99 was 87-89 ms for the script and 86 ms for the patch. The profile is flat: the interpreter's loop has 2% of the samples, and all of apply 31%.

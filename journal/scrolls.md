@@ -35,3 +35,9 @@ once per batch, a `noop` writes nothing, and the result is an ordinary condition
 
 One batch of 1,000 rows in flight would give 12,500 rows/s at an 80 ms commit. Rounds of up to 8 batches, 25 ms apart, are estimated
 at twice that without a burst on the apply thread.
+
+## Against OpenSearch
+
+The first comparison had two ratios above a half: 0.76 for a point in time on 500,000 rows, and 0.67 for `_delete_by_query` on 20,000. It ran
+at a load average of up to 130, and merges that earlier features had caused could fall into a later one. With a forced merge before each
+feature, and no change to those paths, they were 0.18 and 0.26.

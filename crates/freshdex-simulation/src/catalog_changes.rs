@@ -150,7 +150,7 @@ pub async fn write_rows(
 }
 
 /// Treats the result of a request to a cached index as the REST layer does.
-async fn confirm_error<T>(
+pub(crate) async fn confirm_error<T>(
     node: &Node,
     index: &Index,
     result: Result<T, Error>,

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use freshdex_cluster::Node;
+use freshdex_core::catalog::CatalogChange;
 use freshdex_core::document::encode_document;
-use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::mapping::{SettingsUpdate, parse_index_definition};
 use freshdex_core::operation::{
     Condition, Extension, OperationKind, OperationResult, OperationStatus, ResultDetail,
     encode_operation,
@@ -24,12 +25,14 @@ use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use crate::catalog_changes::confirm_error;
 use crate::cluster::Cluster;
 use crate::workload::{CLIENT_TIMEOUT, read_keys};
 
 const INDEX_NAME: &str = "stock";
 const INITIAL_STOCK: u64 = 20;
 const PRODUCT_COUNT: usize = 5;
+const MAX_SPLIT_SHARD_COUNT: u32 = 4;
 const PAGE_SIZE: u32 = 2;
 /// The title changes too, so that the BM25 statistics of the shards move away from those of a snapshot.
 const SALE_SCRIPT: &str = "if (ctx._source.stock < 1) ctx.op = 'noop'; else { ctx._source.stock--; ctx._source.title += ' sold' }";
@@ -217,7 +220,7 @@ impl StockWorkload {
         })
     }
 
-    /// Starts two sellers and a scroller. They stop when the set is dropped.
+    /// Starts two sellers, a scroller and changes of the index. They stop when the set is dropped.
     pub fn start_clients(&self) -> JoinSet<()> {
         let mut clients = JoinSet::new();
         for is_seller in [true, true, false] {
@@ -235,7 +238,35 @@ impl StockWorkload {
                 }
             });
         }
+        clients.spawn(self.clone().change_index());
         clients
+    }
+
+    /// Splits the index and adds fields, without waiting for the answers.
+    async fn change_index(self) {
+        let random = &self.cluster.random;
+        for field_number in 0.. {
+            sleep(random.draw_duration(0..1500)).await;
+            let is_split = random.draw_bool(0.4);
+            let change = move |node: Arc<Node>| async move {
+                let index = node.find_index(INDEX_NAME).await?;
+                let shard_count = index.definition.get_shard_count();
+                if is_split && shard_count <= MAX_SPLIT_SHARD_COUNT {
+                    let settings = json!({"number_of_shards": 2 * shard_count}).to_string();
+                    let update = SettingsUpdate::parse_body(settings.as_bytes())?;
+                    return node.update_settings(INDEX_NAME, &update).await.map(drop);
+                }
+                let fields = json!({format!("copy{field_number}"): {"type": "long"}});
+                let mapping =
+                    json!({"properties": {"stock": {"type": "integer", "fields": fields}}});
+                let change = CatalogChange::MergeMappings {
+                    index_names: vec![INDEX_NAME.to_owned()],
+                    mappings_json: mapping.to_string(),
+                };
+                node.change_catalog(change).await
+            };
+            drop(self.cluster.choose_gateway().await.call_node(change));
+        }
     }
 
     async fn run_request(self, node: Arc<Node>, is_sale: bool) {
@@ -243,7 +274,8 @@ impl StockWorkload {
             self.ledger.lock().undecided_count += 1;
             let sell_units = async {
                 let index = node.find_cached_index(INDEX_NAME).await?;
-                node.write_batch(&index, encode_sale(&index)?).await
+                let result = node.write_batch(&index, encode_sale(&index)?).await;
+                confirm_error(&node, &index, result).await
             };
             let response = sell_units.await;
             self.ledger.lock().record_sale(response)
@@ -274,7 +306,8 @@ impl StockWorkload {
             random.choose_element(&[keyword_query, Query::MatchAll]),
             2 * PRODUCT_COUNT as u32,
         );
-        let pinned = node.get_service().pin_index(&index).await?;
+        let pinned = node.get_service().pin_index(&index).await;
+        let pinned = confirm_error(node, &index, pinned).await?;
         let searched = pinned.search(request.clone()).await?.hits;
         let mut scroll = pinned.open_scroll(request, true).await?;
         let mut scrolled = Vec::new();
