@@ -44,6 +44,11 @@ const STORE_PROXY_PORT: u16 = 14500;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Each node has store proxies of its own, because looking up the source would delay each of its many new connections.
+fn get_store_proxy_port(node: usize) -> u16 {
+    STORE_PROXY_PORT + 100 * (node as u16 + 1)
+}
+
 /// The shape of a [`Cluster`].
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -103,13 +108,25 @@ impl Cluster {
                 .clients
                 .push(Client::new(&url, None, cluster.options.request_timeout)?);
             cluster
-                .start_proxy(PEER_PROXY_PORT, PEER_PORT, node, Endpoint::Node(node))
+                .start_proxy(PEER_PROXY_PORT, PEER_PORT, node, None, Endpoint::Node(node))
                 .await?;
         }
         for store in 0..cluster.options.store_count {
             cluster
-                .start_proxy(STORE_PROXY_PORT, STORE_PORT, store, Endpoint::Store)
+                .start_proxy(STORE_PROXY_PORT, STORE_PORT, store, None, Endpoint::Store)
                 .await?;
+            for node in 0..cluster.options.node_count {
+                let source = Some(Endpoint::Node(node));
+                cluster
+                    .start_proxy(
+                        get_store_proxy_port(node),
+                        STORE_PORT,
+                        store,
+                        source,
+                        Endpoint::Store,
+                    )
+                    .await?;
+            }
         }
         cluster.start_stores().await?;
         Ok(cluster)
@@ -124,6 +141,7 @@ impl Cluster {
         port: u16,
         target_port: u16,
         index: usize,
+        source: Option<Endpoint>,
         destination: Endpoint,
     ) -> anyhow::Result<()> {
         if self.options.has_proxies {
@@ -134,6 +152,7 @@ impl Cluster {
             self.proxies.spawn(self.network.clone().run_proxy(
                 listener,
                 self.get_address(target_port, index),
+                source,
                 destination,
             ));
         }
@@ -152,8 +171,12 @@ impl Cluster {
 
     /// Returns the URLs under which nodes reach the stores.
     pub fn get_store_urls(&self) -> Vec<String> {
+        self.list_store_urls(STORE_PROXY_PORT)
+    }
+
+    fn list_store_urls(&self, proxy_port: u16) -> Vec<String> {
         let port = if self.options.has_proxies {
-            STORE_PROXY_PORT
+            proxy_port
         } else {
             STORE_PORT
         };
@@ -293,7 +316,8 @@ impl Cluster {
     /// Starts `node` if it is not running.
     pub fn start_node(&mut self, node: usize) -> anyhow::Result<()> {
         if !self.nodes.contains_key(&node) {
-            let command = self.build_node_command(node, &self.get_store_urls());
+            let command =
+                self.build_node_command(node, &self.list_store_urls(get_store_proxy_port(node)));
             let process = Process::spawn(command, &self.get_log_path(&format!("node-{node}")))?;
             self.network
                 .register_node(node, process.get_pid().context("a new process has no pid")?);

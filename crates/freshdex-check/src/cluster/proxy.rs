@@ -1,6 +1,6 @@
 //! Network faults without privileges: every peer and store connection passes through a TCP proxy.
 //!
-//! All nodes dial the same proxy of a destination, so the proxy identifies the source by finding the process that owns
+//! All nodes dial the same proxy of a peer, so the proxy identifies the source by finding the process that owns
 //! the connection's other socket in `/proc`. That scan is slow, and happens only while a link is cut.
 
 use std::collections::HashMap;
@@ -93,11 +93,12 @@ impl Network {
         self.node_pids.lock().insert(node, pid);
     }
 
-    /// Forwards the connections of `listener` to `target`, the address of `destination`.
+    /// Forwards the connections of `listener` to `target`, the address of `destination`. Without `source`, it is looked up.
     pub(super) async fn run_proxy(
         self: Arc<Self>,
         listener: TcpListener,
         target: SocketAddr,
+        source: Option<Endpoint>,
         destination: Endpoint,
     ) {
         let mut connections = JoinSet::new();
@@ -112,7 +113,7 @@ impl Network {
                 network: self.clone(),
                 ports: (source_address.port(), proxy_address.port()),
                 accept_time: Instant::now(),
-                source: OnceCell::new(),
+                source: OnceCell::new_with(source.map(Some)),
                 destination,
             };
             connections.spawn(connection.forward_connection(stream, target));
@@ -316,6 +317,7 @@ mod tests {
         tokio::spawn(network.clone().run_proxy(
             proxy,
             server.local_addr().unwrap(),
+            None,
             Endpoint::Store,
         ));
         (client, server.accept().await.unwrap().0)
