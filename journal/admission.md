@@ -29,7 +29,7 @@ Single runs on a machine with a load average of 30-130, so only the collapses ar
 | Before | 50,000-99,000 | 70-160 | Writes take 3-10 s |
 | Early shedding; the link throttles only its own gateway; verdicts after 2 s | 19,000-105,000, and almost none of 270,000 | 130-725 | **Worse.** The busiest link got a verdict, its clients moved to the next, and so on through all four nodes |
 | No link or PUT verdict while half of the gateways are overloaded | 52,000-93,000 | 57-135 | No verdict. Writes take 0.6 s while all gateways shed, but shedding ended whenever the window opened for 150 ms |
-| Shedding is held for 5 s | Not run here | | |
+| Shedding is held for 5 s | Not run here | | [performance.md](../docs/performance.md#overload) has the run on separate machines |
 
 - **A slow node fills the windows too.** The difference is the throughput, which then collapses. The first version compared it with an average that started at zero, so in the
   simulation a node with 300 ms of delay passed as an overload.
@@ -38,4 +38,9 @@ Single runs on a machine with a load average of 30-130, so only the collapses ar
 - **Which class yields to a link's queue?** Writes do unless the read lane has received more bytes than the write lanes. A fixed floor for the window, and the read window's
   occupancy, were rejected by calculation: each fits only one ratio of reads to writes.
 - **Which class yields to the processors?** Reads use most of an HTTP thread even in a write overload, so that share says nothing. Writes yield while their window is full, unless
-  the offered reads alone would need 80% of the thread.
+  the offered reads alone would need 80% of the thread. **Its gain is not measured**: the one machine was too busy, and on separate machines flushes were the limit.
+
+## Open
+
+- On separate machines, the served rate oscillates with a period of about 12 s, because memtable pressure falls in steps of a whole flush.
+- After a store stall, all gateways send their whole windows at once, and searches take up to 770 ms for 3 s. A slow start would probably help.

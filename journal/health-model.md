@@ -62,3 +62,16 @@ Wrong guesses that the simulation corrected:
 ## Open
 
 - A node that is slow only under load looks healthy without it, and relapses. Each relapse costs about 3 s, and doubles the time until the next.
+- **A standby's stream is one TCP connection.** At the full peak with 4 shards it needs about 20 MB/s. Between two VMs with a round trip of 50 ms under load it carried 13-23 MB/s, so
+  the standby stayed behind for minutes, and a kill of its owner stopped searches for 2.6 s. Catching up from the WAL, or over several connections, would avoid that.
+- During a load of 60M rows at the highest rate, a healthy standby got a verdict for its downloads, and in another an owner for its apply lag. Lag alone does not tell a slow node from the slowest of equals.
+
+## On real processes
+
+| Trial | Result |
+|---|---|
+| The coordinator's links fail 1.5 s apart, 3 nodes, 50 times | The majority wrote again within 1.3 s. From 0.6 s on, the isolated node was never green |
+| The coordinator is killed while another node is isolated, 5 nodes, 50 times | The same within 2.0 s |
+| 180 shards, SIGKILL of all 3 nodes | Green after 2.8 and 3.0 s, and after 18.1 s without their caches |
+| A full disk that also holds the log | **The node aborted**: the logger reports a failed write with `eprintln!`, which panics. The checker found this, and the simulation could not. The node with the full disk at the peak, before the fix, also ended after 8 s |
+| The checker's `degradation` scenario | At first, writes through healthy nodes took 300-500 ms. Its proxy read `/proc/net/tcp` for each new store connection, which took 200 ms |
