@@ -43,6 +43,8 @@ pub(crate) struct CongestionSample {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Congestion {
     pub chunk_limit: u32,
+    /// The download of a whole shard may be what delays commits.
+    pub limits_recovery: bool,
     /// The least pressure on this gateway's write windows.
     pub write_pressure: f32,
 }
@@ -50,6 +52,7 @@ pub(crate) struct Congestion {
 impl Congestion {
     pub(crate) const NONE: Self = Self {
         chunk_limit: MAX_CHUNK_LIMIT,
+        limits_recovery: false,
         write_pressure: 0.0,
     };
 
@@ -108,7 +111,8 @@ mod tests {
                 congestion,
                 Congestion {
                     chunk_limit,
-                    write_pressure
+                    write_pressure,
+                    ..Congestion::NONE
                 }
             );
         }

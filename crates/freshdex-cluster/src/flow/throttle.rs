@@ -20,6 +20,9 @@ const BASE_CHUNK_BYTES_PER_SECOND: f64 = 24e6;
 const SMALL_CHUNK_BYTES: usize = 128 << 10;
 const SMALL_CHUNKS_PER_CHUNK: usize = 4;
 
+/// While [`Congestion::limits_recovery`] is set. One chunk at a time could be slower than the owner replaces files.
+const LIMITED_RECOVERY_CHUNK_COUNT: u32 = 2;
+
 /// Divisible by every limit.
 const PERMIT_COUNT: u32 = 27_720;
 
@@ -119,7 +122,11 @@ impl TransferLimit {
             .permits
             .acquire_many(SMALL_CHUNKS_PER_CHUNK as u32)
             .await;
-        let permit_count = match self.throttle.get_congestion().chunk_limit {
+        let congestion = self.throttle.get_congestion();
+        let permit_count = match congestion.chunk_limit {
+            chunk_limit if congestion.limits_recovery && !self.is_paced => {
+                PERMIT_COUNT / chunk_limit.min(LIMITED_RECOVERY_CHUNK_COUNT)
+            }
             MAX_CHUNK_LIMIT => 0,
             chunk_limit => PERMIT_COUNT / chunk_limit,
         };
@@ -156,6 +163,29 @@ mod tests {
                 })
             });
             join_all(transfers).await;
+            assert_eq!(start_time.elapsed().as_secs(), expected_seconds);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_commits_limit_only_the_download_of_a_whole_shard() {
+        let throttle = Arc::new(TransferThrottle::new());
+        throttle.set_congestion(Congestion {
+            limits_recovery: true,
+            ..Congestion::NONE
+        });
+        for (limit, expected_seconds) in [
+            (TransferLimit::for_recovery(&throttle), 12),
+            (TransferLimit::for_background(&throttle), 8),
+        ] {
+            let start_time = Instant::now();
+            let transfer = || async { sleep(Duration::from_secs(1)).await };
+            join_all(
+                (0..24).map(|_| {
+                    limit.run_transfer(Direction::Download, SMALL_CHUNK_BYTES, transfer())
+                }),
+            )
+            .await;
             assert_eq!(start_time.elapsed().as_secs(), expected_seconds);
         }
     }

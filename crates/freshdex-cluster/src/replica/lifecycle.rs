@@ -324,6 +324,7 @@ impl Replica {
     pub(super) fn poll_replica(&mut self, context: &mut Context, is_housekeeping_due: bool) {
         match self.role {
             Role::New => self.start_role(context),
+            Role::Opening { .. } => context.record_standby_download(self.events.key.index_id),
             Role::Failed { retry_time } if context.now >= retry_time => self.start_role(context),
             Role::Standby { .. }
                 if self

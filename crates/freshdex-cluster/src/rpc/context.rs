@@ -54,6 +54,8 @@ pub(crate) struct Context {
     /// When this gateway last received more writes than the cluster took.
     pub(crate) last_overload_time: Option<Time>,
     last_congestion_time: Time,
+    /// Until then, this node downloads whole shards slowly.
+    download_backoff_end: Time,
     /// As of `last_congestion_time`.
     read_excess_bytes: i64,
 }
@@ -82,6 +84,7 @@ impl Context {
             paths: PeerPaths::default(),
             congestion: Congestion::NONE,
             last_overload_time: None,
+            download_backoff_end: Time::ZERO,
             last_congestion_time: Time::ZERO,
             read_excess_bytes: 0,
         }
@@ -205,6 +208,20 @@ impl Context {
             .is_some_and(|time| self.get_elapsed(time) < OVERLOAD_RETENTION)
     }
 
+    /// Notes that a standby of the index is opening. Its download can saturate the store, which no ping shows, so it
+    /// backs off while the index's writes commit slowly.
+    pub(crate) fn record_standby_download(&mut self, index_id: IndexId) {
+        const MAX_COMMIT_DELAY: Duration = Duration::from_millis(400);
+        const BACKOFF_PERIOD: Duration = Duration::from_secs(3);
+        let publication = self.get_publication(index_id);
+        let commit_delay = publication
+            .highest_prepare_timestamp
+            .duration_since(publication.read_timestamp);
+        if publication.is_writable && commit_delay > MAX_COMMIT_DELAY {
+            self.download_backoff_end = self.now + BACKOFF_PERIOD;
+        }
+    }
+
     pub(crate) fn update_congestion(
         &mut self,
         throttle: &TransferThrottle,
@@ -225,6 +242,7 @@ impl Context {
                 is_dominated_by_reads: self.read_excess_bytes > previous_excess_bytes,
             };
             self.congestion.record_sample(sample);
+            self.congestion.limits_recovery = self.now < self.download_backoff_end;
             throttle.set_congestion(self.congestion);
         }
     }
