@@ -321,7 +321,11 @@ async fn patch_does_not_copy_a_bit_that_flips_in_the_cache() -> Result<()> {
     let cluster_directory = options.directory.clone();
     let cluster = Cluster::start(options).await?;
     let client = &cluster.get_clients()[0].clone();
-    create_index(client).await?;
+    // Unmapped members share a group, so a patch of `views` reads `payload`.
+    let definition = json!({"settings": {"number_of_shards": 1}, "mappings": {"dynamic": false}});
+    client
+        .send_request(Method::PUT, "/items", definition)
+        .await?;
     let old_documents = write_rounds(client).await?;
     flip_cached_bit(&cluster_directory)?;
 
