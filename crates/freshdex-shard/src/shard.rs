@@ -120,7 +120,7 @@ impl ShardOpener {
         let row_segments = table.families[ROWS_FAMILY]
             .files
             .iter()
-            .map(|file| file.open_row_records(&*store));
+            .map(|file| file.open_resident_row_records(&*store));
         let records = StoredRecords::locate_newest_records(
             row_segments.collect(),
             manifest.flushed.version,

@@ -16,7 +16,7 @@ use crate::ordered::{OrderedSegment, OrderedSource};
 use crate::pack::{OpenedPacks, UnpackedStore, open_packs};
 use crate::sources::Source;
 use crate::stored::{StoredSegment, StoredSource, SymbolTable};
-use crate::{FileContent, FileReference, FileStore, TableManifest};
+use crate::{FileContent, FileReference, FileStore, Priority, TableManifest};
 
 #[derive(Clone)]
 pub struct TableFile {
@@ -43,6 +43,17 @@ impl TableFile {
             StoredSegment::open,
         );
         result.map_or_else(|_| segment.clone(), Arc::new)
+    }
+
+    /// Like [`Self::open_row_records`], for reads in row order. Other files give up their memory while the result exists.
+    pub fn open_resident_row_records(&self, store: &dyn FileStore) -> Arc<StoredSegment> {
+        let segment = self.open_row_records(store);
+        if let Some(page_cache) = store.get_page_cache()
+            && !self.description.is_packed()
+        {
+            page_cache.add_regions(&[(Priority::RowRecords, segment.get_payload_region())]);
+        }
+        segment
     }
 }
 

@@ -48,6 +48,8 @@ const NOTHING_PAGED: u8 = u8::MAX;
 /// The content of a region, in descending order of reads per byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
+    /// Only while a shard opens, which reads each of their pages many times.
+    RowRecords,
     /// Attribute and vector indexes, and the tables that locate payloads.
     Index,
     TextIndex,
@@ -131,9 +133,13 @@ impl PageCache {
 
     /// Tracks the regions of newly opened `files`, and loads those that fit.
     pub(crate) fn add_files(&self, files: &[&FileContent]) {
-        let list_regions = || files.iter().flat_map(|file| file.list_queried_regions());
+        let regions = files.iter().flat_map(|file| file.list_queried_regions());
+        self.add_regions(&regions.collect::<Vec<_>>());
+    }
+
+    pub(crate) fn add_regions(&self, regions: &[(Priority, &Arc<Region>)]) {
         let mut state = self.state.lock();
-        for (priority, region) in list_regions() {
+        for &(priority, region) in regions {
             state.added_count += 1;
             let key = (priority, Reverse(state.added_count));
             let entry = Entry {
@@ -146,7 +152,7 @@ impl PageCache {
         }
         self.enforce_budget(&mut state);
         drop(state);
-        for (_, region) in list_regions().filter(|(_, region)| !region.is_paged()) {
+        for (_, region) in regions.iter().filter(|(_, region)| !region.is_paged()) {
             region.load_pages(0..region.get_size_bytes());
         }
     }
