@@ -74,7 +74,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.class }} p99 is {{ $value | humanizeDuration }}"
-          action: Check CPU, merge lag, and whether the cache files fit in memory.
+          action: Check CPU, merge lag, and whether freshdex_paged_file_bytes is above zero.
 
       - alert: FreshdexMergeLagHigh
         expr: max by (index) (freshdex_shard_merge_lag_seconds) > 120

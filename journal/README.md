@@ -47,6 +47,8 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [merge-policy](merge-policy.md) | Which files merge, and when |
 | [file-bytes](file-bytes.md) | Halving the bytes that flushes and merges write |
 | [footprint](footprint.md) | Bytes per row |
+| [paging](paging.md) | Tables that are larger than memory |
+| [packs](packs.md) | One object for a small flush |
 | [attribute-indexes](attribute-indexes.md) | Which attributes get an ordered index |
 
 ## Search
