@@ -37,8 +37,9 @@ Single runs on a machine with a load average of 30-130, so only the collapses ar
 - **A refused body still crosses the link.** At three times the capacity, refused bodies took over half of a node's 50 MB/s, so no controller can serve 90% there.
 - **Which class yields to a link's queue?** Writes do unless the read lane has received more bytes than the write lanes. A fixed floor for the window, and the read window's
   occupancy, were rejected by calculation: each fits only one ratio of reads to writes.
-- **Which class yields to the processors?** Reads use most of an HTTP thread even in a write overload, so that share says nothing. Writes yield while their window is full, unless
-  the offered reads alone would need 80% of the thread. **Its gain is not measured**: the one machine was too busy, and on separate machines flushes were the limit.
+- **Which class yields to the processors?** Reads do. The opposite was built (`2aa0da0`) and **removed**: a full write window shrank while reads waited over 10 ms for their thread,
+  unless they alone needed 80% of it. A smaller window stays full, and reads that need 70% of the threads keep waiting, so it sank to its floor. One saturated node then served
+  65,000-81,000 of 400,000 writes/s. The price is that a write overload which saturates the processors sheds searches.
 
 ## Open
 

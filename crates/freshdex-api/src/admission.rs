@@ -26,8 +26,6 @@ const WINDOW_DURATION: Duration = Duration::from_millis(200);
 const BURST_TOLERANCE: Duration = Duration::from_secs(2);
 /// Shedding ends after a window in which at most one of this many reads was refused.
 const NEGLIGIBLE_REFUSAL_DIVISOR: u32 = 50;
-/// Reads that need a larger part of a thread overload it, whatever the writes need.
-const MAX_READ_UTILIZATION: f64 = 0.8;
 
 pub struct ReadAdmission {
     origin: Instant,
@@ -47,22 +45,9 @@ pub struct ReadAdmission {
 struct Window {
     pass_time: Duration,
     long_pass_time: Duration,
-    squared_pass_seconds: f64,
     read_time: Duration,
     admitted_count: u32,
     refused_count: u32,
-}
-
-impl Window {
-    /// Returns how long a read has waited on average, unless there was none or they overload the thread by themselves.
-    fn find_read_delay(&self, elapsed: Duration) -> Option<Duration> {
-        let offered_count = self.admitted_count + self.refused_count;
-        let offered_time = self.read_time.checked_div(self.admitted_count)? * offered_count;
-        // A read arrives during a pass with a probability of its duration, and waits about as long.
-        let delay_seconds = self.squared_pass_seconds / elapsed.as_secs_f64();
-        (offered_time < elapsed.mul_f64(MAX_READ_UTILIZATION))
-            .then(|| Duration::from_secs_f64(delay_seconds))
-    }
 }
 
 impl ReadAdmission {
@@ -91,14 +76,12 @@ impl ReadAdmission {
         Ok(())
     }
 
-    /// Records a pass of `duration` that has ended at `now`. At the end of a window, returns the delay that other work
-    /// has caused for reads.
-    pub fn finish_pass(&mut self, now: Instant, duration: Duration) -> Option<Duration> {
+    /// Records a pass of `duration` that has ended at `now`.
+    pub fn finish_pass(&mut self, now: Instant, duration: Duration) {
         let now = now - self.origin;
         self.pass_read_count = 0;
         self.pass_read_limit = READ_TIME_PER_PASS.max(duration / 4);
         self.window.pass_time += duration;
-        self.window.squared_pass_seconds += duration.as_secs_f64().powi(2);
         self.window.long_pass_time += if duration > LONG_PASS_DURATION {
             duration
         } else {
@@ -106,7 +89,7 @@ impl ReadAdmission {
         };
         let elapsed = now - self.window_start_time;
         if elapsed < WINDOW_DURATION {
-            return None;
+            return;
         }
         let window = std::mem::take(&mut self.window);
         self.window_start_time = now;
@@ -128,7 +111,6 @@ impl ReadAdmission {
         if self.is_shedding && !was_shedding {
             tracing::warn!("an HTTP thread is overloaded and sheds reads");
         }
-        window.find_read_delay(elapsed)
     }
 }
 

@@ -155,13 +155,10 @@ pub async fn run_worker(
             .server
             .busy_nanos
             .fetch_add(duration.as_nanos() as u64, Relaxed);
-        let read_delay = worker
+        worker
             .admission
             .borrow_mut()
             .finish_pass(start_time + duration, duration);
-        if let Some(read_delay) = read_delay {
-            worker.server.api.service.record_read_delay(read_delay);
-        }
         scheduler.register_waker(context.waker());
         Poll::Pending
     });

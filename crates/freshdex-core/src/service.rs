@@ -110,9 +110,6 @@ pub trait Service: Send + Sync + 'static {
 
     async fn list_indexes(&self) -> Result<Vec<Index>>;
 
-    /// Reports how long reads have waited for a thread that they would not saturate by themselves.
-    fn record_read_delay(&self, _delay: std::time::Duration) {}
-
     /// Fails if [`Self::write_batch`] would refuse about `size_bytes` now, so that a refusal need not cost a parse.
     fn check_write_admission(&self, _index: &Index, _size_bytes: usize) -> Result<()> {
         Ok(())

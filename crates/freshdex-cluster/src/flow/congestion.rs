@@ -1,4 +1,4 @@
-//! Keeps the queues on this node's network link and processors short.
+//! Keeps the queue on this node's network link short.
 //!
 //! TCP shares a saturated link equally among connections. File chunks and WAL PUTs have one each, so they would starve
 //! the single connections of replication and queries: standbys would fall behind, and leave the node more work. While
@@ -15,25 +15,16 @@ const TRANSFER_TARGET_DELAY: Duration = Duration::from_millis(20);
 /// Above this queueing delay, the write window shrinks by about a quarter.
 const WRITE_TARGET_DELAY: Duration = Duration::from_millis(40);
 
-/// While writes overload the node, the window also shrinks if reads wait longer than this for their thread.
-const READ_TARGET_DELAY: Duration = Duration::from_millis(10);
-
-/// Leaves 1.5 MiB in flight, because another process may be what delays the reads.
-const MAX_PRESSURE_FOR_READS: f32 = 0.6;
-
 /// Leaves 256 KiB in flight.
 const MAX_PRESSURE: f32 = 0.78;
 
 /// Keeps flushes and merges going while reads saturate the link, because their backlog would throttle writes.
 const MIN_CHUNK_LIMIT_BESIDE_READS: u32 = 3;
 
-/// The state of the node during one interval.
+/// The state of the link during one interval.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct CongestionSample {
     pub queueing_delay: Duration,
-    pub read_delay: Duration,
-    /// The gateway receives more writes than the cluster takes.
-    pub is_overloaded: bool,
     /// A standby waits for its stream, whose one connection carries a window per round trip.
     pub has_stream_backlog: bool,
     /// Peers have sent more bytes for reads than for writes. Fewer writes would then only make room for more reads.
@@ -69,23 +60,11 @@ impl Congestion {
             1
         };
         self.chunk_limit = chunk_limit.clamp(min_chunk_limit, MAX_CHUNK_LIMIT);
-        let mut headroom_factor = match sample.queueing_delay {
+        let headroom_factor = match sample.queueing_delay {
             delay if delay <= TRANSFER_TARGET_DELAY || sample.is_dominated_by_reads => 1.1,
             delay if delay <= WRITE_TARGET_DELAY => 1.03,
             _ => 0.9,
         };
-        // Small steps keep the processors nearly busy.
-        if sample.is_overloaded && !sample.read_delay.is_zero() {
-            let delay_ratio = sample.read_delay.div_duration_f32(READ_TARGET_DELAY);
-            let min_factor = if self.write_pressure < MAX_PRESSURE_FOR_READS {
-                0.95
-            } else {
-                1.0
-            };
-            headroom_factor = (1.02 - 0.02 * delay_ratio)
-                .max(min_factor)
-                .min(headroom_factor);
-        }
         self.write_pressure =
             (1.0 - (1.0 - self.write_pressure) * headroom_factor).clamp(0.0, MAX_PRESSURE);
     }
@@ -115,20 +94,6 @@ mod tests {
                     ..Congestion::NONE
                 }
             );
-        }
-    }
-
-    #[test]
-    fn waiting_reads_throttle_writes_only_during_an_overload() {
-        for (is_overloaded, expected_pressures) in [(false, 0.0..=0.0), (true, 0.6..=0.62)] {
-            let mut congestion = Congestion::NONE;
-            let sample = CongestionSample {
-                read_delay: 5 * READ_TARGET_DELAY,
-                is_overloaded,
-                ..CongestionSample::default()
-            };
-            (0..50).for_each(|_| congestion.record_sample(sample));
-            assert!(expected_pressures.contains(&congestion.write_pressure));
         }
     }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use freshdex_wal::store::PacingRate;
 use parking_lot::Mutex;
@@ -38,8 +37,6 @@ pub(crate) struct TransferThrottle {
     /// Indexed by [`Direction`].
     permits: [Semaphore; 2],
     congestion: Mutex<Congestion>,
-    /// The longest that was reported since the last congestion sample.
-    read_delay_micros: AtomicU64,
     chunk_bytes_per_second: AtomicU64,
 }
 
@@ -48,22 +45,12 @@ impl TransferThrottle {
         Self {
             permits: std::array::from_fn(|_| Semaphore::new(PERMIT_COUNT as usize)),
             congestion: Congestion::NONE.into(),
-            read_delay_micros: AtomicU64::new(0),
             chunk_bytes_per_second: AtomicU64::new(BASE_CHUNK_BYTES_PER_SECOND as u64),
         }
     }
 
     pub(crate) fn set_congestion(&self, congestion: Congestion) {
         *self.congestion.lock() = congestion;
-    }
-
-    pub(crate) fn record_read_delay(&self, delay: Duration) {
-        self.read_delay_micros
-            .fetch_max(delay.as_micros() as u64, Relaxed);
-    }
-
-    pub(crate) fn take_read_delay(&self) -> Duration {
-        Duration::from_micros(self.read_delay_micros.swap(0, Relaxed))
     }
 
     /// Each level of backlog doubles the rate of background chunks.
@@ -138,6 +125,8 @@ impl TransferLimit {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::future::join_all;
     use tokio::time::{Instant, sleep};
 

@@ -267,10 +267,6 @@ impl Service for Gateway {
         Ok(self.submit_write(index, Some(shards)).await?.results)
     }
 
-    fn record_read_delay(&self, delay: Duration) {
-        self.replicas.transfer_throttle.record_read_delay(delay);
-    }
-
     fn check_readiness(&self) -> Result<()> {
         self.coordinator.check_health(|_| true)
     }

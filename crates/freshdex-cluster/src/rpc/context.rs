@@ -236,8 +236,6 @@ impl Context {
             self.read_excess_bytes = self.endpoint.network.get_read_excess_bytes();
             let sample = CongestionSample {
                 queueing_delay,
-                read_delay: throttle.take_read_delay(),
-                is_overloaded: self.is_overloaded(),
                 has_stream_backlog: has_stream_backlog(self),
                 is_dominated_by_reads: self.read_excess_bytes > previous_excess_bytes,
             };
