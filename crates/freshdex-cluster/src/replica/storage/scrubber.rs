@@ -17,6 +17,8 @@ const DELAY_BEFORE_PASS: Duration = Duration::from_secs(30);
 /// For all replicas of a node together.
 const BYTES_PER_SECOND: f64 = (32 << 20) as f64;
 const STEP_BYTES: usize = 4 << 20;
+/// The cost of a small file is its wake-ups, and a node with many indexes has thousands of them.
+const MIN_STEP_DELAY: Duration = Duration::from_millis(20);
 
 /// Ends at the first corrupt file, after which the replica is opened again.
 pub(crate) async fn scrub_files(events: EventSender, storage: Weak<ReplicaStorage>) {
@@ -55,7 +57,7 @@ async fn scrub_file(
             Some(extended_checksum) => checksum = extended_checksum,
             None => return Ok(()),
         }
-        host.runtime.sleep(delay).await;
+        host.runtime.sleep(delay.max(MIN_STEP_DELAY)).await;
     }
     file.verify_checksum(file.size_bytes, checksum)
 }
