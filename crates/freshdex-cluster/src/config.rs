@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use freshdex_shard::ShardOptions;
 
-use crate::catalog::SUPPORTED_CLUSTER_VERSIONS;
+/// The cluster versions at which this release can be a member.
+pub(crate) const SUPPORTED_CLUSTER_VERSIONS: RangeInclusive<u32> = 2..=2;
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {

@@ -8,11 +8,9 @@ use freshdex_core::{Error, Result, ShardId};
 use freshdex_shard::FileReference;
 use freshdex_wal::{LogContent, Store, read_log};
 
-use crate::catalog::{
-    ClusterIdentity, DurableState, IndexState, LEASE_PATH, SUPPORTED_CLUSTER_VERSIONS, ShardKey,
-    load_state,
-};
+use crate::catalog::{ClusterIdentity, DurableState, IndexState, LEASE_PATH, ShardKey, load_state};
 use crate::commit::record::decode_log;
+use crate::config::SUPPORTED_CLUSTER_VERSIONS;
 use crate::replica::log_check::{LogRequirements, ReplicaPosition};
 use crate::replica::storage::files::verify_stored_file;
 use crate::replica::storage::manifest::{Manifest, ManifestObject};

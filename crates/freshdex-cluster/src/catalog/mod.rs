@@ -15,7 +15,5 @@ pub(crate) use self::persistence::{
 };
 pub(crate) use self::progress::{IndexPublication, Watermark};
 pub(crate) use self::split::{Split, SplitPhase};
-pub(crate) use self::state::{
-    ClusterState, INDEXES_DIRECTORY, IndexState, Placement, SUPPORTED_CLUSTER_VERSIONS, ShardKey,
-};
+pub(crate) use self::state::{ClusterState, INDEXES_DIRECTORY, IndexState, Placement, ShardKey};
 pub use self::state::{NodeDescriptor, NodeId};

@@ -22,7 +22,8 @@ use super::format::{
     LeaseRecord, LeaseRecordV1, ObjectId, StateReference, StoredCatalog, StoredState,
 };
 use super::state::INDEX_IDS_PER_INCARNATION;
-use super::{ClusterState, INDEXES_DIRECTORY, SUPPORTED_CLUSTER_VERSIONS};
+use super::{ClusterState, INDEXES_DIRECTORY};
+use crate::config::SUPPORTED_CLUSTER_VERSIONS;
 
 pub(crate) const LEASE_PATH: &str = "cluster/state";
 const STATES_DIRECTORY: &str = "states";

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 
 use freshdex_core::ShardId;
@@ -18,9 +18,6 @@ use super::Split;
 
 /// The directory that holds every index's objects.
 pub(crate) const INDEXES_DIRECTORY: &str = "indexes";
-
-/// The cluster versions at which this release can be a member.
-pub(crate) const SUPPORTED_CLUSTER_VERSIONS: RangeInclusive<u32> = 2..=2;
 
 /// The distance between the first index ids of two incarnations.
 pub(super) const INDEX_IDS_PER_INCARNATION: u64 = 1_000_000;
