@@ -54,11 +54,28 @@ tasks per shard looked for a job every 50 ms. Busy cores per node, on a machine 
 |---|---|---|
 | A timer per replica, 1 s after 3 s without work; deltas; no planning while nothing changes | 0.07; 0.13 | 1.0-1.1; write p99 3.5 s |
 | Backoff from 100 ms to 1.6 s; health and backlog checks skip settled replicas | 0.05; 0.08 | **Collapsed**: a quarter refused, nodes removed |
+| Intervals that grow with the unsettled replicas | 0.03; 0.05 | 0.8-0.9; 0.7% refused in 10 minutes. On machines of their own, none |
 
 The collapse sustained itself: slow writes left all replicas unsettled, and their 25 ms timers kept the control thread saturated. The intervals now grow with
 the number of unsettled replicas, except for a replica that receives many bytes.
 
+Indexes with data still idled at 0.12-0.16 cores two minutes after 10 minutes of writes. With at most 50 scrubbed files a second it was 0.05-0.07, but after only 30 s of writes,
+so the two runs do not isolate that change.
+
 Not built: no timer at all for an idle shard. A new coordinator, a lost message and an aging run would each need their own wake-up.
+
+## Thirty-two machines
+
+`docs/performance.md` has the run. The control threads took 8.4 cores for 1,000,000 writes/s, with 66,000 messages a second in the write lane and 30,000 for coordination. That is 8.4 µs per write,
+against 9.2 µs on 8 machines before these changes. The changes' CPU time on 8 nodes was not measured: other work made the local runs useless.
+
+One owner's memtables reached 1.2 GiB while its flushes used 0.2 cores and it sent 100-120 MB/s, so its uploads probably limited it. Its searches then took 2.5 times the CPU time.
+Moving such a shard to its standby is open.
+
+## Zones
+
+A lost zone with the coordinator delayed searches by 1.7-2.0 s in the simulation, because the other node's timeout started with the election. The new coordinator now removes
+the nodes of that zone that have not answered its pings: under 1.5 s, as for the coordinator alone. Without the coordinator, writes wait 1.3-1.4 s and searches 36 ms.
 
 ## Cluster version
 
