@@ -20,4 +20,5 @@ that has separate files packs only flushes of up to 2 MiB, so the reference work
 eight packs as further sources of each index; that cost to queries was not measured.
 
 ## Result
-RESULT
+500 indexes at 2 rows/s have about 5 files per replica after 10 minutes, and send 1,200 PUT/s for 1,000 single writes a second. They upload 4 to 10 MB/s.
+The merge planner and the shard statistics still visit every packed file at each housekeeping step, which a profile shows as the largest cost of such a node.

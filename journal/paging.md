@@ -16,7 +16,8 @@ A node of 8 GiB with 14.7 GB of rows served nothing. Each page fault read 4 to 5
   regions: 74 MB/s of reads and a get p50 of 1.5 ms, against 804 MB/s and 146 ms for the earlier build with vectors and notes evicted. Under real
   reclaim at 300 to 500 MB/s, the kernel evicted indexes between two references, and the thread fell behind on its own faults. The full peak at 16 GiB
   served 8,000 of 15,000 searches/s, and a node's query threads took 30,000 to 500,000 major faults in 150 s. With `mlock`, one node at the same
-  share of the load took 1,400. References remain the fallback for a process without `RLIMIT_MEMLOCK`.
+  share of the load took 1,400. References remain the fallback for a process that may not lock memory, and **that still fails**: on
+  8 GiB it read 830 MB/s and served 57 of 10,000 writes/s. Untried: a far larger reserve, or random-access advice on resident regions too.
 - **Locked pages leave `Active(file)` and `Inactive(file)`**, so locking halved the measured capacity: 5.1 GB were resident instead of 10.1.
 - **Locked indexes starved the opening of a shard.** It reads 1.2 GB of row records in row order, and had 0.7 GB of page cache. On 8 GiB it read
   1.2 GB/s for over 7 minutes without finishing. Row records now have the highest priority while a shard opens.
@@ -24,7 +25,7 @@ A node of 8 GiB with 14.7 GB of rows served nothing. Each page fault read 4 to 5
   on a busy machine. It is kept for its order of eviction, whose gain was not measured by itself.
 
 ## What limits it
-At 16 GiB, a replica of 15M rows keeps its indexes, its text and part of its notes. Its share of the peak needs 40,000 to 50,000 reads/s, about the
-limit of a disk with one queue. The query threads then take 2.5 cores, about half of that in `madvise`. A `knn` search reads 30 to 45 pages.
+At 16 GiB, a replica of 15M rows keeps its indexes, its text and part of its notes. Its share of the peak needs 30,000 reads/s in the cluster. A single node with
+the same rates, which ranks all k neighbors itself, needs 40,000 to 50,000, about the limit of its disk. The query threads then take 2.5 cores, about half of that in `madvise`. A `knn` search reads 30 to 45 pages.
 Not built: 8-bit vectors for the rerank, fetching only the final hits of a paged shard, verifying a merge's inputs while it copies them
 instead of in two more passes, and a lower disk priority for scans. The figures are in [docs/performance.md](../docs/performance.md#tables-beyond-memory).
