@@ -64,6 +64,7 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [hedged-reads](hedged-reads.md) | When a read goes to a second replica, and what that costs |
 | [vector-recall](vector-recall.md) | Recall after deletes, in new clusters and with grown norms |
 | [query-plans](query-plans.md) | The plans of filters, sorts and aggregations |
+| [storefront-queries](storefront-queries.md) | Facets, score functions, expanded terms and highlighting |
 | [workload-shapes](workload-shapes.md) | The slow cases outside the reference workload |
 
 ## Interfaces
@@ -100,4 +101,5 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [monitoring](monitoring.md) | Cluster-wide figures, CPU time per thread class, and released metric names |
 | [store-backend](store-backend.md) | The disk backend of the local S3 service |
 | [threads](threads.md) | Scheduling, HTTP threads, shedding reads, the allocator and the shard count of one node |
+| [allocator](allocator.md) | A per-thread cache of freed blocks |
 | [wal-policy](wal-policy.md) | The WAL interval, hedging, duplicated and repeated segments, against latency and PUT cost |

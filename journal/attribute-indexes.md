@@ -89,8 +89,22 @@ One node with 1M rows, the lower quartile of 60 requests over HTTP, in ms, on a 
   range, and the directory lists the blocks that have arrays for that. A block leaves the list when no snapshot has an array in it.
 - **Ties** with the threshold are compared with its second sort key in batches.
 
-**Not solved:** live entries that fail the rest of the filter. With 29,000 sold-out rows before the first hit, a query takes 2 to 3 ms. Without
-`index.sort.field`, the reprice above moves the category out of the cheap half of the price index, and the query falls back to a scan of 1 to 2 ms.
+### Live entries that fail the rest of the filter
+
+Without `index.sort.field`, a reprice moves a category out of the cheap half of the price index, and a sell-out has the same effect. No index can skip those
+entries. So the search that had to pass such a range caches its few matches (`match_cache.rs`), and later searches with that filter check only
+those rows and the blocks that have changed since. Writes invalidate nothing. An index for every pair of attributes would have taxed every write.
+
+1M rows, lower quartile of the latency in ms, ranges over four pairs of runs at a load average above 50:
+
+| | At first | After the reprice | After the sell-out |
+|---|---|---|---|
+| Without the cache | 0.15-0.27 | 0.59-1.51 | 0.91-1.64 |
+| With it | 0.10-0.22 | 0.25-0.43 | 0.23-0.27 |
+
+Of three earlier runs with the cache, one took 0.22, 0.73 and 4.82, and the others at most 0.31.
+
+**Not solved:** the first search of each filter still pays for the range, and columns with arrays are not cached.
 
 ## The CPU time of the reference filter and of a get
 

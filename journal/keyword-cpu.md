@@ -71,3 +71,22 @@ that is repeated at once, with warm caches, still takes half its time, so neithe
 A factor of two needs fewer postings or fewer sources. Most of the streamed postings belong to two words of one topic, with tens of
 thousands of matches. A second list of each term's best postings would answer those, but by estimate saves a tenth of the mix and adds
 bytes to every merge. It was not built.
+
+## The regression from exact statistics
+
+After [dead entries](dead-text-entries.md) left the statistics, a keyword search on a node (2M rows, 2 shards, reference workload) took 217 µs
+instead of the baseline's 191. The node's profile put the cost in the memtable, whose lists are long and cold under writes:
+
+| Cost per query | Change |
+|---|---|
+| 21 µs: counting the live entries of each list | Long lists are sampled, as in segments |
+| 18 µs: following the chain of chunks, one miss after another | A chunk links to up to 16 others, so the misses overlap |
+| 10 µs: scoring, half of it serial misses on norms | Norms are loaded in batches. The function's samples fell from 1,251 to 240 |
+
+Baseline and candidate ran at the same time, at a load average above 50. With the first two changes the search took 227 µs against the baseline's
+234; with all three, 190 against 202 and 206 against 216.
+
+Later builds time short reads by the wall clock, which includes preemption, so on a loaded machine their metric cannot be compared with the
+baseline's: it showed 181-198 µs against 139-144. In the last of those runs, the text crate had 3,527 profile samples against 4,847.
+
+A first threshold from the gateway's own shards was not built. By estimate it saves at most 0.15 cores at the peak.

@@ -190,6 +190,23 @@ fifth of the rows are newer than the quantizer, and either their residuals are 1
 likely to share a cell. From a twentieth of the rows on, proportionally longer residuals suffice, because vectors of
 another model make their queries 4 to 14 times as expensive. That share bounds the re-encoding per write and excludes a retraining loop.
 
+## Attempts at a cheaper search
+
+None made the reference query measurably cheaper. 2M rows, both versions at once on one core, in µs, with the same recall of 0.98:
+
+| Rows that pass the filter | Before | Keeping only the blocks of estimates that can compete |
+|---|---|---|
+| 90% | 274, 229 | 284, 216 |
+| 10% | 860, 495 | 824, 517 |
+| 1% | 2,134, 2,706 | 2,120, 2,669 |
+
+- The scan is bound by memory bandwidth: 8.2 to 8.4 ns per cache line with any prefetching of lines or pages.
+- Routing once per query needs one quantizer for all shards, and each shard trains its own.
+- Fewer probes would spend the margin of recall, so they are unchanged, also for filters and inner products.
+
+Over HTTP on 1M rows, a search within one seller takes 144 to 214 µs, and an unfiltered one 339 to 463. While all vectors are being replaced,
+a search takes 605 µs instead of 421, with a recall of 0.984 (the baseline: 631 and 402).
+
 ## Known weaknesses
 
 - Drift that affects under a twentieth of the rows is never retrained. Its queries keep their recall and took 640 µs at 200,000 rows.

@@ -23,6 +23,10 @@ def create_ranking(query: Json, *functions: Json) -> Request:
     return create_search({"function_score": {"query": query, "functions": list(functions)}})
 
 
+def create_search_box(text: str, **options: Json) -> Request:
+    return create_search({"multi_match": {"query": text, "fields": ["title"], **options}})
+
+
 def list_features(rows: list[Json], generator: random.Random) -> dict[str, Callable[[], Request]]:
     """Returns a request generator per feature. Operands come from `rows`, so common values are queried more often."""
 
@@ -132,4 +136,11 @@ def list_features(rows: list[Json], generator: random.Random) -> dict[str, Calla
         "`multi_match` with `field_value_factor`": lambda: create_ranking(draw_multi_match(), stock_factor),
         "`multi_match` with `gauss`": lambda: create_ranking(draw_multi_match(), draw_price_decay()),
         "category with `gauss`": lambda: create_ranking(draw_term("category"), draw_price_decay()),
+        "`match` with `fuzziness`": lambda: create_search_box(draw_words(2)[1:], fuzziness="AUTO"),
+        "`bool_prefix`": lambda: create_search_box(draw_words(2)[:-2], type="bool_prefix"),
+        "`phrase_prefix`": lambda: create_search_box(draw_phrase()[:-2], type="phrase_prefix"),
+        "`cross_fields`": lambda: create_search(
+            {"multi_match": draw_multi_match()["multi_match"] | {"type": "cross_fields"}}
+        ),
+        "`match` with `highlight`": lambda: create_search(draw_match(), highlight={"fields": {"title": {}}}),
     }

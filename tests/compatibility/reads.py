@@ -3,6 +3,7 @@
 from urllib.parse import quote
 
 from documents import ATTRIBUTE_FIELDS, KEYS, KEYWORD_FIELDS, NUMERIC_FIELDS, TEXT_FIELDS
+from search_box import SearchBoxGenerator
 from servers import Json, Request
 from storefront import INVALID_STOREFRONT_SEARCHES, StorefrontGenerator
 
@@ -59,7 +60,7 @@ def remove_unstable_boost(parameters: Json) -> Json:
     return {name: value for name, value in parameters.items() if name != "boost" or "min_score" not in str(parameters)}
 
 
-class ReadGenerator(StorefrontGenerator):
+class ReadGenerator(StorefrontGenerator, SearchBoxGenerator):
     compares_scores = False
 
     def draw_source_filter(self) -> Json:
@@ -177,6 +178,8 @@ class ReadGenerator(StorefrontGenerator):
 
     def draw_search(self) -> Json:
         """Returns a search whose hits are either totally ordered, or all returned."""
+        if self.draw_flag(0.15):
+            return self.draw_search_box()
         search = {"query": self.draw_query()} | self.draw_options(
             0.2,
             track_total_hits=self.draw_choice(True, False, 5, 50),

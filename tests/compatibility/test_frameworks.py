@@ -44,6 +44,7 @@ class FrameworkTest(unittest.TestCase):
     def test_faceted_search_counts_each_facet_without_its_own_selection(self) -> None:
         class ShopSearch(FacetedSearch):
             index = "shop"
+            fields = ("title",)
             using: Json = self.client
             facets = {  # noqa: RUF012
                 "brand": TermsFacet(field="brand.keyword"),
@@ -58,6 +59,7 @@ class FrameworkTest(unittest.TestCase):
 
         response = ShopSearch("shoes", {"brand": "brand-1", "price": "low"}, ["-price"]).execute()
         self.assertEqual([hit.price for hit in response], [25, 19, 13, 7, 1])
+        self.assertEqual(response[0].meta.highlight.title, ["running <em>shoes</em>"])
         facets = response.facets
         self.assertEqual(facets.brand, [("brand-0", 5, False), ("brand-1", 5, True), ("brand-2", 5, False)])
         self.assertEqual(facets.price, [("low", 5, True), ("high", 5, False)])

@@ -19,6 +19,10 @@ pub const MAX_MULTI_SEARCH_COUNT: usize = 256;
 pub const MAX_RESPONSE_BYTES: u64 = 100 << 20;
 /// Queries and analyzed tokens in one search.
 pub const MAX_CLAUSE_COUNT: usize = 1024;
+/// The sum of `max_expansions` over the fuzzy tokens and phrase prefixes of one search.
+pub const MAX_EXPANSION_COUNT: usize = 16_384;
+/// The length of a highlighted value.
+pub const MAX_HIGHLIGHTED_BYTES: usize = 1_000_000;
 /// Values of one `terms` or `ids` query.
 pub const MAX_TERM_COUNT: usize = 65_536;
 pub const MAX_SORT_KEY_COUNT: usize = 16;

@@ -51,6 +51,19 @@ pub enum Query {
         field_id: FieldId,
         tokens: Vec<(u32, String)>,
     },
+    /// Like [`Self::Phrase`], but the last token stands for the first `max_expansions` tokens that start with it.
+    PhrasePrefix {
+        field_id: FieldId,
+        tokens: Vec<(u32, String)>,
+        max_expansions: u32,
+    },
+    Fuzzy(FuzzyQuery),
+    /// One of these text fields, each with a boost, contains `token`. All score it as if it were equally common.
+    CrossFields {
+        fields: Vec<(FieldId, f32)>,
+        token: String,
+        tie_breaker: f32,
+    },
     Bool(BoolQuery),
     /// Any query matches. The score is the best one plus `tie_breaker` times the others.
     DisjunctionMax {
@@ -130,6 +143,9 @@ macro_rules! list_children {
             | Query::Prefix { .. }
             | Query::Match { .. }
             | Query::Phrase { .. }
+            | Query::PhrasePrefix { .. }
+            | Query::Fuzzy(_)
+            | Query::CrossFields { .. }
             | Query::Knn { filter: None, .. }
             | Query::Neighbors(_) => {}
         }
@@ -174,4 +190,17 @@ pub struct BoolQuery {
     pub must_not: Vec<Query>,
     /// The number of `should` clauses that must match, with OpenSearch's default already applied.
     pub minimum_should_match: u32,
+}
+
+/// A keyword value, or one of the `max_expansions` most similar text tokens, is within `max_edits` of `token`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FuzzyQuery {
+    pub field_id: FieldId,
+    pub token: String,
+    pub max_edits: u8,
+    /// The number of leading characters that must be equal.
+    pub prefix_length: u32,
+    pub max_expansions: u32,
+    /// Whether swapping two adjacent characters is one edit.
+    pub has_transpositions: bool,
 }

@@ -169,7 +169,11 @@ pub fn classify_request(request: &SearchRequest) -> QueryClass {
 
 fn classify_query(query: &Query) -> QueryClass {
     match query {
-        Query::Match { .. } | Query::Phrase { .. } => QueryClass::Keyword,
+        Query::Match { .. }
+        | Query::Phrase { .. }
+        | Query::PhrasePrefix { .. }
+        | Query::Fuzzy(_)
+        | Query::CrossFields { .. } => QueryClass::Keyword,
         Query::Knn { .. } | Query::Neighbors(_) => QueryClass::Vector,
         Query::ExactVector { .. } => QueryClass::ExactVector,
         _ => query

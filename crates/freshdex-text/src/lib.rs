@@ -10,9 +10,11 @@ mod analysis;
 mod bm25;
 mod budget;
 mod encoding;
+mod fuzzy;
 #[cfg(all(test, feature = "loom"))]
 mod loom_tests;
 mod memtable;
+mod offsets;
 mod postings;
 mod prefetch;
 mod removal;
@@ -24,7 +26,9 @@ mod term;
 
 pub use analysis::analyze;
 pub use bm25::{Bm25, FieldStatistics};
+pub use fuzzy::FuzzyMatcher;
 pub use memtable::{TextMemtable, TextMemtableWriter};
+pub use offsets::{LocatedToken, locate_tokens, split_fragments};
 pub use removal::{EntryTotals, mark_dead_entries, mark_removed_entries};
 pub use search::{Candidates, EntryFilter, FieldSnapshot, ScoredEntry, TextQuery, TextSearcher};
 pub use segment::{TextSegment, write_segment};

@@ -11,6 +11,7 @@ use freshdex_core::source_filter::{MemberSelection, matches_wildcard};
 use freshdex_core::value::{FieldValue, Scalar, extract_field_values};
 use freshdex_core::{Error, FieldId, IndexDefinition, Result, Schema};
 
+use super::highlight::Highlighter;
 use super::query::{Options, expect_pattern};
 use super::sort::write_scalar;
 use crate::limits::{MAX_DOC_VALUE_FIELD_COUNT, MAX_PATTERN_COUNT, check_limit};
@@ -23,6 +24,7 @@ pub struct FieldOptions {
     doc_value_patterns: Vec<(String, Form)>,
     /// Whether the request has a `_source` option. Otherwise `stored_fields` disables the source.
     pub mentions_source: bool,
+    pub(super) highlighter: Option<Highlighter>,
 }
 
 #[derive(Clone, Debug)]
@@ -36,7 +38,9 @@ enum Form {
 /// The fields of a response.
 #[derive(Clone, Debug)]
 pub struct FieldSelection {
+    /// A field that is only highlighted has no form.
     fields: BTreeMap<FieldId, Vec<Form>>,
+    highlighter: Option<Highlighter>,
     /// The members that the fields take values from.
     member_ids: Vec<MemberId>,
     /// The part of the fetched source that the response shows.
@@ -87,7 +91,9 @@ impl FieldOptions {
     }
 
     pub fn names_fields(&self) -> bool {
-        self.stored_patterns.is_some() || !self.doc_value_patterns.is_empty()
+        self.stored_patterns.is_some()
+            || !self.doc_value_patterns.is_empty()
+            || self.highlighter.is_some()
     }
 
     /// Adds the doc values of the field `name`, if the request names other fields.
@@ -127,7 +133,10 @@ impl FieldOptions {
                 "[stored_fields] cannot be [_none_] if [_source] is requested",
             ));
         }
-        let fields = self.match_fields(definition)?;
+        let mut fields = self.match_fields(definition)?;
+        for field_id in self.highlighter.iter().flat_map(Highlighter::list_fields) {
+            fields.entry(field_id).or_default();
+        }
         if fields.is_empty() {
             return Ok(None);
         }
@@ -152,6 +161,7 @@ impl FieldOptions {
         }
         Ok(Some(Box::new(FieldSelection {
             fields,
+            highlighter: self.highlighter.clone(),
             member_ids,
             source_filter,
         })))
@@ -229,12 +239,25 @@ impl FieldSelection {
     ) -> Result<()> {
         let source = JsonValue::parse_text(decode_text(&document.source_json)?)?;
         output.push_source(&filter_source(&source, &self.source_filter)?);
-        self.write_fields(output, schema, &source);
+        let values = self.extract_values(schema, &source);
+        if let Some(highlighter) = &self.highlighter {
+            highlighter.write_highlight(output, schema, &values)?;
+        }
+        self.write_field_values(output, schema, values);
         Ok(())
     }
 
     pub fn write_fields(&self, output: &mut JsonBuffer, schema: &Schema, source: &JsonValue<'_>) {
-        let values = self.extract_values(schema, source);
+        self.write_field_values(output, schema, self.extract_values(schema, source));
+    }
+
+    fn write_field_values(
+        &self,
+        output: &mut JsonBuffer,
+        schema: &Schema,
+        mut values: BTreeMap<FieldId, Vec<Scalar>>,
+    ) {
+        values.retain(|field_id, _| !self.fields[field_id].is_empty());
         if values.is_empty() {
             return;
         }

@@ -7,6 +7,8 @@ mod attribute_query;
 mod date_math;
 mod fields;
 mod function_score;
+mod fuzziness;
+mod highlight;
 mod operand;
 mod query;
 mod request;

@@ -8,7 +8,7 @@ use freshdex_core::schema::Field;
 use freshdex_core::{Error, FieldId, Result, Schema};
 
 use super::date_math::RequestClock;
-use crate::limits::{MAX_CLAUSE_COUNT, MAX_NAME_BYTES, check_limit};
+use crate::limits::{MAX_CLAUSE_COUNT, MAX_EXPANSION_COUNT, MAX_NAME_BYTES, check_limit};
 use crate::metrics::RequestClass;
 
 /// The largest `boost`. With the nesting limit it does not rule out an infinite score, which is written as `null`.
@@ -20,6 +20,7 @@ pub(super) struct QueryParser<'a> {
     /// The most expensive class among the parsed clauses.
     pub class: RequestClass,
     clause_count: usize,
+    expansion_count: usize,
 }
 
 /// The keys of a query's object. Each must be taken, or [`Self::finish_query`] refuses it.
@@ -287,6 +288,7 @@ impl<'a> QueryParser<'a> {
             clock,
             class: RequestClass::Filter,
             clause_count: 0,
+            expansion_count: 0,
         }
     }
 
@@ -301,7 +303,9 @@ impl<'a> QueryParser<'a> {
             "ids" => self.parse_ids(Options::new(query_type, body)?),
             "exists" => self.parse_exists(Options::new(query_type, body)?),
             "prefix" => self.parse_prefix(body),
-            "match" | "match_phrase" => self.parse_match(query_type, body),
+            "match" | "match_phrase" | "match_phrase_prefix" | "match_bool_prefix" => {
+                self.parse_match(query_type, body)
+            }
             "multi_match" => self.parse_multi_match(Options::new(query_type, body)?),
             "knn" => self.parse_knn(body),
             "script_score" => self.parse_script_score(Options::new(query_type, body)?),
@@ -386,6 +390,15 @@ impl<'a> QueryParser<'a> {
     pub fn count_clauses(&mut self, added_count: usize) -> Result<()> {
         self.clause_count += added_count;
         check_limit("clauses and tokens", self.clause_count, MAX_CLAUSE_COUNT)
+    }
+
+    pub fn count_expansions(&mut self, added_count: usize) -> Result<()> {
+        self.expansion_count += added_count;
+        check_limit(
+            "expanded terms; lower [max_expansions]",
+            self.expansion_count,
+            MAX_EXPANSION_COUNT,
+        )
     }
 
     pub fn raise_class(&mut self, class: RequestClass) {

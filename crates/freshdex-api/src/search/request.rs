@@ -14,6 +14,7 @@ use super::aggregation::parse_aggregations;
 use super::date_math::RequestClock;
 use super::fields::FieldOptions;
 use super::function_score::apply_min_score;
+use super::highlight::Highlighter;
 use super::query::{QueryParser, expect_pattern};
 use super::sort::{parse_collapse, parse_search_after, parse_sort, parse_sort_parameter};
 use crate::limits::{MAX_PATTERN_COUNT, check_limit};
@@ -64,7 +65,7 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
                 search.request.aggregations = parse_aggregations(&mut queries, value)?;
             }
             "_source" => search.set_source_option(key, value, false)?,
-            "search_after" | "slice" => {}
+            "search_after" | "slice" | "highlight" => {}
             "pit" => search.has_point_in_time = true,
             "stored_fields" | "docvalue_fields" => {
                 search.field_options.set_option(key, value, false)?
@@ -75,6 +76,16 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
         }
     }
     search.class = queries.class;
+    if let Some(options) = body
+        .find_member("highlight")
+        .filter(|value| **value != JsonValue::Null)
+    {
+        search.field_options.highlighter = Some(Highlighter::parse_options(
+            schema,
+            options,
+            &search.request.query,
+        )?);
+    }
     search.request.query = apply_min_score(search.request.query, min_score);
     for (key, value) in parameters.list_values() {
         match key {
@@ -100,6 +111,8 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
             request.offset + request.limit
         )));
     }
+    let is_unsorted =
+        |id| !matches!(request.sort[..], [key] if key.target == SortTarget::Field(id));
     match body.find_member("search_after") {
         None | Some(JsonValue::Null) => {
             if let [
@@ -118,8 +131,10 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
                 "[from] must be 0 with [search_after]",
             ));
         }
-        Some(_) if request.collapse_field.is_some_and(|field_id| !matches!(request.sort[..], [key] if key.target == SortTarget::Field(field_id))) => {
-            return Err(Error::invalid_request("[collapse] with [search_after] needs its field as the only key of [sort]"));
+        Some(_) if request.collapse_field.is_some_and(is_unsorted) => {
+            return Err(Error::invalid_request(
+                "[collapse] with [search_after] needs its field as the only key of [sort]",
+            ));
         }
         Some(values) => {
             request.search_after = Some(parse_search_after(schema, clock, &request.sort, values)?)

@@ -1,12 +1,13 @@
-//! Parses the full-text queries: `match`, `match_phrase` and `multi_match`.
+//! Parses the full-text queries: `match`, its phrase and prefix forms, and `multi_match`.
 
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::create_unsupported_error;
-use freshdex_core::query::Query;
+use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::schema::{Analyzer, FieldKind};
 use freshdex_core::source_filter::matches_wildcard;
 use freshdex_core::{Error, FieldId, Result};
 
+use super::fuzziness::Fuzziness;
 use super::query::{
     Options, QueryParser, apply_boost, expect_pattern, expect_single_member, is_searchable,
     parse_boost, parse_minimum_should_match, parse_tie_breaker,
@@ -14,10 +15,26 @@ use super::query::{
 use crate::limits::MAX_CLAUSE_COUNT;
 use crate::metrics::RequestClass;
 
+#[derive(Clone, Copy, PartialEq)]
+enum MatchKind {
+    Tokens,
+    /// The last token is a prefix.
+    BoolPrefix,
+    Phrase,
+    PhrasePrefix,
+}
+
+/// Text fields that are searched like one, with their boosts.
+struct FieldGroup {
+    analyzer: Analyzer,
+    fields: Vec<(FieldId, f32)>,
+}
+
 /// What the full-text queries have in common.
 struct MatchOptions<'v, 'a> {
     text: &'v JsonValue<'a>,
-    is_phrase: bool,
+    kind: MatchKind,
+    fuzziness: Fuzziness,
     requires_all_tokens: bool,
     minimum_should_match: Option<&'v JsonValue<'a>>,
     /// `zero_terms_query: all`.
@@ -30,18 +47,16 @@ impl<'v, 'a> MatchOptions<'v, 'a> {
     fn take_from(
         options: &mut Options<'v, 'a>,
         text: &'v JsonValue<'a>,
-        is_phrase: bool,
+        kind: MatchKind,
     ) -> Result<Self> {
         text.expect_text("query")?;
         options.take_default("slop", "0")?;
-        options.take_default("fuzziness", "0")?;
-        // Generated clients send these by default. They apply only to fuzziness and synonyms.
-        options.take_hints(&[
-            "prefix_length",
-            "max_expansions",
-            "fuzzy_transpositions",
-            "auto_generate_synonyms_phrase_query",
-        ]);
+        let fuzziness = Fuzziness::take_from(options)?;
+        if fuzziness.is_enabled() && matches!(kind, MatchKind::Phrase | MatchKind::PhrasePrefix) {
+            return Err(create_unsupported_error("fuzziness", "a phrase"));
+        }
+        // Generated clients send this by default.
+        options.take_hints(&["auto_generate_synonyms_phrase_query"]);
         let mut take_choice = |key, default: &str, alternative: &str| match options
             .take_optional(key)
         {
@@ -53,35 +68,74 @@ impl<'v, 'a> MatchOptions<'v, 'a> {
         };
         Ok(Self {
             text,
-            is_phrase,
+            kind,
+            fuzziness,
             requires_all_tokens: take_choice("operator", "or", "and")?,
             matches_all_without_tokens: take_choice("zero_terms_query", "none", "all")?,
             is_lenient: take_choice("lenient", "false", "true")?,
             minimum_should_match: options.take_optional("minimum_should_match"),
         })
     }
+
+    /// Returns the query for a text without tokens.
+    fn create_empty_query(&self) -> Query {
+        if self.matches_all_without_tokens {
+            Query::MatchAll
+        } else {
+            Query::MatchNone
+        }
+    }
+
+    fn get_minimum_match_count(&self, token_count: usize) -> Result<u32> {
+        Ok(match self.minimum_should_match {
+            _ if self.requires_all_tokens => token_count as u32,
+            Some(value) if token_count > 1 => {
+                parse_minimum_should_match(value, token_count)?.max(1)
+            }
+            _ => 1,
+        })
+    }
+
+    /// Combines one clause per token.
+    fn combine_clauses(&self, should: Vec<Query>) -> Result<Query> {
+        if should.is_empty() {
+            return Ok(self.create_empty_query());
+        }
+        Ok(Query::Bool(BoolQuery {
+            minimum_should_match: self.get_minimum_match_count(should.len())?,
+            should,
+            ..BoolQuery::default()
+        }))
+    }
 }
 
 impl QueryParser<'_> {
-    /// `query_type` is `match` or `match_phrase`.
     pub(super) fn parse_match(&mut self, query_type: &str, body: &JsonValue<'_>) -> Result<Query> {
         let (name, body) = expect_single_member(body, query_type)?;
         let (mut options, text) = Options::with_main_value(query_type, "query", body)?;
-        let match_options =
-            MatchOptions::take_from(&mut options, text, query_type == "match_phrase")?;
+        let kind = match query_type {
+            "match_phrase" => MatchKind::Phrase,
+            "match_phrase_prefix" => MatchKind::PhrasePrefix,
+            "match_bool_prefix" => MatchKind::BoolPrefix,
+            _ => MatchKind::Tokens,
+        };
+        let match_options = MatchOptions::take_from(&mut options, text, kind)?;
         let query = self.create_match_query(name, &match_options)?;
         options.finish_query(query.unwrap_or(Query::MatchNone))
     }
 
     pub(super) fn parse_multi_match(&mut self, mut options: Options<'_, '_>) -> Result<Query> {
-        let (is_phrase, default_tie_breaker) = match options
+        let type_name = options
             .take_optional("type")
             .map(|value| value.expect_text("type"))
-            .transpose()?
-        {
-            None | Some("best_fields") => (false, 0.0),
-            Some("most_fields") => (false, 1.0),
-            Some("phrase") => (true, 0.0),
+            .transpose()?;
+        let is_cross_fields = type_name == Some("cross_fields");
+        let (kind, default_tie_breaker) = match type_name {
+            None | Some("best_fields" | "cross_fields") => (MatchKind::Tokens, 0.0),
+            Some("most_fields") => (MatchKind::Tokens, 1.0),
+            Some("bool_prefix") => (MatchKind::BoolPrefix, 1.0),
+            Some("phrase") => (MatchKind::Phrase, 0.0),
+            Some("phrase_prefix") => (MatchKind::PhrasePrefix, 0.0),
             Some(other) => {
                 return Err(create_unsupported_error(
                     &format!("type: {other}"),
@@ -90,7 +144,10 @@ impl QueryParser<'_> {
             }
         };
         let text = options.take_required("query")?;
-        let mut match_options = MatchOptions::take_from(&mut options, text, is_phrase)?;
+        let mut match_options = MatchOptions::take_from(&mut options, text, kind)?;
+        if is_cross_fields && match_options.fuzziness.is_enabled() {
+            return Err(create_unsupported_error("fuzziness", "cross_fields"));
+        }
         let all_fields = [JsonValue::String("*".into())];
         let patterns = options
             .take_optional("fields")
@@ -143,8 +200,23 @@ impl QueryParser<'_> {
         }
         let mut queries = Vec::with_capacity(factors_by_name.len());
         let mut has_searched_field = false;
+        let mut groups = Vec::<FieldGroup>::new();
         for (name, factor) in factors_by_name {
             self.count_clauses(1)?;
+            if is_cross_fields
+                && let Some(field_id) = self.schema.find_field(name)
+                && let FieldKind::Text { analyzer } = self.schema.get_field(field_id).kind
+            {
+                match groups.iter_mut().find(|group| group.analyzer == analyzer) {
+                    Some(group) => group.fields.push((field_id, factor)),
+                    None => groups.push(FieldGroup {
+                        analyzer,
+                        fields: vec![(field_id, factor)],
+                    }),
+                }
+                has_searched_field = true;
+                continue;
+            }
             let query = self.create_match_query(name, &match_options)?;
             has_searched_field |= query.is_some();
             let query = query.filter(|query| !matches!(query, Query::MatchNone));
@@ -156,6 +228,18 @@ impl QueryParser<'_> {
             )));
         }
         let tie_breaker = parse_tie_breaker(&mut options, default_tie_breaker)?;
+        for FieldGroup { analyzer, fields } in groups {
+            let tokens = self.analyze_query(analyzer, &match_options)?;
+            self.count_clauses(tokens.len() * (fields.len() - 1))?;
+            let create_clause = |(_, token)| Query::CrossFields {
+                fields: fields.clone(),
+                token,
+                tie_breaker,
+            };
+            queries.push(
+                match_options.combine_clauses(tokens.into_iter().map(create_clause).collect())?,
+            );
+        }
         options.finish_query(match queries.len() {
             0 | 1 => queries.pop().unwrap_or(Query::MatchNone),
             _ => Query::DisjunctionMax {
@@ -180,18 +264,36 @@ impl QueryParser<'_> {
                 .create_text_query(field_id, analyzer, options)
                 .map(Some);
         }
-        match self.create_term_query(name, options.text) {
+        let text = options.text.expect_text("query")?;
+        let is_keyword = matches!(field.kind, FieldKind::Keyword { .. });
+        let query = match (options.kind, options.fuzziness.is_enabled()) {
+            (MatchKind::Tokens | MatchKind::Phrase, false) => {
+                self.create_term_query(name, options.text)
+            }
+            (MatchKind::Tokens, true) if is_keyword => options
+                .fuzziness
+                .create_query(field_id, text)
+                .map_or_else(|| self.create_term_query(name, options.text), Ok),
+            _ if is_keyword => Ok(Query::Prefix {
+                field_id,
+                prefix: text.to_owned(),
+            }),
+            _ => Err(Error::invalid_request(format!(
+                "a prefix or [fuzziness] needs a text or keyword field, but [{name}] is none"
+            ))),
+        };
+        match query {
             Err(_) if options.is_lenient => Ok(None),
             query => query.map(Some),
         }
     }
 
-    fn create_text_query(
+    /// Returns the tokens of the query's text, with their positions after the first.
+    fn analyze_query(
         &mut self,
-        field_id: FieldId,
         analyzer: Analyzer,
         options: &MatchOptions<'_, '_>,
-    ) -> Result<Query> {
+    ) -> Result<Vec<(u32, String)>> {
         self.raise_class(RequestClass::Keyword);
         let mut tokens = Vec::new();
         freshdex_text::analyze(
@@ -204,25 +306,62 @@ impl QueryParser<'_> {
             },
         );
         self.count_clauses(tokens.len())?;
-        let minimum_match_count = match (tokens.first(), options.minimum_should_match) {
-            (None, _) => {
-                return Ok(if options.matches_all_without_tokens {
-                    Query::MatchAll
-                } else {
-                    Query::MatchNone
+        let first_position = tokens.first().map_or(0, |&(position, _)| position);
+        tokens
+            .iter_mut()
+            .for_each(|(position, _)| *position -= first_position);
+        Ok(tokens)
+    }
+
+    /// Returns a query with a clause for each token, which may be fuzzy or a prefix.
+    fn create_token_clauses(
+        &mut self,
+        field_id: FieldId,
+        mut tokens: Vec<(u32, String)>,
+        options: &MatchOptions<'_, '_>,
+    ) -> Result<Query> {
+        let prefix = tokens.pop_if(|_| options.kind == MatchKind::BoolPrefix);
+        let mut clauses = Vec::with_capacity(tokens.len() + 1);
+        for (_, token) in tokens {
+            let fuzzy_query = options.fuzziness.create_query(field_id, &token);
+            if fuzzy_query.is_some() {
+                self.count_expansions(options.fuzziness.max_expansions as usize)?;
+            }
+            clauses.push(fuzzy_query.unwrap_or(Query::Match {
+                field_id,
+                tokens: vec![token],
+                minimum_match_count: 1,
+            }));
+        }
+        clauses.extend(prefix.map(|(_, prefix)| Query::Prefix { field_id, prefix }));
+        options.combine_clauses(clauses)
+    }
+
+    fn create_text_query(
+        &mut self,
+        field_id: FieldId,
+        analyzer: Analyzer,
+        options: &MatchOptions<'_, '_>,
+    ) -> Result<Query> {
+        let tokens = self.analyze_query(analyzer, options)?;
+        match options.kind {
+            _ if tokens.is_empty() => return Ok(options.create_empty_query()),
+            MatchKind::Phrase if tokens.len() > 1 => return Ok(Query::Phrase { field_id, tokens }),
+            MatchKind::PhrasePrefix => {
+                let max_expansions = options.fuzziness.max_expansions;
+                self.count_expansions(tokens.len() * max_expansions as usize)?;
+                return Ok(Query::PhrasePrefix {
+                    field_id,
+                    tokens,
+                    max_expansions,
                 });
             }
-            _ if tokens.len() == 1 => 1,
-            (Some(&(first_position, _)), _) if options.is_phrase => {
-                tokens
-                    .iter_mut()
-                    .for_each(|(position, _)| *position -= first_position);
-                return Ok(Query::Phrase { field_id, tokens });
+            kind if kind == MatchKind::BoolPrefix || options.fuzziness.is_enabled() => {
+                return self.create_token_clauses(field_id, tokens, options);
             }
-            _ if options.requires_all_tokens => tokens.len() as u32,
-            (_, Some(value)) => parse_minimum_should_match(value, tokens.len())?.max(1),
-            (_, None) => 1,
-        };
+            _ => {}
+        }
+        let minimum_match_count = options.get_minimum_match_count(tokens.len())?;
         if minimum_match_count as usize > tokens.len() {
             return Ok(Query::MatchNone);
         }

@@ -371,7 +371,7 @@ fn invalid_or_unsupported_query_is_refused_by_name() {
         ),
         (json!({"prefix": {"price": 1}}), "[price] does not support"),
         (
-            json!({"match": {"title": {"query": "a", "fuzziness": "AUTO"}}}),
+            json!({"match": {"title": {"query": "a", "fuzziness": 3}}}),
             "fuzziness",
         ),
         (
@@ -391,7 +391,7 @@ fn invalid_or_unsupported_query_is_refused_by_name() {
             "slop",
         ),
         (
-            json!({"multi_match": {"query": "a", "type": "cross_fields"}}),
+            json!({"multi_match": {"query": "a", "type": "cross_fields", "fuzziness": 1}}),
             "cross_fields",
         ),
         (

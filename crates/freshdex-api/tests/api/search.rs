@@ -186,7 +186,7 @@ async fn invalid_search_option_is_refused_by_name() {
     );
     for (body, cause) in [
         (json!([]), "must be an object"),
-        (json!({"highlight": {}}), "[highlight]"),
+        (json!({"suggest": {}}), "[suggest]"),
         (json!({"explain": true}), "[explain]"),
         (json!({"size": -1}), "[size]"),
         (json!({"from": 9_995}), "result window"),

@@ -33,6 +33,9 @@ pub fn evaluate_query(snapshot: &Snapshot, query: &Query, key: &str, row: &Row) 
             slice_id,
             slice_count,
         } => (freshdex_core::query::compute_slice(key, *slice_count) == *slice_id).then_some(1.0),
+        Query::PhrasePrefix { .. } | Query::Fuzzy(_) | Query::CrossFields { .. } => {
+            unreachable!("the differential test covers expansions")
+        }
         Query::Ids(keys) => keys.iter().any(|candidate| candidate == key).then_some(1.0),
         Query::Terms { field_id, values } => row
             .get_values(*field_id)

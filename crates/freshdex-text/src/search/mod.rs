@@ -6,6 +6,7 @@
 mod batch;
 mod candidates;
 mod collector;
+mod expansion;
 mod frequency;
 mod frequency_lists;
 mod impact_sample;

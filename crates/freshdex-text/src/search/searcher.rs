@@ -154,6 +154,22 @@ impl<'a> TextSearcher<'a> {
         Ok(self.build_query(Matcher::Terms(query)))
     }
 
+    /// Matches entries with one of the distinct `tokens`, each of which has its own weight.
+    pub(super) fn prepare_weighted_terms(
+        self,
+        mut tokens: Vec<(&str, f32)>,
+    ) -> Result<TextQuery<'a>> {
+        tokens.sort_unstable_by_key(|token| token.0);
+        let (mut terms, lists) = self.resolve_terms(
+            tokens.iter().map(|token| (0, token.0)),
+            ListUsage::default(),
+        )?;
+        for (term, (_, weight)) in terms.iter_mut().zip(tokens) {
+            term.weight = weight;
+        }
+        Ok(self.build_query(Matcher::Terms(TermQuery::new_match(terms, lists, 1))))
+    }
+
     /// Matches entries that have `tokens` at the given relative positions.
     pub fn prepare_phrase(self, tokens: &[(u32, impl AsRef<str>)]) -> Result<TextQuery<'a>> {
         let usage = ListUsage {
@@ -182,7 +198,7 @@ impl<'a> TextSearcher<'a> {
         }
     }
 
-    /// Returns the distinct terms, and their lists as [`Self::find_lists`] does.
+    /// Returns the distinct terms in ascending order, and their lists as [`Self::find_lists`] does.
     fn resolve_terms<'t>(
         &self,
         tokens: impl Iterator<Item = (u32, &'t str)>,

@@ -175,12 +175,21 @@ impl TextSegment {
 
     /// Yields the postings of the terms that start with `prefix`.
     pub(crate) fn find_prefix_postings(&self, prefix: &[u8]) -> impl Iterator<Item = Postings<'_>> {
-        self.list_records(
-            self.get_dictionary()
-                .find_sample(|offset| self.read_term(offset).0 < prefix),
-        )
-        .skip_while(move |(term, _)| *term < prefix)
-        .map_while(move |(term, postings)| term.starts_with(prefix).then_some(postings))
+        self.list_terms_from(prefix)
+            .map_while(move |(term, postings)| term.starts_with(prefix).then_some(postings))
+    }
+
+    /// Like [`Self::list_terms`], without the terms below `lower`.
+    pub(crate) fn list_terms_from<'s>(
+        &'s self,
+        lower: &[u8],
+    ) -> impl Iterator<Item = (&'s [u8], Postings<'s>)> + use<'s> {
+        let sample = self
+            .get_dictionary()
+            .find_sample(|offset| self.read_term(offset).0 < lower);
+        let mut records = self.list_records(sample).peekable();
+        while records.next_if(|(term, _)| *term < lower).is_some() {}
+        records
     }
 
     /// Yields the records from offset `start`, or from the first one.

@@ -3,6 +3,8 @@
 //! Attribute values become cells and tokens become posting lists. A `knn` clause is executed here, because its
 //! matches are defined by its own top-k cut.
 
+mod expansion;
+
 use std::rc::Rc;
 
 use freshdex_core::function_score::FunctionScore;
@@ -10,7 +12,7 @@ use freshdex_core::query::{BoolQuery, Query};
 use freshdex_core::schema::FieldKind;
 use freshdex_core::scoring::ScoringStatistics;
 use freshdex_core::{Error, FieldId, Result, ShardId};
-use freshdex_shard::VectorIndex;
+use freshdex_shard::{TextIndex, VectorIndex};
 use freshdex_text::{TextQuery, TextSearcher};
 use freshdex_vector::ExactScorer;
 use smallvec::{SmallVec, smallvec};
@@ -151,6 +153,17 @@ impl<'a> Compiler<'a> {
             Query::Phrase { field_id, tokens } => {
                 self.compile_text(*field_id, |searcher| searcher.prepare_phrase(tokens))?
             }
+            Query::PhrasePrefix {
+                field_id,
+                tokens,
+                max_expansions,
+            } => self.compile_phrase_prefix(*field_id, tokens, *max_expansions)?,
+            Query::Fuzzy(query) => self.compile_fuzzy(query)?,
+            Query::CrossFields {
+                fields,
+                token,
+                tie_breaker,
+            } => self.compile_cross_fields(fields, token, *tie_breaker)?,
             Query::Bool(bool_query) => self.compile_bool(bool_query)?,
             Query::DisjunctionMax {
                 queries,
@@ -344,11 +357,7 @@ impl<'a> Compiler<'a> {
             .map(Filter::from_attribute)
     }
 
-    fn compile_text(
-        self,
-        field_id: FieldId,
-        prepare_query: impl FnOnce(TextSearcher<'a>) -> Result<TextQuery<'a>>,
-    ) -> Result<CompiledQuery<'a>> {
+    fn open_text_index(self, field_id: FieldId) -> Result<(TextIndex<'a>, TextSearcher<'a>)> {
         let name = &get_field(self.context.snapshot, field_id)?.name;
         let index = (self.context.snapshot.get_text_index(field_id)).ok_or_else(|| {
             Error::invalid_request(format!("field [{name}] is not an indexed text field"))
@@ -356,6 +365,15 @@ impl<'a> Compiler<'a> {
         self.context.budget.charge_work(10_000)?;
         let budget = self.context.budget;
         let searcher = index.create_searcher(|| budget.check_deadline().is_err());
+        Ok((index, searcher))
+    }
+
+    fn compile_text(
+        self,
+        field_id: FieldId,
+        prepare_query: impl FnOnce(TextSearcher<'a>) -> Result<TextQuery<'a>>,
+    ) -> Result<CompiledQuery<'a>> {
+        let (index, searcher) = self.open_text_index(field_id)?;
         let query = prepare_query(match self.statistics {
             _ if self.score_usage == ScoreUsage::None => searcher.without_scores(),
             ScoringStatistics::Shard => searcher,
@@ -366,7 +384,7 @@ impl<'a> Compiler<'a> {
             }
             _ => {
                 return Err(Error::internal(format!(
-                    "the statistics of field [{name}] were not collected"
+                    "the statistics of field {field_id} were not collected"
                 )));
             }
         })?;

@@ -1,0 +1,89 @@
+//! `fuzziness` and its options.
+
+use freshdex_core::json::JsonValue;
+use freshdex_core::query::{FuzzyQuery, Query};
+use freshdex_core::{FieldId, Result};
+
+use super::query::Options;
+use crate::limits::MAX_CLAUSE_COUNT;
+
+const DEFAULT_MAX_EXPANSIONS: u32 = 50;
+const NO_EDITS: [usize; 2] = [usize::MAX; 2];
+
+#[derive(Clone, Copy)]
+pub(super) struct Fuzziness {
+    /// The lengths from which a token may have one edit, and two.
+    min_lengths: [usize; 2],
+    prefix_length: u32,
+    pub max_expansions: u32,
+    has_transpositions: bool,
+}
+
+impl Fuzziness {
+    pub fn take_from(options: &mut Options<'_, '_>) -> Result<Self> {
+        let mut take_count = |key, default, range| {
+            options
+                .take_optional(key)
+                .map_or(Ok(default), |value| value.expect_integer(key, range))
+        };
+        Ok(Self {
+            prefix_length: take_count("prefix_length", 0, 0..=u32::MAX)?,
+            max_expansions: take_count(
+                "max_expansions",
+                DEFAULT_MAX_EXPANSIONS,
+                1..=MAX_CLAUSE_COUNT as u32,
+            )?,
+            min_lengths: options
+                .take_optional("fuzziness")
+                .map_or(Ok(NO_EDITS), parse_min_lengths)?,
+            has_transpositions: options
+                .take_optional("fuzzy_transpositions")
+                .map_or(Ok(true), |value| {
+                    value.expect_boolean("fuzzy_transpositions")
+                })?,
+        })
+    }
+
+    pub fn is_enabled(self) -> bool {
+        self.min_lengths != NO_EDITS
+    }
+
+    /// Returns `None` if `token` is too short for an edit.
+    pub fn create_query(self, field_id: FieldId, token: &str) -> Option<Query> {
+        let length = token.chars().count();
+        let max_edits = self
+            .min_lengths
+            .iter()
+            .filter(|&&min_length| min_length <= length)
+            .count() as u8;
+        (max_edits > 0).then(|| {
+            Query::Fuzzy(FuzzyQuery {
+                field_id,
+                token: token.to_owned(),
+                max_edits,
+                prefix_length: self.prefix_length,
+                max_expansions: self.max_expansions,
+                has_transpositions: self.has_transpositions,
+            })
+        })
+    }
+}
+
+fn parse_min_lengths(value: &JsonValue<'_>) -> Result<[usize; 2]> {
+    let parse_lengths = |text: &str| {
+        let (low, high) = text.strip_prefix("AUTO:")?.split_once(',')?;
+        Some([low.parse().ok()?, high.parse().ok()?]).filter(|lengths| lengths.is_sorted())
+    };
+    match value
+        .expect_text("fuzziness")?
+        .to_ascii_uppercase()
+        .as_str()
+    {
+        "0" | "0.0" => Ok(NO_EDITS),
+        "1" | "1.0" => Ok([0, usize::MAX]),
+        "2" | "2.0" => Ok([0, 0]),
+        "AUTO" => Ok([3, 6]),
+        text => parse_lengths(text)
+            .ok_or_else(|| value.create_type_error("fuzziness", "0, 1, 2, AUTO or AUTO:low,high")),
+    }
+}

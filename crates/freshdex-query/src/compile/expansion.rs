@@ -1,0 +1,127 @@
+//! The text queries whose terms or weights depend on the shard's dictionary. They always use the shard's statistics.
+
+use std::cmp::Reverse;
+
+use freshdex_core::query::{FuzzyQuery, Query};
+use freshdex_core::scoring::ScoringStatistics;
+use freshdex_core::{FieldId, Result};
+use freshdex_text::{Bm25, FuzzyMatcher};
+
+use super::{CompiledQuery, Compiler};
+use crate::filter::attribute::{Attribute, AttributeFilter};
+use crate::filter::get_field;
+use crate::filter::text::ScoreUsage;
+
+impl<'a> Compiler<'a> {
+    fn with_shard_statistics(self) -> Self {
+        Self {
+            statistics: &ScoringStatistics::Shard,
+            ..self
+        }
+    }
+
+    pub(super) fn compile_fuzzy(mut self, query: &FuzzyQuery) -> Result<CompiledQuery<'a>> {
+        if get_field(self.context.snapshot, query.field_id)?.is_attribute() {
+            let attribute = Attribute::open(self.context.snapshot, query.field_id)?;
+            let matcher = FuzzyMatcher::new(query);
+            let is_match = |keyword: &str| matcher.matches_term(keyword);
+            return AttributeFilter::from_keywords(
+                attribute,
+                matcher.get_prefix(),
+                is_match,
+                self.context.budget,
+            )
+            .map(CompiledQuery::from_attribute);
+        }
+        // The expansion needs the counts of live entries, which only a scoring searcher has.
+        if self.score_usage == ScoreUsage::None {
+            self.score_usage = ScoreUsage::Ranking;
+        }
+        self.with_shard_statistics()
+            .compile_text(query.field_id, |searcher| searcher.prepare_fuzzy(query))
+    }
+
+    /// Each completed phrase has the weight of all tokens and completions together, and the best one counts.
+    pub(super) fn compile_phrase_prefix(
+        self,
+        field_id: FieldId,
+        tokens: &[(u32, String)],
+        max_expansions: u32,
+    ) -> Result<CompiledQuery<'a>> {
+        let Some(((last_position, prefix), leading_tokens)) = tokens.split_last() else {
+            return self.compile_query(&Query::MatchNone);
+        };
+        let (_, searcher) = self.open_text_index(field_id)?;
+        let completions = searcher.expand_prefix(prefix, max_expansions as usize)?;
+        if leading_tokens.is_empty() {
+            let tokens = completions.into_iter().map(|(token, _)| token).collect();
+            return self.with_shard_statistics().compile_query(&Query::Match {
+                field_id,
+                tokens,
+                minimum_match_count: 1,
+            });
+        }
+        let bm25 = Bm25::new(searcher.get_statistics());
+        let mut leading_weight = 0.0;
+        for (_, token) in leading_tokens {
+            leading_weight += bm25.compute_weight(searcher.count_documents(token)?);
+        }
+        let completion_weights = completions
+            .iter()
+            .map(|&(_, count)| bm25.compute_weight(count));
+        let total_weight = leading_weight + completion_weights.sum::<f32>();
+        let create_phrase = |(token, count)| Query::Boost {
+            query: Box::new(Query::Phrase {
+                field_id,
+                tokens: [leading_tokens, &[(*last_position, token)]].concat(),
+            }),
+            factor: total_weight / (leading_weight + bm25.compute_weight(count)),
+        };
+        let queries = completions.into_iter().map(create_phrase).collect();
+        self.with_shard_statistics()
+            .compile_query(&Query::DisjunctionMax {
+                queries,
+                tie_breaker: 0.0,
+            })
+    }
+
+    /// Every field gets the highest document frequency, plus one for each higher frequency, so that the token's usual field wins.
+    pub(super) fn compile_cross_fields(
+        self,
+        fields: &[(FieldId, f32)],
+        token: &str,
+        tie_breaker: f32,
+    ) -> Result<CompiledQuery<'a>> {
+        let mut counts = Vec::with_capacity(fields.len());
+        for &field in fields {
+            let (_, searcher) = self.open_text_index(field.0)?;
+            counts.push((
+                searcher.count_documents(token)?,
+                searcher.get_statistics(),
+                field,
+            ));
+        }
+        counts.retain(|&(count, ..)| count > 0);
+        counts.sort_by_key(|&(count, ..)| Reverse(count));
+        let mut queries = Vec::with_capacity(counts.len());
+        for (rank, equal_counts) in (0..).zip(counts.chunk_by(|left, right| left.0 == right.0)) {
+            for &(count, statistics, (field_id, boost)) in equal_counts {
+                let bm25 = Bm25::new(statistics);
+                let blended_count = statistics.document_count.min(counts[0].0 + rank);
+                queries.push(Query::Boost {
+                    query: Box::new(Query::Match {
+                        field_id,
+                        tokens: vec![token.to_owned()],
+                        minimum_match_count: 1,
+                    }),
+                    factor: boost * bm25.compute_weight(blended_count) / bm25.compute_weight(count),
+                });
+            }
+        }
+        self.with_shard_statistics()
+            .compile_query(&Query::DisjunctionMax {
+                queries,
+                tie_breaker,
+            })
+    }
+}

@@ -1,0 +1,58 @@
+//! The location of each token in its text, for highlighting. The analyzers do not track it, so each word is analyzed alone.
+
+use std::ops::Range;
+
+use freshdex_core::schema::Analyzer;
+use unicode_segmentation::UnicodeSegmentation;
+
+use crate::analysis::Tokenizer;
+
+pub struct LocatedToken {
+    pub text: String,
+    pub position: u32,
+    /// The bytes of its word.
+    pub range: Range<usize>,
+}
+
+pub fn locate_tokens(analyzer: Analyzer, text: &str) -> Vec<LocatedToken> {
+    let mut tokenizer = Tokenizer::new(analyzer);
+    let mut tokens = Vec::new();
+    let mut first_position = 0;
+    for (offset, word) in text
+        .split_word_bound_indices()
+        .filter(|(_, word)| *word != " ")
+    {
+        first_position += tokenizer.tokenize(word, |position, token| {
+            tokens.push(LocatedToken {
+                text: token.text.to_owned(),
+                position: first_position + position,
+                range: offset..offset + word.len(),
+            });
+        });
+    }
+    tokens
+}
+
+/// Divides `text` into fragments of at most `max_length` characters: between sentences, or else between words.
+pub fn split_fragments(text: &str, max_length: usize) -> Vec<Range<usize>> {
+    let mut fragments = Vec::new();
+    let mut fragment = 0..0;
+    let mut length = 0;
+    let mut add_part = |part: &str| {
+        if length > 0 && length + part.trim_end().chars().count() > max_length {
+            fragments.push(fragment.clone());
+            fragment.start = fragment.end;
+            length = 0;
+        }
+        fragment.end += part.len();
+        length += part.chars().count();
+    };
+    for sentence in text.split_sentence_bounds() {
+        match sentence.trim_end().chars().count() <= max_length {
+            true => add_part(sentence),
+            false => sentence.split_word_bounds().for_each(&mut add_part),
+        }
+    }
+    fragments.push(fragment);
+    fragments
+}
