@@ -48,7 +48,7 @@ test("Searchkit finds typos and unfinished words, with facets and highlighting",
 
   const refined = await searchShop({ query: "lether", facetFilters: [["brand:Acme"]], numericFilters: ["price>=10"] });
   assert.deepEqual(refined.hits.map((hit) => hit.price).sort(), [12, 18, 24]);
-  const { facetHits } = await searchShop({ query: "", facetName: "brand", facetQuery: "pe" });
+  const { facetHits } = await searchShop({ query: "", facetName: "brand", facetQuery: "pea" });
   assert.deepEqual(
     facetHits.map((hit) => [hit.value, hit.count]),
     [["Blue Peak", 10]],

@@ -3,6 +3,8 @@
 use std::ops::Range;
 
 use freshdex_core::schema::Analyzer;
+use icu_properties::CodePointMapData;
+use icu_properties::props::LineBreak;
 use unicode_segmentation::UnicodeSegmentation;
 
 use crate::analysis::Tokenizer;
@@ -18,10 +20,18 @@ pub fn locate_tokens(analyzer: Analyzer, text: &str) -> Vec<LocatedToken> {
     let mut tokenizer = Tokenizer::new(analyzer);
     let mut tokens = Vec::new();
     let mut first_position = 0;
-    for (offset, word) in text
-        .split_word_bound_indices()
-        .filter(|(_, word)| *word != " ")
-    {
+    let is_southeast_asian = |character| {
+        CodePointMapData::<LineBreak>::new().get(character) == LineBreak::ComplexContext
+    };
+    let mut words = text.split_word_bound_indices().peekable();
+    while let Some((offset, mut word)) = words.next() {
+        // Unlike UAX #29, the analyzers keep a run of these scripts together.
+        while word.starts_with(is_southeast_asian)
+            && let Some((start, next)) =
+                words.next_if(|(_, next)| next.starts_with(is_southeast_asian))
+        {
+            word = &text[offset..start + next.len()];
+        }
         first_position += tokenizer.tokenize(word, |position, token| {
             tokens.push(LocatedToken {
                 text: token.text.to_owned(),

@@ -317,10 +317,18 @@ impl QueryParser<'_> {
     fn create_token_clauses(
         &mut self,
         field_id: FieldId,
+        analyzer: Analyzer,
         mut tokens: Vec<(u32, String)>,
         options: &MatchOptions<'_, '_>,
     ) -> Result<Query> {
-        let prefix = tokens.pop_if(|_| options.kind == MatchKind::BoolPrefix);
+        let text = options.text.expect_text("query")?;
+        // A token that is followed by any other character is complete.
+        let prefix = tokens.pop_if(|_| {
+            options.kind == MatchKind::BoolPrefix
+                && freshdex_text::locate_tokens(analyzer, text)
+                    .last()
+                    .is_some_and(|token| token.range.end == text.len())
+        });
         let mut clauses = Vec::with_capacity(tokens.len() + 1);
         for (_, token) in tokens {
             let fuzzy_query = options.fuzziness.create_query(field_id, &token);
@@ -357,7 +365,7 @@ impl QueryParser<'_> {
                 });
             }
             kind if kind == MatchKind::BoolPrefix || options.fuzziness.is_enabled() => {
-                return self.create_token_clauses(field_id, tokens, options);
+                return self.create_token_clauses(field_id, analyzer, tokens, options);
             }
             _ => {}
         }

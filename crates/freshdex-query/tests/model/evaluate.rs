@@ -33,9 +33,32 @@ pub fn evaluate_query(snapshot: &Snapshot, query: &Query, key: &str, row: &Row) 
             slice_id,
             slice_count,
         } => (freshdex_core::query::compute_slice(key, *slice_count) == *slice_id).then_some(1.0),
-        Query::PhrasePrefix { .. } | Query::Fuzzy(_) | Query::CrossFields { .. } => {
-            unreachable!("the differential test covers expansions")
+        // These three are generated only as filters, and without a limit on their expansions.
+        Query::PhrasePrefix {
+            field_id, tokens, ..
+        } => {
+            let phrase = Vec::from_iter(tokens.iter().map(|(_, token)| token.as_str())).join(" ");
+            row.list_tokens(*field_id)
+                .iter()
+                .flat_map(|words| words.windows(tokens.len()))
+                .any(|window| window.join(" ").starts_with(&phrase))
+                .then_some(1.0)
         }
+        Query::Fuzzy(query) => row
+            .list_tokens(query.field_id)
+            .concat()
+            .iter()
+            .any(|word| is_within_edits(word.as_bytes(), query.token.as_bytes(), query.max_edits))
+            .then_some(1.0),
+        Query::CrossFields { fields, token, .. } => fields
+            .iter()
+            .any(|field| {
+                row.list_tokens(field.0)
+                    .concat()
+                    .iter()
+                    .any(|word| word == token)
+            })
+            .then_some(1.0),
         Query::Ids(keys) => keys.iter().any(|candidate| candidate == key).then_some(1.0),
         Query::Terms { field_id, values } => row
             .get_values(*field_id)
@@ -142,6 +165,23 @@ pub fn evaluate_query(snapshot: &Snapshot, query: &Query, key: &str, row: &Row) 
             ..
         } => evaluate_child(filter).and_then(|_| score_vector(*field_id, vector)),
     }
+}
+
+fn is_within_edits(left: &[u8], right: &[u8], max_edits: u8) -> bool {
+    let ([left_byte, left_rest @ ..], [right_byte, right_rest @ ..]) = (left, right) else {
+        return left.len() + right.len() <= max_edits.into();
+    };
+    if left_byte == right_byte {
+        return is_within_edits(left_rest, right_rest, max_edits);
+    }
+    max_edits > 0
+        && [
+            (left_rest, right),
+            (left, right_rest),
+            (left_rest, right_rest),
+        ]
+        .iter()
+        .any(|(left, right)| is_within_edits(left, right, max_edits - 1))
 }
 
 fn sum_scores(scores: impl IntoIterator<Item = f32>) -> f64 {

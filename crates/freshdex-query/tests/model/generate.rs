@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::OperationKind;
-use freshdex_core::query::{BoolQuery, Query};
+use freshdex_core::query::{BoolQuery, FuzzyQuery, Query};
 use freshdex_core::schema::VectorSpace;
 use freshdex_core::search::{SearchRequest, SortKey, SortTarget, ValueMode};
 use freshdex_core::value::Scalar;
@@ -284,7 +284,43 @@ impl Generator {
         }
     }
 
+    fn generate_expanding_query(&mut self) -> Query {
+        let field_id = get_field_id(self.choose_item(&TEXT_FIELDS));
+        let token = self.generate_word();
+        match self.rng.random_range(0..3) {
+            0 => Query::Fuzzy(FuzzyQuery {
+                field_id,
+                token,
+                max_edits: self.rng.random_range(1..=2),
+                prefix_length: 0,
+                max_expansions: 1024,
+                has_transpositions: false,
+            }),
+            1 => Query::PhrasePrefix {
+                field_id,
+                tokens: (0..)
+                    .zip(self.generate_list(1, 3, Self::generate_word))
+                    .collect(),
+                max_expansions: 1024,
+            },
+            _ => Query::CrossFields {
+                fields: TEXT_FIELDS
+                    .iter()
+                    .map(|name| (get_field_id(name), 1.0))
+                    .collect(),
+                token,
+                tie_breaker: 0.0,
+            },
+        }
+    }
+
     fn generate_text_query(&mut self) -> Query {
+        if self.rng.random_bool(0.1) {
+            return Query::ConstantScore {
+                filter: self.generate_expanding_query().into(),
+                score: 1.0,
+            };
+        }
         let field_id = get_field_id(self.choose_item(&TEXT_FIELDS));
         let tokens = self.generate_list(1, 3, Self::generate_word);
         if self.rng.random_bool(0.2) {
