@@ -25,3 +25,6 @@ CPU time per query in µs, from `scripts/compare-queries.sh` and `query_benchmar
 | | category with `gauss` | 200,000 | 383 | 287 |
 
 **Not solved:** a decay over a filter evaluates the function for every match. At 2M rows it took 0.45 and 0.62 of OpenSearch's time in two runs.
+
+Three queries of the search box [miss the target](../docs/query-performance.md#search-box) too. A fuzzy word spends most of its time walking the
+dictionary of each segment. `bool_prefix` and `cross_fields` combine one clause per word, and score their matches row by row.
