@@ -76,6 +76,9 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [large-aggregations](large-aggregations.md) | Exact `terms` over millions of values, without delaying other reads |
 | [shutdown](shutdown.md) | Stopping a node without a failed request, and reusing pooled connections |
 | [compatibility](compatibility.md) | Differential tests against OpenSearch, and the response budget |
+| [scripted-updates](scripted-updates.md) | What is logged for a script, Painless's arithmetic, and fields that a script adds |
+| [scrolls](scrolls.md) | Lazily detached pins, scroll ids, and changes by query |
+| [monitoring](monitoring.md) | Cluster-wide figures, CPU time per thread class, and released metric names |
 | [export-snapshot](export-snapshot.md) | Long-lived snapshots, and the import and export pipelines |
 | [restore-and-import-types](restore-and-import-types.md) | Versions and deletes in a restore, and the types of imported values |
 
@@ -96,9 +99,6 @@ records its own time, so its figures can be older than those in [docs](../docs).
 | [load-generator](load-generator.md) | A load generator that is not the bottleneck |
 | [benchmark-answer-checks](benchmark-answer-checks.md) | Checking answers during a benchmark |
 | [peer-comparison](peer-comparison.md) | A fair set-up of PostgreSQL and OpenSearch |
-| [scripted-updates](scripted-updates.md) | What is logged for a script, Painless's arithmetic, and fields that a script adds |
-| [scrolls](scrolls.md) | Lazily detached pins, scroll ids, and changes by query |
-| [monitoring](monitoring.md) | Cluster-wide figures, CPU time per thread class, and released metric names |
 | [store-backend](store-backend.md) | The disk backend of the local S3 service |
 | [threads](threads.md) | Scheduling, HTTP threads, shedding reads, the allocator and the shard count of one node |
 | [allocator](allocator.md) | A per-thread cache of freed blocks |

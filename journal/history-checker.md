@@ -55,3 +55,25 @@ A comparison of the documented promises with the checker's code, at `2f0b645`, f
 - The checker accepts an empty or reversed `knn` answer, and a search without `hits.total`. The background load checks the order and measures the recall.
 - 7.3% of the background writes got 404, against about 1.5% without faults on a larger table. None of the 11,064 that were checked was wrong. The probable cause is
   that the generator re-creates a key only after a response, and outages delay or refuse those upserts. No run isolated it.
+
+## A slow store and seeded defects
+
+These figures are from commits before release 0.1.0, at a load average of 30-150.
+
+With 1% of PUTs taking 0.5-2 s, at 5,000 writes/s on three nodes, acknowledgement p99 is 172, 182 and 199 ms in three
+runs of 60 s, and the maximum is 266 ms.
+
+```sh
+freshdex check --scenario slow-store --clients 1 --shards 1 --node-flags=--cores=2 \
+  --bench-flags "--rows=50000 --write-rate=5000 --shards=3 --seed=11"
+```
+
+On binaries built with the [seeded defects](../docs/testing.md#seeded-defects), in runs of 100-200 s:
+
+| Defect | `--faults` | Result |
+|---|---|---|
+| `acknowledgement-before-put` | `kill-all-before-put,kill` | caught |
+| `half-committed-batch` | `kill,kill-all,store-errors,store-partition` | caught |
+| `dropped-tombstone`, `stale-base-row-at-handover` | `kill,pause` | caught |
+| `read-on-former-owner` | `partial-partition,one-way-partition,pause,store-errors`, with `--clients 6 --shards 3` | caught; missed in two runs with other settings |
+| `missing-seal` | three different sets | **missed** in all three runs |
