@@ -164,7 +164,7 @@ class ReadGenerator(StorefrontGenerator, SearchBoxGenerator):
         )
         # A `shard_size` above the number of values makes OpenSearch's counts exact.
         terms |= self.draw_terms_source() | {"shard_size": 1000}
-        ranges = [{"to": 5}, {"from": 5, "to": 12.5, "key": "middle"}, {"from": 10.1}, {"from": -2, "to": 20}]
+        ranges: Json = [{"to": 5}, {"from": 5, "to": 12.5, "key": "middle"}, {"from": 10.1}, {"from": -2, "to": 20}]
         histogram = {"field": "price" if field == "serial" else field, "interval": self.draw_choice(2.5, 7, 10)}
         aggregation = self.draw_choice(
             {"terms": terms},
@@ -174,6 +174,12 @@ class ReadGenerator(StorefrontGenerator, SearchBoxGenerator):
             {"range": {"field": field, "ranges": self.random.sample(ranges, self.random.randint(1, 4))}},
             {"histogram": histogram | self.draw_options(0.4, offset=1, min_doc_count=self.draw_choice(0, 1, 4))},
         )
+        # Difference "Edges of buckets".
+        if depth == 2 and "range" in aggregation and field not in ("weight", "rating", "cost"):
+            ranges[1]["to"], ranges[2]["from"] = 13, 11
+        # Difference "`date_histogram` in an empty bucket".
+        if depth < 2 and "extended_bounds" in aggregation.get("date_histogram", {}):
+            aggregation["date_histogram"].pop("offset", None)
         return aggregation | self.draw_options(0.4, aggs={"inner": self.draw_aggregation(depth - 1)})
 
     def draw_search(self) -> Json:
