@@ -185,7 +185,8 @@ mod tests {
 
     #[test]
     fn tasks_run_in_wake_order_after_one_signal() {
-        let (finished, counter) = (&RefCell::new(Vec::new()), Arc::new(WakeCounter::default()));
+        let finished = &RefCell::new(Vec::new());
+        let counter = Arc::new(WakeCounter::default());
         let mut scheduler = Scheduler::default();
         let spawn_waiter = |index| {
             let (sender, receiver) = oneshot::channel::<()>();

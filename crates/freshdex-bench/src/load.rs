@@ -27,7 +27,9 @@ pub async fn load_index(
     let bulk_size = BULK_SIZE_BYTES / (500 + 8 * workload.catalog.get_dimension().unwrap_or(0));
     let mut first_indexes = (0..row_count).step_by(bulk_size).enumerate();
     let mut bulks = JoinSet::new();
-    let (start, mut loaded_count, mut reported_seconds) = (Instant::now(), 0, 0);
+    let start = Instant::now();
+    let mut loaded_count = 0;
+    let mut reported_seconds = 0;
     loop {
         for (bulk_index, first_index) in first_indexes.by_ref().take(concurrency - bulks.len()) {
             let keys = (first_index..row_count)

@@ -41,7 +41,8 @@ impl Pacer {
             return;
         }
         let mut planner = WritePlanner::new(workload, recreation_queue);
-        let (mut load_seconds, mut probe_count) = (0.0, 0);
+        let mut load_seconds = 0.0;
+        let mut probe_count = 0;
         for node in 0.. {
             let (writes, interval) = planner.plan_request();
             load_seconds += interval;
@@ -110,7 +111,8 @@ impl Pacer {
                 None => ("knn", planner.sample_query_vector()),
             };
             let Some(vector) = vector else { return };
-            let (executor, filters) = (self.executor.clone(), planner.get_knn_filters());
+            let executor = self.executor.clone();
+            let filters = planner.get_knn_filters();
             self.tasks.spawn(async move {
                 executor
                     .measure_recall(dispatch, name, vector, filters)

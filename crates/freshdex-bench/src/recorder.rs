@@ -180,10 +180,8 @@ impl Recorder {
             )
         };
         let [writes, searches] = std::mem::take(&mut self.samples.lock().progress);
-        let (writes, searches) = (
-            format_totals("writes", writes),
-            format_totals("searches", searches),
-        );
+        let writes = format_totals("writes", writes);
+        let searches = format_totals("searches", searches);
         let checks = self.checks.lock();
         let checked_count: u64 = checks.checked_answers.values().sum();
         format!(

@@ -155,7 +155,8 @@ async fn reports_of_two_processes_merge() {
     let files = [(); 2].map(|()| NamedTempFile::new().unwrap());
     let paths: Vec<_> = files.iter().map(|file| file.path().to_owned()).collect();
     let processes = paths.iter().zip(0..).map(|(path, process_index)| {
-        let (json_file, pause_merges_at) = (Some(path.clone()), Some(Duration::ZERO));
+        let json_file = Some(path.clone());
+        let pause_merges_at = Some(Duration::ZERO);
         run(BenchArgs {
             process_index,
             process_count: 2,

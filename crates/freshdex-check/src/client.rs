@@ -122,10 +122,8 @@ impl Client {
             request = request.bearer_auth(token);
         }
         let response = request.send().await?;
-        let (status, has_retry_after) = (
-            response.status(),
-            response.headers().contains_key(header::RETRY_AFTER),
-        );
+        let status = response.status();
+        let has_retry_after = response.headers().contains_key(header::RETRY_AFTER);
         let text = response.text().await?;
         match (status.as_u16(), serde_json::from_str::<Value>(&text)) {
             (200..300, Ok(body)) => Ok(body),

@@ -167,7 +167,8 @@ impl<'a> FaultInjector<'a> {
         nodes.sort_by_key(|node| !self.is_running(*node));
         let endpoints: Vec<_> = nodes.iter().copied().map(Endpoint::Node).collect();
         let (left, right) = endpoints.split_at(self.random.random_range(1..nodes.len()));
-        let (target, store) = (&endpoints[..1], &[Endpoint::Store][..]);
+        let target = &endpoints[..1];
+        let store = &[Endpoint::Store][..];
         let mode = if self.random.random_bool(0.7) {
             CutMode::Delay
         } else {

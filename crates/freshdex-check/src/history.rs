@@ -75,7 +75,8 @@ pub struct Operation {
 
 impl fmt::Display for Operation {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let (start, end) = (self.start.as_secs_f64(), self.end.as_secs_f64());
+        let start = self.start.as_secs_f64();
+        let end = self.end.as_secs_f64();
         write!(formatter, "{start:.4}s..{end:.4}s node {}: ", self.node)?;
         match &self.event {
             Event::Write(batch, outcome) => {
@@ -133,7 +134,8 @@ impl Recorder {
 
     pub fn begin_operation(&self) -> Invocation {
         let mut inner = self.inner.lock();
-        let (start, id) = (self.clock.get_time(), inner.next_id);
+        let start = self.clock.get_time();
+        let id = inner.next_id;
         inner.next_id += 1;
         inner.in_flight.insert((start, id));
         Invocation { start, id }

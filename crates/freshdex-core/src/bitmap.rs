@@ -48,18 +48,18 @@ fn list_set_bits_with_avx512<'a>(
     let all_offsets: [u8; u64::BITS as usize] = std::array::from_fn(|offset| offset as u8);
     // SAFETY: the array has 64 bytes.
     let all_offsets = unsafe { _mm512_loadu_si512(all_offsets.as_ptr().cast()) };
-    let (indexes, mut bit_count) = (&mut buffer[..], 0);
+    let indexes = &mut buffer[..];
+    let mut bit_count = 0;
     for (first_word, words) in (first_word..).step_by(64).zip(words.chunks(64)) {
         let nonzero_words = words.iter().enumerate().fold(0, |mask, (index, &word)| {
             mask | u64::from(word != 0) << index
         });
         for offset in iterate_word(0, nonzero_words) {
-            let (word_index, word) = (first_word + offset, words[offset as usize]);
+            let word_index = first_word + offset;
+            let word = words[offset as usize];
             let first_index = _mm512_set1_epi32((word_index * u64::BITS) as i32);
-            let (mut offsets, end) = (
-                _mm512_maskz_compress_epi8(word, all_offsets),
-                bit_count + word.count_ones() as usize,
-            );
+            let mut offsets = _mm512_maskz_compress_epi8(word, all_offsets);
+            let end = bit_count + word.count_ones() as usize;
             loop {
                 let lanes = _mm512_add_epi32(
                     first_index,

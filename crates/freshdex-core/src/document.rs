@@ -127,10 +127,8 @@ fn read_members(
             unmapped_names.push(name);
             return Ok(());
         };
-        let (word, bit) = (
-            &mut seen_members[usize::from(member_id / 64)],
-            1 << (member_id % 64),
-        );
+        let word = &mut seen_members[usize::from(member_id / 64)];
+        let bit = 1 << (member_id % 64);
         if *word & bit != 0 {
             return Err(create_duplicate_key_error(&name));
         }

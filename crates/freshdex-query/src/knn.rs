@@ -90,10 +90,8 @@ impl KnnSearch<'_, '_> {
                 selectivity = estimate_selectivity(context, filter, block_count)?;
             }
         }
-        let (index_nanos, mut exact_nanos) = (
-            estimate_index_nanos(selectivity),
-            estimate_exact_nanos(selectivity),
-        );
+        let index_nanos = estimate_index_nanos(selectivity);
+        let mut exact_nanos = estimate_exact_nanos(selectivity);
         if exact_nanos < UNPLANNED_COST_RATIO * index_nanos {
             exact_nanos += access_plan.estimate_cost_nanos() as f64;
         }

@@ -98,7 +98,8 @@ impl RowSet {
         match self {
             Self::Sparse(row_ids) => row_ids.chunks(BATCH_ROW_COUNT).try_for_each(visit),
             Self::Dense { masks, .. } => {
-                let (mut batch, mut buffer) = (Vec::new(), Vec::new());
+                let mut batch = Vec::new();
+                let mut buffer = Vec::new();
                 for (first_block, masks) in (0..)
                     .step_by(SPAN_BLOCK_COUNT)
                     .zip(masks.chunks(SPAN_BLOCK_COUNT))
@@ -184,10 +185,8 @@ impl RowSetBuilder {
         } else {
             let masks = &mut self.masks[..];
             let insert_row = |row_id: RowId| {
-                let (mask, bit) = (
-                    &mut masks[(row_id / BLOCK_SIZE) as usize],
-                    1 << (row_id % BLOCK_SIZE),
-                );
+                let mask = &mut masks[(row_id / BLOCK_SIZE) as usize];
+                let bit = 1 << (row_id % BLOCK_SIZE);
                 usize::from(std::mem::replace(mask, *mask | bit) & bit == 0)
             };
             self.dense_row_count += row_ids.into_iter().map(insert_row).sum::<usize>();
@@ -287,7 +286,8 @@ impl ScoredRows {
         match &self.rows {
             RowSet::Sparse(row_ids) => row_ids.binary_search(&row_id).ok(),
             RowSet::Dense { masks, .. } => {
-                let (block, bit) = ((row_id / BLOCK_SIZE) as usize, 1 << (row_id % BLOCK_SIZE));
+                let block = (row_id / BLOCK_SIZE) as usize;
+                let bit = 1 << (row_id % BLOCK_SIZE);
                 let mask = *masks.get(block)?;
                 (mask & bit != 0)
                     .then(|| (self.block_ranks[block] + (mask & (bit - 1)).count_ones()) as usize)
@@ -312,7 +312,8 @@ mod tests {
 
     #[test]
     fn sparse_and_dense_sets_return_the_same_rows_and_scores() {
-        let (row_ids, scores) = ([130, 3, 64, 63, 191], [1.0, 2.0, 3.0, 4.0, 5.0]);
+        let row_ids = [130, 3, 64, 63, 191];
+        let scores = [1.0, 2.0, 3.0, 4.0, 5.0];
         for (block_count, is_dense) in [(3, true), (3000, false)] {
             let set = ScoredRows::new(block_count, &row_ids, &scores);
             assert_eq!(matches!(set.rows, RowSet::Dense { .. }), is_dense);

@@ -95,10 +95,15 @@ fn run_plans(
         .transpose()?;
     let is_ranked = match &mut ranker {
         Some(ranker) => {
-            rank_by_exact_vector(context, &filter, ranker)?
-                || context.plan_hint != PlanHint::ScanOnly
-                    && (rank_by_ordered_index(context, &filter, ranker)?
-                        || rank_by_text_index(context, &filter, ranker)?)
+            let may_use_index = context.plan_hint != PlanHint::ScanOnly;
+            let mut is_ranked = rank_by_exact_vector(context, &filter, ranker)?;
+            if !is_ranked && may_use_index {
+                is_ranked = rank_by_ordered_index(context, &filter, ranker)?;
+            }
+            if !is_ranked && may_use_index {
+                is_ranked = rank_by_text_index(context, &filter, ranker)?;
+            }
+            is_ranked
         }
         None => true,
     };

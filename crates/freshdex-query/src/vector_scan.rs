@@ -47,7 +47,8 @@ pub(crate) fn score_rows(
         return budget.check_never_exceeded();
     }
 
-    let (liveness, row_id_bound) = (index.get_liveness(), snapshot.get_row_id_bound());
+    let liveness = index.get_liveness();
+    let row_id_bound = snapshot.get_row_id_bound();
     let is_match = |entry: EntryId| entry.row_id < row_id_bound && rows.contains_row(entry.row_id);
     // If most rows match, only the entries that survive pruning are decoded.
     let is_dense = rows.get_row_count() * 2 > snapshot.get_row_count() as usize;

@@ -128,7 +128,9 @@ pub fn write_packed_table<const N: usize>(
         )
     });
     let (columns, row_bytes) = arrange_columns(frames);
-    let (mut buffer, mut length, mut row_count) = ([0; BUFFER_BYTES], 0, 0u32);
+    let mut buffer = [0; BUFFER_BYTES];
+    let mut length = 0;
+    let mut row_count = 0u32;
     for row in rows {
         if length + row_bytes + LOAD_BYTES > BUFFER_BYTES {
             output.write_all(&buffer[..std::mem::take(&mut length)])?;
@@ -138,7 +140,8 @@ pub fn write_packed_table<const N: usize>(
             buffer[length + column.offset_bytes..][..LOAD_BYTES]
                 .copy_from_slice(&distance.to_le_bytes());
         }
-        (length, row_count) = (length + row_bytes, row_count + 1);
+        length += row_bytes;
+        row_count += 1;
     }
     output.write_all(&buffer[..length])?;
     output.write_all(&[0; LOAD_BYTES])?;

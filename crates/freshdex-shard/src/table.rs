@@ -238,7 +238,8 @@ impl Table {
         }
         let packs = open_packs(manifest, store, previous.map(|table| &table.packs))?;
         let unpacked_store = UnpackedStore::new(store, manifest, &packs)?;
-        let (empty_manifest, empty_family) = (FamilyManifest::default(), TableFamily::default());
+        let empty_manifest = FamilyManifest::default();
+        let empty_family = TableFamily::default();
         let families = layout
             .families
             .iter()

@@ -39,10 +39,8 @@ pub(crate) fn check_history(
     receipts: &[Document],
     segments: &[(Instant, Bytes)],
 ) -> Result<()> {
-    let (positions, durable_times) = (
-        vec![BTreeMap::new(); history.writes.len()],
-        find_durable_times(history, segments),
-    );
+    let positions = vec![BTreeMap::new(); history.writes.len()];
+    let durable_times = find_durable_times(history, segments);
     let mut checker = Checker {
         history,
         shards: Vec::new(),
@@ -99,8 +97,9 @@ impl Checker<'_> {
             .filter(|row| definition.route_key(&row.key) == shard_id)
             .collect();
         receipts.sort_by_key(|receipt| receipt.sequence_number);
-        let (mut write_ids, mut states, mut rows) =
-            (Vec::new(), vec![BTreeMap::new()], BTreeMap::new());
+        let mut write_ids = Vec::new();
+        let mut states = vec![BTreeMap::new()];
+        let mut rows = BTreeMap::new();
         for Document {
             key,
             document_version,
@@ -136,7 +135,8 @@ impl Checker<'_> {
         for (write_id, (write, positions)) in
             self.history.writes.iter().zip(&self.positions).enumerate()
         {
-            let (applied_count, part_count) = (positions.len(), write.request.parts.len());
+            let applied_count = positions.len();
+            let part_count = write.request.parts.len();
             ensure!(
                 applied_count == 0 || applied_count == part_count,
                 "partial write: {write_id} is on {applied_count} of {part_count} shards"
@@ -168,8 +168,9 @@ impl Checker<'_> {
     /// Checks the item results, and that each shard's order agrees with real time and with the other shards.
     fn check_results(&self) -> Result<()> {
         for (shard_id, shard) in (0..).zip(&self.shards) {
-            let (mut rows, mut latest_start, mut last_positions) =
-                (BTreeMap::new(), None, BTreeMap::new());
+            let mut rows = BTreeMap::new();
+            let mut latest_start = None;
+            let mut last_positions = BTreeMap::new();
             for &write_id in &shard.write_ids {
                 let write = &self.history.writes[write_id];
                 for (other_shard_id, position) in &self.positions[write_id] {
@@ -236,8 +237,8 @@ impl Checker<'_> {
             observations.push((read.start, positions, describe_read));
         }
         bounds.sort_by_key(|(end, _)| *end);
-        let (mut bounds, mut minimums) =
-            (bounds.into_iter().peekable(), vec![0; self.shards.len()]);
+        let mut bounds = bounds.into_iter().peekable();
+        let mut minimums = vec![0; self.shards.len()];
         for (start, positions, describe_read) in observations {
             while let Some((_, bound)) = bounds.next_if(|(end, _)| *end < start) {
                 for (shard_id, position) in bound {

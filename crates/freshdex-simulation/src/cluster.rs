@@ -87,10 +87,8 @@ pub struct Cluster {
 impl Cluster {
     /// Starts nodes on the machines `0..node_count`.
     pub fn start(random: Random, config: NodeConfig, node_count: usize) -> Arc<Self> {
-        let (network, store) = (
-            SimulatedNetwork::start(random.clone()),
-            SimulatedStore::new(random.clone()),
-        );
+        let network = SimulatedNetwork::start(random.clone());
+        let store = SimulatedStore::new(random.clone());
         let cluster = Self {
             random,
             network,
@@ -129,15 +127,11 @@ impl Cluster {
         else {
             return;
         };
-        let (process, id) = (
-            Process::new(machine, &self.random),
-            NodeId(self.random.draw_value(1..u64::MAX)),
-        );
+        let process = Process::new(machine, &self.random);
+        let id = NodeId(self.random.draw_value(1..u64::MAX));
         tracing::info!(machine, ?id, "starting");
-        let (runtime, counters) = (
-            Runtime::new(process.clone()),
-            Arc::<StoreCounters>::default(),
-        );
+        let runtime = Runtime::new(process.clone());
+        let counters = Arc::<StoreCounters>::default();
         let create_store = |is_control| {
             Store::new(
                 vec![self.store.create_client(process.clone(), is_control)],

@@ -62,11 +62,13 @@ pub(crate) enum FaultKind {
 
 /// Starts faults for `duration`, and returns when the last one has ended and every machine runs a node.
 pub(crate) async fn inject_faults(workload: &Workload, duration: Duration) -> Result<FaultCounts> {
-    let (random, end_time) = (&workload.cluster.random, Instant::now() + duration);
+    let random = &workload.cluster.random;
+    let end_time = Instant::now() + duration;
     let kinds: Vec<_> = (0..random.draw_value(2..12))
         .map(|_| random.choose_element(FaultKind::VARIANTS))
         .collect();
-    let (max_gap_ms, mut faults) = (random.choose_element(&[400, 1200, 2500]), JoinSet::new());
+    let max_gap_ms = random.choose_element(&[400, 1200, 2500]);
+    let mut faults = JoinSet::new();
     let mut effects = Vec::new();
     loop {
         let is_burst = random.draw_bool(0.3);
@@ -130,12 +132,11 @@ impl Injector {
             duration,
             ..
         } = &self;
-        let (machine, machines, duration) =
-            (self.choose_machine(), cluster.list_machines(), *duration);
-        let (process, end_time) = (
-            cluster.find_node(machine).map(|handle| handle.process),
-            Instant::now() + duration,
-        );
+        let machine = self.choose_machine();
+        let machines = cluster.list_machines();
+        let duration = *duration;
+        let process = cluster.find_node(machine).map(|handle| handle.process);
+        let end_time = Instant::now() + duration;
         tracing::info!(?kind, machine, ?duration, "fault");
         match (kind, process) {
             (FaultKind::Crash, _) => return self.restart_nodes(&[machine]).await,
@@ -242,8 +243,8 @@ impl Injector {
             }
             (FaultKind::StorePartition, _) => {
                 self.hide_replacement(machine);
-                let (matches_request, is_total) =
-                    (self.generate_request_filter(), random.draw_bool(0.5));
+                let matches_request = self.generate_request_filter();
+                let is_total = random.draw_bool(0.5);
                 self.block_store_requests(move |request| {
                     request.machine == machine && (is_total || matches_request(request))
                 });
@@ -404,10 +405,8 @@ impl Injector {
     /// Sometimes keeps `machine` from hearing that it was replaced until after the fault, so that it acts on its roles.
     fn hide_replacement(&self, machine: usize) {
         let message_type = self.random.draw_bool(0.5).then_some("State");
-        let (senders, duration) = (
-            self.cluster.list_machines(),
-            self.duration + self.random.draw_duration(0..1000),
-        );
+        let senders = self.cluster.list_machines();
+        let duration = self.duration + self.random.draw_duration(0..1000);
         if self.random.draw_bool(0.6) {
             self.cluster.network.add_selective_fault(
                 &senders,
@@ -456,7 +455,8 @@ impl Injector {
         matches_request: impl Fn(&StoreRequest) -> bool + Send + 'static,
     ) {
         const ARMED_PERIOD: Duration = Duration::from_secs(2);
-        let (mut match_count, injector) = (0, self.clone());
+        let mut match_count = 0;
+        let injector = self.clone();
         self.add_store_rule(ARMED_PERIOD, move |request| {
             let is_match = matches_request(request);
             match_count += u32::from(is_match);
@@ -485,10 +485,8 @@ impl Injector {
     }
 
     fn make_store_unreliable(&self) {
-        let (random, probability) = (
-            self.random.clone(),
-            self.random.choose_element(&[0.02, 0.2, 0.6]),
-        );
+        let random = self.random.clone();
+        let probability = self.random.choose_element(&[0.02, 0.2, 0.6]);
         self.add_store_rule(self.duration, move |_| {
             let delay = random
                 .draw_bool(probability)

@@ -161,12 +161,9 @@ impl Batch {
             5
         };
         for _ in 0..random.draw_value(1..=max_operation_count as i32) {
-            let (key, kind) = (
-                format_key(random.draw_value(0..KEY_COUNT)),
-                random.choose_element(&[
-                    Index, Index, Create, Update, Update, Upsert, Delete, Delete,
-                ]),
-            );
+            let key = format_key(random.draw_value(0..KEY_COUNT));
+            let kind = random
+                .choose_element(&[Index, Index, Create, Update, Update, Upsert, Delete, Delete]);
             let has_field =
                 || kind != Delete && random.draw_bool(if kind == Index { 0.9 } else { 0.4 });
             let row = Row {

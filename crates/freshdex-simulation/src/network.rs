@@ -213,11 +213,9 @@ impl SimulatedNetwork {
             ?duration,
             "network fault"
         );
-        let (senders, receivers, end_time) = (
-            senders.to_vec(),
-            receivers.to_vec(),
-            Instant::now() + duration,
-        );
+        let senders = senders.to_vec();
+        let receivers = receivers.to_vec();
+        let end_time = Instant::now() + duration;
         self.state.lock().rules.push(LinkRule {
             senders,
             receivers,
@@ -306,7 +304,8 @@ struct Endpoint {
 
 impl Network for Endpoint {
     fn send_message(&self, to: NodeId, message: Message) {
-        let (random, now) = (&self.network.random, Instant::now());
+        let random = &self.network.random;
+        let now = Instant::now();
         let state = &mut *self.network.state.lock();
         let Some(receiver) = state.nodes.get(&to).map(|(process, _)| process.machine) else {
             return;

@@ -54,10 +54,8 @@ async fn run_scenario(random: Random, seed: u64, has_stock: bool) -> Result<RunS
     let is_wide = seed % 9 == 4;
     let is_resized = seed % 5 < 2;
     let has_packs = seed % 7 < 4;
-    let (start_time, node_count) = (
-        Instant::now(),
-        random.choose_element(&[1, 2, 2, 3, 3, 3, 4, 5]),
-    );
+    let start_time = Instant::now();
+    let node_count = random.choose_element(&[1, 2, 2, 3, 3, 3, 4, 5]);
     let shard_count = random.draw_value(if is_wide { 9..=32 } else { 1..=4 });
     let standby_count = random.draw_value(0..node_count.min(3)) as u32;
     let mut config = NodeConfig {

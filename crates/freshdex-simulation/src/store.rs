@@ -393,7 +393,8 @@ impl ObjectStore for Client {
         payload: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
-        let (content, path) = (Bytes::from(payload), location.as_ref().to_owned());
+        let content = Bytes::from(payload);
+        let path = location.as_ref().to_owned();
         let target = (path, content.len());
         self.clone()
             .send_request(Method::Put, target, |bucket, path| {

@@ -76,16 +76,15 @@ impl Workload {
     /// Starts a random write. The result tells whether it was acknowledged.
     pub fn send_write(&self, gateway: &NodeHandle) -> impl Future<Output = bool> + use<> {
         let mut history = self.history.lock();
-        let (write_id, definition) = (history.writes.len(), &self.final_definition);
+        let write_id = history.writes.len();
+        let definition = &self.final_definition;
         let mut request = Batch::generate_batch(&self.cluster.random, definition, write_id);
         if self.cluster.random.draw_bool(self.large_write_probability) {
             request.inflate_batch(definition);
         }
-        let (operations, machine, start) = (
-            request.encode_batch(definition),
-            gateway.process.machine,
-            history.record_event(),
-        );
+        let operations = request.encode_batch(definition);
+        let machine = gateway.process.machine;
+        let start = history.record_event();
         tracing::debug!(write_id, machine, shards = ?request.parts.keys(), "write started");
         history.writes.push(Call {
             request,
@@ -93,7 +92,8 @@ impl Workload {
             start,
             response: None,
         });
-        let (history, name) = (self.history.clone(), definition.name.clone());
+        let history = self.history.clone();
+        let name = definition.name.clone();
         let shard_count = definition.get_shard_count();
         let call = gateway.call_node(move |node| async move {
             let write = |index| write_parts(&node, index, shard_count, &operations);
@@ -117,11 +117,9 @@ impl Workload {
         kind: ReadKind,
     ) -> impl Future<Output = bool> + use<> {
         let mut history = self.history.lock();
-        let (read_id, machine, start) = (
-            history.reads.len(),
-            gateway.process.machine,
-            history.record_event(),
-        );
+        let read_id = history.reads.len();
+        let machine = gateway.process.machine;
+        let start = history.record_event();
         tracing::debug!(read_id, machine, "read started");
         history.reads.push(Call {
             request: kind,

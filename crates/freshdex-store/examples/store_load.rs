@@ -34,13 +34,15 @@ async fn run_at_rate<F>(
 where
     F: Future<Output = object_store::Result<()>> + Send + 'static,
 {
-    let (start_time, mut tasks) = (Instant::now(), JoinSet::new());
+    let start_time = Instant::now();
+    let mut tasks = JoinSet::new();
     for index in 0..(rate * seconds) as u64 {
         tokio::time::sleep_until(
             (start_time + Duration::from_secs_f64(index as f64 / rate)).into(),
         )
         .await;
-        let (send_time, future) = (Instant::now(), operation(index));
+        let send_time = Instant::now();
+        let future = operation(index);
         tasks.spawn(async move { future.await.map(|()| send_time.elapsed()) });
     }
     let mut histogram = hdrhistogram::Histogram::<u64>::new(3)?;
@@ -96,15 +98,14 @@ async fn main() -> anyhow::Result<()> {
         .map(Arc::new)?;
     let mut part = vec![0; PART_SIZE];
     rand::rng().fill_bytes(&mut part);
-    let (part, run_id) = (Bytes::from(part), rand::random::<u32>());
+    let part = Bytes::from(part);
+    let run_id = rand::random::<u32>();
     let get_path =
         move |kind: &str, index: u64| Path::from(format!("load/{run_id}/{kind}/{index:08}"));
 
     let puts = run_at_rate("PUT", put_rate, seconds, |index| {
-        let (client, body) = (
-            client.clone(),
-            part.slice(..rand::random_range(40_000..400_000)),
-        );
+        let client = client.clone();
+        let body = part.slice(..rand::random_range(40_000..400_000));
         async move {
             client
                 .put_opts(&get_path("wal", index), body.into(), PutMode::Create.into())

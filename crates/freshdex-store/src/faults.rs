@@ -180,7 +180,8 @@ impl FromStr for DurationRange {
             })
         };
         let (min, max) = text.split_once("..").unwrap_or((text, text));
-        let (min, max) = (parse_bound(min)?, parse_bound(max)?);
+        let min = parse_bound(min)?;
+        let max = parse_bound(max)?;
         ensure!(min <= max, "the minimum of {text:?} exceeds its maximum");
         ensure!(
             max <= MAX_DELAY,
@@ -311,7 +312,8 @@ mod tests {
         let overrides =
             br#"{"put_latency": "20ms..80ms", "slow_put_fraction": 0.1, "slow_put_latency": "1s"}"#;
         let faults = Faults::default().apply_overrides(overrides).unwrap();
-        let (mut rng, start_time) = (StdRng::seed_from_u64(1), Instant::now());
+        let mut rng = StdRng::seed_from_u64(1);
+        let start_time = Instant::now();
         let mut slow_count = 0;
         for _ in 0..10_000 {
             let schedule = faults.draw_schedule(true, start_time, &mut rng);

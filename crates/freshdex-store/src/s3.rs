@@ -292,7 +292,8 @@ impl S3 for Backend {
         entries.truncate(max_keys);
 
         let get_key = |entry: &ListEntry| entry.name[bucket_prefix.len()..].to_owned();
-        let (mut contents, mut common_prefixes) = (Vec::new(), Vec::new());
+        let mut contents = Vec::new();
+        let mut common_prefixes = Vec::new();
         for entry in &entries {
             match &entry.object {
                 None => common_prefixes.push(dto::CommonPrefix {

@@ -220,11 +220,9 @@ async fn second_store_on_the_same_directory_is_refused() {
 async fn multipart_object_appears_at_completion_and_serves_ranges_across_parts() {
     const PART_SIZE: usize = (5 << 20) + 3;
     let fixture = Fixture::start().await;
-    let (client, path, body) = (
-        &fixture.client,
-        Path::from("large"),
-        generate_bytes(2 * PART_SIZE + 100),
-    );
+    let client = &fixture.client;
+    let path = Path::from("large");
+    let body = generate_bytes(2 * PART_SIZE + 100);
     let upload_id = client.create_multipart(&path).await.unwrap();
     let uploads = body.chunks(PART_SIZE).enumerate();
     let uploads = uploads.map(|(index, part)| {
@@ -282,7 +280,8 @@ async fn multipart_object_appears_at_completion_and_serves_ranges_across_parts()
 #[tokio::test]
 async fn completion_refuses_small_parts_and_aborted_uploads() {
     let fixture = Fixture::start().await;
-    let (client, path) = (&fixture.client, Path::from("large"));
+    let client = &fixture.client;
+    let path = Path::from("large");
     let upload_id = client.create_multipart(&path).await.unwrap();
     let mut parts = Vec::new();
     for index in 0..2 {
@@ -368,7 +367,8 @@ async fn paged_list_returns_each_common_prefix_once() {
     for key in ["a", "a/1", "a/2/3", "b", "c/1", "c/2"] {
         fixture.put_text(key, "", PutMode::Create).await.unwrap();
     }
-    let (mut entries, mut page_token) = (Vec::new(), None);
+    let mut entries = Vec::new();
+    let mut page_token = None;
     loop {
         let options = PaginatedListOptions {
             delimiter: Some("/".into()),

@@ -139,7 +139,8 @@ impl Timings {
                 .map(|(total, count)| total.as_secs_f64() * 1e6 / f64::from(*count))
                 .collect();
             values.sort_by(f64::total_cmp);
-            let (p50, p99) = (values[values.len() / 2], values[values.len() * 99 / 100]);
+            let p50 = values[values.len() / 2];
+            let p99 = values[values.len() * 99 / 100];
             println!("{name:28} {item_count:9} {mean:9.2} {p50:9.2} {p99:9.2}");
         }
     }
@@ -228,7 +229,8 @@ fn build_sources(
         .ok_or("ENTRY_COUNT must be at least 240100")?;
     let base_ends = [40, 65, 85, 100].map(|percent| (u64::from(base_count) * percent / 100) as u32);
     let run_ends = [3, 4, 5].map(|count| base_count + count * MEMTABLE_ENTRY_COUNT);
-    let (mut sources, mut start) = (Vec::new(), 0);
+    let mut sources = Vec::new();
+    let mut start = 0;
     std::fs::create_dir_all(directory)?;
     for end in base_ends.into_iter().chain(run_ends) {
         let path = directory.join(format!("{}-{end}.text", corpus.entry_count));

@@ -52,8 +52,8 @@ impl Bm25 {
 
     /// Returns the inverse document frequency of a term.
     pub fn compute_weight(&self, document_frequency: u64) -> f32 {
-        let (document_count, document_frequency) =
-            (self.document_count as f64, document_frequency as f64);
+        let document_count = self.document_count as f64;
+        let document_frequency = document_frequency as f64;
         (1.0 + (document_count - document_frequency + 0.5) / (document_frequency + 0.5)).ln() as f32
     }
 

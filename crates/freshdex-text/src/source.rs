@@ -164,8 +164,10 @@ impl TextSource {
         if entry_count == 0 || get_version(entry_count - 1) <= version {
             return entry_count;
         }
-        let (mut low, mut high) = (1, entry_count - 1);
-        let (mut low_version, mut high_version) = (get_version(0), get_version(high));
+        let mut low = 1;
+        let mut high = entry_count - 1;
+        let mut low_version = get_version(0);
+        let mut high_version = get_version(high);
         if low_version > version {
             return 0;
         }

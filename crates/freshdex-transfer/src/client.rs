@@ -196,7 +196,8 @@ impl Client {
             .body(body)
             .send()
             .await?;
-        let (status, headers) = (response.status(), std::mem::take(response.headers_mut()));
+        let status = response.status();
+        let headers = std::mem::take(response.headers_mut());
         Ok(Response {
             status,
             headers,
@@ -218,10 +219,8 @@ mod tests {
         let urls = vec![listener.local_addr().unwrap().to_string()];
         tokio::spawn(async move {
             for status in statuses {
-                let (mut stream, mut head) = (
-                    BufReader::new(listener.accept().await.unwrap().0),
-                    String::new(),
-                );
+                let mut stream = BufReader::new(listener.accept().await.unwrap().0);
+                let mut head = String::new();
                 while stream.read_line(&mut head).await.unwrap() > 2 {}
                 let status = if head.contains("authorization: Bearer key\r\n") {
                     *status

@@ -82,7 +82,8 @@ fn measure_cpu_time<T>(run: impl FnOnce() -> T) -> (T, f64) {
 
 /// Returns the rows followed by the queries.
 fn load_dataset(arguments: &Arguments) -> Dataset {
-    let (dimension, count) = (arguments.dimension, arguments.rows + arguments.queries);
+    let dimension = arguments.dimension;
+    let count = arguments.rows + arguments.queries;
     let vectors = match &arguments.file {
         Some(path) => {
             let components: Vec<f32> =
@@ -163,7 +164,9 @@ fn build_shard(
             dataset.train_quantizer(trained_rows)
         }
     });
-    let (mut sources, mut start, mut append_us) = (Vec::new(), rows.start, 0.0);
+    let mut sources = Vec::new();
+    let mut start = rows.start;
+    let mut append_us = 0.0;
     for share in SEGMENT_SHARES {
         let end = start + (row_count * share) as usize;
         let (memtable, elapsed_us) =
@@ -172,7 +175,8 @@ fn build_shard(
             map_bytes(&dataset.encode_segment(&quantizer, &[memtable])),
             &quantizer,
         ));
-        (start, append_us) = (end, append_us + elapsed_us);
+        start = end;
+        append_us += elapsed_us;
     }
     sources.push(dataset.build_memtable(&quantizer, start..rows.end));
     if is_reported {

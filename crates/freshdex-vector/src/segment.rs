@@ -108,10 +108,8 @@ impl VectorSegment {
                 bytes.len()
             ));
         }
-        let (records, cell_starts) = (
-            bytes.split_to(records_size),
-            bytes.split_to(cell_starts_size),
-        );
+        let records = bytes.split_to(records_size);
+        let cell_starts = bytes.split_to(cell_starts_size);
         if !read_words(&cell_starts)
             .map(|start| start as usize)
             .chain([record_count])

@@ -41,7 +41,8 @@ impl Format {
                 object.len()
             )));
         };
-        let (version, body) = (u32::from_le_bytes(*version), object.slice(HEADER_BYTES..));
+        let version = u32::from_le_bytes(*version);
+        let body = object.slice(HEADER_BYTES..);
         if *magic != self.magic || u32::from_le_bytes(*checksum) != crc32fast::hash(&body) {
             return Err(Error::internal(format!(
                 "object {path} is corrupt: its magic number or checksum is wrong"

@@ -55,7 +55,8 @@ impl NodeClient {
         }
         let response = request.send().await?;
         // The parsed URL has no password, unlike `base_url`.
-        let (url, status) = (response.url().clone(), response.status());
+        let url = response.url().clone();
+        let status = response.status();
         let body = response.text().await?;
         ensure!(
             status.is_success(),

@@ -128,7 +128,8 @@ async fn store_keeps_acknowledged_objects_after_sigkill_under_load() {
     let (store, client) = start_store(directory.path());
     let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
     for writer in 0..16 {
-        let (client, sender) = (client.clone(), sender.clone());
+        let client = client.clone();
+        let sender = sender.clone();
         tokio::spawn(async move {
             for key in (0..).map(|sequence| format!("{writer}/{sequence}")) {
                 if client
@@ -143,7 +144,8 @@ async fn store_keeps_acknowledged_objects_after_sigkill_under_load() {
         });
     }
     drop(sender);
-    let (mut store, mut acknowledged_keys) = (Some(store), Vec::new());
+    let mut store = Some(store);
+    let mut acknowledged_keys = Vec::new();
     while let Some(key) = receiver.recv().await {
         acknowledged_keys.push(key);
         store.take_if(|_| acknowledged_keys.len() == 200);

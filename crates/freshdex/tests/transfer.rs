@@ -94,7 +94,8 @@ impl Cluster {
 
     async fn fetch_text(&self, method: Method, path: &str, body: &str) -> String {
         let response = self.send_request(method, path, body).await;
-        let (status, text) = (response.status(), response.text().await.unwrap());
+        let status = response.status();
+        let text = response.text().await.unwrap();
         assert!(
             status.is_success() && !text.contains(r#""errors":true"#),
             "{path}: {status} {text:.2000}"
@@ -510,7 +511,8 @@ async fn check_snapshot_under_writes(cluster: &Cluster) {
         cluster.fetch_text(Method::POST, "/live/_bulk", &body).await;
     };
     futures::future::join_all((0..GROUP_COUNT).map(|group| write_group(group, 1))).await;
-    let (is_stopped, acknowledged_generation) = (AtomicBool::new(false), AtomicU64::new(1));
+    let is_stopped = AtomicBool::new(false);
+    let acknowledged_generation = AtomicU64::new(1);
     let write_generations = async {
         for generation in (2..).take_while(|_| !is_stopped.load(Relaxed)) {
             futures::future::join_all((0..GROUP_COUNT).map(|group| write_group(group, generation)))
@@ -521,10 +523,8 @@ async fn check_snapshot_under_writes(cluster: &Cluster) {
     let export_snapshots = async {
         let mut exports = Vec::new();
         while exports.len() < 3 || acknowledged_generation.load(Relaxed) < 4 {
-            let (name, lowest_generation) = (
-                format!("snapshot-{}", exports.len()),
-                acknowledged_generation.load(Relaxed),
-            );
+            let name = format!("snapshot-{}", exports.len());
+            let lowest_generation = acknowledged_generation.load(Relaxed);
             cluster
                 .run_command(&["export", "live", &name])
                 .await

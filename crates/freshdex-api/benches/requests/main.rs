@@ -50,7 +50,8 @@ fn report_case(name: &str, mut run_round: impl FnMut() -> f64) {
 /// Measures `process` per unit, where each of `inputs` has `unit_count` units.
 fn measure_function<I, O>(name: &str, inputs: &[I], unit_count: usize, process: impl Fn(&I) -> O) {
     report_case(name, || {
-        let (start_time, mut pass_count) = (get_thread_cpu_time(), 0);
+        let start_time = get_thread_cpu_time();
+        let mut pass_count = 0;
         while get_thread_cpu_time() - start_time < ROUND_CPU_TIME {
             inputs
                 .iter()
@@ -119,9 +120,8 @@ fn measure_server(
                 drop(shutdown_sender);
                 get_thread_cpu_time()
             });
-            let (service, shutdown) = (Arc::new(NullService::new(index.clone())), async {
-                _ = shutdown_receiver.await
-            });
+            let service = Arc::new(NullService::new(index.clone()));
+            let shutdown = async { _ = shutdown_receiver.await };
             runtime
                 .block_on(serve(
                     listener,

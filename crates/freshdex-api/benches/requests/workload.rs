@@ -51,10 +51,8 @@ impl Workload {
     }
 
     fn create_offer(&mut self) -> String {
-        let (price, stock) = (
-            self.random.random_range(100..100_000),
-            self.random.random_range(0..500),
-        );
+        let price = self.random.random_range(100..100_000);
+        let stock = self.random.random_range(0..500);
         format!(
             r#""price":{price},"stock":{stock},"change_note":"{}""#,
             Alphanumeric.sample_string(&mut self.random, 250)
@@ -74,7 +72,8 @@ impl Workload {
                     format!(r#"{{"doc":{{{}}}}}"#, self.create_offer()),
                 ),
                 70..92 => {
-                    let (description, note) = (self.create_words(20..51), self.create_words(3..4));
+                    let description = self.create_words(20..51);
+                    let note = self.create_words(3..4);
                     (
                         "update",
                         format!(
@@ -84,10 +83,11 @@ impl Workload {
                 }
                 92..97 => {
                     let keywords = r#""category":"category-17","brand":"brand-1234","seller_id":"seller-12345""#;
-                    let (title, description) =
-                        (self.create_words(5..12), self.create_words(20..51));
+                    let title = self.create_words(5..12);
+                    let description = self.create_words(20..51);
                     let texts = format!(r#""title":"{title}","description":"{description}""#);
-                    let (offer, vector) = (self.create_offer(), self.create_vector());
+                    let offer = self.create_offer();
+                    let vector = self.create_vector();
                     (
                         "index",
                         format!(

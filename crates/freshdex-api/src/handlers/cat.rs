@@ -194,10 +194,8 @@ fn create_shard_rows(
         .chain(standbys)
         .chain(recovering_standbys)
         .map(move |(role, state, node)| {
-            let (row_count, size) = (
-                shard.tiers.row_count.to_string(),
-                format_size(get_stored_bytes(shard), size_unit),
-            );
+            let row_count = shard.tiers.row_count.to_string();
+            let size = format_size(get_stored_bytes(shard), size_unit);
             vec![
                 shard.index.clone(),
                 shard.shard.to_string(),

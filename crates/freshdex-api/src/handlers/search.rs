@@ -84,7 +84,9 @@ pub async fn count_documents(request: &mut Request<'_>) -> Result<Response, ApiE
 }
 
 pub async fn run_many_searches(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    let (api, parameters, start_time) = (request.api, &request.parameters, request.start_time);
+    let api = request.api;
+    let parameters = &request.parameters;
+    let start_time = request.start_time;
     let body = std::mem::take(&mut request.body);
     let searches = api
         .body_reader
@@ -232,7 +234,8 @@ async fn parse_body(
     body: Bytes,
     parse: impl FnOnce(&IndexDefinition, &[u8]) -> freshdex_core::Result<Search> + Send + 'static,
 ) -> Result<Search, ApiError> {
-    let (definition, size_bytes) = (index.definition.clone(), body.len());
+    let definition = index.definition.clone();
+    let size_bytes = body.len();
     let parse = move || {
         parse(&definition, &body).map_err(|error| ApiError::with_type("parsing_exception", error))
     };

@@ -52,7 +52,8 @@ pub async fn check_write_prefix(
 }
 
 pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError> {
-    let (api, start_time) = (request.api, request.start_time);
+    let api = request.api;
+    let start_time = request.start_time;
     let format = ResponseFormat::new(
         parse_is_refresh_forced(request)?,
         request.filter_path.as_ref(),

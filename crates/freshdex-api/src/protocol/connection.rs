@@ -100,7 +100,8 @@ impl Connection {
 
     /// Returns the next head up to its empty line, or `None` if the connection has ended.
     pub async fn read_head(&mut self) -> Result<Option<Vec<u8>>, ApiError> {
-        (self.is_keep_alive, self.is_head_request) = (false, false);
+        self.is_keep_alive = false;
+        self.is_head_request = false;
         if self.input.is_empty() {
             self.input = BytesMut::new();
         } else {
@@ -148,7 +149,8 @@ impl Connection {
             _ => InputState::Head,
         };
         self.awaits_continue = head.expects_continue;
-        (self.is_keep_alive, self.is_head_request) = (head.is_keep_alive, head.method == "HEAD");
+        self.is_keep_alive = head.is_keep_alive;
+        self.is_head_request = head.method == "HEAD";
         Ok(head)
     }
 

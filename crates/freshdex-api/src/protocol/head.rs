@@ -47,7 +47,8 @@ impl<'a> RequestHead<'a> {
             ..Self::default()
         };
         let is_http_1_1 = request.version == Some(1);
-        let (mut has_close, mut has_keep_alive) = (false, false);
+        let mut has_close = false;
+        let mut has_keep_alive = false;
         for header in request.headers.iter() {
             let has_name = |name: &str| header.name.eq_ignore_ascii_case(name);
             let get_value = || str::from_utf8(header.value).unwrap_or("?");

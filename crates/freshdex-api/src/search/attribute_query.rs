@@ -119,7 +119,8 @@ impl QueryParser<'_> {
         }
         check_limit("values of [ids] or [terms]", values.len(), MAX_TERM_COUNT)?;
         let (field_id, _) = self.find_searchable_field(name)?;
-        let (mut scalars, mut clauses) = (Vec::with_capacity(values.len()), Vec::new());
+        let mut scalars = Vec::with_capacity(values.len());
+        let mut clauses = Vec::new();
         for value in values {
             match self.create_term_query(name, value)? {
                 Query::Terms { values, .. } => scalars.extend(values),

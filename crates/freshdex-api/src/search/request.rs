@@ -156,7 +156,8 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
 /// Parses the body of a `_count`.
 pub fn parse_count_body(schema: &Schema, body: &[u8]) -> Result<Search> {
     let mut search = Search::new();
-    (search.request.limit, search.request.count_limit) = (0, u64::MAX);
+    search.request.limit = 0;
+    search.request.count_limit = u64::MAX;
     for (key, value) in parse_optional_object(body)?.expect_object("request body")? {
         match key {
             "query" => search.set_query(schema, &RequestClock::default(), value)?,

@@ -116,9 +116,8 @@ impl TestServer {
         let address = listener.local_addr().unwrap();
         let (shutdown_sender, shutdown_receiver) = oneshot::channel();
         let served = service.clone();
-        let (thread_count, shutdown) = (NonZeroUsize::new(2).unwrap(), async {
-            _ = shutdown_receiver.await
-        });
+        let thread_count = NonZeroUsize::new(2).unwrap();
+        let shutdown = async { _ = shutdown_receiver.await };
         let task = tokio::spawn(async move {
             serve(
                 listener,

@@ -56,7 +56,8 @@ async fn pipelined_requests_give_same_batches_however_they_are_framed_and_fragme
     let mut bulk_count = 1;
     for seed in 0..40 {
         let mut random = StdRng::seed_from_u64(seed);
-        let (mut text, mut expected_statuses) = (String::new(), Vec::new());
+        let mut text = String::new();
+        let mut expected_statuses = Vec::new();
         for _request in 0..20 {
             let body = pad_bulk(BULK.len() + [0, 1, 16_000, 70_000][random.random_range(0..4)]);
             let framed_body = match random.random() {
@@ -120,7 +121,8 @@ async fn pipelined_requests_give_same_batches_however_they_are_framed_and_fragme
 #[tokio::test]
 async fn request_with_ambiguous_length_is_refused_and_ends_connection() {
     let server = TestServer::start().await;
-    let (length, chunked) = (BULK.len(), "Transfer-Encoding: chunked\r\n");
+    let length = BULK.len();
+    let chunked = "Transfer-Encoding: chunked\r\n";
     for framing in [
         format!("Content-Length: {length}\r\nContent-Length: 0\r\n\r\n{BULK}"),
         format!("Content-Length: +{length}\r\n\r\n{BULK}"),

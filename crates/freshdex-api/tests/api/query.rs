@@ -234,7 +234,8 @@ fn text_queries_use_analyzer_of_each_field() {
 
 #[test]
 fn compound_and_vector_queries_apply_opensearch_defaults() {
-    let (all, field_id) = (json!({"match_all": {}}), find_field("embedding"));
+    let all = json!({"match_all": {}});
+    let field_id = find_field("embedding");
     let optional = BoolQuery {
         should: vec![Query::MatchAll],
         ..BoolQuery::default()

@@ -120,7 +120,8 @@ impl ReadView<'_> {
 
     /// Checks that every field of `hit` has a value that the read may see.
     fn check_row(&self, hit: &Hit) -> Result<()> {
-        let (catalog, key) = (self.catalog, hit.key);
+        let catalog = self.catalog;
+        let key = hit.key;
         let existence = self.get_versions(key, Group::Existence);
         ensure!(
             existence.is_possible(|version| version == PRESENT),
@@ -134,7 +135,8 @@ impl ReadView<'_> {
             Field::SellerId,
             Field::UpdatedAt,
         ] {
-            let (actual, expected) = (hit.attributes[field], loaded[field]);
+            let actual = hit.attributes[field];
+            let expected = loaded[field];
             ensure!(
                 actual == expected,
                 "{} is {actual}, expected {expected}",

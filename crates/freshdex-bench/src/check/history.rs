@@ -181,7 +181,8 @@ impl History {
     pub fn record_completed(&mut self, writes: &[Write], outcomes: &[Outcome], completed_at: u64) {
         for (write, &outcome) in writes.iter().zip(outcomes) {
             let entry = &mut self.log[(write.generation - self.first_generation) as usize];
-            (entry.outcome, entry.interval.completed_at) = (Some(outcome), completed_at);
+            entry.outcome = Some(outcome);
+            entry.interval.completed_at = completed_at;
         }
     }
 

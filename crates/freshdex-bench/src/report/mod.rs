@@ -55,10 +55,8 @@ pub fn publish_report(args: &BenchArgs, measurement: &Measurement) -> Result<()>
         "{} wrong answers, such as: {example}",
         checks.wrong_answers
     );
-    let (rejected_count, example) = (
-        checks.rejected_requests,
-        checks.rejection_examples.iterate_messages().next(),
-    );
+    let rejected_count = checks.rejected_requests;
+    let example = checks.rejection_examples.iterate_messages().next();
     let example = example.map_or("", String::as_str);
     ensure!(
         rejected_count == 0,

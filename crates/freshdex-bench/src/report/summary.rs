@@ -292,7 +292,8 @@ fn find_violations(total: &Period, windows: &[Period], checks: &CheckTotals) -> 
             .filter_map(|window| Some(window.classes.get(name)?.latency.p99_ms));
         let excessive_p99s: Vec<_> = p99s.filter(|&p99| p99 > limit_ms).collect();
         if let Some(worst) = excessive_p99s.iter().copied().reduce(f64::max) {
-            let (count, window_count) = (excessive_p99s.len(), windows.len());
+            let count = excessive_p99s.len();
+            let window_count = windows.len();
             violations.push(format!(
                 "{name}: p99 above {limit_ms} ms in {count} of {window_count} windows, up to {worst:.1} ms"
             ));

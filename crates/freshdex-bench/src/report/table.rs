@@ -27,7 +27,8 @@ pub fn format_summary(summary: &Summary) -> String {
         total.searches_per_second
     )];
     if summary.reported_process_count < settings.process_count as usize {
-        let (reported, all) = (summary.reported_process_count, settings.process_count);
+        let reported = summary.reported_process_count;
+        let all = settings.process_count;
         lines.push(format!(
             "partial: {reported} of {all} processes; --merge their JSON reports for the totals"
         ));

@@ -189,10 +189,8 @@ mod tests {
         listener: &TcpListener,
         idle_count: usize,
     ) -> Result<(ConnectionPool, Vec<TcpStream>)> {
-        let (pool, mut sockets) = (
-            ConnectionPool::new(&listener.local_addr()?.to_string())?,
-            Vec::new(),
-        );
+        let pool = ConnectionPool::new(&listener.local_addr()?.to_string())?;
+        let mut sockets = Vec::new();
         for _ in 0..idle_count {
             let connection = pool.open_connection().await?;
             pool.idle_connections.lock().push(connection);

@@ -262,7 +262,8 @@ fn encode_search(search: &Search) -> (String, Vec<String>) {
             ));
         }
     }
-    let (conditions, size) = (conditions.join(" AND "), search.size);
+    let conditions = conditions.join(" AND ");
+    let size = search.size;
     let join_matches =
         |subquery: String| format!("({subquery}) AS matches JOIN ({JOINED_TABLES}) USING (key)");
     // A subquery parses its parameter once. A bare cast in a generic plan would parse it for every row.

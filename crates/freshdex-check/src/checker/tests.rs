@@ -214,10 +214,8 @@ fn random_concurrent_histories_with_unknown_outcomes_pass() {
                 random: &mut random,
                 group_name: "g",
             };
-            let (items, query) = (
-                generator.generate_items(id, &hits),
-                generator.generate_query(),
-            );
+            let items = generator.generate_items(id, &hits);
+            let query = generator.generate_query();
             match random.random_range(0..20) {
                 0 => _ = history.add_failed_write(items, Outcome::Refused),
                 1..3 => unapplied_batches.push(history.add_failed_write(items, Outcome::Unknown)),
@@ -245,7 +243,8 @@ fn lost_acknowledged_write_is_reported() {
     let mut history = create_history();
     let recovered = history.clone();
     history.add_write(vec![build_index_item(0, 20)]);
-    (history.state, history.position) = (recovered.state, recovered.position);
+    history.state = recovered.state;
+    history.position = recovered.position;
     assert_eq!(history.clone().find_violations(), [StaleRead]);
     history.add_write(vec![build_index_item(1, 21)]);
     assert_eq!(history.find_violations(), [ConflictingAcknowledgements]);
@@ -455,10 +454,8 @@ fn write_that_is_ordered_before_an_earlier_acknowledged_one_is_reported() {
     let mut history = create_history();
     let first_end = history.add_write(vec![build_index_item(0, 20)]).end;
     let second = history.add_write(vec![build_index_item(0, 21)]);
-    (second.start, second.end) = (
-        first_end - Duration::from_millis(50),
-        first_end - Duration::from_millis(40),
-    );
+    second.start = first_end - Duration::from_millis(50);
+    second.end = first_end - Duration::from_millis(40);
     assert_eq!(history.find_violations(), [RealTimeOrder]);
 }
 

@@ -210,10 +210,8 @@ impl Cluster {
     /// Starts the stores if they are not running, and waits until they accept connections.
     pub async fn start_stores(&mut self) -> anyhow::Result<()> {
         for store in self.stores.len()..self.options.store_count {
-            let (address, name) = (
-                self.get_address(STORE_PORT, store),
-                format!("store-{store}"),
-            );
+            let address = self.get_address(STORE_PORT, store);
+            let name = format!("store-{store}");
             let directory = self.options.directory.join(&name);
             let command = if let Some(minio_binary) = &self.options.minio_binary {
                 std::fs::create_dir_all(directory.join(BUCKET))?;

@@ -91,7 +91,8 @@ impl Generator<'_> {
     }
 
     pub fn generate_query(&mut self) -> Query {
-        let (predicate, vector) = (self.generate_predicate(), self.random.random());
+        let predicate = self.generate_predicate();
+        let vector = self.random.random();
         let size = self.random.random_range(1..=KEY_COUNT / 2);
         match self.random.random_range(0..16) {
             0..3 => Query::Snapshot,

@@ -100,10 +100,8 @@ impl Context {
     }
 
     async fn create_index(&self) -> anyhow::Result<()> {
-        let (path, definition) = (
-            format!("/{}", self.index),
-            protocol::build_index_definition(self.options.shard_count),
-        );
+        let path = format!("/{}", self.index);
+        let definition = protocol::build_index_definition(self.options.shard_count);
         let mut clients = self.clients.iter().cycle();
         wait_until(self.options.recovery_timeout, async || {
             let client = clients.next().context("no node URL was given")?;
@@ -130,7 +128,8 @@ pub struct Workload {
 impl Workload {
     /// Creates the index and starts the clients of each node in `clients`.
     pub async fn start(clients: Vec<Client>, options: WorkloadOptions) -> anyhow::Result<Self> {
-        let (clock, run_id) = (Clock::start(), rand::random());
+        let clock = Clock::start();
+        let run_id = rand::random();
         let context = Arc::new(Context {
             index: options
                 .index

@@ -123,10 +123,8 @@ impl fmt::Display for Report {
                 if let Some(delay) =
                     self.delays[node].find_longest_delay(class, &(Duration::ZERO..Duration::MAX))
                 {
-                    let (milliseconds, time) = (
-                        delay.duration.as_millis(),
-                        self.clock.format_time(delay.start),
-                    );
+                    let milliseconds = delay.duration.as_millis();
+                    let time = self.clock.format_time(delay.start);
                     write!(
                         formatter,
                         "; longest delay while up {milliseconds} ms from {time}"

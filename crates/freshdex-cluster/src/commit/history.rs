@@ -87,7 +87,8 @@ impl History {
             record_time: now,
             results: None,
         });
-        (self.last_timestamp, self.replay_point) = (batch.timestamp, batch.replay_point);
+        self.last_timestamp = batch.timestamp;
+        self.replay_point = batch.replay_point;
         true
     }
 

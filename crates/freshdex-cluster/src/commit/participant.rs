@@ -521,7 +521,8 @@ impl ShardParticipant {
             self.remove_if_finished(prepare_timestamp);
         }
         if self.watermark.is_some() || self.undecided.is_empty() {
-            (self.watermark, self.watermark_time) = (Some(final_through), context.now);
+            self.watermark = Some(final_through);
+            self.watermark_time = context.now;
         }
     }
 

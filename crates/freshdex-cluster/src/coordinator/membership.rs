@@ -182,8 +182,8 @@ impl Membership {
         if condition.hears_coordinator {
             tracker.last_heard_time = now;
         }
-        (tracker.report_sequence, tracker.state_revision) =
-            (report.sequence, report.state_revision);
+        tracker.report_sequence = report.sequence;
+        tracker.state_revision = report.state_revision;
         tracker.condition = *condition;
         if let Some(observation) = &report.observation {
             tracker.observation.clone_from(observation);

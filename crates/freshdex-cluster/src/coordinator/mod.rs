@@ -340,11 +340,9 @@ impl Coordinator {
         if self.has_new_reports
             && context.poll_deadline(update_time.max(self.update_pacer.get_earliest_time()))
         {
-            (
-                self.has_new_reports,
-                self.can_advance_read_timestamp,
-                self.last_update_time,
-            ) = (false, false, context.now);
+            self.has_new_reports = false;
+            self.can_advance_read_timestamp = false;
+            self.last_update_time = context.now;
             self.update_pacer.record_message(context.now, interval);
             has_advanced = self.update_publication(context);
             self.send_deferred_replies(context);
@@ -392,7 +390,8 @@ impl Coordinator {
     fn plan_placement(&mut self, context: &mut Context) {
         self.update_health(context);
         let health = self.health.get_summary();
-        let (now, membership) = (context.now, &mut self.membership);
+        let now = context.now;
+        let membership = &mut self.membership;
         membership.remove_silent_members(now, &mut self.state);
         membership.update_cluster_size(now, &self.state);
         membership.raise_cluster_version(now, &mut self.state);

@@ -80,8 +80,8 @@ impl ShardProgress {
             None => drop(self.replicas.remove(&from)),
             Some(watermark) if watermark.epoch == placement.epoch => {
                 let replica = self.replicas.entry(from).or_default();
-                (replica.applied_through, replica.pressure) =
-                    (watermark.timestamp, report.pressure);
+                replica.applied_through = watermark.timestamp;
+                replica.pressure = report.pressure;
                 replica.report_time = now;
             }
             Some(_) => {}
@@ -177,7 +177,8 @@ impl ShardProgress {
                 replica.is_in_sync |= lag <= MAX_REPLICA_LAG / 2 || replica.applied_through == best;
                 replica.target = (replica.applied_through < best).then_some((best, now));
             } else if replica.applied_through == best {
-                (replica.is_in_sync, replica.target) = (true, None);
+                replica.is_in_sync = true;
+                replica.target = None;
             } else if best_report_time > since + MAX_REPLICA_LAG {
                 replica.is_in_sync = false;
             }

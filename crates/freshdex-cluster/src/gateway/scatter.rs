@@ -78,7 +78,8 @@ impl Gateway {
         &self,
         mut attempt: impl FnMut() -> F,
     ) -> Result<T> {
-        let (start_time, mut delay) = (self.runtime.get_time(), Duration::ZERO);
+        let start_time = self.runtime.get_time();
+        let mut delay = Duration::ZERO;
         loop {
             match attempt().await {
                 Err(error)
@@ -138,7 +139,8 @@ impl Gateway {
                 .collect::<BTreeSet<_>>()
         });
         let is_sole_replica = |node_id: NodeId| sole_replicas.contains(&node_id);
-        let (mut assignments, mut salt) = (Vec::new(), None);
+        let mut assignments = Vec::new();
+        let mut salt = None;
         while let Some(&shard_id) = remaining.first() {
             let replicas = &routes[shard_id as usize];
             let count_shards = |node_id: &NodeId| {
@@ -288,10 +290,8 @@ impl Gateway {
             .iter()
             .map(|key| index.definition.route_key(key))
             .collect();
-        let (groups, filter) = (
-            group_by_shard(shard_ids.iter().copied().zip(keys)),
-            Arc::new(filter),
-        );
+        let groups = group_by_shard(shard_ids.iter().copied().zip(keys));
+        let filter = Arc::new(filter);
         let start_time = self.runtime.get_time();
         let groups = &groups;
         let filter = &filter;
@@ -313,7 +313,8 @@ impl Gateway {
         index: &Index,
         request: SearchRequest,
     ) -> Result<SearchResponse> {
-        let (request, start_time) = (Arc::new(request), self.runtime.get_time());
+        let request = Arc::new(request);
+        let start_time = self.runtime.get_time();
         self.retry_read(index, index.definition.get_shard_count(), |view| {
             self.attempt_search(view, index, &request, start_time)
         })

@@ -78,7 +78,8 @@ impl ControlLoop {
     pub(super) async fn run_loop(mut self, mut receiver: mpsc::UnboundedReceiver<Event>) -> Error {
         let runtime = self.context.runtime.clone();
         let mut events = Vec::new();
-        let (mut timer, mut timer_deadline) = (runtime.sleep(Duration::ZERO), Time::ZERO);
+        let mut timer = runtime.sleep(Duration::ZERO);
+        let mut timer_deadline = Time::ZERO;
         loop {
             tokio::select! {
                 biased;

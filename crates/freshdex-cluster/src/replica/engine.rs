@@ -107,8 +107,10 @@ impl Engine {
                 self.record_watermark(context, self.queued_watermark);
             }
         } else if let Some(mut writer) = self.take_ready_writer(context) {
-            let (batches, watermark) = (std::mem::take(&mut self.queue), self.queued_watermark);
-            let (storage, events) = (self.storage.clone(), self.events.clone());
+            let batches = std::mem::take(&mut self.queue);
+            let watermark = self.queued_watermark;
+            let storage = self.storage.clone();
+            let events = self.events.clone();
             let is_cleanup_due = self.reclamation.start_apply_job(context.now);
             let job = move || {
                 let cleanup = if is_cleanup_due {
@@ -194,11 +196,9 @@ impl Engine {
                 source_count,
                 ..
             } = &self.statistics;
-            let (shard, memtable_mib, run_mib) = (
-                self.events.key,
-                tiers.memtable_bytes >> 20,
-                tiers.run_bytes >> 20,
-            );
+            let shard = self.events.key;
+            let memtable_mib = tiers.memtable_bytes >> 20;
+            let run_mib = tiers.run_bytes >> 20;
             tracing::warn!(
                 ?shard,
                 memtable_mib,
@@ -255,7 +255,8 @@ impl Engine {
 
     /// Returns the admission pressure: 0 while flushes and merges keep up, rising to 1 at the limits.
     pub(super) fn get_pressure(&self) -> f32 {
-        let (config, tiers) = (&self.events.host.config, &self.statistics.tiers);
+        let config = &self.events.host.config;
+        let tiers = &self.statistics.tiers;
         let pressures = [
             tiers.memtable_bytes as f32 / (config.freeze_bytes * MEMTABLES_WITHOUT_PRESSURE) as f32
                 - 1.0,
@@ -290,7 +291,8 @@ fn apply_batches(
     watermark: Option<Watermark>,
     events: &EventSender,
 ) -> Result<()> {
-    let (mut results, mut remaining_count) = (Vec::new(), OPERATIONS_BEFORE_FIRST_PROGRESS_EVENT);
+    let mut results = Vec::new();
+    let mut remaining_count = OPERATIONS_BEFORE_FIRST_PROGRESS_EVENT;
     let mut prefetched_count = 0;
     for (index, batch) in batches.iter().enumerate() {
         if index >= prefetched_count && events.host.is_paged(Priority::Vectors) {

@@ -185,7 +185,9 @@ impl Replica {
         let Some(engine) = &self.engine else {
             return self.start_role(context);
         };
-        let (key, epoch, events) = (self.events.key, manifest.value.epoch, self.events.clone());
+        let key = self.events.key;
+        let epoch = manifest.value.epoch;
+        let events = self.events.clone();
         if let Role::TakingOver { start_time, .. } = self.role {
             let elapsed = context.get_elapsed(start_time);
             tracing::info!(shard = ?key, epoch, replayed_batches = log.prepares.len(), ?elapsed, "took over shard");

@@ -159,7 +159,8 @@ impl ReplicaSet {
 
     /// Opens, closes, promotes and demotes replicas to match the cluster state.
     pub(crate) fn apply_placement(&mut self, context: &mut Context) {
-        let (state, node_id) = (context.state.clone(), context.node_id);
+        let state = context.state.clone();
+        let node_id = context.node_id;
         // A node that was removed for a short silence rejoins at once and gets its shards back, so it keeps them open.
         let is_member = state.members.contains_key(&node_id);
         let is_removed = |key: &ShardKey, _: &mut Replica| {

@@ -97,7 +97,8 @@ impl Owner {
         self.participant.resolve_overdue_batches(context);
         while let Some(segment) = self.participant.poll_segment(context) {
             context.metrics.add_count(Counter::WalSegments, 1);
-            let (position, events) = (segment.position, self.events.clone());
+            let position = segment.position;
+            let events = self.events.clone();
             let upload = context.runtime.spawn(Executor::Control, async move {
                 events.send_event(
                     match segment.upload_segment(&events.host.control_store).await {

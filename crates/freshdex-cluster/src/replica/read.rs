@@ -99,7 +99,8 @@ impl ReplicaHost {
                 "the node has its limit of {MAX_PENDING_QUERIES} pending expensive queries"
             ))
         })?;
-        let (pinned, query_timeout) = (Arc::new(pinned), self.config.query_timeout);
+        let pinned = Arc::new(pinned);
+        let query_timeout = self.config.query_timeout;
         let deadline = self.runtime.get_time() + query_timeout;
         let attempts = [
             (Pool::DiskRead, INLINE_TIME_SLICE, Counter::QueriesPaged),

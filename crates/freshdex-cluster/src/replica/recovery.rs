@@ -55,7 +55,8 @@ impl OpenReplica {
 ///
 /// Large shards are downloaded one after another, so that the first can serve while the others still load.
 pub(super) async fn open_standby(events: &EventSender) -> Result<OpenStorage> {
-    let (host, key) = (&events.host, events.key);
+    let host = &events.host;
+    let key = events.key;
     host.check_quarantine(key).await?;
     host.wait_for_stored_manifest(key).await?;
     let index = host.find_index(key)?;
@@ -84,7 +85,8 @@ pub(super) async fn take_over_shard(
     epoch: Epoch,
     replica: Option<OpenReplica>,
 ) -> Result<Option<Takeover>> {
-    let (host, key) = (&events.host, events.key);
+    let host = &events.host;
+    let key = events.key;
     host.check_quarantine(key).await?;
     let initial = host.wait_for_initial_manifest(key).await?;
     let store = &host.control_store.with_class(RequestClass::Recovery);

@@ -69,12 +69,13 @@ impl StreamSender {
         }
         match self.subscribers.get_mut(&standby) {
             Some(subscriber) if gap_stream_id != Some(subscriber.stream_id) => {
-                (subscriber.received_through, subscriber.applied_through) =
-                    (received_through, applied_through);
+                subscriber.received_through = received_through;
+                subscriber.applied_through = applied_through;
             }
             _ => {
                 context.metrics.add_count(Counter::StreamStarts, 1);
-                let (sent_watermark, last_send_time) = (Timestamp::ZERO, Time::ZERO);
+                let sent_watermark = Timestamp::ZERO;
+                let last_send_time = Time::ZERO;
                 let subscriber = Subscriber {
                     stream_id: context.read_clock(),
                     sent_through: received_through,
@@ -167,7 +168,8 @@ impl Subscriber {
             let window_end = history.get_offset(self.applied_through) + WINDOW_BYTES;
             let mut offset = history.get_offset(self.sent_through);
             let end_offset = window_end.min(offset + TARGET_MESSAGE_BYTES);
-            let (mut batches, mut covered) = (Vec::new(), watermark);
+            let mut batches = Vec::new();
+            let mut covered = watermark;
             for (batch, batch_end_offset) in history.read_stream(self.sent_through)? {
                 if offset >= end_offset {
                     covered.timestamp = watermark.timestamp.min(batch.timestamp.to_previous());
@@ -184,7 +186,8 @@ impl Subscriber {
             }
             let after = self.sent_through;
             self.sent_through = batches.last().map_or(after, |batch| batch.timestamp);
-            (self.sent_watermark, self.last_send_time) = (covered.timestamp, context.now);
+            self.sent_watermark = covered.timestamp;
+            self.last_send_time = context.now;
             let manifest_revision = engine.storage.get_manifest().revision;
             let replication = Replication {
                 key,

@@ -36,7 +36,8 @@ mod tests {
 
     #[test]
     fn reading_exceeds_observed_values_and_advances_with_time() {
-        let (mut clock, now) = (ClusterClock::default(), Duration::from_secs(1));
+        let mut clock = ClusterClock::default();
+        let now = Duration::from_secs(1);
         clock.observe_micros(now, 5_000_000);
         clock.observe_micros(now, 10);
         assert_eq!(

@@ -85,7 +85,8 @@ impl PeerPaths {
             .base_round_trip
             .map_or(round_trip, |base| round_trip.min(base + BASE_DRIFT));
         let delay = round_trip - base_round_trip;
-        (path.unanswered_since, path.base_round_trip) = (None, Some(base_round_trip));
+        path.unanswered_since = None;
+        path.base_round_trip = Some(base_round_trip);
         self.recent_delays.push((from, delay));
     }
 
@@ -131,7 +132,8 @@ mod tests {
 
     /// Pings one peer per element ten times: once at `base_ms`, and then with the element's queueing delay.
     fn measure_paths(base_ms: u64, delays_ms: &[u64]) -> (PeerPaths, Time) {
-        let (mut paths, mut now) = (PeerPaths::default(), Time::ZERO);
+        let mut paths = PeerPaths::default();
+        let mut now = Time::ZERO;
         for round in 0..10 {
             now += PING_INTERVAL;
             for (node_id, delay_ms) in (0..).map(NodeId).zip(delays_ms) {

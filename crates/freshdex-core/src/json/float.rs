@@ -15,7 +15,8 @@ pub(super) fn parse_plain_decimal(bytes: &[u8]) -> Option<(f32, usize)> {
     let [integer_digit @ b'0'..=b'9', b'.', ref fraction @ ..] = window[sign_length..] else {
         return None;
     };
-    let (mut magnitude, mut fraction_length) = (f64::from(integer_digit - b'0'), 0);
+    let mut magnitude = f64::from(integer_digit - b'0');
+    let mut fraction_length = 0;
     for (chunk, scale) in fraction.as_chunks().0.iter().zip([1e-8, 1e-16, 1e-24]) {
         let (value, digit_count) = parse_leading_digits(*chunk);
         magnitude += f64::from(value) * scale;

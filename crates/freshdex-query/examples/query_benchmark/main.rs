@@ -116,7 +116,8 @@ fn search_rows(snapshot: &Snapshot, request: &SearchRequest, plan_hint: PlanHint
 
 /// Returns the fraction of the general plan's hits that the chosen plans return: 1 unless they are approximate.
 fn measure_recall(snapshot: &Snapshot, requests: impl Iterator<Item = SearchRequest>) -> f64 {
-    let (mut found_count, mut expected_count) = (0, 0);
+    let mut found_count = 0;
+    let mut expected_count = 0;
     for request in requests {
         let [expected, actual] = [PlanHint::ScanOnly, PlanHint::Cheapest]
             .map(|hint| search_rows(snapshot, &request, hint));

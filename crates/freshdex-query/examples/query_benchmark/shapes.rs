@@ -262,7 +262,8 @@ impl RequestGenerator<'_> {
     }
 
     fn sample_vector(&mut self) -> Vec<f32> {
-        let (key, mut json) = (self.sample_key(), String::new());
+        let key = self.sample_key();
+        let mut json = String::new();
         self.catalog
             .sample_embedding(key, &mut self.rng)
             .unwrap()
@@ -271,7 +272,8 @@ impl RequestGenerator<'_> {
     }
 
     fn create_knn(&mut self, filter: Query) -> SearchRequest {
-        let (field_id, vector) = (self.get_field_id("embedding"), self.sample_vector());
+        let field_id = self.get_field_id("embedding");
+        let vector = self.sample_vector();
         build_request(Query::Knn {
             field_id,
             vector,
@@ -281,7 +283,8 @@ impl RequestGenerator<'_> {
     }
 
     fn create_exact_search(&mut self) -> SearchRequest {
-        let (field_id, vector) = (self.get_field_id("embedding"), self.sample_vector());
+        let field_id = self.get_field_id("embedding");
+        let vector = self.sample_vector();
         build_request(Query::ExactVector {
             field_id,
             vector,

@@ -74,20 +74,16 @@ pub fn build_churned_table(catalog: &Catalog, arguments: &Arguments) -> (ShardWr
     }
     let mut builder = TableBuilder::open_files(catalog, &directory, arguments.copy_files).unwrap();
 
-    let (mut rng, zipf) = (
-        SmallRng::seed_from_u64(0),
-        Zipf::new(f64::from(row_count), 0.99).unwrap(),
-    );
+    let mut rng = SmallRng::seed_from_u64(0);
+    let zipf = Zipf::new(f64::from(row_count), 0.99).unwrap();
     let mut write_random_row = |builder: &mut TableBuilder<'_>| {
         let rank = if rng.random() {
             rng.sample(zipf) as u64
         } else {
             rng.random()
         };
-        let (key, generation) = (
-            (mix_bits(rank) % u64::from(row_count)) as u32,
-            builder.write_count,
-        );
+        let key = (mix_bits(rank) % u64::from(row_count)) as u32;
+        let generation = builder.write_count;
         match rng.random_range(0..100) {
             0..70 => builder.patch_offer(key),
             70..92 => {
@@ -200,10 +196,8 @@ impl<'a> TableBuilder<'a> {
                 .unwrap();
             }
         }
-        let (title, updated_at) = (
-            format_words(self.catalog.get_title(key)),
-            attributes[Field::UpdatedAt],
-        );
+        let title = format_words(self.catalog.get_title(key));
+        let updated_at = attributes[Field::UpdatedAt];
         let description = format_words(self.catalog.get_description(key, generation));
         write!(json, r#","updated_at":{updated_at},"title":"{title}","description":"{description}","embedding":"#)
             .unwrap();

@@ -405,7 +405,8 @@ pub(crate) fn estimate_selectivity(
     } = context;
     let block_count = snapshot.get_block_count();
     let block_nanos = 4 * BLOCK_NANOS * filter.count_leaves();
-    let (mut row_count, mut match_count) = (0, 0);
+    let mut row_count = 0;
+    let mut match_count = 0;
     for sample_index in 0..block_count.min(MIN_BLOCK_COUNT.max(max_block_count)) {
         if sample_index >= MIN_BLOCK_COUNT && match_count >= SUFFICIENT_MATCH_COUNT {
             break;

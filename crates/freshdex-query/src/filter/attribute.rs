@@ -118,7 +118,8 @@ impl<'a> Attribute<'a> {
         row_ids: &mut Vec<RowId>,
         mut predicate: impl FnMut(RowId, Cell) -> bool,
     ) {
-        let (mut cells, mut retained_count) = ([0; BATCH_ROW_COUNT], 0);
+        let mut cells = [0; BATCH_ROW_COUNT];
+        let mut retained_count = 0;
         let rows = &mut row_ids[..];
         for start in (0..rows.len()).step_by(BATCH_ROW_COUNT) {
             let indexes = start..rows.len().min(start + BATCH_ROW_COUNT);

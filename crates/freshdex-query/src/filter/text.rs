@@ -176,7 +176,8 @@ impl<'a> TextClause<'a> {
                 });
                 return builder.build_set().into();
             }
-            let (mut all_row_ids, mut all_scores) = (Vec::new(), Vec::new());
+            let mut all_row_ids = Vec::new();
+            let mut all_scores = Vec::new();
             let _ = self.stream_matches(true, |row_ids, scores| {
                 all_row_ids.extend_from_slice(row_ids);
                 all_scores.extend_from_slice(scores);
@@ -192,7 +193,8 @@ impl<'a> TextClause<'a> {
         needs_scores: bool,
         mut visit: impl FnMut(&[RowId], &[f32]) -> ControlFlow<()>,
     ) -> Result<()> {
-        let (mut row_ids, mut live_scores) = (Vec::new(), Vec::new());
+        let mut row_ids = Vec::new();
+        let mut live_scores = Vec::new();
         self.stream_entries(needs_scores, |entries, scores| {
             row_ids.clear();
             live_scores.clear();

@@ -58,11 +58,9 @@ impl CompetitiveRange<'_> {
                 None
             }
         };
-        let (first, last, margin) = (
-            get_number(self.first),
-            get_number(self.last),
-            i64::from(self.excludes_last),
-        );
+        let first = get_number(self.first);
+        let last = get_number(self.last);
+        let margin = i64::from(self.excludes_last);
         match self.sort_key.is_descending {
             true => {
                 last.map_or(i64::MIN, |last| last.saturating_add(margin))
@@ -84,7 +82,8 @@ impl CompetitiveRange<'_> {
                 None
             }
         };
-        let (first, last) = (get_string(self.first), get_string(self.last));
+        let first = get_string(self.first);
+        let last = get_string(self.last);
         if self.sort_key.is_descending {
             KeyRange::new(last, first)
         } else {

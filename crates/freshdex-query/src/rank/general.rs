@@ -72,7 +72,8 @@ fn rank_text_matches(
     budget: &Budget<'_>,
 ) -> Result<()> {
     clause.reserve_full_scan()?;
-    let (mut row_ids, mut competitive_entries) = (Vec::new(), Vec::new());
+    let mut row_ids = Vec::new();
+    let mut competitive_entries = Vec::new();
     let row_nanos = ranker.estimate_row_nanos() * (residual.count_leaves() + 1);
     clause.stream_entries(false, |entries, _| {
         row_ids.clear();
@@ -117,7 +118,8 @@ pub(crate) fn rank_rows(
         };
         return scan_blocks(masks.len() as u32, BLOCK_NANOS, filter_span, ranker, budget);
     }
-    let (row_nanos, stops_when_full) = (ranker.estimate_row_nanos(), is_ranked_by_row_id(ranker));
+    let row_nanos = ranker.estimate_row_nanos();
+    let stops_when_full = is_ranked_by_row_id(ranker);
     let mut batch = Vec::new();
     let _ = matches.visit_batches(|row_ids| {
         row_ids.clone_into(&mut batch);
@@ -153,7 +155,8 @@ fn scan_blocks(
     ranker: &mut Ranker<'_>,
     budget: &Budget<'_>,
 ) -> Result<()> {
-    let (row_nanos, stops_when_full) = (ranker.estimate_row_nanos(), is_ranked_by_row_id(ranker));
+    let row_nanos = ranker.estimate_row_nanos();
+    let stops_when_full = is_ranked_by_row_id(ranker);
     let is_reversed = has_descending_ties(ranker.sort_keys);
     let mut batch = Vec::new();
     for span in list_spans(block_count) {

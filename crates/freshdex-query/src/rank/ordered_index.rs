@@ -94,7 +94,9 @@ pub(crate) fn rank_by_ordered_index<'a>(
     let mut allows_missing = true;
     for conjunct in filter.list_attribute_conjuncts(sort_attribute.field_id) {
         let hull = conjunct.get_hull();
-        (lower, upper, allows_missing) = (lower.max(hull.0), upper.min(hull.1), false);
+        lower = lower.max(hull.0);
+        upper = upper.min(hull.1);
+        allows_missing = false;
     }
 
     let sorts_by_first_value = sort_key.get_mode()
@@ -332,10 +334,8 @@ impl OrderedScan<'_> {
                 let Some(entry) = entries.read_entry(prefetch_rows, charge_dead_entries)? else {
                     return Ok(true);
                 };
-                let (row_id, number) = (
-                    entry.entry.row_id,
-                    has_sort_values.then_some(entry.key[sort_component]),
-                );
+                let row_id = entry.entry.row_id;
+                let number = has_sort_values.then_some(entry.key[sort_component]);
                 let follows_threshold = |(number, threshold)| {
                     if is_descending {
                         number < threshold

@@ -86,7 +86,8 @@ pub(super) fn encode_search_after<'a>(
     values: &'a [SortValue],
 ) -> Result<SortCells<'a>> {
     if values.len() != sources.len() {
-        let (value_count, key_count) = (values.len(), sources.len());
+        let value_count = values.len();
+        let key_count = sources.len();
         return Err(Error::invalid_request(format!(
             "search_after has {value_count} values, but sort has {key_count} keys"
         )));

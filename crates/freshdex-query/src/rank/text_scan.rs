@@ -53,9 +53,11 @@ impl TextScan<'_, '_> {
             return Ok(false);
         }
         let needs_count = |match_count: u64| count_limit.is_some_and(|limit| match_count <= limit);
-        let (mut buffers, mut match_count, mut chunk_length) =
-            (Buffers::default(), 0, FIRST_CHUNK_LENGTH);
-        let (mut last_score, mut min_text_score) = (None, 0.0);
+        let mut buffers = Buffers::default();
+        let mut match_count = 0;
+        let mut chunk_length = FIRST_CHUNK_LENGTH;
+        let mut last_score = None;
+        let mut min_text_score = 0.0;
         self.clause.query.for_each_candidate(|candidates| {
             if needs_count(match_count) {
                 buffers.row_ids.clear();

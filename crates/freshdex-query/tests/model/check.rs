@@ -94,7 +94,8 @@ pub fn check_shards(shards: &[ShardView], generator: &mut Generator) {
                 .hits
                 .choose(&mut generator.rng)
                 .map(|hit| hit.sort_values.to_vec());
-            (request.offset, request.aggregations) = (0, Vec::new());
+            request.offset = 0;
+            request.aggregations = Vec::new();
             check_search(shards, &request);
         }
     }

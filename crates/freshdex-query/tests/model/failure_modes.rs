@@ -351,7 +351,8 @@ fn manifest_refuses_flush_and_merges_that_another_owner_has_overtaken() {
     harness.swap_roles();
     harness.apply_writes(&[build_delete(1)]);
     harness.merge_into_base();
-    let (expected_manifest, late_job_count) = (harness.manifest.clone(), late_jobs.len() as u32);
+    let expected_manifest = harness.manifest.clone();
+    let late_job_count = late_jobs.len() as u32;
     late_jobs
         .into_iter()
         .for_each(|job| harness.complete_job(job, |_| {}));

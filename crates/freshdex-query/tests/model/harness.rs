@@ -298,10 +298,8 @@ impl Harness {
     /// Plans a merge toward `goal`, or a flush if that is `None`.
     pub fn plan_job(&mut self, role: Role, goal: Option<MergeGoal>) -> Option<PendingJob> {
         self.job_count += 1;
-        let (shard, name_prefix) = (
-            &self.get_replica(role).shard,
-            format!("job{}-", self.job_count),
-        );
+        let shard = &self.get_replica(role).shard;
+        let name_prefix = format!("job{}-", self.job_count);
         goal.map_or_else(
             || shard.plan_flush(&name_prefix),
             |goal| shard.plan_merge(&name_prefix, goal),

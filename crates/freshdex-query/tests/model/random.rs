@@ -55,7 +55,8 @@ impl History {
             held_views,
         } = self;
         let rng = &mut harness.generator.rng;
-        let (step, small_count) = (rng.random_range(0..100), rng.random_range(0..8));
+        let step = rng.random_range(0..100);
+        let small_count = rng.random_range(0..8);
         let any_role = if rng.random_bool(0.5) {
             Role::Owner
         } else {

@@ -176,10 +176,8 @@ fn count_of_dense_matches_equals_model_and_fails_at_once_only_if_they_exceed_the
     write_rows(&mut harness, 101);
     let view = harness.get_view(Role::Owner);
     write_rows(&mut harness, 89);
-    let (must, filter) = (
-        vec![build_title_match(&["red", "shoe"], 2)],
-        vec![build_range("stock", 1, 3)],
-    );
+    let must = vec![build_title_match(&["red", "shoe"], 2)];
+    let filter = vec![build_range("stock", 1, 3)];
     let query = Query::Bool(BoolQuery {
         must,
         filter,

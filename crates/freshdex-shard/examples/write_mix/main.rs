@@ -275,7 +275,8 @@ impl Driver {
     }
 
     fn run_maintenance(&mut self) -> Result<()> {
-        let (now, start) = (self.get_timestamp(), get_thread_cpu_time());
+        let now = self.get_timestamp();
+        let start = get_thread_cpu_time();
         self.shard
             .release_snapshots_before(now.saturating_sub(SNAPSHOT_RETENTION));
         self.totals.record_phase("release and unmap", start);
@@ -309,7 +310,8 @@ impl Driver {
         }
         loop {
             self.job_count += 1;
-            let (prefix, start) = (self.job_count.to_string(), get_thread_cpu_time());
+            let prefix = self.job_count.to_string();
+            let start = get_thread_cpu_time();
             let flush = self.shard.plan_flush(&prefix).map(|job| (job, true));
             let job = flush.or_else(|| {
                 Some((
@@ -420,14 +422,13 @@ impl Driver {
 
 fn main() -> std::result::Result<(), Box<dyn std::error::Error>> {
     let args = Args::parse();
-    let (row_count, write_rate) = (
-        args.rows / args.scale_down,
-        args.write_rate / args.scale_down,
-    );
+    let row_count = args.rows / args.scale_down;
+    let write_rate = args.write_rate / args.scale_down;
     let definition = create_definition(&args.sort_fields, !args.unmapped_note);
     let mut workload = Workload::new(definition.clone(), row_count, args.scale_down, args.seed);
     workload.padding_bytes = args.padding_bytes;
-    let (definition, manifest) = (Arc::new(definition), TableManifest::default());
+    let definition = Arc::new(definition);
+    let manifest = TableManifest::default();
     let store = Arc::new(MappedFileStore {
         directory: tempfile::tempdir_in(&args.parent_directory)?,
         capacity_bytes: (args.disk_gib << 30) / args.scale_down,
@@ -495,7 +496,8 @@ fn measure_open(
         (0..args.open_threads).for_each(|_| drop(scope.spawn(|| opener.load_rows())))
     });
     let _replica = opener.finish_open()?;
-    let (file_count, elapsed) = (manifest.list_files().count(), start.elapsed());
+    let file_count = manifest.list_files().count();
+    let elapsed = start.elapsed();
     println!(
         "open: {elapsed:.2?} for {file_count} files, of which {serial_time:.2?} to map them and locate the records"
     );

@@ -36,7 +36,8 @@ pub fn measure_reads(snapshot: &Snapshot, workload: &mut Workload) {
         let Some(row_id) = snapshot.find_row(key) else {
             return 0;
         };
-        let (reader, mut member_count) = (RowReader::new(snapshot, &source_filter), 0);
+        let reader = RowReader::new(snapshot, &source_filter);
+        let mut member_count = 0;
         let outcome = reader.visit_rows(&[row_id], |row| {
             member_count = row.members.len();
             Ok(())
@@ -79,8 +80,8 @@ pub fn measure_reads(snapshot: &Snapshot, workload: &mut Workload) {
             });
         } else if index.get_fields() == [find_field("seller_id")] {
             measure_read("all rows of a seller", &keys, |key| {
-                let (seller, mut row_count) =
-                    ([hash_keyword(&format!("seller-{}", key % 200_003)), 0], 0);
+                let seller = [hash_keyword(&format!("seller-{}", key % 200_003)), 0];
+                let mut row_count = 0;
                 let _ = index
                     .find_ranges(&[(seller, seller)])
                     .visit_rows(|row_ids, _| {

@@ -131,7 +131,8 @@ impl Workload {
         key: u64,
         word_counts: std::ops::Range<usize>,
     ) {
-        let (topic, mut text) = (self.get_category(key), String::with_capacity(512));
+        let topic = self.get_category(key);
+        let mut text = String::with_capacity(512);
         for _ in 0..self.random.random_range(word_counts) {
             let rank = self.word_pool[self.random.random_range(0..self.word_pool.len())] as usize;
             let word = if self.random.random() {
@@ -145,10 +146,8 @@ impl Workload {
     }
 
     fn push_offer(&mut self, members: &mut MembersEncoder<'_>) {
-        let (price, stock) = (
-            self.random.random_range(100..100_000),
-            self.random.random_range(0..50),
-        );
+        let price = self.random.random_range(100..100_000);
+        let stock = self.random.random_range(0..50);
         self.push_member(members, "price", SourceValue::Integer(price));
         self.push_member(members, "stock", SourceValue::Integer(stock));
     }

@@ -172,7 +172,8 @@ impl<'a> AttributeColumn<'a> {
         if blocks == 0 {
             return;
         }
-        let (mut matches, mut undecided_blocks) = ([0; SPAN_BLOCK_COUNT], 0);
+        let mut matches = [0; SPAN_BLOCK_COUNT];
+        let mut undecided_blocks = 0;
         let changed_blocks = self.view.read_span(first_block, blocks, || {
             self.column
                 .match_blocks(first_block, blocks, lower, upper, |offset, result| {

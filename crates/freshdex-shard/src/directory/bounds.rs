@@ -64,11 +64,12 @@ impl BlockBounds {
     ) {
         const SPAN_LENGTH: u32 = SPAN_BLOCK_COUNT as u32;
         while !masks.is_empty() {
-            let (first_block, start) =
-                (block - block % SPAN_LENGTH, (block % SPAN_LENGTH) as usize);
+            let first_block = block - block % SPAN_LENGTH;
+            let start = (block % SPAN_LENGTH) as usize;
             let (span_masks, remainder) =
                 masks.split_at_mut(masks.len().min(SPAN_BLOCK_COUNT - start));
-            (block, masks) = (first_block + SPAN_LENGTH, remainder);
+            block = first_block + SPAN_LENGTH;
+            masks = remainder;
             // The holder may have a lower priority, so this reader scans the span instead of waiting.
             let Some(mut span) = self.get_span(first_block / SPAN_LENGTH).try_lock() else {
                 continue;

@@ -265,8 +265,10 @@ impl Column {
         upper: i64,
         visit: impl FnMut(u32, BlockMatch),
     ) {
-        let (lowest_value, highest_value) = (self.get_bias() + 1, !self.get_bias() - 1);
-        let (lower, upper) = (lower.max(lowest_value), upper.min(highest_value));
+        let lowest_value = self.get_bias() + 1;
+        let highest_value = !self.get_bias() - 1;
+        let lower = lower.max(lowest_value);
+        let upper = upper.min(highest_value);
         let encode_value = |value: i64| value.wrapping_sub(self.get_bias()) as u64;
         let range = (lower <= upper).then(|| (encode_value(lower), encode_value(upper)));
         kernels::match_blocks(self, first_block, blocks, range, visit);

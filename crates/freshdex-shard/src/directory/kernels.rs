@@ -72,14 +72,12 @@ pub fn match_blocks(
             },
         )
     };
-    let (scan, width) = (
-        Scan {
-            column,
-            first_block,
-            blocks,
-        },
-        upper - lower,
-    );
+    let scan = Scan {
+        column,
+        first_block,
+        blocks,
+    };
+    let width = upper - lower;
     #[cfg(target_arch = "x86_64")]
     match detect_kernel() {
         // SAFETY: the CPU supports AVX-512F.
@@ -266,10 +264,8 @@ mod x86 {
     ) {
         let all_ones = _mm512_set1_epi32(-1);
         if scan.column.is_narrow() {
-            let (lower, width) = (
-                _mm512_set1_epi32(lower as i32),
-                _mm512_set1_epi32(width as i32),
-            );
+            let lower = _mm512_set1_epi32(lower as i32);
+            let width = _mm512_set1_epi32(width as i32);
             let match_vector = |words: &_| {
                 let bits = load_512_bits(words);
                 let in_range = _mm512_cmple_epu32_mask(_mm512_sub_epi32(bits, lower), width);
@@ -282,10 +278,8 @@ mod x86 {
                 visit(offset, match_vectors::<8, 16>(words, match_vector))
             });
         } else {
-            let (lower, width) = (
-                _mm512_set1_epi64(lower as i64),
-                _mm512_set1_epi64(width as i64),
-            );
+            let lower = _mm512_set1_epi64(lower as i64);
+            let width = _mm512_set1_epi64(width as i64);
             let match_vector = |words: &_| {
                 let bits = load_512_bits(words);
                 let in_range = _mm512_cmple_epu64_mask(_mm512_sub_epi64(bits, lower), width);
@@ -318,10 +312,8 @@ mod x86 {
         };
         let all_ones = _mm256_set1_epi32(-1);
         if scan.column.is_narrow() {
-            let (lower, width) = (
-                _mm256_set1_epi32(lower as i32 ^ i32::MIN),
-                _mm256_set1_epi32(width as i32 ^ i32::MIN),
-            );
+            let lower = _mm256_set1_epi32(lower as i32 ^ i32::MIN);
+            let width = _mm256_set1_epi32(width as i32 ^ i32::MIN);
             let extract_mask = |lanes| _mm256_movemask_ps(_mm256_castsi256_ps(lanes)) as u64;
             let match_vector = |words: &_| {
                 let bits = load_vector(words);
@@ -336,10 +328,8 @@ mod x86 {
                 visit(offset, match_vectors::<4, 8>(words, match_vector))
             });
         } else {
-            let (lower, width) = (
-                _mm256_set1_epi64x(lower as i64 ^ i64::MIN),
-                _mm256_set1_epi64x(width as i64 ^ i64::MIN),
-            );
+            let lower = _mm256_set1_epi64x(lower as i64 ^ i64::MIN);
+            let width = _mm256_set1_epi64x(width as i64 ^ i64::MIN);
             let extract_mask = |lanes| _mm256_movemask_pd(_mm256_castsi256_pd(lanes)) as u64;
             let match_vector = |words: &_| {
                 let bits = load_vector(words);

@@ -73,7 +73,8 @@ impl<'a> DirectoryView<'a> {
     /// Removes nearly all rows whose keys lie outside `range`, and no others.
     pub fn retain_in_key_range(&self, row_ids: &mut Vec<RowId>, range: &KeyRange) {
         row_ids.iter().for_each(|&row_id| self.prefetch_key(row_id));
-        let (rows, mut retained_count) = (&mut row_ids[..], 0);
+        let rows = &mut row_ids[..];
+        let mut retained_count = 0;
         for index in 0..rows.len() {
             let words = self.get_key_words(rows[index]);
             rows[retained_count] = rows[index];

@@ -134,7 +134,8 @@ impl RowRecords for (DirectoryView<'_>, RowId) {
         row_ids: Range<RowId>,
         arena: &'a Bump,
     ) -> Vec<(EntryId, &'a [u8])> {
-        let (view, mut record) = (self.0, Vec::new());
+        let view = self.0;
+        let mut record = Vec::new();
         view.prefetch_rows(row_ids.clone());
         let encode_row = |row_id| {
             let entry = EntryId {
@@ -207,7 +208,8 @@ impl<R: RowRecords> DirectoryLoader<R> {
 
     /// Loads ranges of rows until every range is taken. [`Self::finish_load`] reports errors.
     pub fn load_ranges(&self) {
-        let (row_id_bound, mut arena) = (self.records.get_row_id_bound() as usize, Bump::new());
+        let row_id_bound = self.records.get_row_id_bound() as usize;
+        let mut arena = Bump::new();
         loop {
             let start = self.next_range_index.fetch_add(1, Ordering::Relaxed) * RANGE_ROW_COUNT;
             if start >= row_id_bound {
@@ -306,11 +308,14 @@ impl<R: RowRecords> DirectoryLoader<R> {
         records: &[(EntryId, &[u8])],
         summary: &mut RangeSummary,
     ) -> Result<()> {
-        let (directory, layout) = (&*self.directory, &*self.directory.layout);
+        let directory = &*self.directory;
+        let layout = &*self.directory.layout;
         let capacity = records.len() * layout.attributes.len();
         // Each cell takes the next values.
-        let (mut cells, mut values) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
-        let (mut lookups, mut existing_rows) = (Vec::with_capacity(capacity), 0);
+        let mut cells = Vec::with_capacity(capacity);
+        let mut values = Vec::with_capacity(capacity);
+        let mut lookups = Vec::with_capacity(capacity);
+        let mut existing_rows = 0;
         let mut presence_sets = vec![PresenceSet::default(); records.len()];
         for (offset, &(entry @ EntryId { row_id, version }, record)) in records.iter().enumerate() {
             let kind = decode_record(layout, version, record, |part| match part {
@@ -336,7 +341,8 @@ impl<R: RowRecords> DirectoryLoader<R> {
                 }
                 RecordPart::Number(value) => values.push(value),
                 RecordPart::Keyword(attribute_id, keyword) => {
-                    let (value_index, hash) = (values.len(), hash_keyword(keyword));
+                    let value_index = values.len();
+                    let hash = hash_keyword(keyword);
                     self.get_dictionary(attribute_id).prefetch_slot(hash);
                     lookups.push(KeywordLookup {
                         attribute_id,

@@ -146,7 +146,8 @@ impl TagCoder {
 
 /// Appends the record of a row's last change in `view`.
 pub fn write_row_record(view: DirectoryView<'_>, row_id: RowId, output: &mut Vec<u8>) {
-    let (layout, state) = (view.get_layout(), view.read_stamp(STATE_COLUMN, row_id));
+    let layout = view.get_layout();
+    let state = view.read_stamp(STATE_COLUMN, row_id);
     let Some(key) = view.get_key(row_id) else {
         return;
     };

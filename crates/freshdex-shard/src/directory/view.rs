@@ -80,10 +80,8 @@ impl<'a> DirectoryView<'a> {
     /// Returns the row of `block` that changed last, if that was after the commit point.
     #[inline]
     fn find_last_change(&self, block: u32) -> Option<RowId> {
-        let (word, row_count) = (
-            self.directory.block_changes.load_word(block),
-            BLOCK_ROW_COUNT as u64,
-        );
+        let word = self.directory.block_changes.load_word(block);
+        let row_count = BLOCK_ROW_COUNT as u64;
         (word / row_count > self.version)
             .then(|| block * BLOCK_ROW_COUNT as u32 + (word % row_count) as u32)
     }
@@ -96,10 +94,8 @@ impl<'a> DirectoryView<'a> {
         row_ids: &[RowId],
         mut visit: impl FnMut(usize),
     ) {
-        let (changes, first_later_word) = (
-            &self.directory.block_changes,
-            get_first_change_after(self.version),
-        );
+        let changes = &self.directory.block_changes;
+        let first_later_word = get_first_change_after(self.version);
         for (index, &row_id) in row_ids.iter().enumerate() {
             if changes.load_word(get_block(row_id)) >= first_later_word {
                 std::hint::cold_path();
@@ -420,7 +416,8 @@ impl Liveness<'_> {
             column.load_rows(window.iter().map(|entry| entry.row_id), &mut stamps);
             let start = row_ids.len();
             row_ids.resize(start + window.len(), 0);
-            let (output, mut live_count) = (&mut row_ids[start..], 0);
+            let output = &mut row_ids[start..];
+            let mut live_count = 0;
             for (entry, &bits) in window.iter().zip(&stamps) {
                 let stamp = self
                     .view

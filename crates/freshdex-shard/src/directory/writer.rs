@@ -256,11 +256,9 @@ impl DirectoryWriter {
         values: &mut Vec<i64>,
     ) -> bool {
         let attribute = &self.directory.layout.attributes[attribute_id];
-        let (is_keyword, cell_column, list_column) = (
-            attribute.is_keyword,
-            attribute.cell_column,
-            attribute.list_column,
-        );
+        let is_keyword = attribute.is_keyword;
+        let cell_column = attribute.cell_column;
+        let list_column = attribute.list_column;
         if values.len() > 1 {
             values.sort_unstable();
             if is_keyword {
@@ -327,7 +325,8 @@ impl DirectoryWriter {
     ) -> Option<bool> {
         let column_id = self.directory.layout.attributes[attribute_id].cell_column;
         let column = &self.directory.columns[column_id];
-        let (old_bits, bits) = (column.load_bits(row_id), column.encode_value(value)?);
+        let old_bits = column.load_bits(row_id);
+        let bits = column.encode_value(value)?;
         if old_bits == column.get_multiple_bits() {
             return None;
         }

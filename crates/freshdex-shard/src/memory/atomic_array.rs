@@ -94,7 +94,8 @@ impl AtomicArray {
                 .iter_mut()
                 .zip(words)
                 .for_each(|(value, word)| *value = word.load(Ordering::Acquire));
-            (index, output) = (index + values.len() as u32, remainder);
+            index += values.len() as u32;
+            output = remainder;
         }
     }
 

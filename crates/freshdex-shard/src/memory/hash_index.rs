@@ -67,7 +67,8 @@ fn find_free_slot(slots: &[AtomicU64], hash: u64) -> &AtomicU64 {
 impl HashIndex {
     /// Creates tables that take `id_count` evenly hashed ids without a rebuild.
     pub fn with_capacity(id_count: usize) -> Self {
-        let (index, partition_id_count) = (Self::default(), id_count / PARTITION_COUNT as usize);
+        let index = Self::default();
+        let partition_id_count = id_count / PARTITION_COUNT as usize;
         if partition_id_count >= MIN_SLOT_COUNT {
             for partition in 0..PARTITION_COUNT {
                 // SAFETY: `index` is not shared yet.

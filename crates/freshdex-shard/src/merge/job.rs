@@ -476,10 +476,8 @@ impl JobContext {
                 output,
             ),
             FamilyKind::VectorIndex { vectors, .. } => {
-                let (inputs, vectors) = (
-                    inputs.vector.into_iter().zip(bitmaps).collect_vec(),
-                    list_sources(vectors),
-                );
+                let inputs = inputs.vector.into_iter().zip(bitmaps).collect_vec();
+                let vectors = list_sources(vectors);
                 let quantizer = self.table.families[family_id].get_quantizer();
                 freshdex_vector::write_segment(&inputs, quantizer, &vectors.stored, output)
             }

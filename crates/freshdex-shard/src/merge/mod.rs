@@ -121,7 +121,8 @@ impl JobPlanner {
     }
 
     pub fn plan_flush(&self, name_prefix: &str, tiers: Tiers) -> Option<Job> {
-        let (point, end) = (tiers.frozen_point?, tiers.frozen.back()?.1);
+        let point = tiers.frozen_point?;
+        let end = tiers.frozen.back()?.1;
         let generations: Vec<_> = tiers
             .frozen
             .into_iter()

@@ -77,10 +77,8 @@ pub fn copy_payloads(
         family_id,
         selections.iter().map(Selection::count_entries).sum(),
     );
-    let (table, mut arena) = (
-        encoder.as_ref().map(|encoder| encoder.get_table().clone()),
-        Bump::new(),
-    );
+    let table = encoder.as_ref().map(|encoder| encoder.get_table().clone());
+    let mut arena = Bump::new();
     for (source, selection) in list_inputs(selections) {
         let needs_transcoding = source.get_symbol_table() != table.as_ref();
         let mut entries = source.scan_entries(selection.list_ordinals());

@@ -35,7 +35,8 @@ pub fn write_row_records(
         .map(|(index, entry)| u64::from(entry.row_id) << 32 | u64::from(index))
         .collect_vec();
     row_order.sort_unstable();
-    let (mut records, mut ranges) = (Vec::new(), vec![0..0; entries.len()]);
+    let mut records = Vec::new();
+    let mut ranges = vec![0..0; entries.len()];
     for window in row_order.chunks(RECORD_WINDOW_ROW_COUNT) {
         view.prefetch_rows(window.iter().map(|&item| (item >> 32) as RowId));
         for &item in window {

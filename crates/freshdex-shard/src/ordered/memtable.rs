@@ -149,10 +149,8 @@ fn merge_entries(mut left: &[PackedEntry], mut right: &[PackedEntry]) -> Vec<Pac
             left_entry,
             right_entry,
         ));
-        (left, right) = (
-            &left[usize::from(is_left_first)..],
-            &right[usize::from(!is_left_first)..],
-        );
+        left = &left[usize::from(is_left_first)..];
+        right = &right[usize::from(!is_left_first)..];
     }
     merged.extend_from_slice(left);
     merged.extend_from_slice(right);

@@ -247,8 +247,8 @@ pub fn find_ranges(searches: &mut [RangeSearch<'_>]) {
 pub fn find_range_side(searches: &mut [RangeSearch<'_>], is_end: bool) {
     for search in &mut *searches {
         let entry_count = search.segment.get_entry_count();
-        (search.ordinals, search.choice_count) =
-            ([0, if is_end { 0 } else { entry_count }], entry_count + 1);
+        search.ordinals = [0, if is_end { 0 } else { entry_count }];
+        search.choice_count = entry_count + 1;
     }
     if is_end {
         advance_searches::<1>(searches)

@@ -113,7 +113,8 @@ struct Payload<'a> {
 
 impl<'a> RowReader<'a> {
     pub fn new(snapshot: &'a Snapshot, source_filter: &'a SourceFilter) -> Self {
-        let (schema, layout) = (snapshot.get_schema(), snapshot.get_layout());
+        let schema = snapshot.get_schema();
+        let layout = snapshot.get_layout();
         let first_members = schema.members.iter().take(PRESELECTED_MEMBER_COUNT);
         let mut reader = Self {
             snapshot,
@@ -193,7 +194,8 @@ impl<'a> RowReader<'a> {
         arena: &mut Bump,
         visit: &mut dyn FnMut(Row<'_>) -> Result<()>,
     ) -> Result<()> {
-        let (view, sources) = (self.snapshot.get_view(), &*self.snapshot.sources);
+        let view = self.snapshot.get_view();
+        let sources = &*self.snapshot.sources;
         self.prefetch_cells(row_ids);
         let mut payloads = self.list_payloads(row_ids);
         let cells = self.read_cells(row_ids);
@@ -360,7 +362,8 @@ impl<'a> RowReader<'a> {
 
     /// The stamps come first, because the longest chain of loads starts with them.
     fn prefetch_cells(&self, row_ids: &[RowId]) {
-        let (view, layout) = (self.snapshot.get_view(), self.snapshot.get_layout());
+        let view = self.snapshot.get_view();
+        let layout = self.snapshot.get_layout();
         let stamp_columns = self
             .groups
             .iter()

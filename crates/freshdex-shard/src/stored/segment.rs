@@ -81,7 +81,8 @@ impl StoredSegment {
     fn split_sections(mut payloads: Bytes, checksums: Checksums) -> Option<Self> {
         let size_bytes = payloads.len() as u64;
         let mut footer = split_suffix(&mut payloads, FOOTER_BYTES)?;
-        let (first_version, mean_payload_bytes) = (footer.get_u64_le(), footer.get_i64_le());
+        let first_version = footer.get_u64_le();
+        let mean_payload_bytes = footer.get_i64_le();
         let [bucket_count, bucket_shift, symbol_table_bytes] =
             std::array::from_fn(|_| footer.get_u32_le());
         let symbol_table = match &split_suffix(&mut payloads, symbol_table_bytes as usize)?[..] {

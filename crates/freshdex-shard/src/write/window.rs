@@ -84,7 +84,8 @@ impl<'a> Window<'a> {
         self.operations.clear();
         self.members.clear();
         for operation in decoder.take(WINDOW_OPERATION_COUNT) {
-            let (operation, start) = (operation?, self.members.len());
+            let operation = operation?;
+            let start = self.members.len();
             decode_members(operation.members.clone(), layout, &mut self.members)?;
             let key_hash = hash_key(operation.key);
             self.operations

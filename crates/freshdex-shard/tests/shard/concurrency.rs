@@ -49,7 +49,8 @@ fn snapshot_is_stable_and_consistent_during_writes_and_handovers() {
         })
         .map(|writes: Vec<_>| encode_writes(&owner.definition, &writes))
         .collect();
-    let (shard, is_finished) = (owner.shard.clone(), AtomicBool::new(false));
+    let shard = owner.shard.clone();
+    let is_finished = AtomicBool::new(false);
     let verify_snapshots = || {
         for _ in 0..150 {
             let snapshot = shard.get_snapshot(Timestamp::MAX).unwrap();

@@ -235,10 +235,8 @@ fn edit_reserves_its_inputs_and_applies_only_once() {
 #[test]
 fn install_refuses_manifest_that_writer_has_not_reached() {
     let manifest_owner = create_shard_with_runs(1);
-    let (definition, store) = (
-        manifest_owner.definition.clone(),
-        manifest_owner.store.clone(),
-    );
+    let definition = manifest_owner.definition.clone();
+    let store = manifest_owner.store.clone();
     let (standby, _writer) = Shard::open(
         definition,
         ShardOptions::default(),

@@ -327,7 +327,8 @@ fn read_row(snapshot: &Snapshot, row_id: RowId) -> (String, Row) {
                 "{name}"
             );
         }
-        let (document_version, sequence_number) = (row.document_version, row.sequence_number);
+        let document_version = row.document_version;
+        let sequence_number = row.sequence_number;
         result = Some((
             row.key.to_owned(),
             Row {

@@ -24,7 +24,8 @@ const MOVING_SCRIPT: &str =
 fn generate_document(random: &mut StdRng, member_probability: f64) -> Value {
     let mut generate_number = || random.random_range(0..8);
     let [first, second, third] = [(); 3].map(|()| generate_number());
-    let (keyword, text) = (format!("k{first}"), format!("word{second} word{third}"));
+    let keyword = format!("k{first}");
+    let text = format!("word{second} word{third}");
     let keywords = json!([
         keyword,
         keyword,

@@ -28,7 +28,8 @@ struct ExpectedValues {
 }
 
 fn extract_values(schema: &Schema, source: &Value) -> ExpectedValues {
-    let (mut encoded, mut expected) = (Vec::new(), ExpectedValues::default());
+    let mut encoded = Vec::new();
+    let mut expected = ExpectedValues::default();
     encode_document(
         schema,
         source.to_string().as_bytes(),

@@ -87,7 +87,8 @@ fn memory_and_files_stay_bounded_under_churn_and_are_freed_with_shard() {
         "{early_bytes} bytes grew to {late_bytes}"
     );
     // Each batch deletes one key, whose row is kept until the retention ends. The bound has no slack for a leak.
-    let (live_row_count, remembered_count) = (101, DELETE_RETENTION_MILLIS / BATCH_INTERVAL_MILLIS);
+    let live_row_count = 101;
+    let remembered_count = DELETE_RETENTION_MILLIS / BATCH_INTERVAL_MILLIS;
     let row_id_bound = u64::from(shard.get_snapshot().get_row_id_bound());
     assert!(
         row_id_bound <= live_row_count + remembered_count,
@@ -109,7 +110,8 @@ fn empty_shard_allocates_little() {
 
 /// Returns the heap size of a shard of 10,000 rows after 20,000 and 100,000 price patches, beside the result of `hold`.
 fn measure_heap_bytes<T>(hold: impl Fn(Snapshot) -> T) -> [isize; 2] {
-    let (initial_bytes, mut shard) = (ALLOCATED_BYTES.get(), TestShard::new());
+    let initial_bytes = ALLOCATED_BYTES.get();
+    let mut shard = TestShard::new();
     let patch_rows = |shard: &mut TestShard, rounds: std::ops::Range<u32>| {
         for price in rounds {
             let create_write = |key: u32| {

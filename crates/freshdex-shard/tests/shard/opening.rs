@@ -35,7 +35,8 @@ fn generate_writes(random: &mut SmallRng, key_step: usize) -> Vec<Write> {
 
 #[test]
 fn replica_opened_on_several_threads_has_the_rows_of_its_owner_and_applies_writes_alike() {
-    let (mut owner, random) = (TestShard::new(), &mut SmallRng::seed_from_u64(1));
+    let mut owner = TestShard::new();
+    let random = &mut SmallRng::seed_from_u64(1);
     for key_step in [1, 3, 50] {
         // The earlier deletes expire, so the files end with free row ids and with remembered deletes.
         owner.clock_millis += DELETE_RETENTION_MILLIS;

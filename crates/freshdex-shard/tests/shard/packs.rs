@@ -60,7 +60,8 @@ fn files_jobs_and_bytes_of_a_slowly_growing_table_follow_its_rows() {
 /// Flushes on both sides of the limit alternate, and edits are committed in another order than they were planned in.
 #[test]
 fn packed_and_separate_files_keep_their_order_under_concurrent_jobs() {
-    let (mut packed_count, mut mixed_count) = (0, 0);
+    let mut packed_count = 0;
+    let mut mixed_count = 0;
     for seed in 0..12 {
         let mut random = StdRng::seed_from_u64(seed);
         let mut options = ShardOptions::for_tests();

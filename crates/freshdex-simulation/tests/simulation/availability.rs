@@ -28,10 +28,8 @@ const COORDINATOR_SEARCH_DELAY_LIMIT: Duration = Duration::from_secs(3);
 impl Fixture {
     /// Returns the coordinator in even seeds and another owner in odd ones, with the limit on the search delay.
     fn choose_victim(&self) -> Result<(NodeHandle, Duration)> {
-        let (mut nodes, is_coordinator) = (
-            self.workload.cluster.list_gateways().into_iter(),
-            self.seed.is_multiple_of(2),
-        );
+        let mut nodes = self.workload.cluster.list_gateways().into_iter();
+        let is_coordinator = self.seed.is_multiple_of(2);
         let victim = nodes
             .find(|node| node.is_coordinator() == is_coordinator)
             .context("no node has that role")?;
@@ -62,7 +60,8 @@ impl Fixture {
         search_delay_limit: Duration,
         event: impl Future<Output = ()>,
     ) -> Result<()> {
-        let (workload, start_time) = (&self.workload, Instant::now());
+        let workload = &self.workload;
+        let start_time = Instant::now();
         let mut gateways = workload.cluster.list_gateways();
         gateways.retain(|node| !victims.contains(&node.process.machine));
         let send_requests = async {
@@ -230,7 +229,8 @@ fn node_without_store_delays_requests_within_limits() {
 fn draining_node_fails_no_request() {
     run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
         let (victim, limit) = fixture.choose_victim()?;
-        let (cluster, machine) = (&fixture.workload.cluster, victim.process.machine);
+        let cluster = &fixture.workload.cluster;
+        let machine = victim.process.machine;
         let stop_node = async {
             cluster.drain_node(machine).await;
             cluster.kill_node(machine);
@@ -248,7 +248,8 @@ fn joining_node_gets_its_share_and_fails_no_request() {
             ..TOPOLOGY
         },
         async |fixture| {
-            let (cluster, machine) = (&fixture.workload.cluster, 3);
+            let cluster = &fixture.workload.cluster;
+            let machine = 3;
             fixture
                 .check_delays(machine, SEARCH_DELAY_LIMIT, async {
                     cluster.start_node(machine)
@@ -273,7 +274,8 @@ fn joining_node_gets_its_share_and_fails_no_request() {
 #[test]
 fn node_without_cache_space_loses_its_shards_until_it_has_space() {
     run_directed(SEED_COUNT, TOPOLOGY, async |fixture| {
-        let (cluster, machine) = (&fixture.workload.cluster, fixture.other_machines[0]);
+        let cluster = &fixture.workload.cluster;
+        let machine = fixture.other_machines[0];
         let count_replicas = async || {
             sleep(10 * SECOND).await;
             let shards = cluster.wait_until_green().await?.shards;
@@ -309,7 +311,8 @@ fn node_without_cache_space_loses_its_shards_until_it_has_space() {
 #[test]
 fn writes_outlast_a_store_outage_that_is_shorter_than_the_write_timeout() {
     run_directed(4 * SEED_COUNT, TOPOLOGY, async |fixture| {
-        let (workload, start_time) = (&fixture.workload, Instant::now());
+        let workload = &fixture.workload;
+        let start_time = Instant::now();
         workload
             .cluster
             .store

@@ -22,11 +22,9 @@ fn shard_with_corrupt_object_answers_nothing_until_object_is_restored() {
             standby_count: 1,
         },
         async |fixture| {
-            let (workload, cluster, kind) = (
-                &fixture.workload,
-                &fixture.workload.cluster,
-                KINDS[fixture.seed as usize],
-            );
+            let workload = &fixture.workload;
+            let cluster = &fixture.workload.cluster;
+            let kind = KINDS[fixture.seed as usize];
             // Afterward recovery needs every file and the last segment.
             sleep(10 * SECOND).await;
             ensure!(workload.send_write(&fixture.owner).await, "a write failed");

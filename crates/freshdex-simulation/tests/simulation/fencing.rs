@@ -140,11 +140,10 @@ async fn pause_claimant(
     is_counted: impl Fn(&StoreRequest) -> bool + Send + 'static,
     skipped_count: u32,
 ) -> Result<()> {
-    let (mut remaining_count, workload) = (Some(skipped_count), &fixture.workload);
-    let (network, machines) = (
-        workload.cluster.network.clone(),
-        workload.cluster.list_machines(),
-    );
+    let mut remaining_count = Some(skipped_count);
+    let workload = &fixture.workload;
+    let network = workload.cluster.network.clone();
+    let machines = workload.cluster.list_machines();
     let mut has_sealed = false;
     workload.cluster.store.add_rule(3 * SECOND, move |request| {
         if !request.is_takeover_step() {
@@ -193,7 +192,8 @@ async fn pause_claimant(
 #[test]
 fn lost_put_replies_cause_no_duplicate_and_no_failed_write() {
     run_directed(4, THREE_SHARDS, async |fixture| {
-        let (workload, random) = (&fixture.workload, fixture.workload.cluster.random.clone());
+        let workload = &fixture.workload;
+        let random = fixture.workload.cluster.random.clone();
         workload
             .cluster
             .store
@@ -212,10 +212,8 @@ fn lost_put_replies_cause_no_duplicate_and_no_failed_write() {
 #[test]
 fn slow_claimant_overtakes_busy_incumbent() {
     run_directed(4, ONE_SHARD, async |fixture| {
-        let (incumbent, delay) = (
-            fixture.owner.process.machine,
-            StoreFault::DelayRequest(Duration::from_millis(150)),
-        );
+        let incumbent = fixture.owner.process.machine;
+        let delay = StoreFault::DelayRequest(Duration::from_millis(150));
         let store = &fixture.workload.cluster.store;
         store.add_rule(8 * SECOND, move |request| {
             (request.machine != incumbent).then_some(delay)
@@ -249,7 +247,8 @@ fn write_after_flush_is_not_acknowledged_while_wal_puts_are_held() {
 #[test]
 fn reads_show_no_failed_append_and_no_stale_row_of_former_owner() {
     run_directed(6, ONE_SHARD, async |fixture| {
-        let (workload, owner) = (&fixture.workload, fixture.owner.process.machine);
+        let workload = &fixture.workload;
+        let owner = fixture.owner.process.machine;
         workload.cluster.store.add_rule(6 * SECOND, move |request| {
             (request.machine == owner && is_segment_put(request)).then_some(StoreFault::Fail)
         });
@@ -272,7 +271,8 @@ fn reads_show_no_failed_append_and_no_stale_row_of_former_owner() {
 #[test]
 fn repeated_kills_under_load_lose_no_write_and_leak_no_object() {
     run_directed(2, THREE_SHARDS, async |fixture| {
-        let (workload, cluster) = (&fixture.workload, &fixture.workload.cluster);
+        let workload = &fixture.workload;
+        let cluster = &fixture.workload.cluster;
         let clients = workload.start_clients(3, 100);
         for _ in 0..10 {
             let machine = cluster.random.choose_element(&cluster.list_machines());

@@ -40,7 +40,8 @@ impl Fixture {
 
     /// Returns the owner and the standbys of each shard whose owner is not the coordinator.
     async fn list_other_owners(&self) -> Result<Vec<(usize, Vec<usize>)>> {
-        let (status, mut shards) = (self.workload.cluster.wait_until_green().await?, Vec::new());
+        let status = self.workload.cluster.wait_until_green().await?;
+        let mut shards = Vec::new();
         for shard in &status.shards {
             if let Some(owner) = shard
                 .owner
@@ -82,16 +83,12 @@ fn replaced_owner_does_not_refuse_batch_of_later_epoch() {
             standby_count: 1,
         },
         async |fixture| {
-            let (machines, shards) = (
-                fixture.workload.cluster.list_machines(),
-                fixture.list_other_owners().await?,
-            );
+            let machines = fixture.workload.cluster.list_machines();
+            let shards = fixture.list_other_owners().await?;
             // The successor must be the coordinator, because the other nodes receive no new state.
             let is_swapped = shards[0].1.contains(&shards[1].0);
-            let (replaced, requester) = (
-                shards[usize::from(is_swapped)].0,
-                shards[usize::from(!is_swapped)].0,
-            );
+            let replaced = shards[usize::from(is_swapped)].0;
+            let requester = shards[usize::from(!is_swapped)].0;
             // An idle owner writes nothing, so it does not notice that it is fenced.
             sleep(5 * SECOND).await;
             fixture.block_messages(&[replaced], &machines, "Report", 4 * SECOND);
@@ -129,10 +126,8 @@ fn returning_owner_does_not_log_prepare_of_its_earlier_epoch() {
             standby_count: 2,
         },
         async |fixture| {
-            let (cluster, owner) = (
-                &fixture.workload.cluster,
-                fixture.list_other_owners().await?[0].0,
-            );
+            let cluster = &fixture.workload.cluster;
+            let owner = fixture.list_other_owners().await?[0].0;
             let machines = cluster.list_machines();
             cluster.network.add_selective_fault(
                 &machines,
@@ -164,10 +159,8 @@ fn new_owner_stamps_above_watermark_that_only_standbys_reported() {
             let Some(&(owner, _)) = fixture.list_other_owners().await?.first() else {
                 return Ok(());
             };
-            let (machines, coordinator) = (
-                fixture.workload.cluster.list_machines(),
-                fixture.find_coordinator(),
-            );
+            let machines = fixture.workload.cluster.list_machines();
+            let coordinator = fixture.find_coordinator();
             fixture.block_messages(&[owner], &machines, "Report", 4 * SECOND);
             fixture.block_messages(&machines, &machines, "Subscription", 4 * SECOND);
             fixture.advance_clock(owner);
@@ -198,19 +191,13 @@ fn new_owner_stamps_above_replayed_batch_that_standby_has_applied() {
             else {
                 return Ok(());
             };
-            let (cluster, coordinator, owner) = (
-                &fixture.workload.cluster,
-                fixture.find_coordinator(),
-                *owner,
-            );
-            let (machines, is_swapped) = (
-                cluster.list_machines(),
-                standbys[0] == coordinator.process.machine,
-            );
-            let (follower, successor) = (
-                standbys[usize::from(is_swapped)],
-                standbys[usize::from(!is_swapped)],
-            );
+            let cluster = &fixture.workload.cluster;
+            let coordinator = fixture.find_coordinator();
+            let owner = *owner;
+            let machines = cluster.list_machines();
+            let is_swapped = standbys[0] == coordinator.process.machine;
+            let follower = standbys[usize::from(is_swapped)];
+            let successor = standbys[usize::from(!is_swapped)];
             fixture.block_messages(&[owner], &machines, "Report", 4 * SECOND);
             sleep(Duration::from_millis(550)).await;
 
@@ -262,11 +249,10 @@ fn idle_shard_flushes_and_truncates_batches_that_were_pending_at_its_freeze() {
             standby_count: 0,
         },
         async |fixture| {
-            let (cluster, owner) = (
-                &fixture.workload.cluster,
-                fixture.list_other_owners().await?[0].0,
-            );
-            let (machines, fault) = (cluster.list_machines(), LinkFault::Hold);
+            let cluster = &fixture.workload.cluster;
+            let owner = fixture.list_other_owners().await?[0].0;
+            let machines = cluster.list_machines();
+            let fault = LinkFault::Hold;
             if fixture.seed.is_multiple_of(2) {
                 cluster.network.add_selective_fault(
                     &machines,

@@ -64,7 +64,8 @@ fn random_seeds_commit_batches_on_more_than_8_shards() {
 #[test]
 fn same_seed_produces_same_messages() {
     assert_seeds_pass(8, |seed| {
-        let (first, second) = (run_seed(seed)?, run_seed(seed)?);
+        let first = run_seed(seed)?;
+        let second = run_seed(seed)?;
         ensure!(first == second, "the runs differ: {first:?} and {second:?}");
         Ok(())
     });

@@ -29,10 +29,8 @@ fn messages_in_transit_behind_a_gap_restart_the_stream_once() {
             standby_count: 1,
         },
         async |fixture| {
-            let (network, owner) = (
-                &fixture.workload.cluster.network,
-                [fixture.owner.process.machine],
-            );
+            let network = &fixture.workload.cluster.network;
+            let owner = [fixture.owner.process.machine];
             let add_fault = async |standby| {
                 fixture.block_messages(&owner, &[standby], "Replication", SECOND / 2);
                 // The owner then learns of the gap from all the subscriptions that those messages cause.

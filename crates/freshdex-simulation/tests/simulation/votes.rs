@@ -32,10 +32,8 @@ fn small_batch_commits_without_decisions_when_votes_overtake_a_prepare() {
             standby_count: 1,
         },
         async |fixture| {
-            let (network, machines) = (
-                &fixture.workload.cluster.network,
-                fixture.workload.cluster.list_machines(),
-            );
+            let network = &fixture.workload.cluster.network;
+            let machines = fixture.workload.cluster.list_machines();
             fixture.block_messages(&machines, &machines, "Decision", 3 * SECOND);
             let receiver = fixture.choose_other_node().process.machine;
             network.add_selective_fault(

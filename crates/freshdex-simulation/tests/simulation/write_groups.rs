@@ -18,7 +18,8 @@ fn every_write_is_acknowledged_whatever_the_sizes_and_gaps_of_groups() {
             standby_count: 1,
         },
         async |fixture| {
-            let (workload, mut writes) = (&fixture.workload, Vec::new());
+            let workload = &fixture.workload;
+            let mut writes = Vec::new();
             for _group in 0..20 {
                 let group_size = workload.cluster.random.choose_element(&[1, 5, 6, 12]);
                 writes.extend((0..group_size).map(|_| workload.send_write(&fixture.owner)));

@@ -76,7 +76,8 @@ impl Journal {
         };
 
         let get_log_path = |generation| directory.join(format_file_name(generation, LOG_EXTENSION));
-        let (mut durable_size, mut record_count) = (0, 0);
+        let mut durable_size = 0;
+        let mut record_count = 0;
         for log_generation in first_generation..=generation {
             let replay = replay_file(
                 &get_log_path(log_generation),
@@ -243,7 +244,8 @@ fn replay_file(
         path.display()
     );
 
-    let (mut offset, mut record_count) = (FILE_HEADER_SIZE, 0);
+    let mut offset = FILE_HEADER_SIZE;
+    let mut record_count = 0;
     let describe_corruption = |offset| format!("{} is corrupt at offset {offset}", path.display());
     while let Some(payload) = decode_frame(&bytes[offset..]) {
         let records: Vec<Record> =

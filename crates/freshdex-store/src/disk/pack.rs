@@ -179,7 +179,8 @@ impl Packs {
         mut body: impl Stream<Item = Result<Bytes, E>> + Unpin,
     ) -> Result<Option<Arc<Extent>>, E> {
         let mut pack = None;
-        let (mut chunks, mut buffered_bytes) = (Vec::new(), 0);
+        let mut chunks = Vec::new();
+        let mut buffered_bytes = 0;
         while let Some(chunk) = body.try_next().await? {
             buffered_bytes += chunk.len();
             chunks.push(chunk);

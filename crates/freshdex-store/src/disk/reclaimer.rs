@@ -47,7 +47,8 @@ impl ReclaimQueue {
     }
 
     fn reclaim_space(&self, directory: &Path) {
-        let (mut dead_packs, mut sparse_packs) = (Vec::new(), Vec::new());
+        let mut dead_packs = Vec::new();
+        let mut sparse_packs = Vec::new();
         self.0.lock().retain(|&pack_id, usage| {
             let is_dead = usage.sealed_size == Some(usage.free_bytes);
             if is_dead {
@@ -78,10 +79,8 @@ fn punch_holes(path: &Path, mut ranges: Vec<Range<u64>>) -> io::Result<()> {
     let file = std::fs::File::options().write(true).open(path)?;
     ranges.sort_unstable_by_key(|range| range.start);
     for adjacent_ranges in ranges.chunk_by(|left, right| left.end == right.start) {
-        let (start, end) = (
-            adjacent_ranges[0].start,
-            adjacent_ranges[adjacent_ranges.len() - 1].end,
-        );
+        let start = adjacent_ranges[0].start;
+        let end = adjacent_ranges[adjacent_ranges.len() - 1].end;
         fallocate(
             &file,
             FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,

@@ -28,11 +28,13 @@ pub fn split_words(
     for (output, byte) in lowercase.iter_mut().zip(&input[1..=length]) {
         *output = byte.to_ascii_lowercase();
     }
-    let (mut start, mut previous_bit) = (0, 0);
+    let mut start = 0;
+    let mut previous_bit = 0;
     for chunk_start in (0..length).step_by(CHUNK_BYTES) {
         let word_mask = compute_word_mask(&read_array(input, chunk_start));
         let shifted_mask = word_mask << 1 | previous_bit;
-        let (mut starts, mut ends) = (word_mask & !shifted_mask, shifted_mask & !word_mask);
+        let mut starts = word_mask & !shifted_mask;
+        let mut ends = shifted_mask & !word_mask;
         let mut continues_word = previous_bit != 0;
         while ends != 0 {
             if !std::mem::take(&mut continues_word) {
@@ -71,7 +73,9 @@ fn compute_word_mask(bytes: &[u8; CHUNK_BYTES + 2]) -> u64 {
     let is_digit = |lanes: u8x16| is_in_range(lanes, b'0', b'9');
     (0..CHUNK_BYTES / LANE_COUNT).fold(0, |mask, index| {
         let load_lanes = |offset| u8x16::new(read_array(bytes, index * LANE_COUNT + offset));
-        let (previous, current, next) = (load_lanes(0), load_lanes(1), load_lanes(2));
+        let previous = load_lanes(0);
+        let current = load_lanes(1);
+        let next = load_lanes(2);
         let is_byte = |byte| current.cmp_eq(u8x16::splat(byte));
         let is_mid_num_let = is_byte(b'.') | is_byte(b'\'');
         let joins_letters =

@@ -206,10 +206,8 @@ impl<'a> Cursor<'a> {
                 selection.masks.map_or(0, select_marked) | selection.min_impact.map_or(0, select);
             let mask =
                 mask & u64::MAX >> (start + BLOCK_LENGTH).saturating_sub(header.posting_count);
-            let (first, last) = (
-                mask.trailing_zeros() as usize % BLOCK_LENGTH,
-                (mask | 1).ilog2() as usize,
-            );
+            let first = mask.trailing_zeros() as usize % BLOCK_LENGTH;
+            let last = (mask | 1).ilog2() as usize;
             self.postings.prefetch_ordinal(start + first, &mut queue);
             self.postings.prefetch_ordinal(start + last, &mut queue);
             masks[block_count] = mask;

@@ -53,7 +53,8 @@ impl ImpactScale {
     /// Returns the frequency, or `None` if several frequencies have this impact.
     #[inline]
     pub fn decode_frequency(self, impact: u8, norm: u8) -> Option<u32> {
-        let (impact, saturation) = (u64::from(impact), self.compute_saturation(norm));
+        let impact = u64::from(impact);
+        let saturation = self.compute_saturation(norm);
         let highest = (impact * saturation).checked_div((MAX_IMPACT - impact) * ONE)?;
         let lower = highest.saturating_sub(1) * ONE;
         (MAX_IMPACT * lower <= impact.saturating_sub(1) * (lower + saturation))
@@ -104,7 +105,8 @@ mod tests {
                 document_count: 1,
                 token_count: sample_count().into(),
             });
-            let (frequency, norm) = (sample_count(), crate::bm25::encode_norm(sample_count()));
+            let frequency = sample_count();
+            let norm = crate::bm25::encode_norm(sample_count());
             let impact = scale.encode_impact(frequency, norm);
             let bound = 3.0 * scale.compute_bound_unit(bm25.average_length) * f32::from(impact);
             assert!(bm25.compute_score_from_norm(3.0, frequency, norm) <= bound);

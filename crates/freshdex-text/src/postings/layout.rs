@@ -71,7 +71,8 @@ impl Layout {
         let posting_count = header.posting_count;
         let window_count = (entry_count as usize).div_ceil(1 << WINDOW_BITS);
         let is_sparse = posting_count < MIN_POSTINGS_PER_WINDOW * (window_count + 1);
-        let (mut bucket_bits, mut bucket_count) = (WINDOW_BITS, 0);
+        let mut bucket_bits = WINDOW_BITS;
+        let mut bucket_count = 0;
         if !is_sparse {
             let bucket_width =
                 u64::from(entry_count) * MAX_MEAN_BUCKET_LENGTH / posting_count as u64;

@@ -136,10 +136,10 @@ impl<'a> Postings<'a> {
     pub fn mark_ordinals(&self, windows: Range<usize>, bitmap: &mut [u64]) {
         let set_bit = |bitmap: &mut [u64], index: usize| bitmap[index / 64] |= 1 << (index % 64);
         if self.is_sparse() {
-            let (start, end) = (windows.start << WINDOW_BITS, windows.end << WINDOW_BITS);
-            let (ordinals, decode) = (self.get_whole_ordinals(), |bytes: &[u8; 4]| {
-                u32::from_le_bytes(*bytes) as usize
-            });
+            let start = windows.start << WINDOW_BITS;
+            let end = windows.end << WINDOW_BITS;
+            let ordinals = self.get_whole_ordinals();
+            let decode = |bytes: &[u8; 4]| u32::from_le_bytes(*bytes) as usize;
             let later_ordinals = ordinals
                 [ordinals.partition_point(|bytes| decode(bytes) < start)..]
                 .iter()
@@ -148,7 +148,8 @@ impl<'a> Postings<'a> {
                 .take_while(|&ordinal| ordinal < end)
                 .for_each(|ordinal| set_bit(bitmap, ordinal - start));
         }
-        let (window_starts, low_ordinals) = (self.get_window_starts(), self.get_low_ordinals());
+        let window_starts = self.get_window_starts();
+        let low_ordinals = self.get_low_ordinals();
         for (window, words) in windows.zip(bitmap.chunks_mut((1 << WINDOW_BITS) / 64)) {
             let [start, end] =
                 [window, window + 1].map(|index| u32::from_le_bytes(window_starts[index]) as usize);

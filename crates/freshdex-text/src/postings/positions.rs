@@ -239,7 +239,8 @@ mod tests {
             let expected: Vec<_> = (0..rng.random_range(1..200))
                 .map(|_| generate_posting(rng))
                 .collect();
-            let (mut encoder, mut bytes) = (PostingsEncoder::default(), Vec::new());
+            let mut encoder = PostingsEncoder::default();
+            let mut bytes = Vec::new();
             for (ordinal, positions) in (0..).zip(&expected) {
                 write_positions(encoder.add_posting(ordinal, 1), positions.iter().copied());
             }

@@ -207,10 +207,8 @@ impl Batch {
 
     /// Applies the hits of a clause that every match contains.
     fn retain_hits(&mut self, clause: &Clause, min_bound: Option<f32>) {
-        let (probe_indexes, posting_indexes) = (
-            self.hits.get_probe_indexes(),
-            self.hits.get_posting_indexes(),
-        );
+        let probe_indexes = self.hits.get_probe_indexes();
+        let posting_indexes = self.hits.get_posting_indexes();
         let mut length = 0;
         // The terms of a phrase after the first add nothing to its bound.
         if let Some(min_bound) = min_bound.filter(|_| clause.bound_unit > 0.0) {
@@ -269,10 +267,8 @@ impl Batch {
 
     /// Applies the hits of a clause that a match can lack.
     fn add_hits(&mut self, clause: &Clause, min_match_count: u32, min_bound: f32) {
-        let (impacts, posting_indexes) = (
-            clause.postings.get_impacts(),
-            self.hits.get_posting_indexes(),
-        );
+        let impacts = clause.postings.get_impacts();
+        let posting_indexes = self.hits.get_posting_indexes();
         posting_indexes
             .iter()
             .for_each(|&index| prefetch_element(impacts, index as usize));
@@ -297,7 +293,8 @@ impl Batch {
                 continue;
             }
             for index in start..self.length.min(start + GROUP_LENGTH) {
-                let (bound, match_count) = (self.bounds[index], self.match_counts[index]);
+                let bound = self.bounds[index];
+                let match_count = self.match_counts[index];
                 self.ordinals[length] = self.ordinals[index];
                 self.bounds[length] = bound;
                 self.match_counts[length] = match_count;
@@ -325,7 +322,8 @@ impl<'a> TermQuery<'a> {
         let unit = searcher.views[source_index]
             .impact_scale
             .compute_bound_unit(searcher.bm25.average_length);
-        let (mut later_bound, mut later_match_count) = (0.0, 0);
+        let mut later_bound = 0.0;
+        let mut later_match_count = 0;
         for (term_index, term) in self.terms.iter().enumerate().skip(lead).rev() {
             let Some(postings) = self.get_postings(term, source_index) else {
                 continue;

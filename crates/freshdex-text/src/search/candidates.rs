@@ -62,13 +62,15 @@ impl TermQuery<'_> {
                         &searcher.budget,
                     )?;
                     batch.remove_frequent_dead_entries(view);
-                    let (ordinals, bounds) = (batch.get_ordinals(), batch.get_bounds());
+                    let ordinals = batch.get_ordinals();
+                    let bounds = batch.get_bounds();
                     searcher.budget.charge_work(ordinals.len() * MATCH_WORK)?;
                     if !ordinals.is_empty() {
                         entries.clear();
                         view.source.prefetch_entries(ordinals);
                         view.source.read_entries(ordinals, &mut entries);
-                        let (entries, query) = (&entries[..], self);
+                        let entries = &entries[..];
+                        let query = self;
                         threshold = sink(&Candidates {
                             entries,
                             bounds,

@@ -66,7 +66,9 @@ impl<'a> PhraseMatcher<'a> {
                     });
                     continue;
                 }
-                let (candidates, mut next_index, mut kept_count) = (&mut starts[..], 0, 0);
+                let candidates = &mut starts[..];
+                let mut next_index = 0;
+                let mut kept_count = 0;
                 let frequency = read_positions(&mut { encoded }, |position| {
                     let start = compute_start(position);
                     while let Some(&candidate) = candidates

@@ -283,7 +283,8 @@ impl TermQuery<'_> {
                 )
             })
             .collect();
-        let (mut bitmap, mut offsets) = ([0u64; UNION_RANGE_LENGTH / 64], Vec::new());
+        let mut bitmap = [0u64; UNION_RANGE_LENGTH / 64];
+        let mut offsets = Vec::new();
         let mut accumulators =
             vec![(0f64, 0u32); UNION_RANGE_LENGTH.min(view.source.get_entry_count() as usize)];
         while let Some(start) = cursors

@@ -173,7 +173,8 @@ impl<'a> TermQuery<'a> {
                     .compute_score_from_norm(weight, frequency, norm),
             );
         }
-        let (mut score, mut match_count) = (0.0, 0);
+        let mut score = 0.0;
+        let mut match_count = 0;
         for (term_index, term) in self.terms.iter().enumerate() {
             if let Some(postings) = self.get_postings(term, source_index)
                 && let Some(index) = postings.find_posting(ordinal)

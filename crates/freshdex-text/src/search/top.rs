@@ -53,10 +53,8 @@ impl<'a, 'c> TopSearch<'a, 'c> {
         query: &'a TermQuery<'a>,
         collector: &'a mut Collector<'c>,
     ) -> Self {
-        let (clauses, pending) = (
-            Vec::with_capacity(query.terms.len()),
-            Vec::with_capacity(256),
-        );
+        let clauses = Vec::with_capacity(query.terms.len());
+        let pending = Vec::with_capacity(256);
         Self {
             searcher,
             query,
@@ -138,10 +136,8 @@ impl<'a, 'c> TopSearch<'a, 'c> {
             {
                 continue;
             }
-            let (mut cursor, max_bound) = (
-                Cursor::new(self.clauses[0].postings),
-                self.clauses[0].compute_max_bound(),
-            );
+            let mut cursor = Cursor::new(self.clauses[0].postings);
+            let max_bound = self.clauses[0].compute_max_bound();
             while !cursor.is_exhausted()
                 && max_bound >= self.get_threshold()
                 && !self.can_only_tie(lead, source_index)
@@ -245,7 +241,8 @@ impl<'a, 'c> TopSearch<'a, 'c> {
 
     /// Empties `pending`, best bounds first, so that the rising threshold discards most candidates unread.
     fn verify_candidates(&mut self, lead: usize) -> Result<()> {
-        let (searcher, query) = (self.searcher, self.query);
+        let searcher = self.searcher;
+        let query = self.query;
         let mut round_length = self.compute_needed_count();
         let mut next_length = SECOND_ROUND_LENGTH.max(round_length / 4);
         while !self.pending.is_empty() {
@@ -279,7 +276,8 @@ impl<'a, 'c> TopSearch<'a, 'c> {
             }
             self.collector.filter_candidates();
             self.discard_uncompetitive();
-            (round_length, next_length) = (next_length, next_length.saturating_mul(2));
+            round_length = next_length;
+            next_length = next_length.saturating_mul(2);
         }
         Ok(())
     }

@@ -161,7 +161,8 @@ impl<'a> SegmentWriter<'a> {
     ) -> io::Result<Renumbering> {
         let renumbering = Renumbering::new(kept_bitmap, entry_count, self.norms.len() as u32);
         for ordinal in (0..entry_count).filter(|&ordinal| renumbering.map_ordinal(ordinal).0) {
-            let (entry, norm) = (source.get_entry(ordinal), source.get_norm(ordinal));
+            let entry = source.get_entry(ordinal);
+            let norm = source.get_norm(ordinal);
             self.buffer.extend_from_slice(&entry.version.to_le_bytes());
             self.buffer.extend_from_slice(&entry.row_id.to_le_bytes());
             self.buffer.push(norm);

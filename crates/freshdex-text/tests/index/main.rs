@@ -53,7 +53,8 @@ impl Index {
         range: std::ops::Range<usize>,
         keep_probability: f64,
     ) {
-        let (mut bitmaps, mut kept) = (Vec::new(), Vec::new());
+        let mut bitmaps = Vec::new();
+        let mut kept = Vec::new();
         for documents in self.documents.drain(range.clone()) {
             let mut bitmap = vec![u64::MAX; documents.len() / 64 + 2];
             for (ordinal, document) in documents.into_iter().enumerate() {

@@ -27,7 +27,8 @@ pub struct Document {
 
 impl Document {
     pub fn new(entry: EntryId, totals: EntryTotals, values: &[&str]) -> Self {
-        let (mut tokens, mut start) = (Vec::new(), 0);
+        let mut tokens = Vec::new();
+        let mut start = 0;
         for value in values {
             start += 100
                 + analyze(Analyzer::Standard, value, |position, token| {
@@ -153,7 +154,8 @@ pub fn prepare_query<'a>(searcher: TextSearcher<'a>, query: &Query) -> Result<Te
 }
 
 pub fn list_matches(query: &TextQuery, needs_scores: bool) -> (Vec<EntryId>, Vec<f32>) {
-    let (mut entries, mut scores) = (Vec::new(), Vec::new());
+    let mut entries = Vec::new();
+    let mut scores = Vec::new();
     let sink = |block_entries: &[EntryId], block_scores: &[f32]| {
         entries.extend_from_slice(block_entries);
         scores.extend_from_slice(block_scores);

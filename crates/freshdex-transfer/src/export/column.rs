@@ -155,7 +155,8 @@ impl ColumnBuilder {
                 )?)
             }
             Self::Struct { members, mut nulls } => {
-                let (mut fields, mut arrays) = (Vec::new(), Vec::new());
+                let mut fields = Vec::new();
+                let mut arrays = Vec::new();
                 for (name, member) in members {
                     let array = member.finish_array()?;
                     fields.push(ArrowField::new(name, array.data_type().clone(), true));

@@ -58,15 +58,12 @@ struct OpenExport {
 
 /// Runs `freshdex export`.
 pub async fn run_export(args: ExportArgs) -> Result<()> {
-    let (mut interrupt, mut terminate) = (
-        signal(SignalKind::interrupt())?,
-        signal(SignalKind::terminate())?,
-    );
-    let (client, index_name) = (
-        Arc::new(Client::new(&args.connection)?),
-        &args.connection.index,
-    );
-    let (progress_bar, mut export_id) = (create_progress_bar("exporting", 0), None);
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let client = Arc::new(Client::new(&args.connection)?);
+    let index_name = &args.connection.index;
+    let progress_bar = create_progress_bar("exporting", 0);
+    let mut export_id = None;
     let export_index = async {
         let output_file = OutputFile::create(&args.output_path)?;
         let response = client

@@ -42,8 +42,9 @@ impl PageConverter {
     /// `page` is a `_bulk` body. The batches of all pages have one schema.
     pub fn convert_page(&self, page: &[u8]) -> Result<ConvertedPage> {
         let mut columns = ColumnBuilder::list_members(&self.schema, &self.multi_valued_fields);
-        let (mut keys, mut versions, mut rows) =
-            (StringBuilder::new(), Int64Builder::new(), Vec::new());
+        let mut keys = StringBuilder::new();
+        let mut versions = Int64Builder::new();
+        let mut rows = Vec::new();
         let mut delete_lines = Vec::new();
         let mut lines = decode_text(page)?.lines();
         while let Some(action_line) = lines.next() {
@@ -128,7 +129,8 @@ fn append_source<'a>(
     columns: &mut [(String, ColumnBuilder)],
     source: &'a str,
 ) -> Result<Vec<UncheckedMember<'a>>> {
-    let (mut unchecked_members, mut has_value) = (Vec::new(), vec![false; columns.len()]);
+    let mut unchecked_members = Vec::new();
+    let mut has_value = vec![false; columns.len()];
     JsonReader::new(source).read_object(|reader, name| -> Result<()> {
         let start = reader.clone();
         let column_index = columns
@@ -163,8 +165,9 @@ fn collect_unrestored_members(
     encoders: &[JsonEncoder<'_>],
     rows: &[Vec<UncheckedMember<'_>>],
 ) -> Result<ArrayRef> {
-    let (mut sources, mut source, mut restored_json) =
-        (StringBuilder::new(), Vec::new(), Vec::new());
+    let mut sources = StringBuilder::new();
+    let mut source = Vec::new();
+    let mut restored_json = Vec::new();
     for (row_index, members) in rows.iter().enumerate() {
         source.clear();
         source.push(b'{');

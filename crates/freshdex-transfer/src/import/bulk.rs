@@ -77,7 +77,8 @@ pub fn encode_chunk(
     let mut open_parts: Vec<_> = (0..options.partition_count)
         .map(|_| create_part())
         .collect();
-    let (mut parts, mut row_errors) = (Vec::new(), Vec::new());
+    let mut parts = Vec::new();
+    let mut row_errors = Vec::new();
     decode_chunk(chunk, id_field, Some(schema), |row_number, row| match row {
         Ok(row) => {
             let hash = row
@@ -204,7 +205,8 @@ impl BulkSender {
         mut queue: mpsc::UnboundedReceiver<QueuedPart>,
     ) -> Result<()> {
         while let Some(first) = queue.recv().await {
-            let (mut size_bytes, mut row_count) = (first.0.body.len(), first.0.row_numbers.len());
+            let mut size_bytes = first.0.body.len();
+            let mut row_count = first.0.row_numbers.len();
             let mut parts = vec![first];
             while size_bytes < REQUEST_BYTES
                 && row_count < REQUEST_ROW_COUNT

@@ -63,7 +63,8 @@ impl InputFile {
     fn inspect_file(path: &Path) -> Result<Self> {
         let metadata = std::fs::metadata(path)?;
         ensure!(metadata.is_file(), "expected a regular file or a directory");
-        let (mut file, mut magic) = (File::open(path)?, Vec::new());
+        let mut file = File::open(path)?;
+        let mut magic = Vec::new();
         file.by_ref().take(4).read_to_end(&mut magic)?;
         file.rewind()?;
         let format = match magic[..] {
@@ -156,7 +157,8 @@ impl InputFile {
                 )
             };
             let Some(batch) = batches.next().transpose().with_context(describe_failure)? else {
-                let (path, read_count) = (input.path.display(), first_row_number - 1);
+                let path = input.path.display();
+                let read_count = first_row_number - 1;
                 ensure!(
                     read_count == row_count,
                     "{path}: found {read_count} rows, but the footer states {row_count}"
@@ -199,12 +201,12 @@ impl InputFile {
             .utf8_passthru(true)
             .strip_bom(true)
             .build(content);
-        let (input, mut reader, mut next_row_number) = (self.clone(), BufReader::new(text), 1);
+        let input = self.clone();
+        let mut reader = BufReader::new(text);
+        let mut next_row_number = 1;
         Ok(iterate_chunks(move || {
-            let (first_row_number, mut lines) = (
-                next_row_number,
-                Vec::with_capacity(CHUNK_BYTES + (64 << 10)),
-            );
+            let first_row_number = next_row_number;
+            let mut lines = Vec::with_capacity(CHUNK_BYTES + (64 << 10));
             let describe_failure = || {
                 format!(
                     "{} or a later one cannot be read",
@@ -227,7 +229,8 @@ impl InputFile {
                 input.describe_row(next_row_number)
             );
             next_row_number += 1;
-            let (file, input_bytes) = (input.clone(), read_bytes.swap(0, Relaxed));
+            let file = input.clone();
+            let input_bytes = read_bytes.swap(0, Relaxed);
             Ok((!lines.is_empty()).then(|| Chunk {
                 file,
                 first_row_number,

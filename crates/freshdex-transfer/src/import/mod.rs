@@ -204,10 +204,8 @@ async fn create_index_if_absent(
     args: &ImportArgs,
     sources: &[Source],
 ) -> Result<bool> {
-    let (name, path) = (
-        &args.connection.index,
-        format!("/{}", args.connection.index),
-    );
+    let name = &args.connection.index;
+    let path = format!("/{}", args.connection.index);
     let response = client
         .send_request(Method::GET, &path, Bytes::new())
         .await?;

@@ -124,7 +124,8 @@ fn split_lines(lines: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
 }
 
 fn parse_members(json: &str) -> Result<Vec<(Cow<'_, str>, &str)>> {
-    let (mut reader, mut members) = (JsonReader::new(json), Vec::new());
+    let mut reader = JsonReader::new(json);
+    let mut members = Vec::new();
     let mut failed_name = None;
     let result = reader.read_object(|reader, name| {
         reader.peek_byte();
@@ -203,7 +204,8 @@ fn decode_batch(
                 .with_context(|| format!("column [{name}]"))?,
         ));
     }
-    let (mut buffer, mut ranges) = (Vec::new(), Vec::new());
+    let mut buffer = Vec::new();
+    let mut ranges = Vec::new();
     for index in 0..batch.num_rows() {
         buffer.clear();
         for (name, encoder) in columns

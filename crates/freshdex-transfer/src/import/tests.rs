@@ -457,10 +457,8 @@ fn proposal_warns_about_fields_that_lose_their_type() {
         br#"{"price":1,"day":"2026-03-04","due":"3/4/2026","size":{"a":1},"code":"1","stock":1}
         {"price":"n/a","day":"4 March","due":"March 4, 2026","size":1,"code":"a","stock":" 2 "}"#;
     let (_temporary_file, source) = open_content(lines).unwrap();
-    let (chunk, mut shape) = (
-        source.file.read_chunks().next().unwrap().unwrap(),
-        Shape::default(),
-    );
+    let chunk = source.file.read_chunks().next().unwrap().unwrap();
+    let mut shape = Shape::default();
     decode_chunk(&chunk, None, None, |_, row| {
         shape.observe_row(&row.unwrap())
     })

@@ -15,10 +15,8 @@ fn compute_term<R: Register, const IS_DISTANCE: bool>(
     left: [u8; LANES_BYTES],
     right: [u8; LANES_BYTES],
 ) -> R {
-    let (left, right) = (
-        R::load(bytemuck::cast(left)),
-        R::load(bytemuck::cast(right)),
-    );
+    let left = R::load(bytemuck::cast(left));
+    let right = R::load(bytemuck::cast(right));
     if IS_DISTANCE {
         (left - right) * (left - right)
     } else {
@@ -81,7 +79,8 @@ mod tests {
     #[test]
     fn reductions_match_scalar_sums_for_every_tail_length() {
         for dimension in (0..70).chain([128, 1000]) {
-            let (left, right) = (generate_values(1, dimension), generate_values(2, dimension));
+            let left = generate_values(1, dimension);
+            let right = generate_values(2, dimension);
             let (distance, product) = run_on_all_instruction_sets(|| {
                 let distance = compute_squared_distance(
                     bytemuck::cast_slice(&left),

@@ -156,7 +156,8 @@ mod tests {
 
     #[test]
     fn products_match_row_wise_inner_products() {
-        let (row_count, column_count) = (21, 12);
+        let row_count = 21;
+        let column_count = 12;
         let integers: Vec<i8> = generate_values(1, row_count * column_count)
             .iter()
             .map(|value| (value * 127.0) as i8)

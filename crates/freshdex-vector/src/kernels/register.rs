@@ -440,7 +440,8 @@ mod x86 {
 
         #[inline(always)]
         fn extract_bits(words: [u32; LANE_COUNT], mask: u32, shift: u32) -> Self {
-            let (masks, shifts) = (cast([mask; 8]), cast([shift; 8]));
+            let masks = cast([mask; 8]);
+            let shifts = cast([shift; 8]);
             let [low, high]: [__m256i; 2] = cast(words);
             Self(cast(call_intrinsics!([
                 _mm256_sllv_epi32(_mm256_and_si256(low, masks), shifts),

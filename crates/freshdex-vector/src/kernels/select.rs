@@ -33,7 +33,8 @@ define_kernel! {
 define_kernel! {
     /// Returns the smallest key and the largest key that is at most `limit`.
     fn find_key_range(keys: &[Lanes], limit: f32) -> (f32, f32) {
-        let (mut minimums, mut maximums) = (R::splat(f32::MAX), R::splat(f32::MIN));
+        let mut minimums = R::splat(f32::MAX);
+        let mut maximums = R::splat(f32::MIN);
         for lanes in keys {
             let keys = R::load(*lanes);
             minimums = minimums.min(keys);
@@ -47,8 +48,9 @@ define_kernel! {
 #[inline(always)]
 pub fn locate_minimum<R: Register>(keys: &[Lanes]) -> usize {
     // The indexes are those of whole registers, and exact in `f32`.
-    let (mut minimums, mut minimum_indexes, mut indexes) =
-        (R::splat(EXCLUDED), R::splat(0.0), R::splat(0.0));
+    let mut minimums = R::splat(EXCLUDED);
+    let mut minimum_indexes = R::splat(0.0);
+    let mut indexes = R::splat(0.0);
     for lanes in keys {
         let keys = R::load(*lanes);
         minimum_indexes = indexes.select(keys.compare_at_most(minimums), minimum_indexes);
@@ -199,7 +201,8 @@ mod tests {
             let mut keys = vec![Lanes::ZERO; 20];
             flatten_lanes_mut(&mut keys).copy_from_slice(&values);
             assert_eq!(find_minimum_index(&keys), 40);
-            let (mut selected, mut taken) = (Vec::new(), Vec::new());
+            let mut selected = Vec::new();
+            let mut taken = Vec::new();
             loop {
                 take_smallest(&mut keys, 9, 0.5, &mut taken);
                 if taken.is_empty() {
@@ -216,7 +219,9 @@ mod tests {
         let values = generate_values(2, 400 * LANE_COUNT);
         let mut keys = vec![Lanes::ZERO; 400];
         flatten_lanes_mut(&mut keys).copy_from_slice(&values);
-        let (mut selected, mut taken, mut has_more) = (Vec::new(), Vec::new(), true);
+        let mut selected = Vec::new();
+        let mut taken = Vec::new();
+        let mut has_more = true;
         while has_more {
             has_more = take_small_keys(&mut keys, 300, 0.5, &mut taken);
             assert!(taken.len() < 900 && taken.is_sorted_by_key(|(_, index)| index));

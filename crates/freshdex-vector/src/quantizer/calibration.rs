@@ -150,7 +150,8 @@ fn find_neighbors(
     let query_set: PointSet = PointSet::new(&query_rows, 1.0, quantizer.get_code_dimension());
     let mut neighbor_lists = vec![Vec::new(); queries.len()];
     let mut limits = vec![f32::INFINITY; queries.len()];
-    let (mut transformed, mut distances) = (quantizer.allocate_vector(), Vec::<Lanes>::new());
+    let mut transformed = quantizer.allocate_vector();
+    let mut distances = Vec::<Lanes>::new();
     let is_inner_product = quantizer.get_space() == VectorSpace::InnerProduct;
     visit_vectors(
         vectors,
@@ -211,7 +212,8 @@ fn probe_until_found(
     copy_count: usize,
 ) -> (Vec<CellProbe>, Vec<usize>) {
     let mut ranks = vec![None; cells.len() / copy_count];
-    let (mut probes, mut round) = (Vec::new(), Vec::new());
+    let mut probes = Vec::new();
+    let mut round = Vec::new();
     while ranks.contains(&None) {
         sequence.take_cells(&mut round);
         for probe in round.iter().filter(|probe| cells.contains(&probe.cell)) {

@@ -107,10 +107,8 @@ impl Encoder {
             );
         }
 
-        let (scale, signs) = (
-            round_scale(self.compute_scale(squared_norm)),
-            flatten_lanes(&self.signs),
-        );
+        let scale = round_scale(self.compute_scale(squared_norm));
+        let signs = flatten_lanes(&self.signs);
         let offset = self.norm_offset
             + squared_norm
             + 2.0 * scale * compute_dot(flatten_lanes(&self.centroid), signs);

@@ -226,8 +226,8 @@ impl Quantizer {
     /// Returns the approximate heap size.
     pub fn get_size_bytes(&self) -> usize {
         // Centroids and the basis are held both in their stored form and in tiles.
-        let (dimension, code_dimension) =
-            (self.centroids.get_dimension(), self.get_code_dimension());
+        let dimension = self.centroids.get_dimension();
+        let code_dimension = self.get_code_dimension();
         let centroid_bytes = (2 * dimension + 8) * self.get_cell_count()
             + 12 * dimension * self.centroids.get_group_count();
         let shaper_bytes = if self.shaper.is_some() {

@@ -302,7 +302,8 @@ impl<'a> ProbeSequence<'a> {
                 later_groups
                     .next()
                     .inspect(|&later| centroids.prefetch_group(later));
-                let (group_index, start) = (group_index as usize, self.cell_keys.len());
+                let group_index = group_index as usize;
+                let start = self.cell_keys.len();
                 let cells = centroids.get_cell_range(group_index);
                 centroids.append_cell_distances(
                     group_index,

@@ -66,7 +66,8 @@ define_kernel! {
             while stride < vector.len() {
                 for index in stride..vector.len() {
                     if index & stride != 0 {
-                        let (low, high) = (R::load(vector[index - stride]), R::load(vector[index]));
+                        let low = R::load(vector[index - stride]);
+                        let high = R::load(vector[index]);
                         vector[index - stride] = ((low + high) * R::splat(FRAC_1_SQRT_2)).store();
                         vector[index] = ((low - high) * R::splat(FRAC_1_SQRT_2)).store();
                     }

@@ -25,10 +25,8 @@ pub struct NoiseShaper {
 impl NoiseShaper {
     pub fn new(subspace: &Subspace, code_dimension: usize, outside_weight: f32) -> Self {
         let lanes_count = code_dimension / LANE_COUNT;
-        let (mut projector, mut diagonal) = (
-            vec![Lanes::ZERO; code_dimension * lanes_count],
-            vec![Lanes::ZERO; lanes_count],
-        );
+        let mut projector = vec![Lanes::ZERO; code_dimension * lanes_count];
+        let mut diagonal = vec![Lanes::ZERO; lanes_count];
         for (axis, row) in projector.chunks_exact_mut(lanes_count).enumerate() {
             flatten_lanes_mut(row)[axis] = 1.0;
             project_in_place(subspace, row);
@@ -82,7 +80,8 @@ define_kernel! {
     fn flip_signs(shaper: &NoiseShaper, step: f32, gradient: &mut [Lanes], signs: &mut [Lanes]) {
         // The change of the objective per flip, divided by four times the scale.
         let costs = &mut [Lanes::ZERO; MAX_LANES_COUNT][..signs.len()];
-        let (mut axis, mut change) = (0, 0.0);
+        let mut axis = 0;
+        let mut change = 0.0;
         for _ in 0..MAX_FLIP_COUNT {
             let projector_row = &shaper.projector[axis * signs.len()..][..signs.len()];
             for index in 0..signs.len() {

@@ -134,7 +134,8 @@ mod tests {
             .for_each(|point| point[10..].fill(0.0));
         let subspace = Subspace::new(&train_basis(&points, 128, 1), 128);
         assert_eq!(subspace.dimension, 12);
-        let (mut coordinates, mut restored) = ([Lanes::ZERO], [Lanes::ZERO; 8]);
+        let mut coordinates = [Lanes::ZERO];
+        let mut restored = [Lanes::ZERO; 8];
         subspace.project_vector(&points, &mut coordinates);
         subspace.expand_coordinates(flatten_lanes(&coordinates), &mut restored);
         assert!(

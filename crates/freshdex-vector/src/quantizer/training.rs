@@ -157,7 +157,8 @@ impl Quantizer {
     }
 
     fn compute_mean(&self, entries: &[EntryId], vectors: &dyn VectorStore) -> Vec<f32> {
-        let (mut mean, mut loaded) = (vec![0.0; self.get_dimension()], self.allocate_vector());
+        let mut mean = vec![0.0; self.get_dimension()];
+        let mut loaded = self.allocate_vector();
         visit_vectors(vectors, self.get_dimension(), entries, |_, vector| {
             self.load_vector(vector, &mut loaded);
             add_scaled(
@@ -172,7 +173,8 @@ impl Quantizer {
     /// Returns the vectors of `entries` in the space of the centroids, concatenated.
     fn collect_points(&self, entries: &[EntryId], vectors: &dyn VectorStore) -> Vec<f32> {
         let mut points = Vec::with_capacity(entries.len() * self.centroids.get_dimension());
-        let (mut transformed, mut coordinates) = (self.allocate_vector(), Coordinates::default());
+        let mut transformed = self.allocate_vector();
+        let mut coordinates = Coordinates::default();
         visit_vectors(vectors, self.get_dimension(), entries, |_, vector| {
             self.transform_vector(vector, &mut transformed);
             points.extend_from_slice(self.project_vector(&transformed, &mut coordinates));
@@ -219,7 +221,8 @@ impl Quantizer {
     }
 
     fn measure_holdout(&self, holdout: &[EntryId], vectors: &dyn VectorStore) -> HoldoutSums {
-        let (mut sums, mut encoder) = (HoldoutSums::default(), Encoder::new(self));
+        let mut sums = HoldoutSums::default();
+        let mut encoder = Encoder::new(self);
         let add_energy = |energy: &mut [f32; 2], vector: &[Lanes]| {
             let inside_energy =
                 compute_squared_norm(self.project_vector(vector, &mut Coordinates::default()));
@@ -257,7 +260,8 @@ impl Quantizer {
         } else {
             &sample[..sample.len().min(cell_count + MAX_HOLDOUT_SIZE)]
         };
-        let (mut cell_sizes, mut squared_norms) = (vec![0; cell_count], vec![0.0; cell_count]);
+        let mut cell_sizes = vec![0; cell_count];
+        let mut squared_norms = vec![0.0; cell_count];
         let mut encoder = Encoder::new(self);
         visit_vectors(vectors, self.get_dimension(), sample, |_, vector| {
             let squared_norm = compute_inner_product(vector, vector);

@@ -26,7 +26,8 @@ pub fn estimate_search_cost_ns(
     // The k-th accepted entry has this rank among all entries.
     let neighbor_rank = neighbor_count as f64 / selectivity.clamp(1e-12, 1.0);
     let estimate_group = |group: &Vec<&VectorSource>| {
-        let (quantizer, entry_count) = (group[0].get_quantizer(), count_entries(group) as f64);
+        let quantizer = group[0].get_quantizer();
+        let entry_count = count_entries(group) as f64;
         let record_count = entry_count * quantizer.get_copy_count() as f64;
         let scanned_count = match quantizer.get_cell_count() {
             1 => record_count,

@@ -222,10 +222,8 @@ impl<'a> Scanner<'a> {
         probe: &CellProbe,
         create_origin: impl Fn(u32) -> Origin,
     ) {
-        let (start, end) = (
-            positions.start / WIDTH * WIDTH,
-            positions.end.next_multiple_of(WIDTH),
-        );
+        let start = positions.start / WIDTH * WIDTH;
+        let end = positions.end.next_multiple_of(WIDTH);
         let padding = [(positions.start - start) as u8, (end - positions.end) as u8];
         self.ranges.push(RangeScan {
             blocks: segment.get_record_bytes(start..end),
@@ -242,7 +240,8 @@ impl<'a> Scanner<'a> {
         self.gathered_blocks.clear();
         let mut index = 0;
         while let Some(&origin) = self.record_origins.get(index) {
-            let (block_start, lane) = (index / LANE_COUNT * word_count, index % LANE_COUNT);
+            let block_start = index / LANE_COUNT * word_count;
+            let lane = index % LANE_COUNT;
             if lane == 0 {
                 self.gathered_blocks
                     .resize(block_start + word_count, Lanes::ZERO);

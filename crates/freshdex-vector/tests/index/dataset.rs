@@ -106,7 +106,8 @@ impl Dataset {
     }
 
     pub fn train_quantizer(&self, rows: Range<usize>) -> Arc<Quantizer> {
-        let (dimension, row_count) = (self.dimension as u32, rows.len());
+        let dimension = self.dimension as u32;
+        let row_count = rows.len();
         let sample_size = Quantizer::get_sample_size(dimension, row_count as u64);
         let sample: Vec<EntryId> = (0..sample_size)
             .map(|index| create_entry(rows.start + index * row_count / sample_size))

@@ -52,7 +52,8 @@ fn build_tiers(
     quantizer: &Arc<Quantizer>,
     row_count: usize,
 ) -> Vec<VectorSource> {
-    let (base_end, run_end) = (row_count * 8 / 10, row_count * 9 / 10);
+    let base_end = row_count * 8 / 10;
+    let run_end = row_count * 9 / 10;
     vec![
         build_segment(dataset, quantizer, 0..base_end),
         build_segment(dataset, quantizer, base_end..run_end),

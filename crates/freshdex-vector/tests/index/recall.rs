@@ -234,10 +234,8 @@ fn growth_calls_for_retraining_and_recall_holds_across_quantizers() {
     let untrained = create_untrained_quantizer(&dataset);
     assert!(!untrained.needs_retraining(&[], MIN_TRAINING_ROW_COUNT - 1));
     assert!(untrained.needs_retraining(&[], MIN_TRAINING_ROW_COUNT));
-    let (outgrown, current) = (
-        dataset.train_quantizer(0..1000),
-        dataset.train_quantizer(0..7000),
-    );
+    let outgrown = dataset.train_quantizer(0..1000);
+    let current = dataset.train_quantizer(0..7000);
     let sources = [
         build_segment(&dataset, &untrained, 0..1000),
         build_segment(&dataset, &outgrown, 1000..7000),

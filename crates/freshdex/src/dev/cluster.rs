@@ -181,7 +181,8 @@ impl Cluster {
                 .arg(data_directory.join("cache").join(&node_id));
             nodes.push(Member::spawn(node_id, http_address, &mut command)?);
         }
-        let (data_directory, api_key) = (data_directory.to_owned(), args.api_key.clone());
+        let data_directory = data_directory.to_owned();
+        let api_key = args.api_key.clone();
         Ok(Self {
             store,
             nodes,
@@ -216,7 +217,8 @@ impl Cluster {
 
     /// Returns when every node sees all nodes and every shard has an owner. Fails if a process ends first.
     pub async fn wait_until_ready(&mut self) -> anyhow::Result<()> {
-        let (urls, api_key) = (self.list_node_urls(), self.api_key.clone());
+        let urls = self.list_node_urls();
+        let api_key = self.api_key.clone();
         let wait_for_nodes = async {
             for url in &urls {
                 wait_for_node(url, api_key.clone(), urls.len()).await?;

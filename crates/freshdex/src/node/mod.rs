@@ -190,7 +190,8 @@ async fn run_node(
     threads: &Threads,
     core_count: NonZeroUsize,
 ) -> anyhow::Result<()> {
-    let (runtime, control) = (threads.get_runtime(), threads.get_handle(Executor::Control));
+    let runtime = threads.get_runtime();
+    let control = threads.get_handle(Executor::Control);
     let reload_signals = listen_for_reload_signals()?;
     let mut client_factory = ClientFactory::new(&args.store)?;
     let http_listener = bind_listener("--listen", args.listen)?;
@@ -212,9 +213,11 @@ async fn run_node(
             Arc::clone(&counters),
         ))
     };
-    let (control_store, transfer_store) = (create_store()?, create_store()?);
+    let control_store = create_store()?;
+    let transfer_store = create_store()?;
     let load_identity = {
-        let (store, runtime) = (control_store.clone(), runtime.clone());
+        let store = control_store.clone();
+        let runtime = runtime.clone();
         control.spawn(async move { ClusterIdentity::load_or_create(&store, &runtime).await })
     };
     let identity = tokio::select! {

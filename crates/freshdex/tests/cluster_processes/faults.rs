@@ -98,7 +98,8 @@ async fn check_command_passes_on_a_running_cluster_that_loses_a_node() -> Result
         .stdout(Stdio::piped())
         .kill_on_drop(true)
         .spawn()?;
-    let (mut stdout, mut output) = (BufReader::new(check.stdout.take().unwrap()), String::new());
+    let mut stdout = BufReader::new(check.stdout.take().unwrap());
+    let mut output = String::new();
     stdout.read_line(&mut output).await?;
     assert!(output.contains("recording in index"), "{output}");
     cluster.wait_until_green(TIMEOUT).await?;

@@ -118,10 +118,8 @@ async fn rolling_upgrade_fails_no_request_through_the_other_nodes() -> Result<()
 
 /// Sends a write on `socket`, and returns what arrives until the node closes the connection.
 async fn send_last_write(socket: &mut TcpStream, id: usize) -> Result<String> {
-    let (headers, body) = (
-        "Host: localhost\r\nContent-Type: application/json",
-        r#"{"round":1}"#,
-    );
+    let headers = "Host: localhost\r\nContent-Type: application/json";
+    let body = r#"{"round":1}"#;
     let request = format!(
         "PUT /items/_doc/{id} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}",
         body.len()

@@ -35,10 +35,8 @@ async fn serve_unconditionally(
     request: Request<Incoming>,
 ) -> Result<Response<Full<Bytes>>, Infallible> {
     let (head, body) = request.into_parts();
-    let (key, body) = (
-        head.uri.path().to_owned(),
-        body.collect().await.unwrap().to_bytes(),
-    );
+    let key = head.uri.path().to_owned();
+    let body = body.collect().await.unwrap().to_bytes();
     let mut objects = objects.lock().unwrap();
     let response_body = match head.method {
         Method::PUT => {

@@ -14,7 +14,8 @@ async fn stored_bytes_level_off_under_churn() -> Result<()> {
     const ROUND_COUNT: usize = 20;
     let (_directory, options) = create_options(2, &["--flush-interval=1s"])?;
     let cluster = Cluster::start(options).await?;
-    let (client, store) = (&cluster.get_clients()[0], connect_to_store(&cluster, 0)?);
+    let client = &cluster.get_clients()[0];
+    let store = connect_to_store(&cluster, 0)?;
     create_index(client).await?;
     for round in 0..ROUND_COUNT {
         write_documents(client, 0..DOCUMENT_COUNT, round).await?;
@@ -55,10 +56,8 @@ async fn stored_bytes_level_off_under_churn() -> Result<()> {
 async fn check_corrupt_object(key_part: &str, is_flushed: bool) -> Result<()> {
     let (_directory, options) = create_options(1, &["--flush-interval=1h", "--query-timeout=2s"])?;
     let mut cluster = Cluster::start(options).await?;
-    let (client, store) = (
-        &cluster.get_clients()[0].clone(),
-        connect_to_store(&cluster, 0)?,
-    );
+    let client = &cluster.get_clients()[0].clone();
+    let store = connect_to_store(&cluster, 0)?;
     create_index(client).await?;
     write_documents(client, 0..DOCUMENT_COUNT, 0).await?;
     write_documents(client, DOCUMENT_COUNT..DOCUMENT_COUNT + 1, 1).await?;

@@ -44,10 +44,8 @@ impl Loads {
 
     /// A move must even out the index, or leave it as even and even out the totals, so moves cannot cycle.
     pub(super) fn is_move_useful(&self, index_id: IndexId, source: NodeId, target: NodeId) -> bool {
-        let (source_load, target_load) = (
-            self.get_load(index_id, source),
-            self.get_load(index_id, target),
-        );
+        let source_load = self.get_load(index_id, source);
+        let target_load = self.get_load(index_id, target);
         (source_load.0 - target_load.0, source_load.1 - target_load.1) >= (1, 2)
     }
 

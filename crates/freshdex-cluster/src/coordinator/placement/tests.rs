@@ -205,13 +205,15 @@ fn owners_are_evened_out_along_a_chain_of_standbys() {
     converge_placement(&mut state, 0..8, 0);
     // Node 4 owns two shards and node 0 none, and no shard has a replica on both.
     for (shard_id, placement) in (0..).zip(&mut state.indexes.get_mut(&0).unwrap().shards) {
-        let (first, second) = (NodeId(shard_id), NodeId((shard_id + 1) % 8));
+        let first = NodeId(shard_id);
+        let second = NodeId((shard_id + 1) % 8);
         let (owner, standby) = if shard_id < 4 {
             (second, first)
         } else {
             (first, second)
         };
-        (placement.owner, placement.standbys) = (Some(owner), vec![standby]);
+        placement.owner = Some(owner);
+        placement.standbys = vec![standby];
     }
     assert_eq!(converge_placement(&mut state, 0..8, 0), [2; 8]);
     let owners: BTreeSet<_> = state

@@ -123,7 +123,8 @@ impl ShardFiles {
         let mut chunks = Vec::new();
         let mut contents = Vec::new();
         for file in files {
-            let (cache, name) = (self.cache.clone(), file.name.clone());
+            let cache = self.cache.clone();
+            let name = file.name.clone();
             let mut content = self
                 .runtime
                 .run_job(Pool::Flush, move || cache.open_file(&name))
@@ -260,7 +261,8 @@ impl ShardFiles {
     }
 
     async fn is_cached(&self, file: &FileReference) -> bool {
-        let (cache, file) = (self.cache.clone(), file.clone());
+        let cache = self.cache.clone();
+        let file = file.clone();
         let verify_file = move || cache.has_intact_file(&file).unwrap_or(false);
         self.runtime.run_job(Pool::Flush, verify_file).await
     }

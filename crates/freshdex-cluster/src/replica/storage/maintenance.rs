@@ -185,7 +185,8 @@ impl Maintainer<'_> {
 
     fn plan_job(&self, kind: JobKind) -> Option<(u64, Job)> {
         let mut jobs = self.jobs.lock();
-        let (job_number, shard) = (jobs.next, &self.storage.shard);
+        let job_number = jobs.next;
+        let shard = &self.storage.shard;
         let prefix = format!("{}-{job_number}-", self.file_epoch);
         let job = match kind {
             JobKind::Flush => shard.plan_flush(&prefix),
@@ -262,7 +263,8 @@ impl Maintainer<'_> {
             .runtime
             .run_job(self.select_pool(kind), move || run_verified_job(job))
             .await?;
-        let (files, limit) = (edit.list_new_files(), &self.upload_limits[kind as usize]);
+        let files = edit.list_new_files();
+        let limit = &self.upload_limits[kind as usize];
         if kind == JobKind::Flush {
             self.storage.files.upload_files(files, limit).await?;
         } else {
@@ -285,7 +287,8 @@ impl Maintainer<'_> {
     }
 
     async fn commit_edit(&self, kind: JobKind, edit: &TableEdit) -> Result<(), ReplicaEvent> {
-        let (host, storage) = (self.host, self.storage);
+        let host = self.host;
+        let storage = self.storage;
         let mut committed = self.committed.lock().await;
         // Children depend on the files of a terminal manifest.
         if committed.value.is_terminal && kind != JobKind::Flush {

@@ -100,10 +100,8 @@ impl CachedManifest {
         manifest_object: ManifestObject,
         mut manifest: Manifest,
     ) -> Result<Self> {
-        let (files, limit) = (
-            ShardFiles::new(host, manifest.locate_files(key))?,
-            TransferLimit::for_recovery(&host.transfer_throttle),
-        );
+        let files = ShardFiles::new(host, manifest.locate_files(key))?;
+        let limit = TransferLimit::for_recovery(&host.transfer_throttle);
         let mut preload = host.preloads.take_preload(key).await;
         let mut verified_files = std::mem::take(&mut preload.verified_files);
         let mut previous_bytes = u64::MAX;
@@ -338,8 +336,10 @@ async fn load_shard(
 ) -> Result<PreloadedShard> {
     /// More threads would wait for the lock of the key table.
     const MAX_LOAD_JOB_COUNT: usize = 8;
-    let (definition, options) = (index.definition.clone(), host.config.shard_options.clone());
-    let (cache, runtime) = (files.cache.clone(), &host.runtime);
+    let definition = index.definition.clone();
+    let options = host.config.shard_options.clone();
+    let cache = files.cache.clone();
+    let runtime = &host.runtime;
     let opener = Arc::new(
         runtime
             .run_job(pool, move || {

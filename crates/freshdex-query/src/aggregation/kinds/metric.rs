@@ -31,7 +31,9 @@ impl Aggregator for Metric {
 }
 
 fn compute_statistics(source: Values<'_>, rows: &RowSet) -> Result<Statistics> {
-    let (mut value_count, mut min, mut max) = (0, i64::MAX, i64::MIN);
+    let mut value_count = 0;
+    let mut min = i64::MAX;
+    let mut max = i64::MIN;
     let mut integer_sum = 0_i128;
     let mut float_sum = CompensatedSum::default();
     source.visit_batches(rows, |_, values, _| {

@@ -66,7 +66,8 @@ fn search_buckets(
         _mm512_cmpgt_epu32_mask(cast(starts), _mm512_set1_epi32(last_start as i32)),
         0
     );
-    let (mut equal_masks, mut lower_masks) = ([0u16; GROUP_LENGTH], [0u16; GROUP_LENGTH]);
+    let mut equal_masks = [0u16; GROUP_LENGTH];
+    let mut lower_masks = [0u16; GROUP_LENGTH];
     for probe in 0..GROUP_LENGTH {
         // SAFETY: the start is at most `last_start`, so `LANE_COUNT` elements follow it.
         let lanes = unsafe {
@@ -117,7 +118,8 @@ fn read_window_ends(tables: &Tables, ordinals: &[u32; GROUP_LENGTH]) -> __m512i 
     let get_end = |ordinal: u32| {
         u32::from_le_bytes(tables.window_starts[(ordinal >> WINDOW_BITS) as usize + 1])
     };
-    let (first, last) = (ordinals[0], ordinals[GROUP_LENGTH - 1]);
+    let first = ordinals[0];
+    let last = ordinals[GROUP_LENGTH - 1];
     if (last >> WINDOW_BITS) - (first >> WINDOW_BITS) > 1 {
         return cast(ordinals.map(get_end));
     }

@@ -65,7 +65,8 @@ async fn send_bulk(
 }
 
 pub async fn download_objects(cluster: &Cluster) -> Result<Objects> {
-    let (store, mut objects) = (connect_to_store(cluster, 0)?, Objects::new());
+    let store = connect_to_store(cluster, 0)?;
+    let mut objects = Objects::new();
     for object in list_objects(&store).await? {
         let path = object.location.as_ref()[STORE_PREFIX.len() + 1..].to_owned();
         objects.insert(

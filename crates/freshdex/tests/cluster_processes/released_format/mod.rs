@@ -33,7 +33,8 @@ fn get_store_directory(name: &str) -> PathBuf {
 }
 
 fn read_objects(name: &str) -> Result<Objects> {
-    let (directory, mut objects) = (get_store_directory(name), Objects::new());
+    let directory = get_store_directory(name);
+    let mut objects = Objects::new();
     for entry in walkdir::WalkDir::new(&directory) {
         let path = entry?.into_path();
         if path.is_file() {
@@ -213,7 +214,8 @@ async fn check_vectors(client: &Client, documents: &Documents) -> Result<()> {
 
 async fn check_answers(cluster: &Cluster) -> Result<()> {
     cluster.wait_until_green(TIMEOUT).await?;
-    let (client, documents) = (&cluster.get_clients()[0], get_expected_documents());
+    let client = &cluster.get_clients()[0];
+    let documents = get_expected_documents();
     check_keys(client, &documents).await?;
     check_filters_and_keywords(client, &documents).await?;
     check_vectors(client, &documents).await
