@@ -39,7 +39,8 @@ Single runs on a machine with a load average of 30-130, so only the collapses ar
   occupancy, were rejected by calculation: each fits only one ratio of reads to writes.
 - **Which class yields to the processors?** Reads do. The opposite was built (`2aa0da0`) and **removed**: a full write window shrank while reads waited over 10 ms for their thread,
   unless they alone needed 80% of it. A smaller window stays full, and reads that need 70% of the threads keep waiting, so it sank to its floor. One saturated node then served
-  65,000-81,000 of 400,000 writes/s. The price is that a write overload which saturates the processors sheds searches.
+  65,000-81,000 of 400,000 writes/s. Without the rule, a node of 3 cores that is offered 250,000 + 15,000 served 193,000, 214,000 and 253,000 writes/s on three machines;
+  the build with the rule was not run there. The price is that a write overload which saturates the processors sheds searches.
 
 ## Open
 
