@@ -249,8 +249,6 @@ fn drain_does_not_wait_for_a_straggler_to_recover() {
                 .into_iter()
                 .for_each(|machine| cluster.set_cache_full(machine, true));
             let straggler = fixture.make_standby_straggler(30 * SECOND).await?;
-            // A standby that is behind the last flush opens the shard again, which needs space.
-            cluster.set_cache_full(straggler, false);
             let drain = tokio::time::timeout(6 * SECOND, cluster.drain_node(drained));
             let (result, _) =
                 futures::join!(drain, fixture.measure_write_latency(straggler, 6 * SECOND));
