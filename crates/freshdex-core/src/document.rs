@@ -73,25 +73,7 @@ fn read_object(
             }
             *reader = start;
             let mut document = JsonValue::read_value(reader)?;
-            let paths: Vec<Vec<&str>> = (schema.members.iter())
-                .flat_map(|member| {
-                    member
-                        .inputs
-                        .iter()
-                        .map(move |input| (&member.name, &input.path))
-                })
-                .filter(|(_, path)| !path.is_empty())
-                .map(|(name, path)| {
-                    std::iter::once(name)
-                        .chain(path)
-                        .map(String::as_str)
-                        .collect()
-                })
-                .collect();
-            if !expand_dotted_keys(
-                &mut document,
-                &paths.iter().map(Vec::as_slice).collect::<Vec<_>>(),
-            )? {
+            if !expand_mapped_keys(schema, &mut document)? {
                 return Err(error);
             }
             read_members(
@@ -101,6 +83,27 @@ fn read_object(
                 stores_new_fields,
             )
         })
+}
+
+/// Applies [`expand_dotted_keys`] to `document` with the paths of all objects of `schema`.
+fn expand_mapped_keys(schema: &Schema, document: &mut JsonValue<'_>) -> Result<bool> {
+    let paths: Vec<Vec<&str>> = (schema.members.iter())
+        .flat_map(|member| {
+            member
+                .inputs
+                .iter()
+                .map(move |input| (&member.name, &input.path))
+        })
+        .filter(|(_, path)| !path.is_empty())
+        .map(|(name, path)| {
+            std::iter::once(name)
+                .chain(path)
+                .map(String::as_str)
+                .collect()
+        })
+        .collect();
+    let paths: Vec<_> = paths.iter().map(Vec::as_slice).collect();
+    expand_dotted_keys(document, &paths)
 }
 
 fn read_members(
@@ -167,8 +170,12 @@ pub fn encode_unchecked_document(
     encoder: &mut MembersEncoder<'_>,
 ) -> Result<()> {
     // This refuses duplicate keys and trailing text.
-    JsonValue::parse_text(json)?;
-    JsonReader::new(json).read_object(|reader, name| {
+    let mut document = JsonValue::parse_text(json)?;
+    let has_dotted_key = (document.expect_object("document")?).any(|(key, _)| key.contains('.'));
+    // A document whose dotted keys conflict with its other members keeps them.
+    let is_expanded = has_dotted_key && expand_mapped_keys(schema, &mut document) == Ok(true);
+    let expanded_json = is_expanded.then(|| document.to_string());
+    JsonReader::new(expanded_json.as_deref().unwrap_or(json)).read_object(|reader, name| {
         check_member_name(&name)?;
         let name = schema
             .find_member(&name)

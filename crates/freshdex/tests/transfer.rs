@@ -132,6 +132,7 @@ async fn import_and_export_keep_their_guarantees() {
     check_restore(&cluster).await;
     check_oversized_row(&cluster).await;
     check_changed_mapping(&cluster).await;
+    check_rows_older_than_their_fields(&cluster).await;
     check_last_duplicate_wins(&cluster).await;
     check_row_errors(&cluster).await;
     check_snapshot_under_writes(&cluster).await;
@@ -183,6 +184,45 @@ async fn check_changed_mapping(cluster: &Cluster) {
             "{field}"
         );
     }
+}
+
+async fn check_rows_older_than_their_fields(cluster: &Cluster) {
+    let definition = r#"{"mappings":{"dynamic":false}}"#;
+    cluster.fetch_text(Method::PUT, "/older", definition).await;
+    let values = [
+        r#"["a",1]"#,
+        "[[1,2]]",
+        "[null]",
+        "[1e+300,1]",
+        "[123456789,2,3]",
+        "[0.5,1.5]",
+    ];
+    for (id, value) in values.iter().enumerate() {
+        let body = format!(r#"{{"vector":{value},"size.width":3}}"#);
+        let path = format!("/older/_doc/{id}");
+        cluster.fetch_text(Method::PUT, &path, &body).await;
+    }
+    let mapping = r#"{"properties":{"size.width":{"type":"long"},"vector":{"type":"knn_vector","dimension":2}}}"#;
+    cluster
+        .fetch_text(Method::PUT, "/older/_mapping", mapping)
+        .await;
+    for arguments in [
+        ["export", "older", "older.parquet"],
+        ["import", "older-copy", "older.parquet"],
+    ] {
+        cluster.run_command(&arguments).await.unwrap();
+    }
+    for (id, expected) in values.iter().enumerate() {
+        let path = format!("/older-copy/_doc/{id}");
+        let document = cluster.fetch_json(Method::GET, &path, "").await;
+        let expected: Value = serde_json::from_str(expected).unwrap();
+        assert_eq!(document["_source"]["vector"], expected);
+    }
+    let query = r#"{"query":{"term":{"size.width":3}}}"#;
+    let response = cluster
+        .fetch_json(Method::POST, "/older-copy/_count", query)
+        .await;
+    assert_eq!(response["count"], values.len());
 }
 
 async fn check_round_trip(cluster: &Cluster) {

@@ -80,16 +80,25 @@ impl ColumnBuilder {
             lengths,
             nulls,
         } = self
-            && matches!(field.kind, FieldKind::Vector { .. })
-            && reader.peek_byte() == Some(b'[')
+            && let FieldKind::Vector { dimension, .. } = field.kind
         {
-            let start_length = floats.len();
-            reader.read_array(|reader| {
-                reader
-                    .read_f32()
-                    .map(|component| floats.append_value(component))
-            })?;
-            lengths.push(floats.len() - start_length);
+            let start = reader.clone();
+            let mut components = Vec::with_capacity(dimension as usize);
+            let is_vector = reader.peek_byte() == Some(b'[')
+                && reader
+                    .read_array(|reader| reader.read_f32().map(|value| components.push(value)))
+                    .is_ok()
+                && components.len() == dimension as usize
+                && components.iter().all(|component| component.is_finite());
+            if !is_vector {
+                // A row that precedes the field's mapping can have any value.
+                *reader = start;
+                JsonValue::read_value(reader)?;
+                self.append_row(&[]);
+                return Ok(false);
+            }
+            floats.append_slice(&components);
+            lengths.push(components.len());
             nulls.append_non_null();
             return Ok(true);
         }

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use freshdex_core::Schema;
-use freshdex_core::document::read_document;
-use freshdex_core::json::{JsonReader, decode_text};
-use freshdex_core::operation::{Condition, OperationKind, encode_operation};
+use freshdex_core::json::{JsonReader, JsonValue, decode_text};
+use freshdex_core::operation::SourceValue;
+use freshdex_core::value::extract_fitting_values;
 use futures::TryStreamExt;
 
 use super::input::{Chunk, InputFile};
@@ -43,30 +43,35 @@ pub async fn choose_restored_index(
     Ok(serde_json::to_string(&export.index)?)
 }
 
-fn needs_extended_schema(chunk: &Chunk, [schema, extended_schema]: &[Schema; 2]) -> Result<bool> {
+fn needs_extended_schema(chunk: &Chunk, schemas: &[Schema; 2]) -> Result<bool> {
     let mut is_needed = false;
     decode_chunk(chunk, Some(KEY_COLUMN), None, |_, row| {
         // An invalid row is reported when it is imported.
         let Ok(row) = row else { return };
         let mut document = Vec::new();
         row.write_document(&mut document);
-        let is_valid_in = |schema| {
-            encode_operation(
-                &mut Vec::new(),
-                OperationKind::Index,
-                Condition::None,
-                "",
-                |members| {
-                    read_document(
-                        schema,
-                        &mut JsonReader::new(decode_text(&document)?),
-                        members,
-                    )
-                },
-            )
-            .is_ok()
-        };
-        is_needed |= !is_valid_in(schema) && is_valid_in(extended_schema);
+        is_needed |= has_extended_date(&document, schemas).unwrap_or(false);
     })?;
     Ok(is_needed)
+}
+
+/// Returns whether only `extended_schema` indexes some value of `document`, whose other values need not fit either schema.
+fn has_extended_date(document: &[u8], [schema, extended_schema]: &[Schema; 2]) -> Result<bool> {
+    let mut is_found = false;
+    JsonReader::new(decode_text(document)?).read_object(|reader, name| -> Result<()> {
+        let start = reader.clone();
+        JsonValue::read_value(reader)?;
+        let Some(member_id) = schema.find_member(&name) else {
+            return Ok(());
+        };
+        let mut inputs = schema.members[usize::from(member_id)].inputs.iter();
+        if inputs.any(|input| schema.get_field(input.field_id).date_format.is_some()) {
+            let value = SourceValue::Json(reader.get_text_since(&start));
+            let value_count = extract_fitting_values(schema, member_id, value)?.len();
+            let extended_count = extract_fitting_values(extended_schema, member_id, value)?.len();
+            is_found |= extended_count > value_count;
+        }
+        Ok(())
+    })?;
+    Ok(is_found)
 }

@@ -374,10 +374,22 @@ fn export_of_format_version_1_keeps_its_spelling_of_the_last_day() {
 
 #[tokio::test]
 async fn date_format_of_an_old_export_is_extended_only_if_a_row_needs_it() {
-    let mappings = json!({"properties": {"day": {"type": "date", "format": "epoch_millis"}}});
+    let mappings = json!({"properties": {
+        "day": {"type": "date", "format": "epoch_millis"},
+        "size": {"type": "long"},
+    }});
     for (document, expected) in [
         (r#"{"day":7}"#, "epoch_millis"),
         (r#"{"day":"2026/01/02"}"#, "epoch_millis||freshdex_default"),
+        (r#"{"day":[7,"never"]}"#, "epoch_millis"),
+        (
+            r#"{"day":["2026/01/02","never"]}"#,
+            "epoch_millis||freshdex_default",
+        ),
+        (
+            r#"{"day":"2026/01/02","size":"wide"}"#,
+            "epoch_millis||freshdex_default",
+        ),
     ] {
         let columns = [("_id", "1"), ("_source", document)]
             .map(|(name, text)| (name, Arc::new(StringArray::from(vec![text])) as ArrayRef));
