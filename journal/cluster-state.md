@@ -48,5 +48,7 @@ would survive a voter's failure during a stall, but would wait for the grace aft
 - **A holder that did not answer the claimant's pings is removed at once**, not after the member timeout. A killed coordinator then delays searches by at most 1.5 s in 32 seeds.
 - **Restarted processes find each other through their registrations.** The state names only their predecessors, so they would otherwise wait 3 s for the lack of a quorum.
   The winner invites them at once. Before that they joined 200-400 ms after the election, and 4 of 720 restarts without caches, with a grace of 12 s, took over 15 s; now none does.
+- **A larger cluster size restarts the quorum timeout.** A node counts toward the size from its first report, and grants only the next heartbeat. A sole survivor that two nodes joined
+  within one heartbeat interval therefore resigned, in 137 of 400 seeds of the slow-claimant test. It still removes no node without a quorum.
 - **A slow PUT is resolved by GETs.** Otherwise two voters whose replies take 1.5 s could replace each other's claims forever.
 - The simulation's clock jumps used to fail the node's lease PUTs. Publications make every node's clock rate matter, so the lease clock is now separate and does not jump.

@@ -393,7 +393,12 @@ impl Coordinator {
         let now = context.now;
         let membership = &mut self.membership;
         membership.remove_silent_members(now, &mut self.state);
+        let previous_cluster_size = membership.get_cluster_size();
         membership.update_cluster_size(now, &self.state);
+        // A new member counts toward the cluster size before it has been sent a heartbeat.
+        if membership.get_cluster_size() > previous_cluster_size {
+            self.renewal.restart_quorum_timeout(now);
+        }
         membership.raise_cluster_version(now, &mut self.state);
         let members = || self.state.members.keys().copied();
         let input = PlacementInput {

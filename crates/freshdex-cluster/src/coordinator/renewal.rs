@@ -91,6 +91,11 @@ impl LeaseRenewal {
         self.holder.has_quorum(context.lease_now, cluster_size)
     }
 
+    /// Gives the other nodes one lease duration to grant before a missing quorum is a reason to resign.
+    pub(super) fn restart_quorum_timeout(&mut self, now: Time) {
+        self.quorum_deadline = now + LEASE_DURATION;
+    }
+
     /// Returns why other nodes could use the lease better.
     pub(super) fn find_resignation_reason(
         &self,
@@ -177,7 +182,7 @@ impl LeaseRenewal {
     fn send_heartbeats(&mut self, context: &mut Context, state: &ClusterState) {
         // If this process was paused, the other nodes have had nothing to answer.
         if context.get_elapsed(self.next_heartbeat_time) > HEARTBEAT_INTERVAL {
-            self.quorum_deadline = context.now + LEASE_DURATION;
+            self.restart_quorum_timeout(context.now);
         }
         if context.now >= self.quorum_deadline {
             self.supporters.clear();

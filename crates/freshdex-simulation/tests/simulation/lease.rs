@@ -223,6 +223,34 @@ fn isolated_node_does_not_succeed_a_coordinator_that_stops() {
     );
 }
 
+/// The returning nodes raise the cluster size with their first reports, which can precede their first grants.
+#[test]
+fn sole_survivor_remains_coordinator_when_the_other_nodes_return_together() {
+    run_directed(2 * SEED_COUNT, THREE_NODES, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let survivor = &fixture.owner;
+        let other_machines = &fixture.other_machines;
+        for &machine in other_machines {
+            cluster.kill_node(machine);
+        }
+        sleep(7 * SECOND).await;
+        ensure!(survivor.is_coordinator(), "the survivor was not elected");
+        let election_count = fixture.sum_counters("elections").await;
+        cluster
+            .network
+            .add_partition(&[survivor.process.machine], other_machines, LOSS, SECOND);
+        for &machine in other_machines {
+            cluster.start_node(machine);
+        }
+        cluster.wait_until_green().await?;
+        ensure!(
+            fixture.sum_counters("elections").await == election_count,
+            "the return of two nodes caused an election"
+        );
+        Ok(())
+    });
+}
+
 #[test]
 fn coordinator_whose_puts_fail_is_replaced_before_the_grace_ends() {
     run_directed(SEED_COUNT, THREE_NODES, async |fixture| {
