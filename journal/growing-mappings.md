@@ -49,3 +49,7 @@ CPU time from `scripts/compare-pipelines.sh`, as the median of three rounds. Fre
 | Alias swap | 3.6 ms | 12.4 ms | 3.3 ms | 12.1 ms |
 | Search through an alias | 0.19 ms | 3.6 ms | 0.23 ms | 2.9 ms |
 | `_stats` | 102 µs | 167 µs | 111 µs | 156 µs |
+
+## A removed owner
+A change was acknowledged once all members had adopted it. One random simulation seed showed the gap: an owner that had just been removed was no member, was not fenced yet, and as its own gateway
+logged a write with the old mapping. The reply now also waits for the takeovers of the changed indexes, and is a 504 if one takes over 20 s.

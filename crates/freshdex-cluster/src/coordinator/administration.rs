@@ -77,6 +77,10 @@ impl Request for Administration {
 /// use any node next.
 pub(super) struct DeferredReply {
     revision: u64,
+    /// It also waits until these indexes' former owners are fenced. One that is no longer a member would log writes with
+    /// the old definition.
+    changed_index_ids: Vec<IndexId>,
+    fencing_deadline: Time,
     reply: Result<AdministrationReply>,
     sender: oneshot::Sender<Result<AdministrationReply>>,
 }
@@ -88,6 +92,20 @@ impl Coordinator {
         request: Administration,
         sender: oneshot::Sender<Result<AdministrationReply>>,
     ) {
+        let get_version = |index: &IndexState| (index.index.id, index.index.definition.version);
+        let mut old_versions: Vec<_> = self.state.indexes.values().map(get_version).collect();
+        // A repeated change alters nothing, and must wait like the first one.
+        let named_index_ids: Vec<_> = match &request {
+            Administration::ReplaceDefinition { expected, .. } => vec![expected.id],
+            Administration::ChangeCatalog {
+                change: CatalogChange::MergeMappings { index_names, .. },
+                ..
+            } => index_names
+                .iter()
+                .filter_map(|name| Some(self.state.find_index(name)?.index.id))
+                .collect(),
+            _ => Vec::new(),
+        };
         let reply = match request {
             Administration::GetStatus if !self.is_authoritative(context) => {
                 return drop(sender.send(Err(self.host.explain_outage())));
@@ -131,8 +149,17 @@ impl Coordinator {
         };
         self.state.revision += 1;
         self.last_planning_time = Time::ZERO;
+        old_versions.retain(|&(index_id, version)| {
+            named_index_ids.contains(&index_id)
+                || self.state.find_definition_version(index_id) != Some(version)
+        });
         self.deferred_replies.push(DeferredReply {
             revision: self.state.revision,
+            changed_index_ids: old_versions
+                .into_iter()
+                .map(|(index_id, _)| index_id)
+                .collect(),
+            fencing_deadline: context.now + context.config.write_timeout * 2,
             reply,
             sender,
         });
@@ -147,12 +174,43 @@ impl Coordinator {
             return;
         }
         let adopted_revision = self.membership.get_adopted_revision();
-        for deferred in self
-            .deferred_replies
-            .extract_if(.., |deferred| deferred.revision <= adopted_revision)
-        {
-            drop(deferred.sender.send(deferred.reply));
+        for deferred in std::mem::take(&mut self.deferred_replies) {
+            let is_fenced = deferred
+                .changed_index_ids
+                .iter()
+                .all(|index_id| self.are_former_owners_fenced(*index_id));
+            let is_complete = is_fenced || deferred.reply.is_err();
+            if deferred.revision > adopted_revision
+                || (!is_complete && context.now < deferred.fencing_deadline)
+            {
+                self.deferred_replies.push(deferred);
+            } else if is_complete {
+                drop(deferred.sender.send(deferred.reply));
+            } else {
+                let message = "the change may not be in effect on a shard that has no owner; repeat the request";
+                drop(
+                    deferred
+                        .sender
+                        .send(Err(Error::new(ErrorKind::OutcomeUnknown, message))),
+                );
+            }
         }
+    }
+
+    fn are_former_owners_fenced(&self, index_id: IndexId) -> bool {
+        let Some(index) = self.state.indexes.get(&index_id) else {
+            return true;
+        };
+        let Some(progress) = self.progress.get(&index_id) else {
+            return false;
+        };
+        let mut shards = progress.shards.iter().zip(&index.shards);
+        shards.all(|(shard, placement)| {
+            shard.is_owner_active(placement)
+                && placement
+                    .owner
+                    .is_some_and(|owner| self.state.members.contains_key(&owner))
+        })
     }
 
     fn change_definition(

@@ -257,3 +257,34 @@ fn gateways_that_detect_different_types_agree_on_one() {
         Ok(())
     });
 }
+
+#[test]
+fn added_field_is_acknowledged_only_after_a_removed_owner_is_fenced() {
+    let topology = Topology {
+        standby_count: 0,
+        ..TOPOLOGY
+    };
+    run_directed(4, topology, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let isolated = [fixture.owner.process.machine];
+        cluster.network.add_partition(
+            &isolated,
+            &fixture.other_machines,
+            LinkFault::Lose(1.0),
+            6 * SECOND,
+        );
+        let change = CatalogChange::MergeMappings {
+            index_names: vec![fixture.workload.index.definition.name.clone()],
+            mappings_json: json!({"properties": {"added": {"type": "integer"}}}).to_string(),
+        };
+        let call = fixture
+            .choose_other_node()
+            .call_node(|node| async move { node.change_catalog(change).await });
+        call.await.context("the node is running")??;
+        ensure!(
+            fixture.sum_counters("failovers").await > 0,
+            "the former owner can still log writes with the old mapping"
+        );
+        Ok(())
+    });
+}
