@@ -3,7 +3,6 @@
 //! Invariant: 429 and 503 mean that the request is never applied. An unknown outcome is always 504.
 
 use freshdex_core::operation::ScriptError;
-use freshdex_core::value::STRICT_ERROR_PREFIX;
 use freshdex_core::{Error, ErrorKind};
 use http::StatusCode;
 
@@ -83,11 +82,7 @@ impl ApiError {
     /// Returns the error of a document that does not fit the mapping.
     #[cold]
     pub(crate) fn from_invalid_document(error: Error) -> Self {
-        let error_type = match error.message.starts_with(STRICT_ERROR_PREFIX) {
-            true => "strict_dynamic_mapping_exception",
-            false => "mapper_parsing_exception",
-        };
-        Self::with_type(error_type, error)
+        Self::with_type("mapper_parsing_exception", error)
     }
 
     /// `phase` is `compile` or `runtime`.
@@ -189,6 +184,10 @@ impl From<Error> for ApiError {
             | ErrorKind::MappingConflict => {
                 return Self::illegal_argument(error.message);
             }
+            ErrorKind::StrictMapping => {
+                (StatusCode::BAD_REQUEST, "strict_dynamic_mapping_exception")
+            }
+            ErrorKind::DottedKey => (StatusCode::BAD_REQUEST, "mapper_parsing_exception"),
             ErrorKind::IndexNotFound => (StatusCode::NOT_FOUND, "index_not_found_exception"),
             ErrorKind::SnapshotLost => (StatusCode::NOT_FOUND, "search_context_missing_exception"),
             ErrorKind::UnmappedField => (StatusCode::BAD_REQUEST, UNMAPPED_FIELD_TYPE),

@@ -15,7 +15,7 @@ use crate::json::{
 use crate::mapping::METADATA_FIELDS;
 use crate::operation::{MemberName, MembersEncoder, SemanticsVersion, SourceValue};
 use crate::schema::{FieldKind, MemberId};
-use crate::value::{DOTTED_KEY_ERROR_SUFFIX, create_dotted_key_error, extract_field_values};
+use crate::value::{create_dotted_key_error, extract_field_values};
 use crate::{Error, ErrorKind, Result, Schema};
 
 /// The longest JSON text of one document or patch.
@@ -68,7 +68,7 @@ fn read_object(
         .push_atomically(|encoder| read_members(schema, reader, encoder, stores_new_fields))
         .or_else(|error| {
             // Dotted keys are rare, so the single pass refuses them, and the document is then rewritten and read again.
-            if !error.message.ends_with(DOTTED_KEY_ERROR_SUFFIX) {
+            if error.kind != ErrorKind::DottedKey {
                 return Err(error);
             }
             *reader = start;

@@ -38,6 +38,10 @@ pub enum ErrorKind {
     AliasNotFound,
     /// The index template does not exist. Nothing changed.
     TemplateNotFound,
+    /// A document has a field that `dynamic: strict` forbids. Nothing changed.
+    StrictMapping,
+    /// A document has a dotted key whose parent is not mapped as an object. Nothing changed.
+    DottedKey,
 }
 
 /// A failed request.

@@ -13,7 +13,7 @@ use crate::json::{JsonValue, decode_text, write_float, write_integer, write_stri
 use crate::number::{Decimal, parse_integer_through_float, round_half_up, truncate_float};
 use crate::operation::{SemanticsVersion, SourceValue};
 use crate::schema::{Field, FieldInput, FieldKind, MemberId, VectorSpace};
-use crate::{Error, FieldId, Result, Schema};
+use crate::{Error, ErrorKind, FieldId, Result, Schema};
 
 /// The longest indexed `keyword` value, as in Lucene.
 pub const MAX_KEYWORD_BYTES: usize = 32_766;
@@ -510,21 +510,20 @@ pub(crate) fn create_object_error(name: &str) -> Error {
     ))
 }
 
-/// The start of the message of an error caused by `dynamic: strict`.
-pub const STRICT_ERROR_PREFIX: &str = "mapping set to strict";
-
 #[cold]
 pub(crate) fn create_strict_error(key: &str, parent: &str) -> Error {
-    Error::invalid_request(format!(
-        "{STRICT_ERROR_PREFIX}, dynamic introduction of [{key:.100}] within [{parent}] is not allowed"
-    ))
+    Error::new(
+        ErrorKind::StrictMapping,
+        format!(
+            "mapping set to strict, dynamic introduction of [{key:.100}] within [{parent}] is not allowed"
+        ),
+    )
 }
-
-pub(crate) const DOTTED_KEY_ERROR_SUFFIX: &str = "its parent is not mapped as an object";
 
 #[cold]
 pub(crate) fn create_dotted_key_error(key: &str) -> Error {
-    Error::invalid_request(format!(
-        "failed to parse field [{key:.100}]: {DOTTED_KEY_ERROR_SUFFIX}"
-    ))
+    Error::new(
+        ErrorKind::DottedKey,
+        format!("failed to parse field [{key:.100}]: its parent is not mapped as an object"),
+    )
 }
