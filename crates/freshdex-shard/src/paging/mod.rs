@@ -4,8 +4,8 @@
 //! regions are *resident* until the budget is spent, and the others are *paged*. A resident region is read like memory,
 //! without a system call. Readers of a paged one announce their reads, so that the disk serves them together.
 //!
-//! While any region is paged, the resident ones are locked if the process may do that, and otherwise referenced in every
-//! tick. No answer depends on any of this. See `journal/paging.md`.
+//! While any region is paged, the resident ones are locked if the process may do that, and otherwise read without
+//! read-ahead. No answer depends on any of this. See `journal/paging.md`.
 
 mod content;
 mod readahead;
@@ -193,9 +193,11 @@ impl PageCache {
                     self.is_locking_refused.store(!region.lock_pages(), Relaxed);
                     locked_bytes += region.get_size_bytes();
                 }
-            } else {
-                region.reference_pages(extension.start, tick);
+            } else if region.is_paged() {
                 region.load_pages(extension);
+            } else {
+                // The kernel will evict some of its pages, and reading ahead for each would evict the rest.
+                region.disable_readahead();
             }
         }
     }

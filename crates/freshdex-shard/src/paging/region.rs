@@ -11,8 +11,6 @@ use bytes::Bytes;
 const MAX_REQUEST_BYTES: usize = 128 << 10;
 /// Bounds how long a call holds the lock of the address space.
 const LOAD_STEP_BYTES: usize = 8 << 20;
-/// Each page of a resident region is referenced once in this many ticks, and each large folio in every tick.
-const REFERENCE_STRIDE_PAGES: usize = 16;
 
 /// In this process. While it is zero, a lookup does not load the cache line of its region.
 static PAGED_REGION_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -71,8 +69,12 @@ impl Region {
     }
 
     /// From here on, a page fault reads one page, and the kernel evicts pages however recently they were read.
-    pub(super) fn start_paging(&self) {
+    pub(super) fn disable_readahead(&self) {
         advise_pages(&self.bytes, Advice::Random);
+    }
+
+    pub(super) fn start_paging(&self) {
+        self.disable_readahead();
         if !self.is_paged.swap(true, Relaxed) {
             PAGED_REGION_COUNT.fetch_add(1, Relaxed);
         }
@@ -118,13 +120,6 @@ impl Region {
                 read_sample(step, get_page_bytes());
             }
         }
-    }
-
-    /// Reads the share of `tick` of the pages in the first `prefix_bytes`. The kernel prefers to keep referenced pages.
-    pub(super) fn reference_pages(&self, prefix_bytes: usize, tick: u64) {
-        let offset = tick as usize % REFERENCE_STRIDE_PAGES * get_page_bytes();
-        let bytes = self.bytes.get(offset..prefix_bytes).unwrap_or_default();
-        read_sample(bytes, REFERENCE_STRIDE_PAGES * get_page_bytes());
     }
 }
 
