@@ -15,8 +15,8 @@ const REACTION_TIME: Duration = Duration::from_secs(5);
 const MEASUREMENT_DURATION: Duration = Duration::from_secs(5);
 const STORE_FAULT_DURATION: Duration = Duration::from_secs(10);
 
-/// Ends a node's probation, so that its next fault is no relapse and finds it with shards.
-const PROBATION_DURATION: Duration = Duration::from_secs(30);
+/// Ends a node's hold-down, so that its next fault is no relapse and finds it with shards.
+const HOLD_DOWN_DURATION: Duration = Duration::from_secs(30);
 
 /// A delay may double, and may reach this in any case.
 const MIN_DELAY_LIMIT: Duration = Duration::from_millis(100);
@@ -105,7 +105,7 @@ pub(crate) async fn check_degradations(
                 check_delay(workload, class, delays[class as usize], limit);
             }
             heal_cluster(cluster, workload).await?;
-            sleep(PROBATION_DURATION).await;
+            sleep(HOLD_DOWN_DURATION).await;
         }
     }
     for faults in [json!({"put_latency": "1500ms"}), json!({"outage": "hang"})] {

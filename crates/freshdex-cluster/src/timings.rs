@@ -156,7 +156,7 @@ impl Timings {
         );
         assert!(
             self.member_timeout.as_millis() + evidence_gap < confirmation,
-            "one stall that removes no node must cause no verdict"
+            "one stall that removes no node must cause no diagnosis"
         );
         assert!(
             window + confirmation + 2 * PUT_MS + TAKEOVER_MS + SEARCH_FAILOVER_MS <= REACTION_MS,

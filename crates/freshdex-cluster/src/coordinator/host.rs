@@ -13,7 +13,7 @@ use tokio::sync::oneshot;
 
 use super::Publication;
 use super::administration::{Administration, AdministrationReply};
-use super::health::Verdict;
+use super::health::Diagnosis;
 use super::view::Views;
 use crate::catalog::NodeId;
 use crate::rpc::EventSink;
@@ -31,7 +31,7 @@ pub(crate) struct CoordinatorHost {
     pub publication: RwLock<Option<Arc<Publication>>>,
     pub views: Views,
     /// Set while this node is unhealthy.
-    pub(super) verdict: ArcSwapOption<Verdict>,
+    pub(super) diagnosis: ArcSwapOption<Diagnosis>,
     /// The `f32` of [`Self::get_packet_loss_ratio`].
     pub(super) loss_ratio_bits: AtomicU32,
     /// The processes that are known to use this node's store. Messages of any other are ignored.
@@ -55,7 +55,7 @@ impl CoordinatorHost {
         Self {
             publication: RwLock::default(),
             views: Views::default(),
-            verdict: ArcSwapOption::empty(),
+            diagnosis: ArcSwapOption::empty(),
             loss_ratio_bits: AtomicU32::new(0),
             verified_peers: ArcSwap::default(),
             state_error: RwLock::default(),
@@ -83,17 +83,17 @@ impl CoordinatorHost {
         f32::from_bits(self.loss_ratio_bits.load(Relaxed))
     }
 
-    /// Fails if this node is unhealthy, and `is_relevant` holds for its verdict.
-    pub(crate) fn check_health(&self, is_relevant: impl FnOnce(&Verdict) -> bool) -> Result<()> {
+    /// Fails if this node is unhealthy, and `is_relevant` holds for its diagnosis.
+    pub(crate) fn check_health(&self, is_relevant: impl FnOnce(&Diagnosis) -> bool) -> Result<()> {
         match self
-            .verdict
+            .diagnosis
             .load()
             .as_deref()
-            .filter(|verdict| is_relevant(verdict))
+            .filter(|diagnosis| is_relevant(diagnosis))
         {
-            Some(verdict) => Err(Error::unavailable(format!(
+            Some(diagnosis) => Err(Error::unavailable(format!(
                 "the node is unhealthy: {}; use another node",
-                verdict.symptom.get_description()
+                diagnosis.symptom.get_description()
             ))),
             None => Ok(()),
         }

@@ -196,7 +196,7 @@ impl Coordinator {
             return Some("the node has drained");
         }
         // An unhealthy node does not wait for that, because its takeovers and all searches are slow until it resigns.
-        // Its successor continues from the published verdicts.
+        // Its successor continues from the published diagnoses.
         if context.now >= self.resignation_allowed_time
             && self
                 .publisher

@@ -76,25 +76,25 @@ impl Coordinator {
     }
 
     fn get_member_status(&self, node_id: NodeId) -> NodeStatus {
-        let (state, reason) = match self.health.get_summary().verdicts.get(&node_id) {
+        let (state, reason) = match self.health.get_summary().diagnoses.get(&node_id) {
             _ if self.state.draining.contains(&node_id) => {
                 let reason = "it hands over its shards after a stop signal";
                 (NodeState::Draining, Some(reason.to_owned()))
             }
-            Some(verdict) => {
-                let state = match verdict.symptom {
+            Some(diagnosis) => {
+                let state = match diagnosis.symptom {
                     Symptom::PutFailure => NodeState::StoreUnreachable,
                     Symptom::CacheFailure => NodeState::CacheFailed,
                     _ => NodeState::Slow,
                 };
-                let prefix = if verdict.severity.is_unhealthy() {
+                let prefix = if diagnosis.severity.is_unhealthy() {
                     ""
                 } else {
-                    "recovered, and on probation after this fault: "
+                    "recovered, and in hold-down after this fault: "
                 };
                 (
                     state,
-                    Some(format!("{prefix}{}", verdict.symptom.get_description())),
+                    Some(format!("{prefix}{}", diagnosis.symptom.get_description())),
                 )
             }
             None => (NodeState::Healthy, None),
@@ -109,11 +109,11 @@ impl Coordinator {
     }
 
     fn describe_unhealthy_node(&self, node_id: NodeId) -> Option<String> {
-        let verdict = self.health.get_summary().find_current_verdict(node_id)?;
+        let diagnosis = self.health.get_summary().find_current_diagnosis(node_id)?;
         let name = self.get_member_name(node_id);
         Some(format!(
             "node {name} is unhealthy: {}",
-            verdict.symptom.get_description()
+            diagnosis.symptom.get_description()
         ))
     }
 

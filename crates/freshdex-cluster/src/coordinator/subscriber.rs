@@ -64,12 +64,12 @@ impl Subscriber {
     }
 
     fn adopt_health(&self, context: &mut Context, health: &HealthSummary) {
-        let node_ids = health.verdicts.keys().copied();
+        let node_ids = health.diagnoses.keys().copied();
         context.unhealthy_nodes = node_ids
             .filter(|node_id| health.is_unhealthy(*node_id))
             .collect();
-        let verdict = health.find_current_verdict(context.node_id);
-        self.host.verdict.store(verdict.map(Arc::new));
+        let diagnosis = health.find_current_diagnosis(context.node_id);
+        self.host.diagnosis.store(diagnosis.map(Arc::new));
     }
 
     /// `publication` must be of the adopted state's term.

@@ -1,4 +1,4 @@
-//! Feeds the health model from the members' reports, and logs its verdicts.
+//! Feeds the health model from the members' reports, and logs its diagnoses.
 
 use freshdex_runtime::Time;
 
@@ -45,19 +45,19 @@ impl Coordinator {
             }
         }
         let previous = self.health.get_summary().clone();
-        self.health.update_verdicts(context.now, &input);
-        self.log_verdicts(context, &previous);
+        self.health.update_diagnoses(context.now, &input);
+        self.log_diagnoses(context, &previous);
     }
 
-    fn log_verdicts(&self, context: &Context, previous: &HealthSummary) {
+    fn log_diagnoses(&self, context: &Context, previous: &HealthSummary) {
         for member in self.state.members.values() {
-            let verdict = self.health.get_summary().find_current_verdict(member.id);
-            match (previous.is_unhealthy(member.id), verdict) {
-                (false, Some(verdict)) => {
+            let diagnosis = self.health.get_summary().find_current_diagnosis(member.id);
+            match (previous.is_unhealthy(member.id), diagnosis) {
+                (false, Some(diagnosis)) => {
                     context.metrics.add_count(Counter::Stragglers, 1);
                     tracing::warn!(
                         node = member.name,
-                        reason = verdict.symptom.get_description(),
+                        reason = diagnosis.symptom.get_description(),
                         "node is unhealthy; moving its roles to other nodes"
                     );
                 }

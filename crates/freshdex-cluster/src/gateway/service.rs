@@ -72,7 +72,7 @@ impl Gateway {
         operations: Option<Vec<ShardOperations>>,
     ) -> Result<WriteReply> {
         self.coordinator
-            .check_health(|verdict| verdict.refuses_writes)?;
+            .check_health(|diagnosis| diagnosis.refuses_writes)?;
         let size_bytes = REQUEST_OVERHEAD_BYTES
             + operations
                 .iter()
@@ -245,7 +245,7 @@ impl Service for Gateway {
 
     fn check_write_admission(&self, index: &Index, size_bytes: usize) -> Result<()> {
         self.coordinator
-            .check_health(|verdict| verdict.refuses_writes)?;
+            .check_health(|diagnosis| diagnosis.refuses_writes)?;
         // The operations are smaller than their JSON, so they may be charged to the account of small requests.
         self.write_credits
             .check_admission(index.id, size_bytes as u64 / 4)?;

@@ -241,7 +241,7 @@ impl WriteDispatcher {
             self.next_timeout_check_time = context.now + TIMEOUT_CHECK_INTERVAL;
             if let Err(error) = self
                 .coordinator
-                .check_health(|verdict| verdict.refuses_writes)
+                .check_health(|diagnosis| diagnosis.refuses_writes)
             {
                 self.refuse_queued_requests(&error);
             }

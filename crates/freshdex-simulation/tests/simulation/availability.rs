@@ -158,7 +158,7 @@ fn returned_node_prolongs_no_later_failover() {
         members[0].process.pause_process(2 * SECOND);
         sleep(7 * SECOND).await;
         cluster.wait_until_green().await?;
-        // The returned node is on probation, so its loss needs no failover.
+        // The returned node is in hold-down, so its loss needs no failover.
         let (victim, limit) =
             [(&members[0], SECOND), (&members[1], 2 * SECOND)][fixture.seed as usize % 2];
         let machine = victim.process.machine;

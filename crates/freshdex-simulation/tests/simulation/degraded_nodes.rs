@@ -114,7 +114,7 @@ impl Fixture {
     }
 
     /// Checks that only victims are named and fail their readiness check, and that those have no role.
-    async fn check_verdicts(&self, victims: &[usize], degradation: Degradation) -> Result<()> {
+    async fn check_diagnoses(&self, victims: &[usize], degradation: Degradation) -> Result<()> {
         let expected_state = match degradation {
             Degradation::FailingPuts => NodeState::StoreUnreachable,
             Degradation::FullDisk => NodeState::CacheFailed,
@@ -172,13 +172,13 @@ impl Fixture {
         let faults = victims
             .iter()
             .map(|&machine| cluster.degrade_machine(machine, degradation, FAULT_DURATION));
-        let check_verdicts = async {
+        let check_diagnoses = async {
             sleep(FAULT_DURATION - 2 * SECOND).await;
-            self.check_verdicts(victims, degradation).await
+            self.check_diagnoses(victims, degradation).await
         };
         // The clients ignore the readiness check.
         let requests = self.send_requests(FAULT_DURATION + 8 * SECOND);
-        futures::join!(check_verdicts, join_all(faults), requests).0?;
+        futures::join!(check_diagnoses, join_all(faults), requests).0?;
         sleep(SECOND).await;
         for &machine in victims {
             ensure!(

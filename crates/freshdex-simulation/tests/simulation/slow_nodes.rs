@@ -105,7 +105,7 @@ impl Fixture {
         ensure!(!victim.is_coordinator(), "the straggler is the coordinator");
         ensure!(
             self.count_owned_shards(machine).await? == 0,
-            "the straggler owns a shard during its probation"
+            "the straggler owns a shard during its hold_down"
         );
         sleep(35 * SECOND).await;
         ensure!(
@@ -331,7 +331,7 @@ fn standby_that_applies_in_time_but_cannot_download_stops_refusing_writes() {
         );
         ensure!(
             fixture.sum_counters("stragglers").await == 1,
-            "the standby got no verdict"
+            "the standby got no diagnosis"
         );
         Ok(())
     });

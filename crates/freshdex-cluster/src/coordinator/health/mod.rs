@@ -1,7 +1,7 @@
 //! The health model: finds the members that keep reporting but would delay or stop the others.
 //!
 //! It is a pure function of times and observations. [`symptoms`] compares the nodes at one moment, and [`HealthModel`]
-//! turns lasting symptoms into verdicts. A wrong verdict costs a failover and never a right answer.
+//! turns lasting symptoms into diagnoses. A wrong diagnosis costs a failover and never a right answer.
 //! See `journal/health-model.md`.
 
 mod packet_loss;
@@ -24,7 +24,7 @@ use crate::timings::TIMINGS;
 /// A suspect may look healthy for this long without restarting its confirmation.
 const MAX_EVIDENCE_GAP: Duration = TIMINGS.max_evidence_gap;
 
-/// Slowness that begins after a verdict may come from the moved shards, so it leads to no verdict for this long.
+/// Slowness that begins after a diagnosis may come from the moved shards, so it leads to no diagnosis for this long.
 const SETTLING_PERIOD: Duration = Duration::from_secs(5);
 
 /// The store client repeats a request that a stall has swallowed within this time.
@@ -33,7 +33,7 @@ const STORE_RECOVERY_PERIOD: Duration = Duration::from_secs(6);
 /// Without a symptom, a node serves again after the first period and owns shards after the second. Each relapse
 /// doubles both, because a node that is slow only under load looks healthy without it.
 const RECOVERY_PERIOD: Duration = TIMINGS.recovery_period;
-const PROBATION_PERIOD: Duration = Duration::from_secs(30);
+const HOLD_DOWN_PERIOD: Duration = Duration::from_secs(30);
 const MAX_BACKOFF_FACTOR: u32 = 32;
 
 /// A shard goes to the open replica with the lowest severity.
@@ -42,7 +42,7 @@ pub(crate) enum Severity {
     #[default]
     Healthy,
     /// The node serves as a gateway and a standby again.
-    Probation,
+    HoldDown,
     Degraded,
     WithoutCache,
     WithoutStore,
@@ -50,12 +50,12 @@ pub(crate) enum Severity {
 
 impl Severity {
     pub(crate) fn is_unhealthy(self) -> bool {
-        self > Self::Probation
+        self > Self::HoldDown
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Verdict {
+pub(crate) struct Diagnosis {
     pub severity: Severity,
     /// The most severe one since the node became unhealthy.
     pub symptom: Symptom,
@@ -67,24 +67,24 @@ pub(crate) struct Verdict {
 /// The part of the model that every node is sent, and from which the next coordinator continues.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct HealthSummary {
-    pub verdicts: BTreeMap<NodeId, Verdict>,
+    pub diagnoses: BTreeMap<NodeId, Diagnosis>,
     /// Nodes without PUTs of their own must send some.
     pub needs_store_probes: bool,
 }
 
 impl HealthSummary {
     pub(crate) fn get_severity(&self, node_id: NodeId) -> Severity {
-        self.verdicts
+        self.diagnoses
             .get(&node_id)
-            .map_or(Severity::Healthy, |verdict| verdict.severity)
+            .map_or(Severity::Healthy, |diagnosis| diagnosis.severity)
     }
 
-    /// Returns the node's verdict, unless it is only on probation.
-    pub(crate) fn find_current_verdict(&self, node_id: NodeId) -> Option<Verdict> {
-        self.verdicts
+    /// Returns the node's diagnosis, unless it is only in hold-down.
+    pub(crate) fn find_current_diagnosis(&self, node_id: NodeId) -> Option<Diagnosis> {
+        self.diagnoses
             .get(&node_id)
             .copied()
-            .filter(|verdict| verdict.severity.is_unhealthy())
+            .filter(|diagnosis| diagnosis.severity.is_unhealthy())
     }
 
     pub(crate) fn is_unhealthy(&self, node_id: NodeId) -> bool {
@@ -122,10 +122,10 @@ impl Suspicion {
 
 pub(super) struct HealthModel {
     summary: HealthSummary,
-    /// Of each node with a verdict.
+    /// Of each node with a diagnosis.
     last_symptom_times: BTreeMap<NodeId, Time>,
     suspicions: BTreeMap<NodeId, Suspicion>,
-    last_verdict_time: Option<Time>,
+    last_diagnosis_time: Option<Time>,
     store_recovery_time: Time,
 }
 
@@ -134,13 +134,13 @@ impl HealthModel {
     pub(super) fn new(now: Time, summary: HealthSummary) -> Self {
         Self {
             last_symptom_times: summary
-                .verdicts
+                .diagnoses
                 .keys()
                 .map(|node_id| (*node_id, now))
                 .collect(),
             summary,
             suspicions: BTreeMap::new(),
-            last_verdict_time: None,
+            last_diagnosis_time: None,
             store_recovery_time: Time::ZERO,
         }
     }
@@ -149,7 +149,7 @@ impl HealthModel {
         &self.summary
     }
 
-    pub(super) fn update_verdicts(&mut self, now: Time, input: &HealthInput<'_>) {
+    pub(super) fn update_diagnoses(&mut self, now: Time, input: &HealthInput<'_>) {
         let mut symptoms = input.find_symptoms(|node_id| self.summary.is_unhealthy(node_id));
         if input.is_store_stalled() {
             self.store_recovery_time = now + STORE_RECOVERY_PERIOD;
@@ -164,7 +164,7 @@ impl HealthModel {
             node_symptoms.retain(|symptom| is_unhealthy || !has_common_cause(symptom));
             !node_symptoms.is_empty()
         });
-        // A standby can be behind because of its owner or a download, so that only prolongs a verdict.
+        // A standby can be behind because of its owner or a download, so that only prolongs a diagnosis.
         for &node_id in input
             .lagging_standbys
             .iter()
@@ -184,7 +184,7 @@ impl HealthModel {
             suspicion.failure_start_time = None;
             now < *suspicion.gap_start_time.get_or_insert(now) + MAX_EVIDENCE_GAP
         });
-        self.relax_verdicts(now);
+        self.relax_diagnoses(now);
         for (&node_id, node_symptoms) in &symptoms {
             self.record_symptoms(now, node_id, node_symptoms, &input.members);
         }
@@ -193,23 +193,23 @@ impl HealthModel {
             observations.any(|observation| observation.get_put_latency() > Some(PROBE_THRESHOLD));
     }
 
-    fn relax_verdicts(&mut self, now: Time) {
-        self.summary.verdicts.retain(|node_id, verdict| {
+    fn relax_diagnoses(&mut self, now: Time) {
+        self.summary.diagnoses.retain(|node_id, diagnosis| {
             let backoff_factor = 2_u32
-                .saturating_pow(verdict.relapse_count)
+                .saturating_pow(diagnosis.relapse_count)
                 .min(MAX_BACKOFF_FACTOR);
             let healthy_duration = now.saturating_sub(self.last_symptom_times[node_id]);
             let max_severity = if healthy_duration < RECOVERY_PERIOD * backoff_factor {
                 Severity::Degraded
             } else {
-                Severity::Probation
+                Severity::HoldDown
             };
-            verdict.severity = verdict.severity.min(max_severity);
-            verdict.refuses_writes &= healthy_duration < RECOVERY_PERIOD;
-            healthy_duration < PROBATION_PERIOD * backoff_factor
+            diagnosis.severity = diagnosis.severity.min(max_severity);
+            diagnosis.refuses_writes &= healthy_duration < RECOVERY_PERIOD;
+            healthy_duration < HOLD_DOWN_PERIOD * backoff_factor
         });
         self.last_symptom_times
-            .retain(|node_id, _| self.summary.verdicts.contains_key(node_id));
+            .retain(|node_id, _| self.summary.diagnoses.contains_key(node_id));
     }
 
     fn record_symptoms(
@@ -222,14 +222,14 @@ impl HealthModel {
         let Some(&symptom) = symptoms.first() else {
             return;
         };
-        let previous = self.summary.verdicts.get(&node_id).copied();
+        let previous = self.summary.diagnoses.get(&node_id).copied();
         let link_symptom = symptoms
             .iter()
             .copied()
             .find(|symptom| symptom.delays_messages());
         // A returning node has no roles, so its silence has cost the others little.
         let is_relapse = symptom != Symptom::MissedReports;
-        let mut verdict = Verdict {
+        let mut diagnosis = Diagnosis {
             severity: match symptom {
                 Symptom::PutFailure => Severity::WithoutStore,
                 Symptom::CacheFailure => Severity::WithoutCache,
@@ -240,29 +240,29 @@ impl HealthModel {
             relapse_count: previous
                 .map_or(0, |previous| previous.relapse_count + u32::from(is_relapse)),
         };
-        if let Some(current) = self.summary.find_current_verdict(node_id) {
-            verdict.symptom = symptom.min(current.symptom);
-            verdict.relapse_count = current.relapse_count;
-            verdict.refuses_writes |= current.refuses_writes;
+        if let Some(current) = self.summary.find_current_diagnosis(node_id) {
+            diagnosis.symptom = symptom.min(current.symptom);
+            diagnosis.relapse_count = current.relapse_count;
+            diagnosis.refuses_writes |= current.refuses_writes;
             match link_symptom {
                 Some(symptom) => {
-                    verdict.refuses_writes |= self.confirm_symptom(now, node_id, symptom)
+                    diagnosis.refuses_writes |= self.confirm_symptom(now, node_id, symptom)
                 }
                 None => drop(self.suspicions.remove(&node_id)),
             }
         } else if self.confirm_symptom(now, node_id, symptom)
-            && (symptom.is_failure() || !self.is_verdict_limited(now, node_id, members))
+            && (symptom.is_failure() || !self.is_diagnosis_limited(now, node_id, members))
         {
-            verdict.refuses_writes |= symptom.delays_messages();
+            diagnosis.refuses_writes |= symptom.delays_messages();
             self.suspicions.remove(&node_id);
             // The roles of a returning node moved when it was removed.
             if symptom != Symptom::MissedReports {
-                self.last_verdict_time = Some(now);
+                self.last_diagnosis_time = Some(now);
             }
         } else {
             return;
         }
-        self.summary.verdicts.insert(node_id, verdict);
+        self.summary.diagnoses.insert(node_id, diagnosis);
         self.last_symptom_times.insert(node_id, now);
     }
 
@@ -280,11 +280,11 @@ impl HealthModel {
         suspicion.is_confirmed(now, symptom)
     }
 
-    /// Returns whether a verdict for the slowness of a suspect would exceed the limit on their rate or number.
-    fn is_verdict_limited(&self, now: Time, node_id: NodeId, members: &BTreeSet<NodeId>) -> bool {
+    /// Returns whether a diagnosis for the slowness of a suspect would exceed the limit on their rate or number.
+    fn is_diagnosis_limited(&self, now: Time, node_id: NodeId, members: &BTreeSet<NodeId>) -> bool {
         let start_time = self.suspicions[&node_id].start_time;
         let is_settling = self
-            .last_verdict_time
+            .last_diagnosis_time
             .is_some_and(|time| start_time > time && now < time + SETTLING_PERIOD);
         let unhealthy_count = members
             .iter()

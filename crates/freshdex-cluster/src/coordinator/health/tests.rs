@@ -116,7 +116,7 @@ impl TestCluster {
         };
         for _ in 0..(seconds.into() * 10.0) as u32 {
             self.now += 100 * MS;
-            self.model.update_verdicts(self.now, &input);
+            self.model.update_diagnoses(self.now, &input);
         }
         (0..self.node_count)
             .filter(|node| self.get_severity(*node).is_unhealthy())
@@ -129,15 +129,15 @@ impl TestCluster {
 }
 
 #[test]
-fn lasting_fault_on_one_node_gets_a_verdict_with_its_symptom() {
+fn lasting_fault_on_one_node_gets_a_diagnosis_with_its_symptom() {
     for node_count in [3, 4, 8, 32] {
         for (fault, symptom) in FAULTS {
             let mut cluster = TestCluster::new(node_count);
             assert_eq!(cluster.run_fault(fault, &[1], 4), [1], "{symptom:?}");
-            let verdict = cluster.model.get_summary().verdicts[&NodeId(1)];
-            assert_eq!(verdict.symptom, symptom);
+            let diagnosis = cluster.model.get_summary().diagnoses[&NodeId(1)];
+            assert_eq!(diagnosis.symptom, symptom);
             assert_eq!(
-                verdict.refuses_writes,
+                diagnosis.refuses_writes,
                 matches!(
                     fault,
                     Fault::DelayMs(_) | Fault::OutgoingLoss | Fault::IncomingLoss
@@ -148,7 +148,7 @@ fn lasting_fault_on_one_node_gets_a_verdict_with_its_symptom() {
 }
 
 #[test]
-fn fault_on_most_nodes_gets_no_verdict() {
+fn fault_on_most_nodes_gets_no_diagnosis() {
     for faulty_nodes in [&[0, 1, 2][..], &[0, 1, 2, 3]] {
         for (fault, symptom) in FAULTS {
             assert!(
@@ -162,7 +162,7 @@ fn fault_on_most_nodes_gets_no_verdict() {
 }
 
 #[test]
-fn small_or_interrupted_slowness_gets_no_verdict() {
+fn small_or_interrupted_slowness_gets_no_diagnosis() {
     let mut cluster = TestCluster::new(8);
     assert!(cluster.run_fault(Fault::DelayMs(50), &[1], 60).is_empty());
     assert!(
@@ -176,7 +176,7 @@ fn small_or_interrupted_slowness_gets_no_verdict() {
 }
 
 #[test]
-fn low_standby_pressure_prolongs_a_verdict_but_causes_none() {
+fn low_standby_pressure_prolongs_a_diagnosis_but_causes_none() {
     let mut cluster = TestCluster::new(8);
     assert!(
         cluster
@@ -196,7 +196,7 @@ fn slow_link_between_two_nodes_blames_neither() {
 }
 
 #[test]
-fn verdicts_for_slowness_are_limited_in_rate_and_number() {
+fn diagnoses_for_slowness_are_limited_in_rate_and_number() {
     assert_eq!(TestCluster::new(4).run_fault(DELAY, &[1, 2], 3), [1, 2]);
     let mut cluster = TestCluster::new(8);
     assert_eq!(cluster.run_fault(DELAY, &[1], 3), [1]);
@@ -206,21 +206,21 @@ fn verdicts_for_slowness_are_limited_in_rate_and_number() {
 }
 
 #[test]
-fn relapse_doubles_recovery_and_probation() {
+fn relapse_doubles_recovery_and_hold_down() {
     let mut cluster = TestCluster::new(4);
     cluster.run_fault(DELAY, &[1], 3);
     cluster.run_fault(DELAY, &[], 4);
-    assert_eq!(cluster.get_severity(1), Severity::Probation);
+    assert_eq!(cluster.get_severity(1), Severity::HoldDown);
     cluster.run_fault(DELAY, &[1], 3);
     assert_eq!(cluster.run_fault(DELAY, &[], 5), [1]);
     cluster.run_fault(DELAY, &[], 54);
-    assert_eq!(cluster.get_severity(1), Severity::Probation);
+    assert_eq!(cluster.get_severity(1), Severity::HoldDown);
     cluster.run_fault(DELAY, &[], 2);
     assert_eq!(cluster.get_severity(1), Severity::Healthy);
 }
 
 #[test]
-fn next_coordinator_continues_the_verdicts() {
+fn next_coordinator_continues_the_diagnoses() {
     let mut cluster = TestCluster::new(4);
     cluster.run_fault(DELAY, &[1], 3);
     cluster.model = HealthModel::new(cluster.now, cluster.model.get_summary().clone());
@@ -228,7 +228,7 @@ fn next_coordinator_continues_the_verdicts() {
 }
 
 #[test]
-fn slow_link_gets_no_verdict_during_an_overload() {
+fn slow_link_gets_no_diagnosis_during_an_overload() {
     let mut cluster = TestCluster::new(8);
     cluster.is_overloaded = true;
     assert!(cluster.run_fault(DELAY, &[1], 60).is_empty());
