@@ -105,7 +105,7 @@ impl Fixture {
         ensure!(!victim.is_coordinator(), "the straggler is the coordinator");
         ensure!(
             self.count_owned_shards(machine).await? == 0,
-            "the straggler owns a shard during its hold_down"
+            "the straggler owns a shard during its hold-down"
         );
         sleep(35 * SECOND).await;
         ensure!(
