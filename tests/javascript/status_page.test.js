@@ -94,10 +94,10 @@ test("page shows the rates, latencies and cost of load on another node", async (
     await waitForText("figure:has-text('Reads per second') .legend", /keyword 2[45](\.\d)?$/);
     await waitForText("figure:has-text('Write latency') .legend", /p50 ([2-9]\d|\d{3})(\.\d)? ms/);
     await waitForText("figure:has-text('Merge lag') .legend", /slowest shard [3-9](\.\d+)? s/);
-    await waitForText(`#nodes tr:has-text('${coordinator.name}') td:nth-child(6)`, /^(4[89]|5[01])\d$/);
-    await waitForText(`#nodes tr:has-text('${openedNode.name}') td:nth-child(6)`, /^0$/);
+    await waitForText(`#nodes tr:has-text('${coordinator.name}') td:nth-child(7)`, /^(4[89]|5[01])\d$/);
+    await waitForText(`#nodes tr:has-text('${openedNode.name}') td:nth-child(7)`, /^0$/);
     await fetch(`${coordinator.url}/_freshdex/export/${index}`, { method: "POST" });
-    await waitForText("#nodes td:nth-child(3)", "exports: 1");
+    await waitForText("#nodes td:nth-child(4)", "exports: 1");
     await saveScreenshot(page, "load");
     const summary = await page.locator("#summary").textContent();
     const [, putRate, cost] = summary.replaceAll(",", "").match(/PUTs per second([\d.]+)PUT cost per month\$(\d+)/);
@@ -132,7 +132,7 @@ test("page names a slow node", async (context) => {
   const checkPage = async () => {
     await waitForText("#problems", new RegExp(`${otherNode.name} \\(slow\\): .* more slowly than the other nodes`));
     await waitForText("#summary", "Healthy nodes2 of 3");
-    await waitForText(`#nodes tr:has(.slow) td:nth-child(4)`, /^0$/);
+    await waitForText(`#nodes tr:has(.slow) td:nth-child(5)`, /^0$/);
     await saveScreenshot(page, "slow");
   };
   await generateLoadDuring(client, () => repeatDuring(stallNode, checkPage));

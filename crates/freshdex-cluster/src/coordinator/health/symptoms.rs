@@ -168,14 +168,14 @@ impl HealthInput<'_> {
 
     /// Returns the median of the peers' round trips to `node_id`. A slow observer finds every peer slow, so the result
     /// is also at most the third longest.
-    fn find_round_trip(&self, node_id: NodeId) -> Option<Duration> {
+    fn find_round_trip(&self, node_id: NodeId, min_observer_count: usize) -> Option<Duration> {
         let observations = self.observations.values();
         let mut round_trips: Vec<_> = observations
             .filter_map(|observation| observation.round_trips.get(&node_id))
             .collect();
         round_trips.sort_unstable();
         let count = round_trips.len();
-        (count >= MIN_OBSERVER_COUNT)
+        (count >= min_observer_count)
             .then(|| *round_trips[((count - 1) / 2).min(count.saturating_sub(3))])
     }
 
@@ -227,9 +227,16 @@ impl HealthInput<'_> {
                 false => margin,
             })
         };
-        let round_trips = (self.members.iter())
-            .filter_map(|&node_id| Some((node_id, self.find_round_trip(node_id)?.as_secs_f32())))
-            .collect();
+        let collect_round_trips = |min_observer_count| {
+            let find_seconds = |node_id: &NodeId| {
+                let round_trip = self.find_round_trip(*node_id, min_observer_count)?;
+                Some((*node_id, round_trip.as_secs_f32()))
+            };
+            self.members.iter().filter_map(find_seconds).collect()
+        };
+        let round_trips = collect_round_trips(MIN_OBSERVER_COUNT);
+        // A starved node sends too few pings to be the second observer of the other two in a cluster of three.
+        let reference_round_trips = collect_round_trips(1);
         let pending_ages = self.collect_seconds(|observation| observation.puts.pending);
         let put_latencies = self.collect_seconds(Observation::get_put_latency);
         let put_bounds = self.collect_seconds(Observation::get_put_bound);
@@ -256,7 +263,11 @@ impl HealthInput<'_> {
             (Symptom::MissedReports, self.returned_nodes.clone()),
             (
                 Symptom::SlowRoundTrips,
-                list_slow_nodes(&round_trips, &round_trips, ROUND_TRIP_MARGIN_SECONDS),
+                list_slow_nodes(
+                    &round_trips,
+                    &reference_round_trips,
+                    ROUND_TRIP_MARGIN_SECONDS,
+                ),
             ),
             (
                 Symptom::SlowPuts,
