@@ -146,6 +146,37 @@ fn returning_owner_does_not_log_prepare_of_its_earlier_epoch() {
     );
 }
 
+/// A returning node owns a shard at once only if the other replica is worse off.
+#[test]
+fn returning_owner_does_not_log_earlier_prepare_after_the_other_cache_has_failed() {
+    let topology = Topology {
+        node_count: 2,
+        shard_count: 2,
+        standby_count: 1,
+    };
+    run_directed(4 * SEED_COUNT, topology, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let owner = fixture.list_other_owners().await?[0].0;
+        let coordinator = fixture.find_coordinator();
+        let machines = cluster.list_machines();
+        cluster.network.add_selective_fault(
+            &machines,
+            &[owner],
+            Some("Prepare"),
+            LinkFault::Hold,
+            4 * SECOND,
+        );
+        fixture.send_writes(&coordinator, SECOND / 4).await;
+        fixture.block_messages(&[owner], &machines, "Report", SECOND * 5 / 4);
+        sleep(SECOND * 5 / 2).await;
+        cluster.set_cache_full(coordinator.process.machine, true);
+        sleep(2 * SECOND).await;
+        cluster.set_cache_full(coordinator.process.machine, false);
+        sleep(3 * SECOND).await;
+        Ok(())
+    });
+}
+
 #[test]
 fn new_owner_stamps_above_watermark_that_only_standbys_reported() {
     run_directed(
