@@ -48,12 +48,14 @@ the first write to each block then missed instead.
 | *Run 1*: each overflow thread fills before the next is used | 10.39 | 21 / 91 | Kept |
 | Instead, overflow to a work-stealing runtime | 10.51 | 26 / 116 | Replaced |
 | Non-temporal prefetches for vector codes and intersected postings | 10.26 | 20 / 115 | Kept |
-| HTTP threads double at 97% utilization and aim for 70%, not 85% and 55% | 9.90 | 22 / 82 | Kept |
+| HTTP threads double at 97% utilization and aim for 70%, not 85% and 55% | 9.90 | 22 / 82 | Reverted, see below |
 | *Run 2*, with two replicas missing | 10.26 | 19 / 108 | |
 | The same non-temporal prefetches | 10.14 | 17 / 63 | |
 | Every prefetch non-temporal | 10.47 | 18 / 71 | No |
 | Overflow at 5.5 ms of queued work instead of 1.5 | 9.67 | 25 / 84 | No: a quarter of the search limit |
 | That, and always one HTTP thread | 9.25 | 23 / 82 | A bound |
+
+The links hid what busier HTTP threads cost. On one node at 250,000 writes/s, two alternating runs had write p99s of 99 and 128 ms and search p99s of 6 and 21 ms with them, and 93 and 97 ms and 4 and 6 ms without.
 
 A vector scan reads about as much as the L2 cache holds, so non-temporal prefetches were expected to save 0.6 cores of later misses. They save 0.1.
 Two smaller changes are from the profile alone. Reading the thread's CPU clock twice per shard read took about 0.15 cores, so the first millisecond now counts as CPU time. An exact scan that

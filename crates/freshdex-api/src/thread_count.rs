@@ -8,10 +8,10 @@ use std::time::Duration;
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The count doubles after one sample above this utilization.
-const SATURATED_UTILIZATION: f64 = 0.97;
+const SATURATED_UTILIZATION: f64 = 0.85;
 
 /// The count shrinks if fewer threads would have stayed below this utilization, on average over [`SHRINK_SAMPLE_COUNT`] samples.
-const TARGET_UTILIZATION: f64 = 0.7;
+const TARGET_UTILIZATION: f64 = 0.55;
 const SHRINK_SAMPLE_COUNT: u32 = 40;
 
 pub struct ThreadCountController {
