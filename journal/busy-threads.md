@@ -55,7 +55,7 @@ the first write to each block then missed instead.
 | Overflow at 5.5 ms of queued work instead of 1.5 | 9.67 | 25 / 84 | No: a quarter of the search limit |
 | That, and always one HTTP thread | 9.25 | 23 / 82 | A bound |
 
-The links hid what busier HTTP threads cost. On one node at 250,000 writes/s, two alternating runs had write p99s of 99 and 128 ms and search p99s of 6 and 21 ms with them, and 93 and 97 ms and 4 and 6 ms without.
+The links hid what busier HTTP threads cost. On one node at 250,000 writes/s, three alternating runs had write p99s of 99, 128 and 100 ms and search p99s of 6, 21 and 6 ms with them, and 93, 97 and 105 ms and 4, 6 and 5 ms without. Three earlier runs with them had 127, 103 and 107 ms.
 
 A vector scan reads about as much as the L2 cache holds, so non-temporal prefetches were expected to save 0.6 cores of later misses. They save 0.1.
 Two smaller changes are from the profile alone. Reading the thread's CPU clock twice per shard read took about 0.15 cores, so the first millisecond now counts as CPU time. An exact scan that

@@ -148,3 +148,35 @@ In a local run at `7074239`, searches were delayed for over 3 s while only one n
 
 In one 30-minute run on commit `9bfc6b5`, one background request was rejected as invalid. Its status was not recorded,
 its cause is unknown, and it has not recurred.
+
+## The full peak before hedged reads and fewer commit messages
+
+| 250,000 writes/s + 15,000 searches/s | Target | 20 minutes | 5 minutes |
+|---|---|---|---|
+| Refused or failed requests | none | none | none |
+| Write p50 / p99 / worst window's p99, ms | p99 100 | 145 / **365** / 614 | 140 / **338** / 467 |
+| Keyword p50 / p99 / worst window's p99, ms | p99 20 | 15 / **65** / 126 | 16 / **62** / 74 |
+| Recall@10 of `knn`; near fresh rows | 0.95 | 0.978; 0.988 | 0.976; 1.0 |
+| Busy cores | 12 | **16.7** | **17.1** |
+| Table file bytes per write, uploaded + downloaded | 1,600 | **2,141** after the first 10 minutes | **1,835** |
+| PUT/s | 1,000 | 844 | 841 |
+| Bytes written per byte ingested | 8 | 3.3 | 3.2 |
+| Merge lag, s | 120 | 56 | 51 |
+| Largest node, GiB; of that anonymous | | 25.7; 4.2 | 25.5; 4.3 |
+
+The long run precedes the health model and the verification of open files. It lost one load generator about two minutes before its end, so its cores and file bytes are from the
+first 17.5 minutes, and its client figures from the other five generators. The disks stay within a few GiB of full, which forces earlier merges. After SIGKILL of all nodes,
+the cluster is green in 20-24 s.
+
+A still earlier run of 10 minutes refused 9% of its writes, because a standby's machine lost up to 5 of its 8 cores. The health model covers that case, which has been repeated only in the simulation.
+
+| Busy cores in the 5 minutes | |
+|---|---|
+| Searches on the shards: keyword, `knn`, filter, get | 1.9, 1.7, 0.8, 0.1 |
+| The rest of the `http` and `request` threads: parsing, fetches, RPC, TLS, TCP and wake-ups | 5.1 |
+| Apply, on both replicas | 2.4 |
+| The control loops: commit protocol, WAL, streams and publications | 2.3 |
+| Flushes, merges, transfers | 0.9, 0.6, 0.5 |
+| The benchmark's exact vector scans | 0.7 |
+
+A write takes 99 ms on average until it is committed, and 50 ms more until all earlier batches are decided and applied on both replicas.

@@ -16,8 +16,9 @@ A node of 8 GiB with 14.7 GB of rows served nothing. Each page fault read 4 to 5
   regions: 74 MB/s of reads and a get p50 of 1.5 ms, against 804 MB/s and 146 ms for the earlier build with vectors and notes evicted. Under real
   reclaim at 300 to 500 MB/s, the kernel evicted indexes between two references, and the thread fell behind on its own faults. The full peak at 16 GiB
   served 8,000 of 15,000 searches/s, and a node's query threads took 30,000 to 500,000 major faults in 150 s. With `mlock`, one node at the same
-  share of the load took 1,400. References remain the fallback for a process that may not lock memory, and **that still fails**: on
-  8 GiB it read 830 MB/s and served 57 of 10,000 writes/s. Untried: a far larger reserve, or random-access advice on resident regions too.
+  share of the load took 1,400. As the fallback for a process that may not lock memory, references failed too: on
+  8 GiB it read 830 MB/s and served 57 of 10,000 writes/s. Random-access advice on the resident regions, without references, reads about 115 MB/s and serves all, at a write p99 of
+  121 and 150 ms in two runs. That is better than the 2,400 ms with locks, on another machine, so locks may be unnecessary; the two were not compared directly.
 - **Locked pages leave `Active(file)` and `Inactive(file)`**, so locking halved the measured capacity: 5.1 GB were resident instead of 10.1.
 - **Locked indexes starved the opening of a shard.** It reads 1.2 GB of row records in row order, and had 0.7 GB of page cache. On 8 GiB it read
   1.2 GB/s for over 7 minutes without finishing. Row records now have the highest priority while a shard opens.
