@@ -3,10 +3,11 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_shard::ShardOptions;
 
 /// The cluster versions at which this release can be a member.
-pub(crate) const SUPPORTED_CLUSTER_VERSIONS: RangeInclusive<u32> = 2..=2;
+pub(crate) const SUPPORTED_CLUSTER_VERSIONS: RangeInclusive<u32> = 2..=ClusterVersion::CURRENT.0;
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {

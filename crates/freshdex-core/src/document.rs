@@ -1,6 +1,6 @@
 //! Validates a JSON document or patch against a schema and encodes its members, in one pass.
 //!
-//! Invariant: [`extract_field_values`] accepts every member that [`read_document`] encodes.
+//! Invariant: [`extract_field_values`] accepts every member that [`read_versioned_document`] encodes.
 //! A dotted key that addresses a mapped object (`"size.width"`) is stored in its nested form. Each field therefore
 //! has one location in the source, and a patch in either spelling replaces the old value.
 
@@ -21,7 +21,7 @@ use crate::{Error, ErrorKind, Result, Schema};
 /// The longest JSON text of one document or patch.
 pub const MAX_DOCUMENT_BYTES: usize = 8 << 20;
 
-/// Encodes `json`, which is exactly one object. Unlike [`read_document`], it stores the new fields of a dynamic mapping
+/// Encodes `json`, which is exactly one object. Unlike [`read_versioned_document`], it stores the new fields of a dynamic mapping
 /// without indexing them.
 pub fn encode_document(
     schema: &Schema,
@@ -30,7 +30,13 @@ pub fn encode_document(
 ) -> Result<()> {
     let mut reader = JsonReader::new(decode_text(json)?);
     check_document_size(reader.get_remainder())?;
-    read_object(schema, &mut reader, encoder, true)?;
+    read_object(
+        schema,
+        SemanticsVersion::CURRENT,
+        &mut reader,
+        encoder,
+        true,
+    )?;
     Ok(reader.expect_end()?)
 }
 
@@ -47,25 +53,40 @@ pub fn check_document_size(json: &str) -> Result<()> {
 
 /// Encodes the next value of `reader`, which is an object. The caller checks its size.
 ///
+/// Replicas call it for the result of a script, so its behavior for a released `semantics` must not change.
+///
 /// Fails with [`ErrorKind::UnmappedField`] if it needs [`Schema::add_fields_of`].
+pub fn read_versioned_document(
+    schema: &Schema,
+    semantics: SemanticsVersion,
+    reader: &mut JsonReader<'_>,
+    encoder: &mut MembersEncoder<'_>,
+) -> Result<()> {
+    read_object(schema, semantics, reader, encoder, false)
+}
+
+/// Like [`read_versioned_document`], with [`SemanticsVersion::V2`].
 pub fn read_document(
     schema: &Schema,
     reader: &mut JsonReader<'_>,
     encoder: &mut MembersEncoder<'_>,
 ) -> Result<()> {
-    read_object(schema, reader, encoder, false)
+    read_versioned_document(schema, SemanticsVersion::V2, reader, encoder)
 }
 
 #[inline]
 fn read_object(
     schema: &Schema,
+    semantics: SemanticsVersion,
     reader: &mut JsonReader<'_>,
     encoder: &mut MembersEncoder<'_>,
     stores_new_fields: bool,
 ) -> Result<()> {
     let start = reader.clone();
     encoder
-        .push_atomically(|encoder| read_members(schema, reader, encoder, stores_new_fields))
+        .push_atomically(|encoder| {
+            read_members(schema, semantics, reader, encoder, stores_new_fields)
+        })
         .or_else(|error| {
             // Dotted keys are rare, so the single pass refuses them, and the document is then rewritten and read again.
             if error.kind != ErrorKind::DottedKey {
@@ -78,6 +99,7 @@ fn read_object(
             }
             read_members(
                 schema,
+                semantics,
                 &mut JsonReader::new(&document.to_string()),
                 encoder,
                 stores_new_fields,
@@ -108,6 +130,7 @@ fn expand_mapped_keys(schema: &Schema, document: &mut JsonValue<'_>) -> Result<b
 
 fn read_members(
     schema: &Schema,
+    semantics: SemanticsVersion,
     reader: &mut JsonReader<'_>,
     encoder: &mut MembersEncoder<'_>,
     stores_new_fields: bool,
@@ -137,13 +160,8 @@ fn read_members(
         }
         *word |= bit;
         let push_value = |value: SourceValue<'_>| {
-            let has_unmapped_part = extract_field_values(
-                schema,
-                member_id,
-                value,
-                SemanticsVersion::CURRENT,
-                |_, _| {},
-            )?;
+            let has_unmapped_part =
+                extract_field_values(schema, member_id, value, semantics, |_, _| {})?;
             if has_unmapped_part {
                 check_unmapped_values(&name, value)?;
             }

@@ -6,6 +6,7 @@ pub mod aggregation;
 pub mod batch_header;
 pub mod bitmap;
 pub mod catalog;
+pub mod cluster_version;
 pub mod date;
 pub mod document;
 pub mod entry;

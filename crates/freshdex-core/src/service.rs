@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Access, CatalogChange, Templates};
+use crate::cluster_version::ClusterVersion;
 use crate::export::{Export, ExportCursor, ExportId, ExportPage};
 use crate::mapping::{NewField, SettingsUpdate};
 use crate::operation::OperationResult;
@@ -163,6 +164,11 @@ pub trait Service: Send + Sync + 'static {
     async fn set_merges_paused(&self, is_paused: bool) -> Result<()>;
 
     async fn get_cluster_status(&self) -> Result<ClusterStatus>;
+
+    /// Returns the durable cluster version, as far as this node knows it.
+    fn get_cluster_version(&self) -> ClusterVersion {
+        ClusterVersion::CURRENT
+    }
 
     /// Fails while other nodes would serve requests better than this one.
     fn check_readiness(&self) -> Result<()> {

@@ -127,10 +127,13 @@ pub fn extract_fitting_values(
     schema: &Schema,
     member_id: MemberId,
     value: SourceValue<'_>,
+    semantics: SemanticsVersion,
 ) -> Result<Vec<(FieldId, FieldValue<'static>)>> {
     let mut json = Vec::new();
     write_source_json(&mut json, value);
     let root = JsonValue::parse_text(decode_text(&json)?)?;
+    // `V1` had no such values, and its operations have always been replayed with the conversions of `V2` here.
+    let semantics = semantics.max(SemanticsVersion::V2);
     let mut values = Vec::new();
     let mut sink = |field_id, value: FieldValue<'_>| values.push((field_id, value.into_owned()));
     for input in &schema.members[usize::from(member_id)].inputs {
@@ -143,7 +146,6 @@ pub fn extract_fitting_values(
         }
         visit_leaves(&root, &input.path, &mut |leaf| {
             let depth = input.path.len();
-            let semantics = SemanticsVersion::CURRENT;
             extract_json_values(schema, "", &[input], depth, leaf, semantics, &mut sink).ok();
         });
     }

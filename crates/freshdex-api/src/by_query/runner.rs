@@ -300,7 +300,10 @@ impl Runner<'_> {
             }
             api.service.check_write_admission(&index, size_bytes)?;
             let mut batch = Batch::new(
-                Target::Index(index.definition.clone()),
+                Target::Index(
+                    index.definition.clone(),
+                    api.service.get_cluster_version().get_semantics(),
+                ),
                 size_bytes,
                 edits.len(),
             );

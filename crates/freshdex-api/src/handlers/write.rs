@@ -131,7 +131,7 @@ async fn parse_bulk(
         {
             return Err(error.clone());
         }
-        let target = create_target(&name, &index);
+        let target = create_target(api, &name, &index);
         if bulk.add_target(name, target, body.len()) {
             indexes.push(index);
         }
@@ -185,7 +185,7 @@ pub async fn write_document(
         if let Ok(index) = &index {
             api.service.check_write_admission(index, body_bytes)?;
         }
-        let mut batch = Batch::new(create_target(name, &index), body_bytes, 1);
+        let mut batch = Batch::new(create_target(api, name, &index), body_bytes, 1);
         if let Err(error) = metadata.check_alias(requires_alias, name, batch.get_index_name()) {
             metadata.set_error(error);
         }
@@ -203,9 +203,12 @@ pub async fn write_document(
     }
 }
 
-fn create_target(name: &str, index: &Result<Index, ApiError>) -> Target {
+fn create_target(api: &Api, name: &str, index: &Result<Index, ApiError>) -> Target {
     match index {
-        Ok(index) => Target::Index(index.definition.clone()),
+        Ok(index) => Target::Index(
+            index.definition.clone(),
+            api.service.get_cluster_version().get_semantics(),
+        ),
         Err(error) => Target::Unresolved {
             name: name.to_owned(),
             error: Box::new(error.clone()),

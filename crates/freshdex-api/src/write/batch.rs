@@ -7,9 +7,13 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use freshdex_core::document::{check_document_size, encode_unchecked_document, read_document};
+use freshdex_core::document::{
+    check_document_size, encode_unchecked_document, read_versioned_document,
+};
 use freshdex_core::json::{JsonError, JsonReader};
-use freshdex_core::operation::{Condition, OperationKind, encode_operation};
+use freshdex_core::operation::{
+    Condition, OperationKind, SemanticsVersion, encode_operation, set_semantics_version,
+};
 use freshdex_core::service::ShardOperations;
 use freshdex_core::{Error, IndexDefinition, Schema, ShardId};
 
@@ -37,12 +41,10 @@ struct ShardBuffer {
 
 /// The index that a batch writes to.
 pub enum Target {
-    Index(Arc<IndexDefinition>),
+    /// With the version by which the items are validated, encoded and applied.
+    Index(Arc<IndexDefinition>, SemanticsVersion),
     /// The lookup of `name` failed, and so does each item.
-    Unresolved {
-        name: String,
-        error: Box<ApiError>,
-    },
+    Unresolved { name: String, error: Box<ApiError> },
 }
 
 /// A request's items for one index.
@@ -88,7 +90,7 @@ impl Batch {
     /// Creates an empty batch with space for about `item_count` items of `body_bytes` in total.
     pub(crate) fn new(target: Target, body_bytes: usize, item_count: usize) -> Self {
         let shard_count = match &target {
-            Target::Index(definition) => definition.get_shard_count() as usize,
+            Target::Index(definition, _) => definition.get_shard_count() as usize,
             Target::Unresolved { .. } => 0,
         };
         Self {
@@ -106,13 +108,13 @@ impl Batch {
     #[inline]
     pub fn get_index_name(&self) -> &str {
         match &self.target {
-            Target::Index(definition) => &definition.name,
+            Target::Index(definition, _) => &definition.name,
             Target::Unresolved { name, .. } => name,
         }
     }
 
     pub fn writes_to(&self, index_name: &str) -> bool {
-        matches!(&self.target, Target::Index(definition) if definition.name == index_name)
+        matches!(&self.target, Target::Index(definition, _) if definition.name == index_name)
     }
 
     pub fn get_item_count(&self) -> usize {
@@ -171,12 +173,12 @@ impl Batch {
         key_start: usize,
         source: Result<&str, Error>,
     ) -> Result<ShardId, SourceError> {
-        let definition = match (&self.target, &metadata.error) {
+        let (definition, semantics) = match (&self.target, &metadata.error) {
             (_, Some(error)) | (Target::Unresolved { error, .. }, _) => {
                 self.needs_index |= metadata.error.is_none() && metadata.action != Action::Delete;
                 return Err(SourceError::Item(ApiError::clone(error)));
             }
-            (Target::Index(definition), None) => definition,
+            (Target::Index(definition, semantics), None) => (definition, *semantics),
         };
         let key = &self.keys[key_start..];
         if key.is_empty() {
@@ -190,10 +192,12 @@ impl Batch {
         if buffer.encoded.capacity() == 0 {
             buffer.encoded.reserve_exact(self.buffer_capacity_bytes);
         }
+        let operation_offset = buffer.encoded.len();
         let encode = |schema: &Schema| {
             encode_item(
                 &mut buffer.encoded,
                 schema,
+                semantics,
                 metadata,
                 condition,
                 key,
@@ -202,6 +206,7 @@ impl Batch {
         };
         self.new_fields
             .encode_item(&definition.schema, metadata.action, source, encode)?;
+        set_semantics_version(&mut buffer.encoded, operation_offset, semantics);
         buffer.operation_count += 1;
         Ok(shard_id)
     }
@@ -235,6 +240,7 @@ impl Batch {
 fn encode_item(
     output: &mut Vec<u8>,
     schema: &Schema,
+    semantics: SemanticsVersion,
     metadata: &ActionMetadata<'_>,
     condition: Condition,
     key: &str,
@@ -243,7 +249,9 @@ fn encode_item(
     let kind = match metadata.action {
         Action::Index => OperationKind::Index,
         Action::Create => OperationKind::Create,
-        Action::Update => return encode_update(output, schema, metadata, condition, key, source),
+        Action::Update => {
+            return encode_update(output, schema, semantics, metadata, condition, key, source);
+        }
         Action::Delete => OperationKind::Delete,
     };
     encode_operation(output, kind, condition, key, |encoder| {
@@ -257,7 +265,7 @@ fn encode_item(
             return encode_unchecked_document(schema, source, encoder);
         }
         let mut reader = JsonReader::new(source);
-        read_document(schema, &mut reader, encoder)?;
+        read_versioned_document(schema, semantics, &mut reader, encoder)?;
         Ok(reader.expect_end()?)
     })
     .map_err(SourceError::from_invalid_document)

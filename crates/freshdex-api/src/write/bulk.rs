@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshdex_core::json::decode_text;
+use freshdex_core::operation::SemanticsVersion;
 use freshdex_core::{Error, IndexDefinition};
 
 use super::{Action, ActionMetadata, Batch, Target};
@@ -43,7 +44,7 @@ pub fn parse_bulk(definition: &Arc<IndexDefinition>, body: &[u8]) -> Result<Bulk
     let mut bulk = Bulk::default();
     bulk.add_target(
         definition.name.clone(),
-        Target::Index(definition.clone()),
+        Target::Index(definition.clone(), SemanticsVersion::CURRENT),
         body.len(),
     );
     match bulk.parse_items(body, Some(&definition.name))? {
@@ -62,7 +63,7 @@ impl Bulk {
     /// Adds the batch for the `index_name` that [`Self::parse_items`] returned. Returns false if that is another name of an
     /// index that has one.
     pub fn add_target(&mut self, index_name: String, target: Target, body_bytes: usize) -> bool {
-        if let Target::Index(definition) = &target
+        if let Target::Index(definition, _) = &target
             && let Some(offset) = self.batches[self.kept_batch_count..]
                 .iter()
                 .position(|batch| batch.writes_to(&definition.name))

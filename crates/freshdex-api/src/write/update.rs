@@ -1,11 +1,11 @@
 //! Encodes the body of an update: a patch or a script, with an optional document for a missing row.
 
-use freshdex_core::document::{check_document_size, read_document};
+use freshdex_core::document::{check_document_size, read_versioned_document};
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::operation::{
-    Condition, Extension, MembersEncoder, OperationKind, encode_operation, force_operation,
-    set_operation_kind,
+    Condition, Extension, MembersEncoder, OperationKind, SemanticsVersion, encode_operation,
+    force_operation, set_operation_kind,
 };
 use freshdex_core::search::SourceFilter;
 use freshdex_core::{Error, Schema};
@@ -37,6 +37,7 @@ struct UpdateOptions<'a> {
 pub(super) fn encode_update(
     output: &mut Vec<u8>,
     schema: &Schema,
+    semantics: SemanticsVersion,
     metadata: &ActionMetadata<'_>,
     condition: Condition,
     key: &str,
@@ -49,7 +50,7 @@ pub(super) fn encode_update(
     };
     let mut script = Vec::new();
     encode_operation(output, OperationKind::Update, condition, key, |encoder| {
-        options.read_body(schema, source, encoder)?;
+        options.read_body(schema, semantics, source, encoder)?;
         options.validate_combination(condition)?;
         if let Some(reader) = options
             .upsert_reader
@@ -57,10 +58,11 @@ pub(super) fn encode_update(
             .filter(|_| !options.is_patch_upserted)
         {
             encoder.start_upsert_document();
-            read_document(schema, reader, encoder).map_err(SourceError::from_invalid_document)?;
+            read_versioned_document(schema, semantics, reader, encoder)
+                .map_err(SourceError::from_invalid_document)?;
         }
         if let Some(value) = &options.script {
-            script = encode_script(schema, value, options.is_upsert_scripted)?;
+            script = encode_script(schema, semantics, value, options.is_upsert_scripted)?;
         }
         Ok::<(), SourceError>(())
     })?;
@@ -84,6 +86,7 @@ pub(super) fn encode_update(
 #[inline(never)]
 fn encode_script(
     schema: &Schema,
+    semantics: SemanticsVersion,
     value: &JsonValue<'_>,
     runs_on_upsert: bool,
 ) -> Result<Vec<u8>, SourceError> {
@@ -91,8 +94,9 @@ fn encode_script(
         .map_err(|error| SourceError::Item(error.into_update_error()))?;
     // Any other problem of the predicted members may belong to a branch that does not run.
     if let Some(json) = script.predict_new_members(schema)
-        && let Err(error) = read_document(
+        && let Err(error) = read_versioned_document(
             schema,
+            semantics,
             &mut JsonReader::new(&json),
             &mut MembersEncoder::new(&mut Vec::new()),
         )
@@ -118,6 +122,7 @@ impl<'a> UpdateOptions<'a> {
     fn read_body(
         &mut self,
         schema: &Schema,
+        semantics: SemanticsVersion,
         source: &'a str,
         encoder: &mut MembersEncoder<'_>,
     ) -> Result<(), SourceError> {
@@ -132,7 +137,8 @@ impl<'a> UpdateOptions<'a> {
         reader.read_object::<SourceError>(|reader, name| {
             if name == "doc" && !self.has_patch {
                 self.has_patch = true;
-                return read_document(schema, reader, encoder).map_err(classify_error);
+                return read_versioned_document(schema, semantics, reader, encoder)
+                    .map_err(classify_error);
             }
             let value_reader = reader.clone();
             let value = JsonValue::read_value(reader).map_err(classify_error)?;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use freshdex_core::catalog::CatalogChange;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
 use freshdex_core::mapping::SettingsUpdate;
 use freshdex_core::operation::{
@@ -44,6 +45,10 @@ pub struct State {
     pub health_sequence: VecDeque<Health>,
     /// Makes the cluster status list no nodes.
     pub is_outside_cluster: bool,
+    /// `None` stands for the newest version.
+    pub cluster_version: Option<ClusterVersion>,
+    /// The semantics version of each written operation.
+    pub semantics_versions: Vec<SemanticsVersion>,
 }
 
 #[derive(Default)]
@@ -203,6 +208,10 @@ impl Service for MockService {
         Ok(())
     }
 
+    fn get_cluster_version(&self) -> ClusterVersion {
+        (self.state.lock().cluster_version).unwrap_or(ClusterVersion::CURRENT)
+    }
+
     async fn write_batch(
         &self,
         index: &Index,
@@ -220,6 +229,12 @@ impl Service for MockService {
             .collect();
         batch.sort();
         state.batches.push(batch);
+        let operations = shards
+            .iter()
+            .flat_map(|shard| OperationDecoder::new(&shard.encoded));
+        state
+            .semantics_versions
+            .extend(operations.map(|operation| operation.unwrap().semantics));
         self.write_finished.notify_one();
         // The sequence number is the length of the key, which lets a test match results to items.
         let create_result = |key: &str| OperationResult {

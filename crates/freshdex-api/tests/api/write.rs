@@ -1,6 +1,7 @@
 //! `_bulk` and single-document writes.
 
-use freshdex_core::operation::OperationStatus;
+use freshdex_core::cluster_version::ClusterVersion;
+use freshdex_core::operation::{OperationStatus, SemanticsVersion};
 use freshdex_core::{Error, ErrorKind};
 use serde_json::{Value, json};
 
@@ -293,6 +294,28 @@ async fn bulk_response_follows_filter_path() {
         json!({"items": [{"delete": {"status": 200}}]})
     );
     assert!(response.text.starts_with("{\n  \"items\" : [\n    {\n"));
+}
+
+#[tokio::test]
+async fn operations_have_the_semantics_of_the_cluster_version() {
+    for (cluster_version, expected) in [
+        (ClusterVersion(0), SemanticsVersion::V2),
+        (ClusterVersion::V2, SemanticsVersion::V2),
+        (ClusterVersion::V3, SemanticsVersion::V3),
+    ] {
+        let server = TestServer::start().await;
+        server.lock_state().cluster_version = Some(cluster_version);
+        for (request_line, body) in [("POST /shop/_bulk", BULK), ("PUT /shop/_doc/a", "{}")] {
+            server
+                .send_request(request_line, body)
+                .await
+                .expect_json(200);
+        }
+        assert_eq!(
+            server.lock_state().semantics_versions,
+            [expected; OPERATIONS.len() + 1]
+        );
+    }
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use freshdex_core::ShardId;
 use freshdex_core::catalog::Templates;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::{Index, IndexId};
 use freshdex_wal::Epoch;
 use serde::{Deserialize, Serialize};
@@ -139,6 +140,11 @@ impl Placement {
 }
 
 impl ClusterState {
+    /// Only the version of a durable state may gate a format. The coordinator's working copy can be ahead of it.
+    pub(crate) fn get_cluster_version(&self) -> ClusterVersion {
+        ClusterVersion(self.cluster_version)
+    }
+
     /// Returns the ids of all indexes so far. Each one that is not in `indexes` is permanently deleted or split.
     pub(crate) fn get_assigned_index_ids(&self) -> Range<IndexId> {
         let first_id = u64::from(self.incarnation) * INDEX_IDS_PER_INCARNATION;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use freshdex_core::catalog::{Access, CatalogChange, Templates, resolve_name};
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
 use freshdex_core::mapping::{NewField, SettingsUpdate};
 use freshdex_core::operation::OperationResult;
@@ -265,6 +266,10 @@ impl Service for Gateway {
             return Box::pin(self.write_to_all_shards(index, shards)).await;
         }
         Ok(self.submit_write(index, Some(shards)).await?.results)
+    }
+
+    fn get_cluster_version(&self) -> ClusterVersion {
+        self.endpoint.state.load().get_cluster_version()
     }
 
     fn check_readiness(&self) -> Result<()> {

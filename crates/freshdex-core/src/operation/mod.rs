@@ -36,11 +36,14 @@ pub enum SemanticsVersion {
     /// Adds [`OperationStatus::Noop`], [`OperationStatus::RowTooLarge`] and [`OperationStatus::Overloaded`]. A later
     /// operation never shortens the retention of a delete.
     V2 = 1,
+    /// Corrects results of [`Self::V2`], as `docs/formats/cluster.md` lists. It needs cluster version 3.
+    V3 = 2,
 }
 
 impl SemanticsVersion {
-    /// The version of newly encoded operations.
-    pub const CURRENT: Self = Self::V2;
+    /// The newest version, which [`encode_operation`] writes. A gateway replaces it by that of
+    /// [`crate::cluster_version::ClusterVersion::get_semantics`].
+    pub const CURRENT: Self = Self::V3;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -152,7 +155,7 @@ pub fn force_operation(encoded: &mut [u8], operation_offset: usize) {
     encoded[operation_offset] |= FORCED_FLAG;
 }
 
-/// Replaces the semantics version of the operation that starts at `operation_offset`, to reproduce an older log.
+/// Replaces the semantics version of the operation that starts at `operation_offset`.
 pub fn set_semantics_version(
     encoded: &mut [u8],
     operation_offset: usize,
@@ -259,10 +262,10 @@ impl<'a> OperationDecoder<'a> {
 
     fn read_operation(&mut self) -> Option<Operation<'a>> {
         use OperationKind::{Create, Delete, Index, Update, Upsert};
-        use SemanticsVersion::{V1, V2};
+        use SemanticsVersion::{V1, V2, V3};
         let [header, condition_tag] = self.0.read_array()?;
         let kind = *[Index, Create, Update, Upsert, Delete].get(usize::from(header & KIND_MASK))?;
-        let semantics = *[V1, V2].get(usize::from(header >> SEMANTICS_SHIFT))?;
+        let semantics = *[V1, V2, V3].get(usize::from(header >> SEMANTICS_SHIFT))?;
         let mut read_operand = || self.0.read_array().map(u64::from_le_bytes);
         let condition = match condition_tag & !EXTENSION_FLAG {
             0 => Condition::None,

@@ -208,7 +208,8 @@ impl<'a> RowChange<'a> {
         // An earlier schema, another semantics version or a restore may have accepted a value that does not fit.
         if extract_field_values(schema, member_id, value, self.semantics, sink).is_err() {
             self.values.truncate(first_index);
-            let values = extract_fitting_values(schema, member_id, value)?.into_iter();
+            let values =
+                extract_fitting_values(schema, member_id, value, self.semantics)?.into_iter();
             self.values
                 .extend(values.filter(|(field_id, _)| layout.has_target(*field_id)));
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use freshdex_core::Schema;
 use freshdex_core::json::{JsonReader, JsonValue, decode_text};
-use freshdex_core::operation::SourceValue;
+use freshdex_core::operation::{SemanticsVersion, SourceValue};
 use freshdex_core::value::extract_fitting_values;
 use futures::TryStreamExt;
 
@@ -67,8 +67,15 @@ fn has_extended_date(document: &[u8], [schema, extended_schema]: &[Schema; 2]) -
         let mut inputs = schema.members[usize::from(member_id)].inputs.iter();
         if inputs.any(|input| schema.get_field(input.field_id).date_format.is_some()) {
             let value = SourceValue::Json(reader.get_text_since(&start));
-            let value_count = extract_fitting_values(schema, member_id, value)?.len();
-            let extended_count = extract_fitting_values(extended_schema, member_id, value)?.len();
+            let value_count =
+                extract_fitting_values(schema, member_id, value, SemanticsVersion::CURRENT)?.len();
+            let extended_count = extract_fitting_values(
+                extended_schema,
+                member_id,
+                value,
+                SemanticsVersion::CURRENT,
+            )?
+            .len();
             is_found |= extended_count > value_count;
         }
         Ok(())
