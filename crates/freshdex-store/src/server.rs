@@ -294,7 +294,11 @@ impl Server {
             }
         };
         sleep_precisely_until(schedule.reply_time).await;
-        reply
+        let mut response = reply?;
+        response
+            .headers_mut()
+            .insert("x-amz-request-id", rand::random::<u64>().into());
+        Ok(response)
     }
 
     fn count_request(&self, request: &Request<Incoming>) {

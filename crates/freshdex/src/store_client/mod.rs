@@ -1,11 +1,13 @@
 //! Builds S3 clients from the store options and the `AWS_*` environment variables.
 
 mod credentials;
+mod http_client;
 mod pacing;
 mod probe;
 #[cfg(test)]
 mod tests;
 mod transport;
+mod validation;
 
 use std::sync::Arc;
 
@@ -106,8 +108,10 @@ impl ClientFactory {
         if builders.is_empty() {
             builders.push(common);
         }
+        let add_connector =
+            |builder: AmazonS3Builder| builder.with_http_connector(StoreConnector::default());
         Ok(Self {
-            builders,
+            builders: builders.into_iter().map(add_connector).collect(),
             prefix: options.store.prefix.clone(),
         })
     }
@@ -140,7 +144,6 @@ fn configure_builder(variables: impl Iterator<Item = (String, String)>) -> Amazo
     };
     let mut builder = AmazonS3Builder::new()
         .with_retry(retry_config)
-        .with_http_connector(StoreConnector)
         .with_config(ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT)
         .with_unsigned_payload(true);
     for (name, value) in variables {

@@ -11,8 +11,6 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody};
-use object_store::{ClientConfigKey as ConfigKey, ClientOptions};
-use reqwest::{Certificate, NoProxy, Proxy};
 use tokio::time::{Instant, sleep_until};
 
 const BURST_BYTES: usize = 128 << 10;
@@ -57,37 +55,9 @@ pub(super) fn pace_download(response: HttpResponse, rate: PacingRate) -> HttpRes
 
 /// A client for uploads, because that of `object_store` takes only whole bodies.
 #[derive(Debug)]
-pub(super) struct PacedUploader(reqwest::Client);
+pub(super) struct PacedUploader(pub reqwest::Client);
 
 impl PacedUploader {
-    /// Applies the options that decide whether and how the store is reached.
-    pub(super) fn new(options: &ClientOptions) -> anyhow::Result<Self> {
-        let is_enabled = |key| {
-            let value = options
-                .get_config_value(&key)
-                .unwrap_or_default()
-                .to_ascii_lowercase();
-            matches!(value.as_str(), "1" | "true" | "on" | "yes" | "y")
-        };
-        let mut builder = reqwest::Client::builder()
-            .http1_only()
-            .https_only(!is_enabled(ConfigKey::AllowHttp))
-            .danger_accept_invalid_certs(is_enabled(ConfigKey::AllowInvalidCertificates));
-        if let Some(timeout) = options.get_config_value(&ConfigKey::Timeout) {
-            builder = builder.timeout(humantime::parse_duration(&timeout)?);
-        }
-        if let Some(url) = options.get_config_value(&ConfigKey::ProxyUrl) {
-            let excludes = options.get_config_value(&ConfigKey::ProxyExcludes);
-            builder = builder.proxy(
-                Proxy::all(url)?.no_proxy(excludes.and_then(|hosts| NoProxy::from_string(&hosts))),
-            );
-            if let Some(pem) = options.get_config_value(&ConfigKey::ProxyCaCertificate) {
-                builder = builder.tls_certs_merge([Certificate::from_pem(pem.as_bytes())?]);
-            }
-        }
-        Ok(Self(builder.build()?))
-    }
-
     pub(super) async fn send_request(
         &self,
         request: HttpRequest,

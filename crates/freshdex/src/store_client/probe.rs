@@ -33,35 +33,65 @@ pub(super) async fn adapt_builder(
         rand::random::<u64>()
     ))?;
     let (builder, client) = select_checksum(builder, &path).await?;
-    let overwrite_result = check_overwrite_rate(&client, &path).await;
-    // A server that does not know DeleteObjects can answer 404 too.
-    let is_unsupported =
-        |error: &StoreError| is_denied(error) || Refusal::find_cause(error).is_some();
-    let Err(bulk_error) = retry_request(|| client.delete(&path), is_unsupported).await else {
-        return overwrite_result.map(|()| builder);
-    };
-    let builder = builder.with_disable_bulk_delete(true);
-    let client = build_client(builder.clone())?;
-    let deletion = retry_request(|| client.delete(&path), is_denied).await;
-    deletion.context("the object store refuses both DeleteObjects and DeleteObject")?;
-    tracing::info!(%bulk_error, "the object store refuses DeleteObjects; deleting objects one by one");
+    let mut control_paths = Vec::new();
+    let overwrite_result = check_overwrite_rate(&client, &path, &mut control_paths).await;
+    let (builder, client) = select_deletion(builder, client, &path).await?;
+    for path in &control_paths {
+        retry_request(|| client.delete(path), is_denied).await?;
+    }
     overwrite_result.map(|()| builder)
 }
 
-/// Fails if the store consistently refuses to overwrite an object at once. `path` must have just been written.
-async fn check_overwrite_rate(client: &AmazonS3, path: &Path) -> Result<()> {
+/// Deletes `path`, and returns `builder` and its client with the way to delete that has worked.
+async fn select_deletion(
+    builder: AmazonS3Builder,
+    client: AmazonS3,
+    path: &Path,
+) -> Result<(AmazonS3Builder, AmazonS3)> {
+    // A server that does not know DeleteObjects can answer 404 too.
+    let is_unsupported =
+        |error: &StoreError| is_denied(error) || Refusal::find_cause(error).is_some();
+    let Err(bulk_error) = retry_request(|| client.delete(path), is_unsupported).await else {
+        return Ok((builder, client));
+    };
+    let builder = builder.with_disable_bulk_delete(true);
+    let client = build_client(builder.clone())?;
+    let deletion = retry_request(|| client.delete(path), is_denied).await;
+    deletion.context("the object store refuses both DeleteObjects and DeleteObject")?;
+    tracing::info!(%bulk_error, "the object store refuses DeleteObjects; deleting objects one by one");
+    Ok((builder, client))
+}
+
+/// Fails if the store consistently refuses to overwrite an object at once, and accepts a new object each time. `path`
+/// must have just been written. Adds the new objects to `control_paths`.
+async fn check_overwrite_rate(
+    client: &AmazonS3,
+    path: &Path,
+    control_paths: &mut Vec<Path>,
+) -> Result<()> {
     let mut options = PutOptions::default();
     options.extensions.insert(RateLimitProbe);
-    for _ in 1..OVERWRITE_ATTEMPT_COUNT {
-        if put_probe(client, path, options.clone()).await.is_ok() {
-            return Ok(());
+    let mut refusal_count = 0;
+    while let Err(error) = put_probe(client, path, options.clone()).await {
+        let control_path = Path::parse(format!("{path}-{}", control_paths.len()))?;
+        if put_probe(client, &control_path, options.clone())
+            .await
+            .is_ok()
+        {
+            control_paths.push(control_path);
+            refusal_count += 1;
+        } else {
+            refusal_count = 0;
+        }
+        if refusal_count == OVERWRITE_ATTEMPT_COUNT {
+            return Err(error).context(
+                "the object store limits the writes per second to one object, as Google Cloud Storage and Cloudflare \
+                 R2 do, and the coordinator's lease needs 7",
+            );
         }
         put_probe(client, path, PutOptions::default()).await?;
     }
-    put_probe(client, path, options).await.context(
-        "the object store limits the writes per second to one object, as Google Cloud Storage and Cloudflare R2 do, \
-         and the coordinator's lease needs 7",
-    )
+    Ok(())
 }
 
 /// Returns the ways to have an upload verified, in ascending order of CPU cost.

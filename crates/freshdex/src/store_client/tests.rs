@@ -5,11 +5,12 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
+use freshdex_wal::store::PacingRate;
 use http::request::Parts;
 use http::{Method, Response};
 use http_body_util::{BodyExt, Full};
 use hyper_util::rt::TokioIo;
-use object_store::ObjectStoreExt;
+use object_store::{ObjectStoreExt, PutOptions};
 use tokio::net::TcpListener;
 
 use super::*;
@@ -17,12 +18,23 @@ use super::*;
 const DELETE_RESULT: &str = "<DeleteResult><Deleted><Key>key</Key></Deleted></DeleteResult>";
 
 type Requests = Arc<Mutex<Vec<Parts>>>;
+type Headers = &'static [(&'static str, &'static str)];
 type Answer = (u16, &'static str);
 
 /// Starts a server that answers with `select_answer`, and returns a factory for it and the requests that it receives.
 async fn start_server(
     variables: &[(&str, &str)],
     select_answer: impl Fn(&Parts, &[u8]) -> Answer + Copy + Send + Sync + 'static,
+) -> (ClientFactory, Requests) {
+    start_server_with_headers(variables, move |request, body| {
+        (select_answer(request, body), &[])
+    })
+    .await
+}
+
+async fn start_server_with_headers(
+    variables: &[(&str, &str)],
+    select_answer: impl Fn(&Parts, &[u8]) -> (Answer, Headers) + Copy + Send + Sync + 'static,
 ) -> (ClientFactory, Requests) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
@@ -33,10 +45,13 @@ async fn start_server(
             let requests = received_requests.clone();
             async move {
                 let (head, body) = request.into_parts();
-                let (status, body) =
+                let ((status, body), headers) =
                     select_answer(&head, &body.collect().await.unwrap().to_bytes());
                 requests.lock().unwrap().push(head);
                 let response = Response::builder().status(status).header("ETag", "\"1\"");
+                let response = (headers.iter()).fold(response, |response, (name, value)| {
+                    response.header(*name, *value)
+                });
                 Ok::<_, Infallible>(response.body(Full::<Bytes>::from(body)).unwrap())
             }
         });
@@ -102,7 +117,7 @@ async fn aws_variables_apply_with_a_store_endpoint() {
         ("AWS_CHECKSUM_ALGORITHM", "sha256"),
         ("AWS_SESSION_TOKEN", ""),
     ];
-    let (factory, requests) = start_server(&variables, |_, _| (200, DELETE_RESULT)).await;
+    let (factory, requests) = start_server(&variables, |request, _| create_success(request)).await;
     let Parts { uri, headers, .. } = record_upload(factory, requests).await;
     assert_eq!(uri.path(), "/bucket/key");
     assert_eq!(headers["x-amz-server-side-encryption"], "aws:kms");
@@ -135,7 +150,7 @@ async fn upload_has_the_checksum_that_the_store_verifies() {
         let verify_checksum =
             move |request: &Parts, body: &[u8]| match has_checksum(request) && body == b"1" {
                 true => (400, "<Error><Code>BadDigest</Code></Error>"),
-                false => (200, DELETE_RESULT),
+                false => create_success(request),
             };
         let (factory, requests) = start_server(&[], verify_checksum).await;
         assert!(
@@ -180,7 +195,7 @@ async fn probe_refuses_store_that_limits_overwrites() {
         static PUT_COUNT: AtomicU32 = AtomicU32::new(0);
         let refuse_every_second_put = move |request: &Parts, _: &[u8]| match request.method {
             Method::PUT if PUT_COUNT.fetch_add(1, Relaxed) % 2 == 1 => (status, ""),
-            _ => (200, DELETE_RESULT),
+            _ => create_success(request),
         };
         let (mut factory, _) = start_server(&[], refuse_every_second_put).await;
         let error = factory.probe_endpoints().await.unwrap_err();
@@ -190,5 +205,111 @@ async fn probe_refuses_store_that_limits_overwrites() {
                 .contains("writes per second to one object"),
             "{error:#}"
         );
+    }
+}
+
+#[tokio::test]
+async fn probe_waits_for_store_that_throttles_all_keys() {
+    static PUT_COUNT: AtomicU32 = AtomicU32::new(0);
+    let throttle_puts = |request: &Parts, body: &[u8]| match request.method {
+        Method::PUT if body == b"1" => (400, "<Error><Code>BadDigest</Code></Error>"),
+        Method::PUT => match PUT_COUNT.fetch_add(1, Relaxed) {
+            put_index @ ..24 if put_index % 3 != 0 => (503, ""),
+            _ => (200, ""),
+        },
+        _ => (200, DELETE_RESULT),
+    };
+    let (mut factory, _) = start_server(&[], throttle_puts).await;
+    factory.probe_endpoints().await.unwrap();
+}
+
+/// Returns whether a PUT, a paced PUT, a GET and a LIST of `key` succeed.
+async fn send_each_request(factory: &ClientFactory, key: &str) -> [bool; 4] {
+    let client = factory.create_clients().unwrap().remove(0);
+    let path = Path::from(key);
+    let mut paced_options = PutOptions::default();
+    paced_options.extensions.insert(PacingRate {
+        bytes_per_second: 1e9,
+    });
+    [
+        client.put(&path, "body".into()).await.is_ok(),
+        (client.put_opts(&path, "body".into(), paced_options).await).is_ok(),
+        client.get(&path).await.is_ok(),
+        client.list_with_delimiter(Some(&path)).await.is_ok(),
+    ]
+}
+
+fn create_success(request: &Parts) -> Answer {
+    match request.method {
+        Method::PUT => (200, ""),
+        Method::GET => (200, "<ListBucketResult></ListBucketResult>"),
+        _ => (200, DELETE_RESULT),
+    }
+}
+
+const LAST_MODIFIED: (&str, &str) = ("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT");
+
+#[tokio::test]
+async fn redirect_is_a_failure_and_is_not_followed() {
+    for status in [301, 302, 303, 307, 308] {
+        let redirect_request = move |request: &Parts, _: &[u8]| -> (Answer, Headers) {
+            match request.uri.path() {
+                "/maintenance" => (create_success(request), &[LAST_MODIFIED]),
+                _ => ((status, ""), &[("Location", "/maintenance")]),
+            }
+        };
+        let (factory, requests) = start_server_with_headers(&[], redirect_request).await;
+        assert_eq!(
+            send_each_request(&factory, "key").await,
+            [false; 4],
+            "{status}"
+        );
+        assert_eq!(requests.lock().unwrap().len(), 4);
+    }
+}
+
+#[tokio::test]
+async fn success_status_without_an_s3_answer_is_a_failure() {
+    const HTML_HEADERS: Headers = &[LAST_MODIFIED, ("Content-Type", "text/html; charset=utf-8")];
+    const TRUNCATED_LIST: &str =
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>";
+    for (answer, headers, is_object) in [
+        (
+            (200, "<html><body>Back soon</body></html>"),
+            HTML_HEADERS,
+            false,
+        ),
+        ((202, ""), &[LAST_MODIFIED], false),
+        (
+            (200, "<Error><Code>InternalError</Code></Error>"),
+            &[LAST_MODIFIED],
+            true,
+        ),
+        ((200, TRUNCATED_LIST), &[LAST_MODIFIED], true),
+    ] {
+        let (factory, _) = start_server_with_headers(&[], move |_, _| (answer, headers)).await;
+        let expected = [false, false, is_object, false];
+        assert_eq!(
+            send_each_request(&factory, "key").await,
+            expected,
+            "{answer:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn answer_without_the_request_id_of_earlier_ones_is_a_failure() {
+    let select_answer = |request: &Parts, _: &[u8]| -> (Answer, Headers) {
+        match request.uri.to_string().contains("intercepted") {
+            true => (create_success(request), &[LAST_MODIFIED]),
+            false => (
+                create_success(request),
+                &[LAST_MODIFIED, ("x-amz-request-id", "1")],
+            ),
+        }
+    };
+    let (factory, _) = start_server_with_headers(&[], select_answer).await;
+    for (key, expected) in [("key", true), ("intercepted", false), ("key", true)] {
+        assert_eq!(send_each_request(&factory, key).await, [expected; 4]);
     }
 }

@@ -1,7 +1,10 @@
 //! The HTTP layer below the S3 client.
 //!
 //! The client reports every 404 as an absent object, also `NoSuchBucket` and a proxy's error page. This layer lets only
-//! `NoSuchKey` through, and turns the others into failures, which are retried.
+//! `NoSuchKey` through, and turns the others into failures, which are retried. So are redirects, and responses
+//! with a 2xx status that are not from the store.
+
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use freshdex_wal::store::PacingRate;
@@ -9,11 +12,12 @@ use http::StatusCode;
 use object_store::ClientOptions;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
 };
 use serde::Deserialize;
 
+use super::http_client::build_http_client;
 use super::pacing::{PacedUploader, pace_download};
+use super::validation::{Operation, ResponseValidator};
 
 const REFUSAL_STATUSES: [StatusCode; 4] = [
     StatusCode::BAD_REQUEST,
@@ -56,18 +60,23 @@ struct ErrorDocument {
     code: String,
 }
 
-#[derive(Debug)]
-pub(super) struct StoreConnector;
+/// Creates the clients of one endpoint.
+#[derive(Debug, Default)]
+pub(super) struct StoreConnector(Arc<ResponseValidator>);
 
 impl HttpConnector for StoreConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let client = ReqwestConnector::default().connect(options)?;
-        let uploader =
-            PacedUploader::new(options).map_err(|error| object_store::Error::Generic {
+        let build_client = || {
+            build_http_client(options).map_err(|error| object_store::Error::Generic {
                 store: "S3",
                 source: error.into(),
-            })?;
-        Ok(HttpClient::new(StoreService { client, uploader }))
+            })
+        };
+        Ok(HttpClient::new(StoreService {
+            client: HttpClient::new(build_client()?),
+            uploader: PacedUploader(build_client()?),
+            validator: self.0.clone(),
+        }))
     }
 }
 
@@ -75,6 +84,11 @@ impl HttpConnector for StoreConnector {
 struct StoreService {
     client: HttpClient,
     uploader: PacedUploader,
+    validator: Arc<ResponseValidator>,
+}
+
+fn create_failure(message: String) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(message))
 }
 
 #[async_trait]
@@ -87,6 +101,7 @@ impl HttpService for StoreService {
             .extensions_mut()
             .remove::<RateLimitProbe>()
             .is_some();
+        let operation = Operation::from_request(&request);
         let response = match request.extensions_mut().remove::<PacingRate>() {
             None => self.client.execute(request).await?,
             Some(rate) if request.body().is_empty() => {
@@ -95,6 +110,28 @@ impl HttpService for StoreService {
             Some(rate) => self.uploader.send_request(request, rate).await?,
         };
         let status = response.status();
+        if status.is_redirection()
+            && let Some(location) = response.headers().get(http::header::LOCATION)
+        {
+            // The query can hold a signature.
+            let target = location
+                .to_str()
+                .unwrap_or_default()
+                .split('?')
+                .next()
+                .unwrap_or_default();
+            return Err(create_failure(format!(
+                "the store answered {status} with Location {target:?}, and redirects are not followed"
+            )));
+        }
+        if let Some(operation) = operation.filter(|_| status.is_success()) {
+            let result = self.validator.validate_response(operation, response).await;
+            return result.map_err(|error| {
+                create_failure(format!(
+                    "the response to {operation:?} is not a valid S3 response: {error:#}"
+                ))
+            });
+        }
         let is_rate_limited = is_probe && RATE_LIMIT_STATUSES.contains(&status);
         if !is_rate_limited && !REFUSAL_STATUSES.contains(&status) {
             return Ok(response);

@@ -1,0 +1,107 @@
+//! Checks that a response with a 2xx status is the store's answer to the request.
+//!
+//! The S3 client takes any such response with an ETag for a stored object, and any XML or HTML document for an empty
+//! listing. The maintenance page of a proxy is both.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::{Result, ensure};
+use http::{Method, StatusCode};
+use object_store::client::{HttpRequest, HttpResponse};
+use serde::Deserialize;
+
+const REQUEST_ID_HEADER: &str = "x-amz-request-id";
+
+/// The requests whose success a node relies on. A deletion without effect leaves only garbage, which is listed again.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Operation {
+    Put,
+    Get,
+    List,
+}
+
+impl Operation {
+    pub(super) fn from_request(request: &HttpRequest) -> Option<Self> {
+        let mut parameters = request.uri().query().unwrap_or_default().split('&');
+        match *request.method() {
+            Method::PUT => Some(Self::Put),
+            Method::GET if parameters.any(|parameter| parameter == "list-type=2") => {
+                Some(Self::List)
+            }
+            Method::GET => Some(Self::Get),
+            _ => None,
+        }
+    }
+}
+
+/// The variant is the name of the root element.
+#[derive(Deserialize)]
+enum ListDocument {
+    #[serde(rename_all = "PascalCase")]
+    ListBucketResult {
+        #[serde(default)]
+        is_truncated: bool,
+        #[serde(default)]
+        next_continuation_token: String,
+    },
+}
+
+/// Shared by all clients of one endpoint.
+#[derive(Debug, Default)]
+pub(super) struct ResponseValidator {
+    /// Per [`Operation`], whether a valid response has had a request id. Some stores send none.
+    has_sent_request_id: [AtomicBool; 3],
+}
+
+impl ResponseValidator {
+    pub(super) async fn validate_response(
+        &self,
+        operation: Operation,
+        response: HttpResponse,
+    ) -> Result<HttpResponse> {
+        let status = response.status();
+        let is_stored = matches!(status, StatusCode::CREATED | StatusCode::NO_CONTENT);
+        ensure!(
+            status == StatusCode::OK || (operation == Operation::Put && is_stored),
+            "its status is {status}"
+        );
+        let has_request_id = response.headers().contains_key(REQUEST_ID_HEADER);
+        let has_sent_request_id = &self.has_sent_request_id[operation as usize];
+        ensure!(
+            has_request_id || !has_sent_request_id.load(Relaxed),
+            "it lacks the header {REQUEST_ID_HEADER}, which earlier responses had"
+        );
+        let response = validate_body(operation, response).await?;
+        has_sent_request_id.fetch_or(has_request_id, Relaxed);
+        Ok(response)
+    }
+}
+
+async fn validate_body(operation: Operation, response: HttpResponse) -> Result<HttpResponse> {
+    if operation == Operation::Get {
+        // The reader of an object verifies its checksum, but would report a page as a corrupt object.
+        let content_type = response.headers().get(http::header::CONTENT_TYPE);
+        let is_html = content_type.is_some_and(|value| value.as_bytes().starts_with(b"text/html"));
+        ensure!(!is_html, "its Content-Type is text/html");
+        return Ok(response);
+    }
+    let (head, body) = response.into_parts();
+    let body = body.bytes().await?;
+    if operation == Operation::Put {
+        ensure!(
+            body.trim_ascii().is_empty(),
+            "it has a body of {} bytes",
+            body.len()
+        );
+    } else {
+        let ListDocument::ListBucketResult {
+            is_truncated,
+            next_continuation_token,
+        } = quick_xml::de::from_reader(&body[..])?;
+        ensure!(
+            !is_truncated || !next_continuation_token.is_empty(),
+            "it is truncated and has no NextContinuationToken"
+        );
+    }
+    Ok(HttpResponse::from_parts(head, body.into()))
+}
