@@ -63,6 +63,13 @@ $.clear()
 $.r = [$.absent?.x, $.absent?.size(), $.size?.width, $.unset ?: 'default', $.title ?: 'default']
 $.r = [$.stock == 15.0, $.tags == ['a', 'b'], $.size == params.map, $.unset == null, $.title != 1, $.flag == true]
 $.r = $.flag ? $.stock > 20 ? 'a' : 'b' : 'c' /* comment */ // comment
+$.a = 1999 * ($.flag ? 1 : 0.9) / 100; $.b = $.low * ($.flag ? 1000 : 1L); $.put('c', $.flag ? 0.1f : 1.0)
+def x = $.flag ? 1 : 0.5; Map m = $; m.a = $.flag ? 1 : 0.5; m.put('b', $.flag ? 1 : 0.5); $.r = [x, $.flag ? 1 : 0.5]
+$.a = (int) ($.flag ? 16777217 : 1f); $.b = Math.abs($.flag ? 16777217 : 1f); $.c = [-($.flag ? 1 : 0.5)]
+List l = $.tags; $.a = $.flag ? l.size() : 0.5; $.b = $.flag ? $.tags.size() : 0.5; $.c = $.flag ? params.size() : 0.5
+int i; def x; $.a = $.flag ? i++ : 0.5; $.b = $.flag ? (x = 1) : 0.5; $.c = $.flag ? ($.q = 1) : 0.5
+$.a = $.flag ? Math.round(1.2) : 0.5; $.b = $.flag ? 1 : $.stock * 0.5; $.c = $.flag ? (int) $.price : -1 / 2f
+String s; String t; t += $.unset; $.r = [s + 1, 1 + s + 2, t]
 $.stock = null; $.price = '12'; $.tags = 7; $.r = 0.0 / $.zero
 $.stock = 'many'
 $.stock = params.long
@@ -127,6 +134,8 @@ class ScriptGenerator:
             return self.random.choice(OPERANDS)
         left = self.draw_number(depth - 1)
         right = self.random.choice([self.draw_number(self.random.randrange(depth)), self.random.choice(LITERALS)])
+        if self.random.random() < 0.25:
+            right = f"({self.random.choice(['', '!'])}$.flag ? {right} : {self.random.choice(LITERALS)})"
         operator = self.random.choice("+-*/%")
         cast = self.random.choice(["", "", "-", "(int) ", "(long) ", "(float) ", "(double) ", "Math.round"])
         return self.random.choice([f"{left} {operator} {right}", f"{cast}({left} {operator} {right})"])

@@ -4,8 +4,12 @@ use std::collections::BTreeSet;
 
 use freshdex_core::operation::ScriptError;
 
-use crate::code::{Instruction, Method, ScriptCall, Type};
+use crate::code::{BinaryOperator, Instruction, Method, ScriptCall, Type};
 use crate::parser::parse_script;
+use crate::static_types::TargetType::{self, Declared, Inferred};
+use crate::static_types::{
+    get_instruction_type, get_operator_type, get_suffix_type, promote_types,
+};
 use crate::syntax::{Assignment, Expression, Operator, Selector, Statement, Suffix};
 use crate::value::{ScriptResult, create_argument_error};
 
@@ -68,6 +72,21 @@ fn join_branches(
     code
 }
 
+/// Returns code that replaces a `null` on the stack by the value that `replacement` pushes.
+fn replace_null(replacement: &[u8]) -> Vec<u8> {
+    let mut code = Vec::new();
+    encode_instruction(&mut code, Instruction::Pop);
+    code.extend_from_slice(replacement);
+    join_branches(Instruction::JumpIfNull, Vec::new(), &code)
+}
+
+/// Returns code that makes a `+` concatenate the `String` on the stack, also if it is `null`.
+fn format_null_string() -> Vec<u8> {
+    let mut code = Vec::new();
+    encode_instruction(&mut code, Instruction::String("null"));
+    replace_null(&code)
+}
+
 impl<'a> Compiler<'a> {
     fn emit_instruction(&mut self, instruction: Instruction<'_>) {
         encode_instruction(&mut self.script.code, instruction);
@@ -83,8 +102,14 @@ impl<'a> Compiler<'a> {
         Ok(self.script.code.split_off(start))
     }
 
-    fn capture_expression(&mut self, expression: &Expression<'a>) -> ScriptResult<Vec<u8>> {
-        self.capture_code(|compiler| compiler.compile_expression(expression))
+    fn capture_expression(
+        &mut self,
+        expression: &Expression<'a>,
+        target: TargetType,
+    ) -> ScriptResult<(Vec<u8>, Type)> {
+        let start = self.script.code.len();
+        let static_type = self.compile_expression(expression, target)?;
+        Ok((self.script.code.split_off(start), static_type))
     }
 
     fn compile_block(&mut self, statements: &[Statement<'a>]) -> ScriptResult<()> {
@@ -104,15 +129,17 @@ impl<'a> Compiler<'a> {
                     "not a statement: the result of an expression is not used",
                 ));
             }
-            Statement::Expression(expression) => self.compile_expression(expression)?,
+            Statement::Expression(expression) => {
+                self.compile_expression(expression, Inferred)?;
+            }
             Statement::Declaration(declared, name, value) => {
                 self.compile_declaration(*declared, name, value.as_ref())?
             }
             Statement::If(branches, otherwise) => return self.compile_if(branches, otherwise),
             Statement::Return(value) => {
-                value
-                    .iter()
-                    .try_for_each(|value| self.compile_expression(value))?;
+                if let Some(value) = value {
+                    self.compile_expression(value, Declared)?;
+                }
                 self.emit_instruction(Instruction::Return);
                 return Ok(());
             }
@@ -130,7 +157,7 @@ impl<'a> Compiler<'a> {
     ) -> ScriptResult<()> {
         let mut compiled_branches = Vec::new();
         for (condition, block) in branches {
-            let condition = self.capture_expression(condition)?;
+            let (condition, _) = self.capture_expression(condition, Declared)?;
             let block = self.capture_code(|compiler| compiler.compile_block(block))?;
             compiled_branches.push((condition, block));
         }
@@ -163,7 +190,9 @@ impl<'a> Compiler<'a> {
             )));
         }
         match (value, declared) {
-            (Some(value), _) => self.compile_expression(value)?,
+            (Some(value), _) => {
+                self.compile_expression(value, Declared)?;
+            }
             (None, Type::Boolean) => self.emit_instruction(Instruction::Boolean(false)),
             (None, _) if declared <= Type::Double => self.emit_instruction(Instruction::Int(0)),
             (None, _) => self.emit_instruction(Instruction::Null),
@@ -181,7 +210,13 @@ impl<'a> Compiler<'a> {
             .ok_or_else(|| create_argument_error(format!("cannot resolve symbol [{name:.100}]")))
     }
 
-    fn compile_expression(&mut self, expression: &Expression<'a>) -> ScriptResult<()> {
+    /// Returns the static type of `expression`.
+    fn compile_expression(
+        &mut self,
+        expression: &Expression<'a>,
+        target: TargetType,
+    ) -> ScriptResult<Type> {
+        let mut operand_type = Type::Def;
         let last_instruction = match expression {
             Expression::Constant(instruction) => *instruction,
             Expression::String(text) => Instruction::String(text),
@@ -190,55 +225,97 @@ impl<'a> Compiler<'a> {
                 Instruction::Context
             }
             Expression::Variable("params") => Instruction::Params,
-            Expression::Variable(name) => Instruction::LoadLocal(self.find_local(name)?.0),
+            Expression::Variable(name) => {
+                let slot;
+                (slot, operand_type) = self.find_local(name)?;
+                Instruction::LoadLocal(slot)
+            }
             Expression::List(elements) => {
                 for element in elements {
-                    self.compile_expression(element)?;
+                    self.compile_expression(element, Declared)?;
                 }
                 Instruction::NewList(elements.len() as u32)
             }
             Expression::Map(entries) => {
                 for (key, value) in entries {
-                    self.compile_expression(key)?;
-                    self.compile_expression(value)?;
+                    self.compile_expression(key, Declared)?;
+                    self.compile_expression(value, Declared)?;
                 }
                 Instruction::NewMap(entries.len() as u32)
             }
             Expression::Unary(instruction, operand) => {
-                self.compile_expression(operand)?;
+                let target = match instruction {
+                    Instruction::Negate => Inferred,
+                    _ => Declared,
+                };
+                operand_type = self.compile_expression(operand, target)?;
                 *instruction
             }
-            Expression::Binary(first, rest) => {
-                self.compile_expression(first)?;
-                return (rest.iter())
-                    .try_for_each(|(operator, right)| self.compile_operator(*operator, right));
-            }
-            Expression::Conditional(operands) => {
-                let [condition, then, otherwise] = &**operands;
-                self.compile_expression(condition)?;
-                let then = self.capture_expression(then)?;
-                let otherwise = self.capture_expression(otherwise)?;
-                let code = join_branches(Instruction::JumpIfFalse, then, &otherwise);
-                self.script.code.extend(code);
-                return Ok(());
-            }
+            Expression::Binary(first, rest) => return self.compile_chain(first, rest, target),
+            Expression::Conditional(operands) => return self.compile_conditional(operands, target),
             Expression::Access(base, suffixes) => {
                 return self.compile_access(base, suffixes, suffixes.len());
             }
             Expression::Assignment(assignment) => return self.compile_assignment(assignment),
         };
         self.emit_instruction(last_instruction);
-        Ok(())
+        Ok(get_instruction_type(last_instruction, operand_type))
     }
 
-    /// The left operand is on the stack.
-    fn compile_operator(&mut self, operator: Operator, right: &Expression<'a>) -> ScriptResult<()> {
+    fn compile_conditional(
+        &mut self,
+        [condition, then, otherwise]: &[Expression<'a>; 3],
+        target: TargetType,
+    ) -> ScriptResult<Type> {
+        self.compile_expression(condition, Declared)?;
+        let (then, then_type) = self.capture_expression(then, target)?;
+        let (otherwise, otherwise_type) = self.capture_expression(otherwise, target)?;
+        let code = join_branches(Instruction::JumpIfFalse, then, &otherwise);
+        self.script.code.extend(code);
+        let common_type = promote_types(then_type, otherwise_type);
+        if target == Inferred && common_type <= Type::Double && then_type != otherwise_type {
+            self.emit_instruction(Instruction::Convert(common_type));
+        }
+        Ok(common_type)
+    }
+
+    fn compile_chain(
+        &mut self,
+        first: &Expression<'a>,
+        rest: &[(Operator, Expression<'a>)],
+        target: TargetType,
+    ) -> ScriptResult<Type> {
+        let target = match rest {
+            [(Operator::Elvis, _)] => target,
+            _ => Inferred,
+        };
+        let mut left_type = self.compile_expression(first, target)?;
+        // Whether an operand of the next operator is a string that cannot be `null`.
+        let mut has_string = matches!(first, Expression::String(_));
+        for (operator, right) in rest {
+            let (mut code, right_type) = self.capture_expression(right, target)?;
+            has_string |= matches!(right, Expression::String(_));
+            if !has_string && matches!(operator, Operator::Strict(BinaryOperator::Add)) {
+                match (left_type, right_type) {
+                    (Type::String, _) => self.script.code.extend(format_null_string()),
+                    (_, Type::String) => code.extend(format_null_string()),
+                    _ => {}
+                }
+            }
+            self.compile_operator(*operator, code);
+            left_type = get_operator_type(*operator, left_type, right_type);
+            has_string = left_type == Type::String;
+        }
+        Ok(left_type)
+    }
+
+    /// The left operand is on the stack, and `right` is the code of the other one.
+    fn compile_operator(&mut self, operator: Operator, mut right: Vec<u8>) {
         let encode = |instruction| {
             let mut code = Vec::new();
             encode_instruction(&mut code, instruction);
             code
         };
-        let mut right = self.capture_expression(right)?;
         if matches!(operator, Operator::And | Operator::Or) {
             encode_instruction(&mut right, Instruction::Convert(Type::Boolean));
         }
@@ -254,12 +331,8 @@ impl<'a> Compiler<'a> {
                 encode(Instruction::Boolean(true)),
                 &right,
             ),
-            Operator::Elvis => {
-                let replacement = [encode(Instruction::Pop), right].concat();
-                join_branches(Instruction::JumpIfNull, Vec::new(), &replacement)
-            }
+            Operator::Elvis => replace_null(&right),
         });
-        Ok(())
     }
 
     /// Compiles `base` with the first `suffix_count` of its `suffixes`.
@@ -268,9 +341,10 @@ impl<'a> Compiler<'a> {
         base: &Expression<'a>,
         suffixes: &[Suffix<'a>],
         suffix_count: usize,
-    ) -> ScriptResult<()> {
+    ) -> ScriptResult<Type> {
         let mut remaining_suffixes = &suffixes[..suffix_count];
         let mut has_static_receiver = false;
+        let mut receiver_type = Type::Def;
         match (base, &suffixes[0].selector) {
             (Expression::Variable("ctx"), Selector::Key(Expression::String(key))) => {
                 let is_source = key == "_source";
@@ -285,32 +359,53 @@ impl<'a> Compiler<'a> {
                     remaining_suffixes = &remaining_suffixes[1..];
                 } else {
                     self.emit_instruction(Instruction::Context);
+                    receiver_type = Type::Map;
                 }
             }
             (Expression::Variable("Math"), Selector::Call(..)) => {
                 self.emit_instruction(Instruction::Null);
                 has_static_receiver = true;
             }
-            _ => self.compile_expression(base)?,
+            _ => receiver_type = self.compile_expression(base, Inferred)?,
         }
         for suffix in remaining_suffixes {
+            if suffix.is_field("empty") {
+                return Err(create_argument_error(
+                    "the getter shortcut [.empty] is not supported: use [.isEmpty()], or ['empty'] for a key",
+                ));
+            }
             let is_static = std::mem::take(&mut has_static_receiver);
-            let code = self
-                .capture_code(|compiler| compiler.compile_selector(&suffix.selector, is_static))?;
-            self.script
-                .code
-                .extend(match suffix.is_null_safe && !is_static {
-                    true => join_branches(Instruction::JumpIfNull, code, &[]),
-                    false => code,
-                });
+            let target = match is_static {
+                true => Declared,
+                false => TargetType::from_receiver(receiver_type),
+            };
+            let code = self.capture_code(|compiler| {
+                compiler.compile_selector(&suffix.selector, is_static, target)
+            })?;
+            receiver_type = get_suffix_type(receiver_type, suffix);
+            if suffix.is_null_safe && !is_static {
+                self.script
+                    .code
+                    .extend(join_branches(Instruction::JumpIfNull, code, &[]));
+                if receiver_type <= Type::Double {
+                    receiver_type = Type::Def;
+                }
+            } else {
+                self.script.code.extend(code);
+            }
         }
-        Ok(())
+        Ok(receiver_type)
     }
 
-    fn compile_selector(&mut self, selector: &Selector<'a>, is_static: bool) -> ScriptResult<()> {
+    fn compile_selector(
+        &mut self,
+        selector: &Selector<'a>,
+        is_static: bool,
+        target: TargetType,
+    ) -> ScriptResult<()> {
         match selector {
             Selector::Key(key) => {
-                self.compile_expression(key)?;
+                self.compile_expression(key, target)?;
                 self.emit_instruction(Instruction::Get);
             }
             Selector::Call(method, arguments) => {
@@ -322,7 +417,7 @@ impl<'a> Compiler<'a> {
                     )));
                 }
                 for argument in arguments {
-                    self.compile_expression(argument)?;
+                    self.compile_expression(argument, target)?;
                 }
                 self.script.calls_remove |= *method == Method::Remove;
                 self.emit_instruction(Instruction::Call(*method));
@@ -331,7 +426,7 @@ impl<'a> Compiler<'a> {
         Ok(())
     }
 
-    fn compile_assignment(&mut self, assignment: &Assignment<'a>) -> ScriptResult<()> {
+    fn compile_assignment(&mut self, assignment: &Assignment<'a>) -> ScriptResult<Type> {
         if let Expression::Variable(name) = assignment.target {
             return self.compile_local_assignment(name, assignment);
         }
@@ -339,16 +434,26 @@ impl<'a> Compiler<'a> {
             && let Some(Suffix {
                 is_null_safe: false,
                 selector: Selector::Key(key),
+                ..
             }) = suffixes.last()
         {
-            self.compile_access(base, suffixes, suffixes.len() - 1)?;
-            self.compile_expression(key)?;
-            self.compile_new_value(assignment, &[Instruction::DuplicatePair, Instruction::Get])?;
+            let receiver_type = self.compile_access(base, suffixes, suffixes.len() - 1)?;
+            let target = TargetType::from_receiver(receiver_type);
+            self.compile_expression(key, target)?;
+            if assignment.operator.is_some() {
+                self.emit_instruction(Instruction::DuplicatePair);
+                self.emit_instruction(Instruction::Get);
+            }
+            let value_type = self.compile_new_value(assignment, target)?;
             self.emit_instruction(match assignment.returns_old_value {
                 true => Instruction::Exchange,
                 false => Instruction::Set,
             });
-            return Ok(());
+            return Ok(if target == Inferred {
+                value_type
+            } else {
+                Type::Def
+            });
         }
         Err(create_argument_error(
             "invalid assignment: the left side cannot be assigned a value",
@@ -359,35 +464,38 @@ impl<'a> Compiler<'a> {
         &mut self,
         name: &str,
         assignment: &Assignment<'a>,
-    ) -> ScriptResult<()> {
+    ) -> ScriptResult<Type> {
         let (slot, declared) = self.find_local(name)?;
         if assignment.returns_old_value {
             self.emit_instruction(Instruction::LoadLocal(slot));
         }
-        self.compile_new_value(assignment, &[Instruction::LoadLocal(slot)])?;
+        if assignment.operator.is_some() {
+            self.emit_instruction(Instruction::LoadLocal(slot));
+            if declared == Type::String {
+                self.script.code.extend(format_null_string());
+            }
+        }
+        self.compile_new_value(assignment, Declared)?;
         self.emit_instruction(Instruction::Convert(declared));
         self.emit_instruction(Instruction::StoreLocal(slot));
         if assignment.returns_old_value {
             self.emit_instruction(Instruction::Pop);
         }
-        Ok(())
+        Ok(declared)
     }
 
-    /// Compiles the value that `assignment` stores. `load_old_value` pushes the value of its target.
+    /// Compiles the value that `assignment` stores. If it is compound, the value of its target is on the stack.
     fn compile_new_value(
         &mut self,
         assignment: &Assignment<'a>,
-        load_old_value: &[Instruction<'_>],
-    ) -> ScriptResult<()> {
+        target: TargetType,
+    ) -> ScriptResult<Type> {
         let Some(operator) = assignment.operator else {
-            return self.compile_expression(&assignment.value);
+            return self.compile_expression(&assignment.value, target);
         };
-        for &instruction in load_old_value {
-            self.emit_instruction(instruction);
-        }
-        self.compile_expression(&assignment.value)?;
+        self.compile_expression(&assignment.value, Inferred)?;
         self.emit_instruction(Instruction::Compound(operator));
-        Ok(())
+        Ok(Type::Def)
     }
 }
 

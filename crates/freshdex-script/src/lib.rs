@@ -17,6 +17,7 @@ mod interpreter;
 mod methods;
 mod parser;
 mod prediction;
+mod static_types;
 mod syntax;
 mod value;
 

@@ -210,8 +210,8 @@ peg::parser! {
             }
 
         rule suffix() -> Suffix<'input>
-            = question:"?"? "." _ selector:selector() { Suffix { is_null_safe: question.is_some(), selector } }
-            / "[" _ key:expression() "]" _ { Suffix { is_null_safe: false, selector: Selector::Key(key) } }
+            = question:"?"? "." _ selector:selector() { Suffix { is_null_safe: question.is_some(), has_dot: true, selector } }
+            / "[" _ key:expression() "]" _ { Suffix { is_null_safe: false, has_dot: false, selector: Selector::Key(key) } }
 
         rule method() -> Method = token(<word()>)
 

@@ -37,6 +37,8 @@ pub enum Operator {
 pub struct Suffix<'a> {
     /// `?.`
     pub is_null_safe: bool,
+    /// Whether the selector follows a dot, and is not in brackets.
+    pub has_dot: bool,
     pub selector: Selector<'a>,
 }
 
@@ -67,6 +69,12 @@ impl<'a> Expression<'a> {
 }
 
 impl Suffix<'_> {
+    /// Returns whether this is `.name`.
+    pub fn is_field(&self, name: &str) -> bool {
+        self.has_dot
+            && matches!(&self.selector, Selector::Key(Expression::String(key)) if key == name)
+    }
+
     /// Returns the key that this suffix addresses in a map, if that is one literal.
     pub fn find_literal_key(&self) -> Option<&str> {
         let key = match &self.selector {

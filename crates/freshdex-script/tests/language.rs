@@ -156,3 +156,37 @@ fn prediction_has_the_unmapped_members_of_all_branches_with_their_types() {
         json!({"sale": 0.5, "on": true, "size": {"unit": "cm"}})
     );
 }
+
+/// The expected values are those of OpenSearch 3.5.
+#[test]
+fn static_types_decide_promotion_and_concatenation() {
+    let cases = [
+        ("$.r = 1999 * (t ? 1 : 0.9) / 100", json!(19.99)),
+        ("$.r = 3000000 * (t ? 1000 : 1L)", json!(3_000_000_000_i64)),
+        ("$.r = !t ? 0.5 : t ? 1 : 2", json!(1.0)),
+        ("$.put('r', t ? 1 : Math.abs($.n))", json!(1.0)),
+        ("List l = $.l; $.r = t ? l.length : -0.5", json!(2.0)),
+        ("$.r = t ? ('a' + $.n).length() : 1 / 2f", json!(2.0)),
+        ("$.r = t ? ($.q = 1) : (double) $.n", json!(1.0)),
+        ("$.r = t ? 1 : $.n * 0.5", json!(1)),
+        ("$.r = t ? $.l.size() : 0.5", json!(2)),
+        ("def x = t ? 1 : 0.5; $.r = x", json!(1)),
+        ("Map m = $; m.r = t ? 1 : 0.5", json!(1)),
+        ("$.r = [t ? 1 : 0.5]", json!([1])),
+        ("$.r = (int) (t ? 16777217 : 1f)", json!(16_777_217)),
+        ("String s; $.r = s + 1", json!("null1")),
+        ("String s; s += $.absent; $.r = s", json!("nullnull")),
+    ];
+    for (text, expected) in cases {
+        let text = format!("boolean t = true; {}", text.replace('$', "ctx._source"));
+        assert_eq!(run_script(&text).unwrap()["r"], expected, "{text}");
+    }
+}
+
+#[test]
+fn getter_shortcut_is_not_read_as_a_key() {
+    let error = run_script("ctx._source.r = ctx._source.m.empty").unwrap_err();
+    assert!(error.reason.contains("isEmpty()"), "{error:?}");
+    let text = "ctx._source.empty = 1; ctx._source.r = ctx._source['empty']";
+    assert_eq!(run_script(text).unwrap()["r"], 1);
+}
