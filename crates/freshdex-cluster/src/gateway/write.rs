@@ -39,7 +39,9 @@ const MAX_BATCHES_IN_FLIGHT: usize = 512;
 /// The bytes in flight per index without pressure. The limit shrinks with pressure, which delays writes gradually.
 const MAX_BYTES_IN_FLIGHT: f32 = (24 << 20) as f32;
 
-const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// The delay after an abort grows while aborts continue, because the other participants log every attempt.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// The gateway asks about a batch that has not finished after this long, and sends no new one after twice as long.
 const STATUS_REQUEST_DELAY: Duration = TIMINGS.status_request_delay;
@@ -96,6 +98,8 @@ struct IndexDispatcher {
     batches: BTreeMap<u64, BatchInFlight>,
     bytes_in_flight: usize,
     next_dispatch_time: Time,
+    /// The first abort since the last commit.
+    first_abort_time: Option<Time>,
     admission: WriteAdmission,
 }
 
@@ -222,11 +226,15 @@ impl WriteDispatcher {
                 Some(Outcome::Committed(timestamp)) => {
                     batch.commit_timestamp = Some(timestamp);
                     batch.commit_time = context.now;
+                    index.first_abort_time = None;
                 }
                 Some(Outcome::Aborted) => {
                     context.metrics.add_count(Counter::BatchesAborted, 1);
                     index.requeue_batch(batch_id.sequence, self.pause_refusal_time);
-                    index.next_dispatch_time = context.now + RETRY_DELAY;
+                    let first_abort_time = *index.first_abort_time.get_or_insert(context.now);
+                    let delay = context.get_elapsed(first_abort_time) / 2;
+                    index.next_dispatch_time =
+                        context.now + delay.clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
                 }
                 None => {}
             }
@@ -292,6 +300,7 @@ impl IndexDispatcher {
             batches: BTreeMap::new(),
             bytes_in_flight: 0,
             next_dispatch_time: Time::ZERO,
+            first_abort_time: None,
             admission,
         }
     }
