@@ -257,9 +257,7 @@ impl WriteDispatcher {
         let state = context.state.clone();
         self.indexes.retain(|index_id, index| {
             let Some(index_state) = state.indexes.get(index_id) else {
-                if state.find_descendant(*index_id).is_some() {
-                    index.abandon_batches();
-                }
+                index.abandon_batches();
                 index.fail_all_requests();
                 return false;
             };
@@ -536,11 +534,14 @@ impl IndexDispatcher {
         }
     }
 
-    /// The children have the batches that were committed, so their requests must not be repeated.
+    /// Operations in flight may have been committed, and read, copied or inherited since, so they must not be repeated.
     fn abandon_batches(&mut self) {
-        for batch in std::mem::take(&mut self.batches).into_values() {
+        let has_operations =
+            |_: &u64, batch: &mut BatchInFlight| batch.requests[0].operations.is_some();
+        for (_, batch) in self.batches.extract_if(.., has_operations) {
             batch.fail_as_unknown(
-                "the index was split before the outcome of the write was known".to_owned(),
+                "the index was deleted or split before the outcome of the write was known"
+                    .to_owned(),
             );
         }
     }
