@@ -34,17 +34,25 @@ pub(super) struct ReadPlan {
     schema_version: SchemaVersion,
     pub timestamp: Timestamp,
     pub pin_id: Option<PinId>,
-    /// One element per node, with the shards that it reads.
+    /// A spared node can have several, except in the plan of a pin.
     pub assignments: Vec<Assignment>,
 }
 
 impl ReadPlan {
-    /// Returns the plan that reads the snapshots of a pin, which only the assigned nodes have.
+    /// Returns the plan that reads the snapshots of a pin, which only the assigned nodes have. A node creates all of its
+    /// snapshots with one request.
     pub fn with_pin(mut self, pin_id: PinId) -> Self {
         self.pin_id = Some(pin_id);
-        for assignment in &mut self.assignments {
-            assignment.alternative = Alternative::None;
-            assignment.hedge_node_id = None;
+        for assignment in std::mem::take(&mut self.assignments) {
+            let mut merged = self.assignments.iter_mut();
+            match merged.find(|other| other.node_id == assignment.node_id) {
+                Some(other) => other.shard_ids.extend(assignment.shard_ids),
+                None => self.assignments.push(Assignment {
+                    alternative: Alternative::None,
+                    hedge_node_id: None,
+                    ..assignment
+                }),
+            }
         }
         self
     }
