@@ -218,9 +218,17 @@ pub async fn check_garbage_collection(workload: &Workload) -> Result<()> {
             .iter()
             .find(|index| index.id == index_id || index.definition.ancestor_ids.contains(&index_id))
             .with_context(|| format!("leak: {path} is of a deleted index"))?;
+        let is_named_by = |shard_id: &str| {
+            let manifest = &objects[&format!("indexes/{}/{shard_id}/manifest", index.id)];
+            String::from_utf8_lossy(manifest).contains(&format!("\"{}\"", rest[1]))
+        };
+        let is_inherited_quantizer = || {
+            let mut shard_ids = 0..index.definition.get_shard_count();
+            path.contains("-quantizer/") && shard_ids.any(|id| is_named_by(&id.to_string()))
+        };
         match ObjectKind::classify_object(path, content.len()) {
             kind if index.id != index_id => ensure!(
-                kind == ObjectKind::Seal || path.contains("-quantizer/"),
+                kind == ObjectKind::Seal || is_inherited_quantizer(),
                 "leak: {path} is of a shard that has been split"
             ),
             ObjectKind::Segment => {
@@ -232,13 +240,7 @@ pub async fn check_garbage_collection(workload: &Workload) -> Result<()> {
                 );
             }
             ObjectKind::TableFile => {
-                let manifest = String::from_utf8_lossy(
-                    &objects[&format!("indexes/{index_id}/{shard_id}/manifest")],
-                );
-                ensure!(
-                    manifest.contains(&format!("\"{}\"", rest[1])),
-                    "leak: {path} is in no manifest"
-                );
+                ensure!(is_named_by(shard_id), "leak: {path} is in no manifest");
             }
             _ => {}
         }

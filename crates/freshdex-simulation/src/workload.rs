@@ -223,7 +223,8 @@ impl Workload {
     }
 }
 
-/// Like the REST layer, repeats `attempt` while it fails on a definition that has been replaced.
+/// Like the REST layer, repeats `attempt` while it fails on a definition that has been replaced. An index that is
+/// reported as missing and still has its id is an error.
 pub(crate) async fn run_with_index<T, F: Future<Output = Result<T, Error>>>(
     node: &Node,
     index_name: &str,
@@ -231,11 +232,19 @@ pub(crate) async fn run_with_index<T, F: Future<Output = Result<T, Error>>>(
 ) -> Result<T, Error> {
     let mut index = node.find_cached_index(index_name).await?;
     loop {
+        let index_id = index.id;
         match attempt(index).await {
-            Err(Error {
-                kind: ErrorKind::OutdatedDefinition | ErrorKind::IndexNotFound,
-                ..
-            }) => index = node.find_index(index_name).await?,
+            Err(
+                error @ Error {
+                    kind: ErrorKind::OutdatedDefinition | ErrorKind::IndexNotFound,
+                    ..
+                },
+            ) => {
+                index = node.find_index(index_name).await?;
+                if error.kind == ErrorKind::IndexNotFound && index.id == index_id {
+                    return Err(error);
+                }
+            }
             result => return result,
         }
     }
