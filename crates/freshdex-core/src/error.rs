@@ -90,4 +90,18 @@ impl Error {
     pub fn internal(message: impl Into<String>) -> Self {
         Self::new(ErrorKind::Internal, message)
     }
+
+    /// Converts the error of one step into that of a request whose earlier steps have had `effect`. The other kinds
+    /// promise that nothing was applied.
+    pub fn into_partial_failure(self, effect: &str) -> Self {
+        let kind = match self.kind {
+            ErrorKind::Unavailable
+            | ErrorKind::Overloaded
+            | ErrorKind::OutdatedDefinition
+            | ErrorKind::DeadlineExceeded
+            | ErrorKind::OutcomeUnknown => ErrorKind::OutcomeUnknown,
+            _ => ErrorKind::Internal,
+        };
+        Self::new(kind, format!("{} (after {effect})", self.message))
+    }
 }

@@ -97,13 +97,7 @@ impl Coordinator {
         // A repeated change alters nothing, and must wait like the first one.
         let named_index_ids: Vec<_> = match &request {
             Administration::ReplaceDefinition { expected, .. } => vec![expected.id],
-            Administration::ChangeCatalog {
-                change: CatalogChange::MergeMappings { index_names, .. },
-                ..
-            } => index_names
-                .iter()
-                .filter_map(|name| Some(self.state.find_index(name)?.index.id))
-                .collect(),
+            Administration::ChangeCatalog { change, .. } => self.list_addressed_indexes(change),
             _ => Vec::new(),
         };
         let reply = match request {

@@ -1,9 +1,10 @@
 //! Applies changes of mappings, aliases and templates. Each is validated completely before the state changes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshdex_core::catalog::{Access, AliasAction, AliasTable, CatalogChange, resolve_name};
-use freshdex_core::service::Index;
+use freshdex_core::service::{Index, IndexId};
 use freshdex_core::{IndexDefinition, Result};
 
 use super::Coordinator;
@@ -53,6 +54,25 @@ impl Coordinator {
         self.state.change_tokens.truncate(MAX_TOKEN_COUNT);
         self.state.catalog_version += 1;
         Ok(())
+    }
+
+    /// Returns the indexes that `change` addresses, whether or not it alters them.
+    pub(super) fn list_addressed_indexes(&self, change: &CatalogChange) -> Vec<IndexId> {
+        let find_id = |name: &String| Some(self.state.find_index(name)?.index.id);
+        match change {
+            CatalogChange::MergeMappings { index_names, .. } => {
+                index_names.iter().filter_map(find_id).collect()
+            }
+            CatalogChange::UpdateAliases(actions) => {
+                let table = self.create_alias_table();
+                let matches = actions
+                    .iter()
+                    .flat_map(|action| table.match_indexes(&action.indexes));
+                let names = BTreeSet::from_iter(matches.flatten());
+                names.into_iter().filter_map(find_id).collect()
+            }
+            _ => Vec::new(),
+        }
     }
 
     fn find_named_index(&self, name: &str) -> Result<Index> {

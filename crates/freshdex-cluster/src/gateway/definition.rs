@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshdex_core::service::{Index, Service};
-use freshdex_core::{Error, IndexDefinition, Result};
+use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
 
 use super::Gateway;
 use crate::coordinator::administration::{Administration, AdministrationReply};
@@ -15,18 +15,22 @@ const MAX_ATTEMPT_COUNT: usize = 100;
 impl Gateway {
     /// Replaces the index's definition by the result of `change`, which runs again after a concurrent change.
     ///
-    /// `change` must be idempotent.
+    /// `change` must be idempotent. An unchanged definition is sent too, because only the coordinator knows when every
+    /// node uses it.
     pub(super) async fn change_definition(
         &self,
         index_name: &str,
         change: impl Fn(&IndexDefinition) -> Result<IndexDefinition>,
     ) -> Result<Index> {
-        for _ in 0..MAX_ATTEMPT_COUNT {
-            let expected = self.find_index(index_name).await?;
+        for attempt_number in 0..MAX_ATTEMPT_COUNT {
+            let expected = match self.find_index(index_name).await {
+                // The conflict may have been with an unanswered copy of this request.
+                Err(error) if attempt_number > 0 && error.kind == ErrorKind::Unavailable => {
+                    return Err(error.into_partial_failure("the change was sent"));
+                }
+                result => result?,
+            };
             let definition = Arc::new(change(&expected.definition)?);
-            if definition == expected.definition {
-                return Ok(expected);
-            }
             let request = Administration::ReplaceDefinition {
                 expected,
                 definition,

@@ -1,10 +1,11 @@
 //! Changes an index's settings, and waits for the split that a higher shard count starts.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshdex_core::mapping::SettingsUpdate;
 use freshdex_core::service::Index;
-use freshdex_core::{Error, ErrorKind, Result};
+use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
 
 use super::Gateway;
 use crate::catalog::IndexState;
@@ -18,12 +19,29 @@ impl Gateway {
         index_name: &str,
         update: &SettingsUpdate,
     ) -> Result<Index> {
-        let index = self
-            .change_definition(
-                index_name,
-                |definition| Ok(update.apply_update(definition)?),
-            )
-            .await?;
+        let has_other_change = AtomicBool::new(false);
+        let apply_update = |definition: &IndexDefinition| {
+            let updated = update.apply_update(definition)?;
+            let unsplit = IndexDefinition {
+                shard_count: definition.shard_count,
+                ..updated.clone()
+            };
+            has_other_change.fetch_or(unsplit != *definition, Relaxed);
+            Ok(updated)
+        };
+        let index = self.change_definition(index_name, apply_update).await?;
+        match self.change_shard_count(index, update).await {
+            Err(error)
+                if has_other_change.into_inner() && error.kind != ErrorKind::IndexNotFound =>
+            {
+                Err(error.into_partial_failure("the other settings were changed"))
+            }
+            result => result,
+        }
+    }
+
+    /// Waits for the split that `update` has started, or cancels one that it contradicts.
+    async fn change_shard_count(&self, index: Index, update: &SettingsUpdate) -> Result<Index> {
         let shard_count = update.apply_update(&index.definition)?.get_shard_count();
         if shard_count != index.definition.get_shard_count() {
             return self.wait_for_split(&index, shard_count).await;

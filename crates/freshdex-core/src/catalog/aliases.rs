@@ -190,7 +190,8 @@ impl AliasTable {
         removed_count
     }
 
-    fn match_indexes(&self, patterns: &[String]) -> Result<BTreeSet<&String>> {
+    /// Returns the names of the indexes that the `patterns` of an action select.
+    pub fn match_indexes(&self, patterns: &[String]) -> Result<BTreeSet<&String>> {
         let mut names = BTreeSet::new();
         for pattern in patterns {
             if self.0.values().any(|aliases| aliases.contains_key(pattern)) {

@@ -16,14 +16,14 @@ use tokio::time::sleep;
 
 use crate::{SECOND, Topology, run_directed};
 
-const TOPOLOGY: Topology = Topology {
+pub const TOPOLOGY: Topology = Topology {
     node_count: 4,
     shard_count: 1,
     standby_count: 1,
 };
-const ALIAS: &str = "live";
+pub const ALIAS: &str = "live";
 
-fn find_coordinator(cluster: &Cluster) -> Result<NodeHandle> {
+pub fn find_coordinator(cluster: &Cluster) -> Result<NodeHandle> {
     cluster
         .list_gateways()
         .into_iter()
@@ -31,7 +31,7 @@ fn find_coordinator(cluster: &Cluster) -> Result<NodeHandle> {
         .context("the cluster is green")
 }
 
-async fn create_indexes(cluster: &Cluster) -> Result<()> {
+pub async fn create_indexes(cluster: &Cluster) -> Result<()> {
     let creation = find_coordinator(cluster)?.call_node(|node| async move {
         for name in ["old", "new"] {
             let body = br#"{"settings":{"number_of_shards":1}}"#;
@@ -43,7 +43,7 @@ async fn create_indexes(cluster: &Cluster) -> Result<()> {
     creation.await.context("the node is running")?
 }
 
-async fn move_alias(gateway: &NodeHandle, index_name: &str) -> Result<()> {
+pub async fn move_alias(gateway: &NodeHandle, index_name: &str) -> Result<()> {
     let create_action = |(index_name, operation): (&str, _)| AliasAction {
         indexes: vec![index_name.to_owned()],
         aliases: vec![ALIAS.to_owned()],

@@ -9,6 +9,7 @@ mod corruption;
 mod degraded_nodes;
 mod delete_retention;
 mod fencing;
+mod gateways;
 mod hedged_reads;
 mod lease;
 mod message_counts;

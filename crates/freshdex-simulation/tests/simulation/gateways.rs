@@ -1,0 +1,191 @@
+//! What a gateway answers when the catalog or the members change during a request.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use freshdex_core::ErrorKind;
+use freshdex_core::catalog::Access;
+use freshdex_core::mapping::SettingsUpdate;
+use freshdex_core::operation::OperationKind;
+use freshdex_simulation::catalog_changes::write_rows;
+use freshdex_simulation::cluster::NodeHandle;
+use freshdex_simulation::network::LinkFault;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::catalog_versions::{ALIAS, TOPOLOGY, create_indexes, find_coordinator, move_alias};
+use crate::{SECOND, Topology, run_directed};
+
+/// Returns those of `keys` that the index has.
+async fn find_keys(
+    gateway: &NodeHandle,
+    index_name: &'static str,
+    keys: &[String],
+) -> Result<BTreeSet<String>> {
+    let keys = keys.to_vec();
+    let read = gateway.call_node(move |node| async move {
+        let index = node.find_index(index_name).await?;
+        node.get_documents(&index, keys, Default::default()).await
+    });
+    let documents = read.await.context("the node is running")??;
+    Ok(documents.into_iter().flatten().map(|row| row.key).collect())
+}
+
+#[test]
+fn write_beside_an_alias_swap_and_a_deletion_is_neither_repeated_nor_refused_once_applied() {
+    run_directed(16, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let coordinator = find_coordinator(cluster)?;
+        create_indexes(cluster).await?;
+        move_alias(&coordinator, "old").await?;
+        let mut gateways = cluster.list_gateways();
+        gateways.retain(|gateway| !gateway.is_coordinator());
+        let keys = Vec::from_iter((0..60).map(|number| format!("key{number}")));
+        let mut writes = Vec::new();
+        for (key, gateway) in keys.iter().cloned().zip(gateways.iter().cycle()) {
+            // Like the REST layer, this repeats a write that has failed on a replaced definition.
+            writes.push(gateway.call_node(|node| async move {
+                loop {
+                    let index = node.resolve_index(ALIAS, Access::Write, false).await?;
+                    let result =
+                        write_rows(&node, &index, OperationKind::Index, &[&key], &json!({})).await;
+                    match result.as_ref().map_err(|error| error.kind) {
+                        Err(ErrorKind::IndexNotFound | ErrorKind::OutdatedDefinition) => {}
+                        _ => return result,
+                    }
+                }
+            }));
+            sleep(SECOND / 200).await;
+        }
+        let isolated = cluster.random.choose_element(&gateways).process.machine;
+        let mut others = cluster.list_machines();
+        others.retain(|machine| *machine != isolated);
+        cluster
+            .network
+            .add_partition(&[isolated], &others, LinkFault::Lose(1.0), 8 * SECOND);
+        sleep(3 * SECOND).await;
+        move_alias(&coordinator, "new").await?;
+        let old_keys = find_keys(&coordinator, "old", &keys).await?;
+        let deletion = coordinator.call_node(|node| async move { node.delete_index("old").await });
+        deletion.await.context("the node is running")??;
+
+        let results = futures::future::join_all(writes).await;
+        let new_keys = find_keys(&coordinator, "new", &keys).await?;
+        for (key, result) in keys.iter().zip(results) {
+            let count = usize::from(old_keys.contains(key)) + usize::from(new_keys.contains(key));
+            let expected = match result.as_ref().context("the node is running")? {
+                Ok(()) => 1..=1,
+                Err(error) if error.kind == ErrorKind::OutcomeUnknown => 0..=1,
+                Err(_) => 0..=0,
+            };
+            ensure!(
+                expected.contains(&count),
+                "wrong answer: {key} is in {count} indexes after {result:?}"
+            );
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn repeated_settings_change_returns_only_once_every_member_uses_it() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let coordinator = find_coordinator(cluster)?;
+        let mut gateways = cluster.list_gateways().into_iter();
+        let stale_node = gateways
+            .find(|node| !node.is_coordinator())
+            .context("the cluster has four nodes")?;
+        cluster.network.add_selective_fault(
+            &cluster.list_machines(),
+            &[stale_node.process.machine],
+            Some("State"),
+            LinkFault::Lose(1.0),
+            2 * SECOND,
+        );
+        let update_settings = || {
+            coordinator.call_node(|node| async move {
+                let update = SettingsUpdate::parse_body(br#"{"gc_deletes":"9h"}"#)?;
+                node.update_settings("listings", &update).await
+            })
+        };
+        drop(update_settings());
+        sleep(SECOND * 3 / 4).await;
+        let updated = update_settings().await.context("the node is running")??;
+        let lookup =
+            stale_node.call_node(|node| async move { node.find_cached_index("listings").await });
+        ensure!(
+            lookup.await.context("the node is running")?? == updated,
+            "stale answer: a node still has the previous settings"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn snapshot_has_every_shard_after_the_loss_of_a_node() {
+    let topology = Topology {
+        node_count: 5,
+        shard_count: 5,
+        standby_count: 1,
+    };
+    let config = freshdex_cluster::NodeConfig {
+        standby_replacement_delay: 8 * SECOND,
+        ..freshdex_simulation::cluster::create_node_config()
+    };
+    crate::run_directed_with_config(10, topology, &config, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        cluster.kill_node(fixture.seed as usize % topology.node_count);
+        sleep(5 * SECOND).await;
+        for gateway in cluster.list_gateways() {
+            let index = fixture.workload.index.clone();
+            let export = gateway.call_node(|node| async move {
+                let export = node.get_service().open_export(&index).await?;
+                for shard in export.shards {
+                    node.read_export_page(shard.first_cursor).await?;
+                }
+                node.close_export(export.id).await;
+                anyhow::Ok(())
+            });
+            export.await.context("the node is running")??;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn aborted_batch_is_resent_with_backoff() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let mut others = fixture
+            .other_machines
+            .iter()
+            .filter_map(|&machine| cluster.find_node(machine));
+        let stale_node = others
+            .find(|node| !node.is_coordinator())
+            .context("the cluster has four nodes")?;
+        cluster.network.add_selective_fault(
+            &cluster.list_machines(),
+            &[stale_node.process.machine],
+            Some("State"),
+            LinkFault::Lose(1.0),
+            5 * SECOND,
+        );
+        drop(fixture.owner.call_node(|node| async move {
+            let update = SettingsUpdate::parse_body(br#"{"gc_deletes":"9h"}"#)?;
+            node.update_settings("listings", &update).await
+        }));
+        sleep(SECOND).await;
+        let old_count = fixture.sum_counters("batches_aborted").await;
+        ensure!(
+            fixture.workload.send_write(&stale_node).await,
+            "liveness: the write failed"
+        );
+        let abort_count = fixture.sum_counters("batches_aborted").await - old_count;
+        ensure!(
+            (1..30).contains(&abort_count),
+            "one write was aborted {abort_count} times in 4 s"
+        );
+        Ok(())
+    });
+}
