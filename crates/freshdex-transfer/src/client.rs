@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use freshdex_core::mapping::validate_index_name;
 use reqwest::header::{CONTENT_TYPE, HeaderMap};
+use reqwest::redirect::Policy;
 use reqwest::{Certificate, Method, StatusCode};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -104,7 +105,16 @@ impl Backoff {
 
 /// Returns a builder for a client of nodes. With `ca_cert`, it trusts only the certificates in that PEM file.
 pub fn create_client_builder(ca_cert: Option<&Path>) -> Result<reqwest::ClientBuilder> {
-    let builder = reqwest::Client::builder().no_proxy();
+    // Any other redirect turns a write into a GET, whose success says nothing about the write.
+    let redirect_policy = Policy::custom(|attempt| match attempt.status() {
+        StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT => {
+            Policy::default().redirect(attempt)
+        }
+        _ => attempt.stop(),
+    });
+    let builder = reqwest::Client::builder()
+        .no_proxy()
+        .redirect(redirect_policy);
     let Some(path) = ca_cert else {
         return Ok(builder);
     };
@@ -227,8 +237,9 @@ mod tests {
                 } else {
                     401
                 };
-                let response =
-                    format!("HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: 0\r\n\r\n");
+                let response = format!(
+                    "HTTP/1.1 {status} \r\nlocation: /\r\nconnection: close\r\ncontent-length: 0\r\n\r\n"
+                );
                 stream.write_all(response.as_bytes()).await.unwrap();
             }
         });
@@ -247,6 +258,12 @@ mod tests {
             .unwrap()
             .status
             .as_u16()
+    }
+
+    #[tokio::test]
+    async fn send_request_follows_only_redirects_that_keep_the_request() {
+        assert_eq!(send_to_mock(&[307, 200], 0).await, 200);
+        assert_eq!(send_to_mock(&[303, 200], 0).await, 303);
     }
 
     #[tokio::test]
