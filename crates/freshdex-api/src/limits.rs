@@ -10,7 +10,7 @@ pub const MAX_SMALL_BODY_BYTES: u64 = freshdex_core::document::MAX_DOCUMENT_BYTE
 pub const MAX_HEAD_BYTES: usize = 128 << 10;
 pub const MAX_HEADER_COUNT: usize = 100;
 pub const MAX_ACTION_LINE_BYTES: usize = 64 << 10;
-pub const MAX_KEY_BYTES: usize = 512;
+pub use freshdex_core::document::MAX_KEY_BYTES;
 pub const MAX_BULK_ITEM_COUNT: usize = 100_000;
 pub const MAX_BULK_INDEX_COUNT: usize = 1000;
 pub const MAX_MULTI_GET_COUNT: usize = 10_000;

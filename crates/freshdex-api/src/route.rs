@@ -385,7 +385,7 @@ impl Endpoint {
             ],
             MultiSearch => &[SEARCH_FORMAT, &["search_type"], SEARCH_HINTS],
             Count => &[&["preference"], INDEX_OPTIONS],
-            CreateIndex => &[&["wait_for_active_shards"], ADMIN_HINTS],
+            CreateIndex => &[&["wait_for_active_shards", "restore"], ADMIN_HINTS],
             UpdateSettings | DeleteIndex | GetIndex | GetMapping | GetSettings | Refresh => {
                 &[INDEX_OPTIONS, ADMIN_HINTS]
             }

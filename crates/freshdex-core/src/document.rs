@@ -20,6 +20,8 @@ use crate::{Error, ErrorKind, Result, Schema};
 
 /// The longest JSON text of one document or patch.
 pub const MAX_DOCUMENT_BYTES: usize = 8 << 20;
+/// The longest `_id`.
+pub const MAX_KEY_BYTES: usize = 512;
 
 /// Encodes `json`, which is exactly one object. Unlike [`read_versioned_document`], it stores the new fields of a dynamic mapping
 /// without indexing them.

@@ -3,7 +3,8 @@
 use freshdex_core::catalog::CatalogChange;
 use freshdex_core::json::decode_text;
 use freshdex_core::mapping::{
-    DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, SettingsError, SettingsUpdate, validate_index_name,
+    DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, SettingsError, SettingsUpdate,
+    parse_existing_definition, validate_index_name,
 };
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind};
@@ -30,10 +31,13 @@ pub async fn create_index(request: &mut Request<'_>) -> Result<Response, ApiErro
     let size_bytes = body.len();
     let parsed_name = name.clone();
     let templates = request.api.service.get_templates().await?;
+    let is_restore = request.parameters.get_flag("restore")?;
     let parse = move || {
-        templates
-            .parse_index_definition(&parsed_name, &body)
-            .map_err(|error| ApiError::with_type("mapper_parsing_exception", error))
+        match is_restore {
+            true => parse_existing_definition(&parsed_name, &body),
+            false => templates.parse_index_definition(&parsed_name, &body),
+        }
+        .map_err(|error| ApiError::with_type("mapper_parsing_exception", error))
     };
     let api = request.api;
     let definition = match api.body_reader.run_sized_work(size_bytes, parse).await {

@@ -27,6 +27,10 @@ use crate::{Error, ErrorKind, IndexDefinition, Result, Schema};
 pub const DEFAULT_FIELD_LIMIT: u32 = 1000;
 pub const MAX_FIELD_LIMIT: u32 = 10_000;
 const MAX_MAPPINGS_BYTES: usize = 2 << 20;
+/// Format version 1 allowed 1,000 leaves with 20 levels each.
+const MAX_EXISTING_FIELD_COUNT: u32 = 20_000;
+/// An export adds `dynamic` to a mapping, and a restore can extend its date formats.
+const MAX_EXISTING_MAPPINGS_BYTES: usize = 2 * MAX_MAPPINGS_BYTES;
 pub const MAX_VECTOR_DIMENSION: u32 = 16_000;
 pub const MAX_REPLICA_COUNT: u32 = 127;
 /// The default of `index.max_result_window`.
@@ -54,6 +58,12 @@ pub fn parse_index_definition(name: &str, body: &[u8]) -> Result<IndexDefinition
     create_definition(name, &parse_optional_body(body)?)
 }
 
+/// Like [`parse_index_definition`], for the definition of an index that exists or was exported. Limits on new mappings
+/// do not apply, because it may precede them.
+pub fn parse_existing_definition(name: &str, body: &[u8]) -> Result<IndexDefinition> {
+    build_definition(name, &parse_optional_body(body)?, true)
+}
+
 pub(crate) fn parse_optional_body(body: &[u8]) -> Result<JsonValue<'_>> {
     let text = decode_text(body)?;
     JsonValue::parse_request(if text.trim_ascii().is_empty() {
@@ -64,6 +74,14 @@ pub(crate) fn parse_optional_body(body: &[u8]) -> Result<JsonValue<'_>> {
 }
 
 pub(crate) fn create_definition(name: &str, body: &JsonValue<'_>) -> Result<IndexDefinition> {
+    build_definition(name, body, false)
+}
+
+fn build_definition(
+    name: &str,
+    body: &JsonValue<'_>,
+    is_existing: bool,
+) -> Result<IndexDefinition> {
     validate_index_name(name)?;
     let mut settings = Vec::new();
     let mut mappings = &JsonValue::Object(Vec::new());
@@ -97,8 +115,15 @@ pub(crate) fn create_definition(name: &str, body: &JsonValue<'_>) -> Result<Inde
     for (key, value) in settings {
         settings::apply_initial_setting(&mut definition, &key, value)?;
     }
-    check_mappings_size(&definition.mappings_json)?;
+    let limits = definition.schema.limits;
+    if is_existing {
+        definition.schema.limits.field_count = MAX_EXISTING_FIELD_COUNT;
+    }
+    if !is_existing || definition.mappings_json.len() > MAX_EXISTING_MAPPINGS_BYTES {
+        check_mappings_size(&definition.mappings_json)?;
+    }
     SchemaBuilder::new(&mut definition.schema).add_mappings(mappings)?;
+    definition.schema.limits = limits;
     for (key, value) in sort_settings {
         settings::apply_initial_setting(&mut definition, &key, value)?;
     }
@@ -161,8 +186,9 @@ pub fn parse_duration(parameter: &str, text: &str) -> Result<Duration> {
         "d" => Some(Duration::from_secs(86_400)),
         _ => None,
     };
-    let duration = unit.and_then(|unit| unit.checked_mul(digits.parse().ok()?));
-    duration.filter(|duration| duration.as_secs() <= 3650 * 86_400).ok_or_else(|| {
+    let max_nanos = Duration::from_secs(3650 * 86_400).as_nanos();
+    let nanos = unit.and_then(|unit| unit.as_nanos().checked_mul(digits.parse().ok()?));
+    nanos.filter(|&nanos| nanos <= max_nanos).map(Duration::from_nanos_u128).ok_or_else(|| {
         Error::invalid_request(format!(
             "[{parameter}] must be an integer with a unit (ms, s, m, h, d) of at most 3650d, found [{text:.100}]"
         ))
