@@ -4,7 +4,8 @@ use anyhow::{Context, Result, ensure};
 use freshdex_core::Schema;
 use freshdex_core::date::DateFormat;
 use freshdex_core::json::{JsonMembers, JsonValue};
-use freshdex_core::mapping::parse_index_definition;
+use freshdex_core::mapping::parse_existing_definition;
+use freshdex_core::schema::Dynamic;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -27,7 +28,7 @@ pub struct IndexBody {
 
 impl IndexBody {
     pub fn parse_schema(&self) -> Result<Schema> {
-        Ok(parse_index_definition("export", &serde_json::to_vec(self)?)?.schema)
+        Ok(parse_existing_definition("export", &serde_json::to_vec(self)?)?.schema)
     }
 
     /// Returns a body whose date fields also accept the forms of a field without a `format`.
@@ -108,7 +109,22 @@ impl ExportMetadata {
         );
         let mut metadata: Self = serde_json::from_str(text).with_context(describe_error)?;
         metadata.index = metadata.index.remove_index_phrases()?;
+        // Only release 0.1.0 returns a mapping without `dynamic`.
+        let mappings = JsonValue::parse_text(metadata.index.mappings.get())?;
+        metadata.has_lenient_dates |=
+            format_version == 1 || mappings.find_member("dynamic").is_none();
         Ok(metadata)
+    }
+
+    /// Returns a schema that accepts what the exported index accepted.
+    pub fn parse_original_schema(&self) -> Result<Schema> {
+        let mut schema = match self.has_lenient_dates {
+            true => self.index.extend_date_formats()?.parse_schema()?,
+            false => self.index.parse_schema()?,
+        };
+        let root = schema.objects.entry(String::new()).or_default();
+        root.dynamic.get_or_insert(Dynamic::False);
+        Ok(schema)
     }
 }
 

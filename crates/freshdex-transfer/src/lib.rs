@@ -6,6 +6,7 @@
 mod arrow_json;
 mod client;
 mod export;
+mod export_checksum;
 mod export_format;
 mod import;
 mod progress;

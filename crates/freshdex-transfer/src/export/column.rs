@@ -69,8 +69,8 @@ impl ColumnBuilder {
         Self::Scalar(elements)
     }
 
-    /// Appends a row from the next value of `reader`. Returns whether the column certainly restores that value.
-    pub fn read_row(&mut self, reader: &mut JsonReader<'_>) -> Result<bool> {
+    /// Appends a row from the next value of `reader`.
+    pub fn read_row(&mut self, reader: &mut JsonReader<'_>) -> Result<()> {
         if let Self::List {
             elements:
                 ScalarBuilder {
@@ -95,15 +95,15 @@ impl ColumnBuilder {
                 *reader = start;
                 JsonValue::read_value(reader)?;
                 self.append_row(&[]);
-                return Ok(false);
+                return Ok(());
             }
             floats.append_slice(&components);
             lengths.push(components.len());
             nulls.append_non_null();
-            return Ok(true);
+            return Ok(());
         }
         self.append_row(&[&JsonValue::read_value(reader)?]);
-        Ok(false)
+        Ok(())
     }
 
     /// Appends a row with all of `values`, which may be arrays or none.

@@ -17,6 +17,7 @@ use parquet::schema::types::ColumnPath;
 use tempfile::NamedTempFile;
 
 use super::page::{ConvertedPage, PageConverter};
+use crate::export_checksum::{ChecksumWriter, create_header};
 use crate::export_format::{DeleteSection, ExportMetadata, METADATA_KEY};
 
 /// Bounds the writer's memory.
@@ -76,12 +77,11 @@ impl OutputFile {
                 .set_column_statistics_enabled(path, EnabledStatistics::None);
         }
         let schema = converter.convert_page(b"")?.batch.schema();
+        let output = ChecksumWriter::new(self.temporary_file.reopen()?);
+        let mut writer = ArrowWriter::try_new(output, schema, Some(properties.build()))?;
+        writer.write_all(&create_header())?;
         Ok(ExportWriter {
-            writer: ArrowWriter::try_new(
-                self.temporary_file.reopen()?,
-                schema,
-                Some(properties.build()),
-            )?,
+            writer,
             delete_buffer: tempfile::tempfile_in(&self.directory)?,
             metadata,
         })
@@ -98,7 +98,7 @@ impl OutputFile {
 }
 
 pub struct ExportWriter {
-    writer: ArrowWriter<File>,
+    writer: ArrowWriter<ChecksumWriter<File>>,
     /// Holds the deletes until the last row group is written.
     delete_buffer: File,
     metadata: ExportMetadata,
@@ -117,7 +117,9 @@ impl ExportWriter {
             METADATA_KEY.to_owned(),
             serde_json::to_string(&self.metadata)?,
         ));
-        Ok(self.writer.close()?.file_metadata().num_rows() as u64)
+        let row_count = self.writer.finish()?.file_metadata().num_rows() as u64;
+        self.writer.inner().store_checksum()?;
+        Ok(row_count)
     }
 
     fn append_deletes(&mut self) -> Result<Option<DeleteSection>> {

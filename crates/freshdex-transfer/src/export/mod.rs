@@ -1,7 +1,7 @@
 //! `freshdex export`: fetches the pages of all shards in turn, converts them in parallel and writes one file.
 
 mod column;
-mod file;
+pub(crate) mod file;
 pub(crate) mod page;
 
 use std::collections::VecDeque;
@@ -50,8 +50,8 @@ struct OpenExport {
     row_count: u64,
     cursors: VecDeque<String>,
     multi_valued_fields: Vec<String>,
-    #[serde(default)]
-    has_lenient_dates: bool,
+    /// Release 0.1.0 omits it, and all its indexes have lenient dates.
+    has_lenient_dates: Option<bool>,
     settings: Value,
     mappings: Box<RawValue>,
 }
@@ -125,21 +125,16 @@ async fn write_export(
         mappings,
     }
     .remove_index_phrases()?;
-    let schema = if has_lenient_dates {
-        index.extend_date_formats()?.parse_schema()?
-    } else {
-        index.parse_schema()?
-    };
-    let converter = Arc::new(PageConverter {
-        schema,
-        multi_valued_fields,
-    });
     let metadata = ExportMetadata {
         format_version: FORMAT_VERSION,
         index,
         deletes: None,
-        has_lenient_dates,
+        has_lenient_dates: has_lenient_dates.unwrap_or(true),
     };
+    let converter = Arc::new(PageConverter {
+        schema: metadata.parse_original_schema()?,
+        multi_valued_fields,
+    });
     let writer = output_file.open_writer(&converter, metadata)?;
     progress_bar.set_length(row_count);
 

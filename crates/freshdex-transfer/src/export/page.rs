@@ -136,20 +136,18 @@ fn append_source<'a>(
         let column_index = columns
             .iter()
             .position(|(column_name, _)| *column_name == name);
-        let is_restored = match column_index {
+        match column_index {
             Some(index) => {
                 has_value[index] = true;
                 columns[index].1.read_row(reader)?
             }
-            None => JsonValue::read_value(reader).map(|_| false)?,
-        };
-        if !is_restored {
-            unchecked_members.push(UncheckedMember {
-                name,
-                json: reader.get_text_since(&start),
-                column_index,
-            });
+            None => drop(JsonValue::read_value(reader)?),
         }
+        unchecked_members.push(UncheckedMember {
+            name,
+            json: reader.get_text_since(&start),
+            column_index,
+        });
         Ok(())
     })?;
     let absent_columns = columns

@@ -3,7 +3,6 @@
 //! Invariant: the last row of a key wins. Rows are partitioned by the hash of their key, and a partition sends its
 //! rows in input order, with one request at a time.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -19,6 +18,7 @@ use serde::Deserialize;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use super::input::{Chunk, InputFile, Rows};
+use super::outdated_rows::is_outdated_row;
 use super::row::{Row, decode_chunk};
 use crate::client::Client;
 use crate::progress::format_row_rate;
@@ -54,18 +54,20 @@ impl EncodedChunk {
 /// A part, and its chunk's share of the memory limit.
 pub type QueuedPart = (BulkPart, Arc<OwnedSemaphorePermit>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct BulkOptions {
     pub partition_count: usize,
     /// Whether `_version` is sent as an external version.
     pub restores_versions: bool,
+    /// The schema of the exported index, if the file is an export.
+    pub original_schema: Option<Arc<Schema>>,
 }
 
 pub fn encode_chunk(
     chunk: &Chunk,
     id_field: Option<&str>,
     schema: &Schema,
-    options: BulkOptions,
+    options: &BulkOptions,
 ) -> Result<EncodedChunk> {
     let is_delete = matches!(chunk.rows, Rows::Deletes(_));
     let create_part = || BulkPart {
@@ -87,7 +89,7 @@ pub fn encode_chunk(
                 .map_or(row_number, |key| xxhash_rust::xxh3::xxh3_64(key.as_bytes()));
             let partition = (hash % options.partition_count as u64) as usize;
             let part = &mut open_parts[partition];
-            write_item(&mut part.body, &row, chunk, options.restores_versions);
+            write_item(&mut part.body, &row, is_delete, schema, options);
             part.row_numbers.push(row_number);
             if part.row_numbers.len() == MAX_PART_ROW_COUNT || part.body.len() >= REQUEST_BYTES {
                 parts.push((partition, std::mem::replace(part, create_part())));
@@ -108,8 +110,13 @@ pub fn encode_chunk(
     })
 }
 
-fn write_item(body: &mut Vec<u8>, row: &Row<'_>, chunk: &Chunk, restores_version: bool) {
-    let is_delete = matches!(chunk.rows, Rows::Deletes(_));
+fn write_item(
+    body: &mut Vec<u8>,
+    row: &Row<'_>,
+    is_delete: bool,
+    schema: &Schema,
+    options: &BulkOptions,
+) {
     body.extend_from_slice(if is_delete {
         br#"{"delete":{"#
     } else {
@@ -118,7 +125,7 @@ fn write_item(body: &mut Vec<u8>, row: &Row<'_>, chunk: &Chunk, restores_version
     if let Some(key) = &row.key {
         body.extend_from_slice(br#""_id":"#);
         write_string(body, key);
-        if let Some(version) = row.version.filter(|_| restores_version) {
+        if let Some(version) = row.version.filter(|_| options.restores_versions) {
             body.extend_from_slice(br#","version_type":"external_gte","version":"#);
             body.extend_from_slice(version.as_bytes());
         }
@@ -130,25 +137,30 @@ fn write_item(body: &mut Vec<u8>, row: &Row<'_>, chunk: &Chunk, restores_version
     }
     row.write_document(body);
     body.push(b'\n');
-    if body.len() - parameters_end > MAX_DOCUMENT_BYTES
-        && row.key.is_some()
-        && chunk.file.get_export().is_some()
-    {
-        let parameter = format!(r#","{OVERSIZED_PARAMETER}":true"#);
-        body.splice(parameters_end..parameters_end, parameter.bytes());
+    let Some(original_schema) = options
+        .original_schema
+        .as_ref()
+        .filter(|_| row.key.is_some())
+    else {
+        return;
+    };
+    for (name, is_needed) in [
+        (
+            OVERSIZED_PARAMETER,
+            body.len() - parameters_end > MAX_DOCUMENT_BYTES,
+        ),
+        (
+            UNCHECKED_PARAMETER,
+            is_outdated_row(&row.members, original_schema, schema),
+        ),
+    ] {
+        if is_needed {
+            body.splice(
+                parameters_end..parameters_end,
+                format!(r#","{name}":true"#).bytes(),
+            );
+        }
     }
-}
-
-fn mark_as_unchecked(action_line: &[u8], source_line: &[u8]) -> Option<Vec<u8>> {
-    let suffix = format!(",\"{UNCHECKED_PARAMETER}\":true}}}}\n");
-    Some(
-        [
-            action_line.strip_suffix(b"}}\n")?,
-            suffix.as_bytes(),
-            source_line,
-        ]
-        .concat(),
-    )
 }
 
 #[derive(Deserialize)]
@@ -178,8 +190,6 @@ pub struct BulkSender {
     pub client: Client,
     pub schema: Arc<Schema>,
     pub bulk_path: String,
-    /// Whether the index was created from the only input, an export, so that it must take all its rows.
-    pub is_restore: bool,
     pub progress_bar: ProgressBar,
     pub max_error_count: u64,
     pub error_count: AtomicU64,
@@ -225,7 +235,7 @@ impl BulkSender {
         Ok(())
     }
 
-    /// Sends the rows of `parts`, and again those that get 429 individually or that precede the mapping of a restored index.
+    /// Sends the rows of `parts`, and again those that get 429 individually.
     async fn send_bulk(&self, body: Vec<u8>, parts: &[QueuedPart]) -> Result<()> {
         let mut body = Bytes::from(body);
         let mut rows: Vec<_> = parts
@@ -233,7 +243,6 @@ impl BulkSender {
             .flat_map(|(part, _)| part.row_numbers.iter().map(move |&number| (part, number)))
             .collect();
         let mut backoff = self.client.create_backoff();
-        let mut unchecked_rows = BTreeSet::new();
         while let Some(&(first_part, first_row_number)) = rows.first() {
             let outcomes = self
                 .fetch_outcomes(body.clone(), rows.len())
@@ -246,34 +255,19 @@ impl BulkSender {
                 })?;
             let is_refused = |item: &BulkItem| item.index.status == StatusCode::TOO_MANY_REQUESTS;
             let is_repeated = outcomes.iter().any(is_refused) && backoff.wait_for_retry().await;
-            let is_invalid =
-                |item: &BulkItem| self.is_restore && item.index.status == StatusCode::BAD_REQUEST;
-            let has_invalid_rows = outcomes.iter().any(is_invalid);
             let mut lines = body.split_inclusive(|byte| *byte == b'\n');
             let mut repeated_body = Vec::new();
             let mut repeated_rows = Vec::new();
             let mut finished_rows = Vec::new();
             for (index, (part, row_number)) in rows.into_iter().enumerate() {
                 let outcome = outcomes.get(index);
-                if is_repeated || has_invalid_rows {
+                if is_repeated {
                     let item_lines: Vec<_> = lines
                         .by_ref()
                         .take(if part.is_delete { 1 } else { 2 })
                         .collect();
-                    let repetition = match item_lines[..] {
-                        _ if is_repeated && outcome.is_some_and(is_refused) => {
-                            Some(item_lines.concat())
-                        }
-                        [action, source]
-                            if outcome.is_some_and(is_invalid)
-                                && unchecked_rows.insert(row_number) =>
-                        {
-                            mark_as_unchecked(action, source)
-                        }
-                        _ => None,
-                    };
-                    if let Some(item) = repetition {
-                        repeated_body.extend(item);
+                    if outcome.is_some_and(is_refused) {
+                        repeated_body.extend(item_lines.concat());
                         repeated_rows.push((part, row_number));
                         continue;
                     }

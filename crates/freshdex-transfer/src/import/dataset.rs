@@ -46,6 +46,12 @@ pub fn open_files(paths: &[PathBuf]) -> Result<Vec<InputFile>> {
 }
 
 fn list_data_files(path: &Path) -> Result<Vec<PathBuf>> {
+    // Opening an absent file reports it.
+    let absolute_path = path.canonicalize().unwrap_or_default();
+    absolute_path
+        .ancestors()
+        .skip(1)
+        .try_for_each(check_plain_directory)?;
     if !path.is_dir() {
         return Ok(vec![path.to_owned()]);
     }
@@ -66,13 +72,7 @@ fn list_data_files(path: &Path) -> Result<Vec<PathBuf>> {
             paths.push(entry.into_path());
             continue;
         }
-        for name in TABLE_LOG_NAMES {
-            ensure!(
-                !entry.path().join(name).exists(),
-                "{} has a transaction log [{name}], so its files can hold outdated rows; write the table as plain Parquet",
-                entry.path().display()
-            );
-        }
+        check_plain_directory(entry.path())?;
     }
     ensure!(
         !paths.is_empty(),
@@ -80,6 +80,17 @@ fn list_data_files(path: &Path) -> Result<Vec<PathBuf>> {
         path.display()
     );
     Ok(paths)
+}
+
+fn check_plain_directory(directory: &Path) -> Result<()> {
+    for name in TABLE_LOG_NAMES {
+        ensure!(
+            !directory.join(name).exists(),
+            "{} has a transaction log [{name}], so its files can hold outdated rows; write the table as plain Parquet",
+            directory.display()
+        );
+    }
+    Ok(())
 }
 
 /// Returns the text of each partition column that is not null and that the file does not have itself.

@@ -15,6 +15,7 @@ use flate2::read::MultiGzDecoder;
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
 
 use super::parquet_file::ParquetFile;
+use crate::export_checksum::verify_checksum;
 use crate::export_format::{DeleteSection, ExportMetadata};
 
 /// The approximate size of a chunk before it is converted.
@@ -64,6 +65,8 @@ impl InputFile {
         let metadata = std::fs::metadata(path)?;
         ensure!(metadata.is_file(), "expected a regular file or a directory");
         let mut file = File::open(path)?;
+        verify_checksum(&file)?;
+        file.rewind()?;
         let mut magic = Vec::new();
         file.by_ref().take(4).read_to_end(&mut magic)?;
         file.rewind()?;

@@ -5,6 +5,7 @@ mod bulk;
 mod dataset;
 mod input;
 mod mapping;
+mod outdated_rows;
 mod parquet_file;
 mod restore;
 mod row;
@@ -20,9 +21,9 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use freshdex_core::Schema;
 use freshdex_core::json::{JsonValue, decode_text};
-use freshdex_core::mapping::parse_index_definition;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use reqwest::{Method, StatusCode};
+use serde_json::value::RawValue;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 
@@ -34,7 +35,7 @@ use self::restore::choose_restored_index;
 use self::row::choose_id_field;
 use self::scan::propose_index;
 use crate::client::{Client, ConnectionArgs};
-use crate::export_format::KEY_COLUMN;
+use crate::export_format::{ExportMetadata, IndexBody, KEY_COLUMN};
 use crate::progress::{create_progress_bar, format_row_rate};
 
 /// The encoded rows that may be queued or in flight, per connection: one request and the next.
@@ -104,6 +105,7 @@ struct Source {
     id_field: Option<Arc<str>>,
     /// Whether the file is an export whose versions and deletes are imported too.
     restores_versions: bool,
+    original_schema: Option<Arc<Schema>>,
 }
 
 impl Source {
@@ -116,7 +118,12 @@ impl Source {
         let id_field = choose_id_field(&file, requested_id_field)?.map(Arc::from);
         let has_original_keys =
             file.get_export().is_some() && id_field.as_deref() == Some(KEY_COLUMN);
+        let original_schema = file.get_export().map(ExportMetadata::parse_original_schema);
         Ok(Self {
+            original_schema: original_schema
+                .transpose()
+                .with_context(|| file.path.display().to_string())?
+                .map(Arc::new),
             file,
             id_field,
             restores_versions: has_original_keys && !ignores_versions,
@@ -135,7 +142,7 @@ pub async fn run_import(args: ImportArgs) -> Result<()> {
         return Ok(());
     }
     let client = Client::new(&args.connection)?;
-    let is_created = create_index_if_absent(&client, &args, &sources).await?;
+    create_index_if_absent(&client, &args, &sources).await?;
     let mut keyless_sources = sources
         .iter()
         .filter(|source| source.id_field.is_none() && source.file.size_bytes > 0);
@@ -152,9 +159,6 @@ pub async fn run_import(args: ImportArgs) -> Result<()> {
     let sender = Arc::new(BulkSender {
         schema: Arc::new(fetch_schema(&client, &args.connection.index).await?),
         client,
-        is_restore: is_created
-            && args.mapping.is_none()
-            && matches!(&sources[..], [source] if source.file.get_export().is_some()),
         bulk_path: format!("/{}/_bulk", args.connection.index),
         progress_bar: create_progress_bar(
             "importing",
@@ -198,12 +202,11 @@ pub async fn run_import(args: ImportArgs) -> Result<()> {
     Ok(())
 }
 
-/// Returns whether the index was absent.
 async fn create_index_if_absent(
     client: &Client,
     args: &ImportArgs,
     sources: &[Source],
-) -> Result<bool> {
+) -> Result<()> {
     let name = &args.connection.index;
     let path = format!("/{}", args.connection.index);
     let response = client
@@ -220,15 +223,19 @@ async fn create_index_if_absent(
         if sources.iter().any(|source| source.restores_versions) {
             eprintln!("index [{name}] exists, so it keeps its own mapping and settings");
         }
-        return Ok(false);
+        return Ok(());
     }
     let body = disable_dynamic_by_default(choose_index_body(args, sources).await?)?;
     println!("creating index [{name}] with\n{body}");
+    let is_restore = sources
+        .iter()
+        .any(|source| source.file.get_export().is_some());
+    let path = path + if is_restore { "?restore=true" } else { "" };
     let response = client.send_request(Method::PUT, &path, body.into()).await?;
     response
         .check_status()
         .with_context(|| format!("cannot create index [{name}]"))?;
-    Ok(true)
+    Ok(())
 }
 
 /// Returns `body` with `dynamic: false` unless it has a `dynamic`, so that an import indexes only the fields of its mapping.
@@ -246,13 +253,29 @@ fn disable_dynamic_by_default(body: String) -> Result<String> {
     Ok(value.to_string())
 }
 
+/// Returns the schema of the index `name`, or of the write index of that alias.
 async fn fetch_schema(client: &Client, name: &str) -> Result<Schema> {
-    let path = format!("/{name}/_mapping");
     let response = client
-        .send_request(Method::GET, &path, Bytes::new())
+        .send_request(Method::GET, &format!("/{name}"), Bytes::new())
         .await?;
-    let body = convert_to_index_body(&response.check_status()?.body)?;
-    Ok(parse_index_definition(name, body.as_bytes())?.schema)
+    let body = response.check_status()?.body;
+    let indexes = JsonValue::parse_text(decode_text(&body)?)?.into_members("response")?;
+    let is_write_index = |index: &&JsonValue<'_>| {
+        let flag = ["aliases", name, "is_write_index"]
+            .into_iter()
+            .try_fold(*index, JsonValue::find_member);
+        indexes.len() == 1 || flag == Some(&JsonValue::Boolean(true))
+    };
+    let index = (indexes.iter().map(|(_, index)| index).find(is_write_index))
+        .with_context(|| format!("alias [{name}] has no write index"))?;
+    let mappings = index
+        .find_member("mappings")
+        .context("the response has no [mappings]")?;
+    let index = IndexBody {
+        settings: RawValue::from_string("{}".to_owned())?,
+        mappings: RawValue::from_string(mappings.to_string())?,
+    };
+    index.remove_index_phrases()?.parse_schema()
 }
 
 /// Returns the body of `PUT /{index}`: from `--mapping`, else from an export, else proposed from the rows.
@@ -357,10 +380,12 @@ async fn fill_queues(
                               file,
                               id_field,
                               restores_versions,
+                              original_schema,
                           }| {
         let options = BulkOptions {
             partition_count,
             restores_versions,
+            original_schema,
         };
         let schema = schema.clone();
         let deletes = restores_versions.then(|| file.read_deletes());
@@ -371,7 +396,8 @@ async fn fill_queues(
             .map(move |chunk| {
                 let id_field = id_field.clone();
                 let schema = schema.clone();
-                move || encode_chunk(&chunk?, id_field.as_deref(), &schema, options)
+                let options = options.clone();
+                move || encode_chunk(&chunk?, id_field.as_deref(), &schema, &options)
             })
     };
     let mut chunks = run_jobs(sources.into_iter().flat_map(list_jobs));

@@ -32,13 +32,26 @@ const MAX_BATCH_ROW_COUNT: i64 = 2048;
 pub struct RangeIndex {
     pub name: String,
     pub start: i64,
+    stop: i64,
     pub step: i64,
+}
+
+impl RangeIndex {
+    fn has_length(&self, row_count: i64) -> bool {
+        let distance =
+            (i128::from(self.stop) - i128::from(self.start)) * i128::from(self.step.signum());
+        self.step != 0
+            && (distance.max(0) as u64).div_ceil(self.step.unsigned_abs()) == row_count as u64
+    }
 }
 
 pub struct ParquetFile {
     metadata: ArrowReaderMetadata,
     leaf_types: Vec<LeafType>,
     pub range_index: Option<RangeIndex>,
+    /// The name of a range index that does not describe these rows. pyarrow copies the range of the whole frame to each
+    /// partition, and to a filtered table.
+    pub invalid_index_name: Option<String>,
     /// Present if `freshdex export` wrote the file.
     pub export: Option<ExportMetadata>,
 }
@@ -77,12 +90,16 @@ impl ParquetFile {
         // Without the writer's Arrow schema, dictionaries, views and all kinds of lists have one type each.
         let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
         let metadata = ArrowReaderMetadata::try_new(Arc::new(metadata), options)?;
-        let range_index =
+        let mut range_index =
             range_index.filter(|index| metadata.schema().column_with_name(&index.name).is_none());
+        let row_count = metadata.metadata().file_metadata().num_rows();
+        let invalid_index =
+            range_index.take_if(|index| row_count > 0 && !index.has_length(row_count));
         Ok(Self {
             metadata,
             leaf_types,
             range_index,
+            invalid_index_name: invalid_index.map(|index| index.name),
             export,
         })
     }

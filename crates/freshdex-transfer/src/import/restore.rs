@@ -20,8 +20,7 @@ pub async fn choose_restored_index(
     export: &ExportMetadata,
 ) -> Result<String> {
     let schema = export.index.parse_schema()?;
-    let is_lenient = export.format_version == 1 || export.has_lenient_dates;
-    if is_lenient
+    if export.has_lenient_dates
         && schema
             .fields
             .iter()

@@ -5,7 +5,9 @@ use std::borrow::Cow;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow_array::RecordBatch;
 use freshdex_core::Schema;
+use freshdex_core::document::MAX_KEY_BYTES;
 use freshdex_core::json::{JsonReader, JsonValue, decode_text, write_integer};
+use freshdex_core::schema::FieldKind;
 
 use super::input::{Chunk, InputFile, Rows};
 use super::parquet_file::RangeIndex;
@@ -25,24 +27,49 @@ pub const METADATA_MEMBERS: [&str; 7] = [
     "_routing",
 ];
 
+/// The name and the JSON text of a member of a document.
+pub type Member<'a> = (Cow<'a, str>, &'a str);
+
+/// Appends an object with `members` on one line.
+pub fn write_members(members: &[Member<'_>], output: &mut Vec<u8>) {
+    output.push(b'{');
+    for (name, json) in members {
+        write_member_name(output, name);
+        output.extend_from_slice(json.as_bytes());
+    }
+    output.push(b'}');
+}
+
 pub struct Row<'a> {
     /// `None` if the file has no id field.
     pub key: Option<Cow<'a, str>>,
     /// The JSON text of `_version`.
     pub version: Option<&'a str>,
-    /// The name and the JSON text of each member of the document.
-    pub members: Vec<(Cow<'a, str>, &'a str)>,
+    pub members: Vec<Member<'a>>,
 }
 
 impl Row<'_> {
     /// Appends the document on one line.
     pub fn write_document(&self, output: &mut Vec<u8>) {
-        output.push(b'{');
-        for (name, json) in &self.members {
-            write_member_name(output, name);
-            output.extend_from_slice(json.as_bytes());
+        write_members(&self.members, output);
+    }
+
+    /// Replaces each empty list among the members `vector_names` by `null`.
+    fn normalize_vectors(mut self, vector_names: &[&str]) -> Result<Self> {
+        for (name, json) in &mut self.members {
+            if vector_names.contains(&name.as_ref())
+                && let Some(components) = json.strip_prefix('[')
+            {
+                ensure!(
+                    !components.contains("null"),
+                    "vector [{name}] has a component that is null or NaN"
+                );
+                if components.trim_ascii() == "]" {
+                    *json = "null";
+                }
+            }
         }
-        output.push(b'}');
+        Ok(self)
     }
 }
 
@@ -58,6 +85,10 @@ pub fn choose_id_field(
         None => list_first_names(file)?,
     };
     names.extend(file.partition_members.iter().map(|(name, _)| name.clone()));
+    let invalid_index_name = file
+        .get_parquet()
+        .and_then(|parquet| parquet.invalid_index_name.as_deref());
+    names.extend(invalid_index_name.map(str::to_owned));
     let has_field = |name: &&str| names.iter().any(|known| known == name);
     if let Some(name) = requested.filter(|name| !has_field(name)) {
         bail!(
@@ -66,9 +97,19 @@ pub fn choose_id_field(
             names.join(", ")
         );
     }
-    Ok(requested
-        .or(DEFAULT_ID_FIELDS.into_iter().find(has_field))
-        .map(str::to_owned))
+    let id_field = requested.or(DEFAULT_ID_FIELDS.into_iter().find(has_field));
+    if let Some(name) = invalid_index_name {
+        let problem = format!(
+            "{}: the file lacks the values of the pandas index [{name}], whose range has another length than its rows",
+            file.path.display()
+        );
+        ensure!(
+            id_field != Some(name),
+            "{problem}; write it with index=True, or name another column with --id-field"
+        );
+        eprintln!("warning: {problem}");
+    }
+    Ok(id_field.map(str::to_owned))
 }
 
 /// Returns the member names of the first line that is an object.
@@ -97,6 +138,18 @@ pub fn decode_chunk(
     schema: Option<&Schema>,
     mut visit: impl FnMut(u64, Result<Row<'_>>),
 ) -> Result<()> {
+    // An export has each value as its index held it.
+    let vector_schema = schema.filter(|_| chunk.file.get_export().is_none());
+    let vector_names: Vec<_> = (vector_schema.iter().flat_map(|schema| &schema.fields))
+        .filter(|field| matches!(field.kind, FieldKind::Vector { .. }))
+        .map(|field| field.name.as_str())
+        .collect();
+    let mut visit = |row_number: u64, row: Result<Row<'_>>| {
+        visit(
+            row_number,
+            row.and_then(|row| row.normalize_vectors(&vector_names)),
+        )
+    };
     match &chunk.rows {
         Rows::Lines(lines) | Rows::Deletes(lines) => {
             for (line_index, line) in split_lines(lines) {
@@ -216,7 +269,10 @@ fn decode_batch(
             encoder.write_value(&mut buffer, index);
             ranges.push((*name, start_offset..buffer.len()));
         }
-        if let Some(RangeIndex { name, start, step }) = &parquet.range_index {
+        if let Some(RangeIndex {
+            name, start, step, ..
+        }) = &parquet.range_index
+        {
             let start_offset = buffer.len();
             let position = i128::from(chunk.first_row_number - 1) + index as i128;
             write_integer(
@@ -304,6 +360,13 @@ fn create_row<'a>(
             None => None,
         },
     };
+    if let Some((name, key)) = id_field.zip(key.as_ref()) {
+        ensure!(
+            key.len() <= MAX_KEY_BYTES,
+            "id field [{name}] has {} bytes, which exceeds the limit of {MAX_KEY_BYTES}",
+            key.len()
+        );
+    }
     let version = find_member(&members, VERSION_COLUMN);
     members
         .retain(|(name, _)| !(name.starts_with('_') && METADATA_MEMBERS.contains(&name.as_ref())));

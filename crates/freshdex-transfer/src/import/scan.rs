@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use arrow_array::new_empty_array;
+use freshdex_core::mapping::{DEFAULT_FIELD_LIMIT, parse_existing_definition};
 use futures::TryStreamExt;
 
 use super::input::{Chunk, InputFile};
@@ -83,7 +84,21 @@ pub async fn propose_index(
     for warning in shape.list_warnings("")? {
         eprintln!("warning: {warning}");
     }
-    Ok(shape.propose_index())
+    raise_field_limit(shape.propose_index())
+}
+
+/// Adds a limit to `body` if it exceeds the default one, which also counts objects and multi-fields.
+fn raise_field_limit(mut body: String) -> Result<String> {
+    let field_count = parse_existing_definition("proposal", body.as_bytes())?
+        .schema
+        .count_mappings();
+    if field_count > DEFAULT_FIELD_LIMIT {
+        body.insert_str(
+            1,
+            &format!(r#""settings": {{"mapping.total_fields.limit": {field_count}}}, "#),
+        );
+    }
+    Ok(body)
 }
 
 /// Adds what the footer and the path of `file` tell to `shape`, and returns the jobs that read the other columns.

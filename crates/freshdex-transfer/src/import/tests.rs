@@ -1,5 +1,7 @@
 //! The file decoders and the mapping proposal, on clean, unusual and corrupt files.
 
+mod unusual_files;
+
 use std::io::Write;
 
 use arrow_array::builder::{Int32Builder, MapBuilder, StringBuilder};

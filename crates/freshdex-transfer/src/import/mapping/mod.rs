@@ -47,7 +47,7 @@ impl FromStr for FieldType {
 #[derive(Default)]
 pub struct Shape {
     kinds: Kinds,
-    /// The shortest and the longest array; a value outside of an array counts as length 1.
+    /// The shortest and the longest array that is not empty; a value outside of an array counts as length 1.
     length_range: Option<(usize, usize)>,
     /// The start of the first string that is not a number, a boolean or an ISO 8601 date.
     first_string: Option<String>,
@@ -177,6 +177,9 @@ impl Shape {
     }
 
     fn extend_length_range(&mut self, length: usize) {
+        if length == 0 {
+            return;
+        }
         let (shortest, longest) = self.length_range.unwrap_or((length, length));
         self.length_range = Some((shortest.min(length), longest.max(length)));
     }
@@ -248,6 +251,11 @@ impl Shape {
             return Ok(Some(format!(
                 "has numbers or dates, but is indexed as a string: {text:?} is not a number or an ISO 8601 date"
             )));
+        }
+        if has_any(DATE) && has_any(BLANK) {
+            return Ok(Some(
+                "has dates, but is indexed as a string: a blank string is not a date".to_owned(),
+            ));
         }
         if let Some(text) = &self.first_padded_fraction
             && !has_any(BARE_NUMBER)
@@ -359,7 +367,11 @@ impl Shape {
                     None => "double",
                 }
             }
-            kinds if kinds & DATE != 0 && self.has_only(DATE | DECLARED_STRING | epoch_millis) => {
+            kinds
+                if kinds & DATE != 0
+                    && self.kinds & BLANK == 0
+                    && self.has_only(DATE | DECLARED_STRING | epoch_millis) =>
+            {
                 "date"
             }
             kinds if kinds & TEXT != 0 => {

@@ -1,5 +1,8 @@
 //! `freshdex import` and `freshdex export` against a `freshdex dev` cluster.
 
+mod random_indexes;
+mod restore;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader};
 use std::process::{Child, Command, Stdio};
