@@ -1,5 +1,13 @@
 //! Applies a [`SourceFilter`] to the top-level members of a source.
+//!
+//! Invariant: the output for a filter and a member never changes, because its size decides which later operations of a
+//! logged batch are refused. From semantics version 3, so does the work that is charged.
 
+mod matcher;
+
+use smallvec::SmallVec;
+
+use self::matcher::{MatchResult, Matcher};
 use crate::Result;
 use crate::json::{JsonValue, write_string};
 use crate::operation::SourceValue;
@@ -16,48 +24,43 @@ pub enum MemberSelection {
     Partial,
 }
 
+/// Receives the bytes that a filter has compared. An error ends the filter.
+pub type WorkMeter<'a> = &'a mut dyn FnMut(usize) -> Result<()>;
+
+/// What the patterns of a filter have matched of one path.
+#[derive(Default)]
+struct PathState<'a> {
+    is_included: bool,
+    includes: SmallVec<[Matcher<'a>; 2]>,
+    excludes: SmallVec<[Matcher<'a>; 2]>,
+    /// The bytes that were compared for the last key.
+    work_bytes: usize,
+}
+
 impl SourceFilter {
     /// Classifies the top-level member `name`.
     pub fn select_member(&self, name: &str) -> MemberSelection {
-        // A read calls this for many members, and most patterns differ from a name at their first byte.
-        let may_match = |pattern: &String| {
-            pattern.starts_with('*')
-                || pattern
-                    .bytes()
-                    .zip(name.bytes())
-                    .next()
-                    .is_none_or(|(left, right)| left == right)
-        };
-        if !self.is_disabled && !self.includes.iter().chain(&self.excludes).any(may_match) {
-            return if self.includes.is_empty() {
-                MemberSelection::Whole
-            } else {
-                MemberSelection::Excluded
-            };
+        self.match_member(name).get_selection()
+    }
+
+    /// Like [`Self::select_member`], for a name from a row.
+    pub fn select_metered_member(
+        &self,
+        name: &str,
+        meter: WorkMeter<'_>,
+    ) -> Result<MemberSelection> {
+        let state = self.match_member(name);
+        meter(state.work_bytes).map(|()| state.get_selection())
+    }
+
+    #[inline]
+    fn match_member(&self, name: &str) -> PathState<'_> {
+        if self.is_disabled {
+            return PathState::default();
         }
-        let can_match_below = |patterns: &[String]| {
-            patterns
-                .iter()
-                .any(|pattern| can_match_descendant(pattern, name))
-        };
-        if self.is_disabled
-            || self
-                .excludes
-                .iter()
-                .any(|pattern| matches_path_or_ancestor(pattern, name))
-        {
-            MemberSelection::Excluded
-        } else if self.is_included(name) {
-            if can_match_below(&self.excludes) {
-                MemberSelection::Partial
-            } else {
-                MemberSelection::Whole
-            }
-        } else if can_match_below(&self.includes) {
-            MemberSelection::Partial
-        } else {
-            MemberSelection::Excluded
-        }
+        let [includes, excludes] = [&self.includes, &self.excludes]
+            .map(|patterns| patterns.iter().map(|pattern| Matcher::new(pattern)));
+        PathState::match_key(self.includes.is_empty(), [includes, excludes], name, 0)
     }
 
     /// Appends `"name":value`, as far as the filter keeps it, to the open JSON object at the end of `output`.
@@ -69,16 +72,32 @@ impl SourceFilter {
         selection: MemberSelection,
         value: SourceValue<'_>,
     ) -> Result<()> {
+        self.write_metered_member(output, name, selection, value, &mut |_| Ok(()))
+    }
+
+    /// Like [`Self::write_member`]. It calls `meter` for each key that it matches.
+    pub fn write_metered_member(
+        &self,
+        output: &mut Vec<u8>,
+        name: &str,
+        selection: MemberSelection,
+        value: SourceValue<'_>,
+        meter: WorkMeter<'_>,
+    ) -> Result<()> {
         match (selection, value) {
             (MemberSelection::Excluded, _) => {}
             (MemberSelection::Partial, SourceValue::Json(json)) if json.starts_with(['{', '[']) => {
                 let mut value = JsonValue::parse_text(json)?;
-                if self.filter_value(name, &mut value) {
+                if (self.match_member(name)).filter_value(
+                    &mut name.to_owned(),
+                    &mut value,
+                    meter,
+                )? {
                     write_key(output, name);
                     value.write_json(output);
                 }
             }
-            (MemberSelection::Partial, _) if !self.is_included(name) => {}
+            (MemberSelection::Partial, _) if !self.match_member(name).is_included => {}
             (MemberSelection::Whole | MemberSelection::Partial, _) => {
                 write_key(output, name);
                 write_source_json(output, value);
@@ -86,34 +105,95 @@ impl SourceFilter {
         }
         Ok(())
     }
+}
 
-    fn is_included(&self, path: &str) -> bool {
-        self.includes.is_empty()
-            || self
-                .includes
-                .iter()
-                .any(|pattern| matches_path_or_ancestor(pattern, path))
+impl<'a> PathState<'a> {
+    /// Returns the state of `path` from that of its first `offset` bytes.
+    #[inline]
+    fn match_key(
+        is_included: bool,
+        [includes, excludes]: [impl Iterator<Item = Matcher<'a>>; 2],
+        path: &str,
+        offset: usize,
+    ) -> Self {
+        let mut state = Self::default();
+        for matcher in excludes {
+            match matcher.consume_path(path, offset, &mut state.work_bytes) {
+                MatchResult::Matched => return state,
+                MatchResult::Pending(matcher) => state.excludes.push(matcher),
+                MatchResult::Failed => {}
+            }
+        }
+        state.is_included = is_included;
+        for matcher in includes {
+            match matcher.consume_path(path, offset, &mut state.work_bytes) {
+                MatchResult::Matched => {
+                    state.is_included = true;
+                    state.includes.clear();
+                    break;
+                }
+                MatchResult::Pending(matcher) => state.includes.push(matcher),
+                MatchResult::Failed => {}
+            }
+        }
+        state
     }
 
-    /// Removes what the filter drops from `value`, and returns whether `value` is kept.
-    fn filter_value(&self, path: &str, value: &mut JsonValue<'_>) -> bool {
-        match (self.select_member(path), value) {
-            (MemberSelection::Whole, _) => true,
-            (MemberSelection::Excluded, _) => false,
+    #[inline]
+    fn get_selection(&self) -> MemberSelection {
+        match self.is_included {
+            true if self.excludes.is_empty() => MemberSelection::Whole,
+            false if self.includes.is_empty() => MemberSelection::Excluded,
+            _ => MemberSelection::Partial,
+        }
+    }
+
+    /// Appends `key` to `path`, and returns the state of that.
+    #[inline(never)]
+    fn enter_key(&self, path: &mut String, key: &str) -> Self {
+        let offset = path.len();
+        path.extend([".", key]);
+        let matchers = [&self.includes, &self.excludes].map(|matchers| matchers.iter().copied());
+        Self::match_key(self.is_included, matchers, path, offset)
+    }
+
+    /// Removes what the filter drops from `value`, which is at `path`, and returns whether `value` is kept.
+    fn filter_value(
+        &self,
+        path: &mut String,
+        value: &mut JsonValue<'_>,
+        meter: WorkMeter<'_>,
+    ) -> Result<bool> {
+        // Whether the last child is kept, or the first error.
+        let mut result = Ok(false);
+        let has_children = match (self.get_selection(), value) {
             (MemberSelection::Partial, JsonValue::Object(members)) => {
-                members
-                    .retain_mut(|(key, value)| self.filter_value(&format!("{path}.{key}"), value));
-                !members.is_empty() || self.is_included(path)
+                let path_length = path.len();
+                members.retain_mut(|(key, value)| {
+                    if result.is_ok() {
+                        let child = self.enter_key(path, key);
+                        result = meter(child.work_bytes)
+                            .and_then(|()| child.filter_value(path, value, meter));
+                        path.truncate(path_length);
+                    }
+                    result == Ok(true)
+                });
+                !members.is_empty()
             }
             (MemberSelection::Partial, JsonValue::Array(elements)) => {
-                // As in OpenSearch, an element that is left empty is dropped, and a member is not.
-                let is_empty = |value: &JsonValue<'_>| matches!(value, JsonValue::Object(members) if members.is_empty());
-                elements
-                    .retain_mut(|element| self.filter_value(path, element) && !is_empty(element));
-                !elements.is_empty() || self.is_included(path)
+                elements.retain_mut(|element| {
+                    if result.is_ok() {
+                        result = self.filter_value(path, element, meter);
+                    }
+                    // As in OpenSearch, an element that is left empty is dropped, and a member is not.
+                    result == Ok(true)
+                        && !matches!(element, JsonValue::Object(members) if members.is_empty())
+                });
+                !elements.is_empty()
             }
-            (MemberSelection::Partial, _) => self.is_included(path),
-        }
+            _ => false,
+        };
+        result.map(|_| has_children || self.is_included)
     }
 }
 
@@ -123,20 +203,6 @@ fn write_key(output: &mut Vec<u8>, name: &str) {
     }
     write_string(output, name);
     output.push(b':');
-}
-
-fn matches_path_or_ancestor(pattern: &str, path: &str) -> bool {
-    let mut ancestors = path.match_indices('.').map(|(index, _)| &path[..index]);
-    matches_wildcard(pattern, path) || ancestors.any(|ancestor| matches_wildcard(pattern, ancestor))
-}
-
-fn can_match_descendant(pattern: &str, path: &str) -> bool {
-    pattern
-        .strip_prefix(path)
-        .is_some_and(|suffix| suffix.starts_with('.'))
-        || pattern
-            .split_once('*')
-            .is_some_and(|(prefix, _)| path.starts_with(prefix))
 }
 
 /// Returns whether `pattern`, in which `*` matches any characters, matches all of `text`.

@@ -1,13 +1,18 @@
 //! Reads the documents of final hits and of key lookups. Field groups that the filter excludes are not read.
 
 use bytes::Bytes;
-use freshdex_core::operation::MemberName;
+use freshdex_core::operation::{MemberName, SourceValue};
 use freshdex_core::prefetch::{CACHE_LINE_BYTES, prefetch_line};
 use freshdex_core::search::{Document, SourceFilter};
 use freshdex_core::source_filter::MemberSelection;
 use freshdex_core::{Result, RowId};
 use freshdex_shard::{Row, RowReader, Snapshot};
 use smallvec::SmallVec;
+
+use crate::Budget;
+
+/// The time to parse a member that a filter keeps in part.
+const PARSE_NANOS_PER_BYTE: u64 = 9;
 
 /// The initial capacity of the source buffer per row, which holds a typical listing.
 const SOURCE_CAPACITY_BYTES: usize = 1024;
@@ -20,11 +25,12 @@ pub fn fetch_documents(
     snapshot: &Snapshot,
     row_ids: &[RowId],
     source_filter: &SourceFilter,
+    budget: &Budget<'_>,
 ) -> Result<Vec<Document>> {
     if row_ids.is_empty() {
         return Ok(Vec::new());
     }
-    DocumentReader::new(snapshot, source_filter).read_documents(row_ids)
+    DocumentReader::new(snapshot, source_filter).read_documents(row_ids, budget)
 }
 
 /// Returns the document of each key, or `None` for a key that does not exist.
@@ -32,12 +38,15 @@ pub fn get_documents(
     snapshot: &Snapshot,
     keys: &[String],
     source_filter: &SourceFilter,
+    budget: &Budget<'_>,
 ) -> Result<Vec<Option<Document>>> {
     keys.iter().for_each(|key| snapshot.prefetch_key(key));
     let reader = DocumentReader::new(snapshot, source_filter);
     let row_ids: SmallVec<[_; 8]> = keys.iter().map(|key| reader.rows.find_row(key)).collect();
     let existing_row_ids: SmallVec<[_; 8]> = row_ids.iter().flatten().copied().collect();
-    let mut documents = reader.read_documents(&existing_row_ids)?.into_iter();
+    let mut documents = reader
+        .read_documents(&existing_row_ids, budget)?
+        .into_iter();
     Ok(row_ids
         .iter()
         .map(|row_id| row_id.and_then(|_| documents.next()))
@@ -66,21 +75,30 @@ impl<'a> DocumentReader<'a> {
         }
     }
 
-    fn write_source(&self, row: &Row<'_>, json: &mut Vec<u8>) -> Result<()> {
+    fn write_source(&self, row: &Row<'_>, json: &mut Vec<u8>, budget: &Budget<'_>) -> Result<()> {
+        // A compared byte takes about a nanosecond.
+        let meter = &mut |work_bytes| budget.charge_work(work_bytes as u64);
         json.push(b'{');
         for &(member_name, value) in row.members {
             let (name, selection) = match member_name {
                 MemberName::Mapped(member_id) => self.rows.select_member(member_id),
-                MemberName::Unmapped(name) => (name, self.source_filter.select_member(name)),
+                MemberName::Unmapped(name) => {
+                    (name, self.source_filter.select_metered_member(name, meter)?)
+                }
             };
+            if let (MemberSelection::Partial, SourceValue::Json(text)) = (selection, value) {
+                let work_nanos = text.len() as u64 * PARSE_NANOS_PER_BYTE;
+                budget.reserve_work(work_nanos)?;
+                budget.charge_work(work_nanos)?;
+            }
             self.source_filter
-                .write_member(json, name, selection, value)?;
+                .write_metered_member(json, name, selection, value, meter)?;
         }
         json.push(b'}');
         Ok(())
     }
 
-    fn read_documents(&self, row_ids: &[RowId]) -> Result<Vec<Document>> {
+    fn read_documents(&self, row_ids: &[RowId], budget: &Budget<'_>) -> Result<Vec<Document>> {
         let has_source = !self.source_filter.is_disabled;
         let reserved_row_count = if has_source {
             row_ids.len().min(MAX_RESERVED_ROW_COUNT)
@@ -96,7 +114,7 @@ impl<'a> DocumentReader<'a> {
         let mut end_offsets = SmallVec::<[usize; 32]>::new();
         self.rows.visit_rows(row_ids, |row| {
             if has_source {
-                self.write_source(&row, &mut json)?;
+                self.write_source(&row, &mut json, budget)?;
             }
             end_offsets.push(json.len());
             documents.push(Document {

@@ -16,7 +16,12 @@ use super::ActionMetadata;
 use super::batch::SourceError;
 use super::script::InlineScript;
 use crate::error::ApiError;
+use crate::limits::check_limit;
 use crate::search::apply_source_option;
+
+/// Apply matches each wildcard pattern against each key of the row, and has no deadline.
+const MAX_WILDCARD_PATTERN_COUNT: usize = 64;
+const MAX_WILDCARD_PATTERN_BYTES: usize = 4096;
 
 /// The members of an update body other than its patch.
 #[derive(Default)]
@@ -52,6 +57,9 @@ pub(super) fn encode_update(
     encode_operation(output, OperationKind::Update, condition, key, |encoder| {
         options.read_body(schema, semantics, source, encoder)?;
         options.validate_combination(condition)?;
+        if let Some(filter) = &options.source_filter {
+            check_wildcard_patterns(filter).map_err(|error| SourceError::Item(error.into()))?;
+        }
         if let Some(reader) = options
             .upsert_reader
             .as_mut()
@@ -81,6 +89,22 @@ pub(super) fn encode_update(
         extension.append_to(output, operation_offset);
     }
     Ok(())
+}
+
+fn check_wildcard_patterns(filter: &SourceFilter) -> Result<(), Error> {
+    let patterns =
+        (filter.includes.iter().chain(&filter.excludes)).filter(|pattern| pattern.contains('*'));
+    let size_bytes = patterns.clone().map(String::len).sum();
+    check_limit(
+        "wildcard patterns in the [_source] of an update",
+        patterns.count(),
+        MAX_WILDCARD_PATTERN_COUNT,
+    )?;
+    check_limit(
+        "bytes of wildcard patterns in the [_source] of an update",
+        size_bytes,
+        MAX_WILDCARD_PATTERN_BYTES,
+    )
 }
 
 #[inline(never)]

@@ -202,3 +202,19 @@ async fn invalid_entry_of_msearch_or_mget_fails_alone() {
         .expect_json(200);
     assert_eq!(list_failures(&response["docs"]), json!([true, true, false]));
 }
+
+#[tokio::test]
+async fn update_with_too_many_wildcard_patterns_is_not_logged() {
+    let server = TestServer::start().await;
+    for patterns in [vec!["*a".to_owned(); 65], vec!["*a".repeat(500); 5]] {
+        let body = json!({"doc": {}, "_source": patterns}).to_string();
+        let response = server.send_request("POST /shop/_update/1", body).await;
+        assert!(
+            response
+                .expect_json(400)
+                .to_string()
+                .contains("wildcard patterns")
+        );
+    }
+    assert!(server.lock_state().batches.is_empty());
+}

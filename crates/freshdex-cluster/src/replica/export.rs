@@ -9,7 +9,7 @@ use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::search::SourceFilter;
 use freshdex_core::service::IndexId;
 use freshdex_core::{Error, FieldId, Result, ShardId, Timestamp};
-use freshdex_query::fetch_documents;
+use freshdex_query::{Budget, fetch_documents};
 use freshdex_runtime::{Pool, contain_panic};
 use freshdex_shard::Snapshot;
 use serde::{Deserialize, Serialize};
@@ -139,7 +139,12 @@ fn read_page(snapshot: &Snapshot, cursor: ExportCursor) -> Result<ExportPage> {
                 deletes.push(delete);
             }
         }
-        for document in fetch_documents(snapshot, &fetched_ids, &SourceFilter::default())? {
+        for document in fetch_documents(
+            snapshot,
+            &fetched_ids,
+            &SourceFilter::default(),
+            &Budget::unlimited(),
+        )? {
             size_bytes += size_of_val(&document) + document.key.len() + document.source_json.len();
             documents.push(document);
         }

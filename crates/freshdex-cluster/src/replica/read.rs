@@ -135,7 +135,7 @@ impl ReplicaHost {
 }
 
 impl PinnedRead {
-    /// Returns how many rows the read fetches, which the time slice does not interrupt.
+    /// Returns how many rows the read fetches, which the time slice interrupts only in a source filter.
     fn count_rows(&self) -> usize {
         match &self.read {
             ShardRead::Get { keys, .. } => keys.iter().map(|(_, keys)| keys.len()).sum(),
@@ -266,7 +266,7 @@ impl PinnedRead {
         let fetch_rows = |snapshot, row_ids: &[RowId], filter: &SourceFilter| {
             check_sources(
                 filter,
-                fetch_documents(snapshot, row_ids, filter)?
+                fetch_documents(snapshot, row_ids, filter, budget)?
                     .into_iter()
                     .map(Some)
                     .collect(),
@@ -276,7 +276,7 @@ impl PinnedRead {
             ShardRead::Get { keys, filter } => snapshots
                 .zip(keys)
                 .map(|(snapshot, (_, keys))| {
-                    check_sources(filter, get_documents(snapshot, keys, filter)?)
+                    check_sources(filter, get_documents(snapshot, keys, filter, budget)?)
                 })
                 .collect::<Result<_>>()
                 .map(ReadReply::Documents),

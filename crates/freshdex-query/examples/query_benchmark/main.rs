@@ -164,7 +164,7 @@ fn main() {
     if is_selected("get") {
         let create_keys = || [catalog.format_id(generator.sample_key())];
         let samples = measure_samples(&arguments, create_keys, |keys| {
-            get_documents(&snapshot, keys, &source_filter)
+            get_documents(&snapshot, keys, &source_filter, &Budget::unlimited())
         });
         println!("{:<30} {}", "get", format_samples(&samples));
     }
@@ -176,7 +176,7 @@ fn main() {
                 .collect::<Vec<_>>()
         };
         let samples = measure_samples(&arguments, create_rows, |row_ids| {
-            fetch_documents(&snapshot, row_ids, &source_filter)
+            fetch_documents(&snapshot, row_ids, &source_filter, &Budget::unlimited())
         });
         println!("{:<30} {}", "fetch_20", format_samples(&samples));
     }
@@ -197,7 +197,7 @@ fn main() {
                 .take(8)
                 .map(|hit| hit.row_id)
                 .collect();
-            fetch_documents(&snapshot, &row_ids, &source_filter)
+            fetch_documents(&snapshot, &row_ids, &source_filter, &Budget::unlimited())
         };
         let samples = measure_samples(
             &arguments,

@@ -126,10 +126,15 @@ fn list_rows(shards: &[ShardView]) -> impl Iterator<Item = ShardRow<'_>> {
 fn check_documents(ShardView { snapshot, table }: &ShardView, key_count: u32) {
     assert_eq!(snapshot.get_row_count() as usize, table.rows.len());
     let keys: Vec<_> = (0..key_count).map(|index| format!("key-{index}")).collect();
-    for (key, document) in keys
-        .iter()
-        .zip(get_documents(snapshot, &keys, &SourceFilter::default()).unwrap())
-    {
+    for (key, document) in keys.iter().zip(
+        get_documents(
+            snapshot,
+            &keys,
+            &SourceFilter::default(),
+            &Budget::unlimited(),
+        )
+        .unwrap(),
+    ) {
         let actual = document.map(|document| {
             let mut source: Value = serde_json::from_slice(&document.source_json).unwrap();
             // A vector's components are stored as `f32`, so `2.0` may come back as `2`.
@@ -438,6 +443,7 @@ pub fn check_search(shards: &[ShardView], request: &SearchRequest) -> MergedResu
                 &shards[hit.shard_id as usize].snapshot,
                 &[hit.row_id],
                 &key_filter,
+                &Budget::unlimited(),
             )
             .unwrap();
             assert_that(

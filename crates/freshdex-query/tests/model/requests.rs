@@ -239,10 +239,15 @@ fn invalid_requests_fail_with_message_that_names_the_cause() {
         );
     }
     assert!(
-        fetch_documents(&snapshot, &[2], &SourceFilter::default())
-            .unwrap_err()
-            .message
-            .contains("row_id 2")
+        fetch_documents(
+            &snapshot,
+            &[2],
+            &SourceFilter::default(),
+            &Budget::unlimited()
+        )
+        .unwrap_err()
+        .message
+        .contains("row_id 2")
     );
 }
 
@@ -260,12 +265,30 @@ fn get_documents_applies_source_filter_to_mapped_and_unmapped_members() {
         &snapshot,
         &["key-0".into(), "absent".into()],
         &source_filter,
+        &Budget::unlimited(),
     )
     .unwrap();
     let [Some(document), None] = &documents[..] else {
         panic!("unexpected documents {documents:?}")
     };
     assert_eq!(document.source_json, r#"{"size":{"width":2},"extra":1}"#);
+}
+
+#[test]
+fn source_filter_within_a_large_member_obeys_the_deadline() {
+    let document = json!({"details": {"price": 1, "history": vec![1; 100_000]}});
+    let snapshot = create_harness([document]).get_view(Role::Owner).snapshot;
+    let source_filter = SourceFilter {
+        includes: vec!["details.price".into()],
+        ..SourceFilter::default()
+    };
+    let result = get_documents(
+        &snapshot,
+        &["key-0".into()],
+        &source_filter,
+        &Budget::new(&|| true),
+    );
+    assert_eq!(result.unwrap_err().kind, ErrorKind::DeadlineExceeded);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use freshdex_core::document::{MAX_DOCUMENT_BYTES, read_document};
 use freshdex_core::json::{JsonReader, decode_text};
 use freshdex_core::operation::{
     Extension, MemberDecoder, MemberName, MembersEncoder, Operation, OperationKind,
-    OperationResult, OperationStatus, ResultDetail, SourceValue,
+    OperationResult, OperationStatus, ResultDetail, SemanticsVersion, SourceValue,
 };
 use freshdex_core::search::SourceFilter;
 use freshdex_core::{Error, Result, Schema};
@@ -41,6 +41,7 @@ struct CurrentRow<'a, 'view> {
     stored: StoredRow<'a, 'view>,
     delta: Delta<'a>,
     state: KeyState,
+    semantics: SemanticsVersion,
     /// The bytes that were processed, other than those of the groups.
     work_bytes: usize,
 }
@@ -155,6 +156,7 @@ impl ShardWriter {
             stored,
             delta: Delta::decode_payload(delta_payload, arena)?,
             state,
+            semantics: item.operation.semantics,
             work_bytes: delta_payload.len(),
         })
     }
@@ -198,7 +200,11 @@ impl<'a> CurrentRow<'a, '_> {
 
     fn read_source(&mut self, filter: &SourceFilter) -> Result<String> {
         let members = self.stored.read_merged_members(&self.delta)?;
-        let source_json = write_source(self.get_schema(), &members, filter)?;
+        let mut filter_bytes = 0;
+        let source_json = write_source(self.get_schema(), &members, filter, &mut filter_bytes)?;
+        if self.semantics >= SemanticsVersion::V3 {
+            self.work_bytes += filter_bytes;
+        }
         self.work_bytes += source_json.len();
         Ok(source_json)
     }
@@ -271,7 +277,12 @@ impl<'a> CurrentRow<'a, '_> {
             .members
             .get_upsert_document()
             .collect::<Result<_>>()?;
-        let document = write_source(self.get_schema(), &members, &SourceFilter::default())?;
+        let document = write_source(
+            self.get_schema(),
+            &members,
+            &SourceFilter::default(),
+            &mut 0,
+        )?;
         let metadata = RowMetadata {
             key: operation.key,
             document_version: None,
@@ -305,14 +316,20 @@ fn write_source(
     schema: &Schema,
     members: &[SourceMember<'_>],
     filter: &SourceFilter,
+    work_bytes: &mut usize,
 ) -> Result<String> {
+    let meter = &mut |added_bytes| {
+        *work_bytes += added_bytes;
+        Ok(())
+    };
     let mut json = vec![b'{'];
     for &(name, value) in members {
         let name = match name {
             MemberName::Mapped(member_id) => &schema.members[usize::from(member_id)].name,
             MemberName::Unmapped(name) => name,
         };
-        filter.write_member(&mut json, name, filter.select_member(name), value)?;
+        let selection = filter.select_metered_member(name, meter)?;
+        filter.write_metered_member(&mut json, name, selection, value, meter)?;
     }
     json.push(b'}');
     String::from_utf8(json)
