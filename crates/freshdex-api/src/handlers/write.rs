@@ -1,4 +1,6 @@
 //! `_bulk`, and the single-document writes.
+//!
+//! Invariants: a bulk sends at most one batch to an index. Once it has sent one, no error fails the other batches' items.
 
 use std::borrow::Cow;
 use std::pin::Pin;
@@ -67,11 +69,21 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
         let indexes;
         (bulk, indexes) = parse_bulk(request, lookup, bulk, &body).await?;
         let item_count = bulk.get_item_count();
-        let mut commits = Vec::with_capacity(indexes.len());
-        for (batch, index) in bulk.batches[results.len()..].iter_mut().zip(indexes) {
-            let batch_bytes = body.len() * batch.get_item_count() / item_count;
-            commits.push(commit_batch(request, lookup, index, batch, batch_bytes));
+        let batches = &mut bulk.batches[results.len()..];
+        let preparations = (batches.iter_mut().zip(indexes))
+            .map(|(batch, index)| prepare_index(api, lookup, index, batch));
+        let mut indexes = join_all(preparations).await;
+        // The next parse may group the items differently, so none is committed before it.
+        if let Some(outdated) = indexes.iter().find(|index| is_outdated(index)).cloned()
+            && lookup.start_repetition()
+        {
+            let prepared = indexes.iter_mut().filter(|index| index.is_ok());
+            prepared.for_each(|index| index.clone_from(&outdated));
         }
+        let commits = batches.iter_mut().zip(indexes).map(async |(batch, index)| {
+            let batch_bytes = body.len() * batch.get_item_count() / item_count;
+            send_batch(request, &index?, batch, batch_bytes).await
+        });
         results.extend(join_all(commits).await);
         if !results.iter().any(is_outdated) || !lookup.start_repetition() {
             break;
@@ -92,7 +104,7 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
     ))
 }
 
-fn is_outdated(result: &BatchResult) -> bool {
+fn is_outdated<T>(result: &Result<T, ApiError>) -> bool {
     result.as_ref().is_err_and(ApiError::is_outdated_definition)
 }
 
@@ -119,7 +131,16 @@ async fn parse_bulk(
         let next_name;
         (next_name, bulk) = api.body_reader.run_sized_work(size_bytes, parse).await?;
         let Some(name) = next_name else { break };
-        let index = lookup.resolve_index(api, Some(&name), Access::Write).await;
+        let mut index = lookup.resolve_index(api, Some(&name), Access::Write).await;
+        if let Ok(Index { definition, .. }) = &index
+            && bulk.has_kept_batch(&definition.name)
+        {
+            let reason = format!(
+                "alias [{name}] has moved to index [{}] after the other items of that index were sent",
+                definition.name
+            );
+            index = Err(Error::unavailable(reason).into());
+        }
         if let Ok(index) = &index
             && bulk.batches.is_empty()
         {
@@ -230,7 +251,11 @@ async fn prepare_index(
     let name = batch.get_index_name();
     match index {
         Ok(index) => {
-            if lookup.may_be_cached() && (batch.has_invalid_items() || !documents.is_empty()) {
+            let needs_confirmation = match documents.is_empty() {
+                true => batch.has_invalid_items(),
+                false => lookup.may_be_cached(),
+            };
+            if needs_confirmation {
                 api.service.confirm_index(&index).await?;
             }
             if documents.is_empty() {
@@ -255,16 +280,23 @@ pub async fn commit_batch(
     batch: &mut Batch,
     body_bytes: usize,
 ) -> BatchResult {
+    let index = prepare_index(request.api, lookup, index, batch).await?;
+    send_batch(request, &index, batch, body_bytes).await
+}
+
+/// `index` is the result of [`prepare_index`].
+async fn send_batch(
+    request: &Request<'_>,
+    index: &Index,
+    batch: &mut Batch,
+    body_bytes: usize,
+) -> BatchResult {
     let api = request.api;
-    let index = &prepare_index(api, lookup, index, batch).await?;
     let shards = batch.take_operations();
     let operation_count = shards
         .iter()
         .map(|shard| u64::from(shard.operation_count))
         .sum();
-    if batch.has_invalid_items() {
-        api.service.confirm_index(index).await?;
-    }
     if operation_count == 0 {
         return Ok(Vec::new());
     }

@@ -3,7 +3,7 @@
 //! Invalid data or an unsupported feature fails only its item, and leaves no bytes behind. A malformed request, which
 //! OpenSearch refuses too, fails as a whole.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -11,6 +11,7 @@ use freshdex_core::document::{
     check_document_size, encode_unchecked_document, read_versioned_document,
 };
 use freshdex_core::json::{JsonError, JsonReader};
+use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::{
     Condition, OperationKind, SemanticsVersion, encode_operation, set_semantics_version,
 };
@@ -22,6 +23,12 @@ use super::update::encode_update;
 use super::{Action, ActionMetadata};
 use crate::error::ApiError;
 use crate::limits::MAX_KEY_BYTES;
+
+/// Accepts every document, so that only the syntax of an update is checked where its index is missing.
+static EMPTY_DEFINITION: LazyLock<IndexDefinition> = LazyLock::new(|| {
+    parse_index_definition("empty", br#"{"mappings":{"dynamic":false}}"#)
+        .expect("the body is valid")
+});
 
 /// One item, with what its response needs after the request body is dropped.
 pub(super) struct Item {
@@ -58,8 +65,10 @@ pub struct Batch {
     buffers: Vec<ShardBuffer>,
     buffer_capacity_bytes: usize,
     pub new_fields: NewFields,
-    /// Whether an item would write a document to an index that was not found.
+    /// Whether an item would leave a document or an external version in an index that was not found.
     pub needs_index: bool,
+    /// Unset once a part of the request may have been applied. A malformed source then fails only its item.
+    pub(super) may_refuse_request: bool,
 }
 
 pub(super) enum SourceError {
@@ -100,6 +109,7 @@ impl Batch {
             shard_positions: Vec::new(),
             new_fields: NewFields::default(),
             needs_index: false,
+            may_refuse_request: true,
             buffers: vec![ShardBuffer::default(); shard_count],
             buffer_capacity_bytes: body_bytes / shard_count.min(item_count).max(1) * 5 / 4 + 128,
         }
@@ -152,8 +162,10 @@ impl Batch {
         }
         let (shard_id, error) = match self.push_operation(metadata, condition, key_start, source) {
             Ok(shard_id) => (shard_id, None),
-            Err(SourceError::Item(error)) => (0, Some(Box::new(error))),
-            Err(SourceError::Request(error)) => return Err(error),
+            Err(SourceError::Request(error)) if self.may_refuse_request => return Err(error),
+            Err(SourceError::Item(error) | SourceError::Request(error)) => {
+                (0, Some(Box::new(error)))
+            }
         };
         self.items.push(Item {
             action: metadata.action,
@@ -174,8 +186,16 @@ impl Batch {
         source: Result<&str, Error>,
     ) -> Result<ShardId, SourceError> {
         let (definition, semantics) = match (&self.target, &metadata.error) {
-            (_, Some(error)) | (Target::Unresolved { error, .. }, _) => {
-                self.needs_index |= metadata.error.is_none() && metadata.action != Action::Delete;
+            (_, Some(error)) => return Err(SourceError::Item(ApiError::clone(error))),
+            (Target::Unresolved { error, .. }, None) => {
+                self.needs_index |= metadata.action != Action::Delete
+                    || matches!(
+                        condition,
+                        Condition::External(_) | Condition::ExternalOrEqual(_)
+                    );
+                if let (Action::Update, Ok(source)) = (metadata.action, source) {
+                    check_update_syntax(metadata, condition, source)?;
+                }
                 return Err(SourceError::Item(ApiError::clone(error)));
             }
             (Target::Index(definition, semantics), None) => (definition, *semantics),
@@ -233,6 +253,27 @@ impl Batch {
             }
         }
         shards
+    }
+}
+
+#[cold]
+fn check_update_syntax(
+    metadata: &ActionMetadata<'_>,
+    condition: Condition,
+    source: &str,
+) -> Result<(), SourceError> {
+    let (schema, semantics) = (&EMPTY_DEFINITION.schema, SemanticsVersion::CURRENT);
+    match encode_update(
+        &mut Vec::new(),
+        schema,
+        semantics,
+        metadata,
+        condition,
+        "key",
+        source,
+    ) {
+        Err(SourceError::Item(_)) => Ok(()),
+        result => result,
     }
 }
 

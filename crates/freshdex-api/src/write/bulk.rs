@@ -80,10 +80,17 @@ impl Bulk {
         };
         let expected_item_count =
             (expected_bytes / TYPICAL_ITEM_BYTES + 1).min(MAX_BULK_ITEM_COUNT);
-        let batch = Batch::new(target, expected_bytes, expected_item_count);
+        let mut batch = Batch::new(target, expected_bytes, expected_item_count);
+        batch.may_refuse_request = self.kept_batch_count == 0;
         self.batch_indexes.insert(index_name, self.batches.len());
         self.batches.push(batch);
         true
+    }
+
+    /// Returns whether a batch that [`Self::restart_parse`] has kept is for `index_name`.
+    pub fn has_kept_batch(&self, index_name: &str) -> bool {
+        let kept_batches = &self.batches[..self.kept_batch_count];
+        kept_batches.iter().any(|batch| batch.writes_to(index_name))
     }
 
     /// Drops the batches whose position fails `is_kept`, so that their items are parsed again.
@@ -146,11 +153,13 @@ impl Bulk {
             let index_name = (metadata.index_name.as_deref().or(default_name))
                 .ok_or_else(|| ApiError::failed_validation("[_index] is missing"))?;
             let Some(&batch_index) = self.batch_indexes.get(index_name) else {
-                check_limit(
-                    "indexes in one bulk",
-                    self.batches.len() + 1,
-                    MAX_BULK_INDEX_COUNT,
-                )?;
+                if self.kept_batch_count == 0 {
+                    check_limit(
+                        "indexes in one bulk",
+                        self.batches.len() + 1,
+                        MAX_BULK_INDEX_COUNT,
+                    )?;
+                }
                 check_limit("bytes in an index name", index_name.len(), MAX_NAME_BYTES)?;
                 self.position = item_position;
                 return Ok(Some(index_name.to_owned()));
