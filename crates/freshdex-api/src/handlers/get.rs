@@ -7,9 +7,11 @@ use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::search::{Document, SourceFilter};
 use freshdex_core::service::Index;
-use freshdex_core::{ErrorKind, IndexDefinition};
+use freshdex_core::{Error, ErrorKind, IndexDefinition};
+use futures::future::join_all;
 use http::StatusCode;
 
+use super::lookup::confirm_error;
 use super::{IndexLookup, Request};
 use crate::budget::SourceQuota;
 use crate::dispatch::Api;
@@ -105,7 +107,14 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
         false => entries[0].filter.as_ref().unwrap_or(&url_filter).clone(),
     };
     let mut quota = SourceQuota::new(&api.response_budget, entries.len())?;
-    let results = fetch_entries(api, &mut entries, &shared_filter, &mut quota).await?;
+    let mut lookup = IndexLookup::default();
+    let results = loop {
+        match fetch_entries(api, lookup, &mut entries, &shared_filter, &mut quota).await {
+            // An alias may have moved to an index that was read already, so all entries are read again.
+            Err(error) if error.is_outdated_definition() && lookup.start_repetition() => {}
+            results => break results?,
+        }
+    };
     let size_bytes = results
         .iter()
         .map(|result| estimate_size(result.as_ref().ok().and_then(Option::as_ref)))
@@ -197,53 +206,69 @@ async fn fetch_documents(
 /// An entry that names an alias gets the name of its index.
 async fn fetch_entries(
     api: &Api,
+    lookup: IndexLookup,
     entries: &mut [Entry],
     filter: &SourceFilter,
     quota: &mut SourceQuota<'_>,
 ) -> Result<Vec<EntryResult>, ApiError> {
-    let mut positions_by_index = BTreeMap::<&str, Vec<usize>>::new();
+    let mut positions_by_name = BTreeMap::<&str, Vec<usize>>::new();
     let mut results = vec![Ok(None); entries.len()];
     for (position, entry) in entries.iter().enumerate() {
         if let Some(error) = &entry.error {
             results[position] = Err(error.clone());
             continue;
         }
-        positions_by_index
+        positions_by_name
             .entry(&entry.index_name)
             .or_default()
             .push(position);
     }
-    let mut used_bytes = 0;
-    let mut definitions = Vec::new();
-    for (index_name, positions) in positions_by_index {
-        let keys: Vec<_> = positions
-            .iter()
-            .map(|&position| entries[position].key.as_str())
-            .collect();
-        let mut lookup = IndexLookup::default();
-        let index_results: Vec<EntryResult> = loop {
-            let index = match lookup.find_index(api, Some(index_name)).await {
-                Err(error) if error.is_permanent() => break vec![Err(error); keys.len()],
-                result => result?,
-            };
-            match fetch_documents(api, &index, &keys, filter, quota, &mut used_bytes).await {
-                Ok(documents) => {
-                    definitions.extend(
-                        positions
-                            .iter()
-                            .map(|&position| (position, index.definition.clone())),
-                    );
-                    break documents.into_iter().map(Ok).collect();
-                }
-                Err(error) => lookup.check_failure(api, &index, error).await?,
+    let lookups = positions_by_name
+        .keys()
+        .map(|name| lookup.find_index(api, Some(name)));
+    let indexes = join_all(lookups).await;
+    let mut groups = BTreeMap::<String, (Index, Vec<usize>)>::new();
+    for (index, positions) in indexes.into_iter().zip(positions_by_name.into_values()) {
+        let index = match index {
+            Err(error) if error.is_permanent() => {
+                positions
+                    .into_iter()
+                    .for_each(|position| results[position] = Err(error.clone()));
+                continue;
             }
+            result => result?,
         };
-        for (position, result) in positions.into_iter().zip(index_results) {
-            results[position] = result;
+        let name = &index.definition.name;
+        let (group_index, group_positions) = groups
+            .entry(name.clone())
+            .or_insert_with(|| (index.clone(), Vec::new()));
+        // The read confirms only the definition that it is given, with that one's aliases.
+        if (group_index.id, group_index.definition.version) != (index.id, index.definition.version)
+        {
+            return Err(Error::outdated_definition(name).into());
+        }
+        group_positions.extend(positions);
+    }
+    let mut used_bytes = 0;
+    for (index, positions) in groups.values() {
+        let keys = Vec::from_iter(
+            positions
+                .iter()
+                .map(|&position| entries[position].key.as_str()),
+        );
+        let documents =
+            match fetch_documents(api, index, &keys, filter, quota, &mut used_bytes).await {
+                Ok(documents) => documents,
+                Err(error) => return Err(confirm_error(api, index, error).await),
+            };
+        for (&position, document) in positions.iter().zip(documents) {
+            results[position] = Ok(document);
         }
     }
-    for (position, definition) in definitions {
-        entries[position].definition = Some(definition);
+    for (index, positions) in groups.into_values() {
+        for position in positions {
+            entries[position].definition = Some(index.definition.clone());
+        }
     }
     Ok(results)
 }
