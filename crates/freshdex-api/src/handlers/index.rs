@@ -1,6 +1,6 @@
 //! Creates, describes, maintains and deletes indexes.
 
-use freshdex_core::catalog::CatalogChange;
+use freshdex_core::catalog::{AliasAction, AliasOperation, CatalogChange};
 use freshdex_core::json::decode_text;
 use freshdex_core::mapping::{
     DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, SettingsError, SettingsUpdate,
@@ -99,12 +99,24 @@ pub async fn delete_indexes(request: &mut Request<'_>) -> Result<Response, ApiEr
             "[{name}] is an alias; name its indexes instead"
         )));
     }
-    for index in indexes {
-        request
-            .api
-            .service
-            .delete_index(&index.definition.name)
-            .await?;
+    let service = &request.api.service;
+    match &indexes[..] {
+        [] => {}
+        [index] => service.delete_index(&index.definition.name).await?,
+        // One change of the catalog deletes all of them or none.
+        _ => {
+            let action = AliasAction {
+                indexes: indexes
+                    .iter()
+                    .map(|index| index.definition.name.clone())
+                    .collect(),
+                aliases: Vec::new(),
+                operation: AliasOperation::RemoveIndex,
+            };
+            service
+                .change_catalog(CatalogChange::UpdateAliases(vec![action]))
+                .await?
+        }
     }
     Ok(create_json_response(&json!({"acknowledged": true})))
 }
@@ -180,17 +192,15 @@ pub async fn update_mapping(request: &mut Request<'_>) -> Result<Response, ApiEr
         return Err(ApiError::missing_body());
     }
     let indexes = request.list_indexes().await?;
-    // The coordinator merges again, because a mapping may change meanwhile.
+    // The coordinator merges again, because a mapping may change meanwhile. It also gets the unchanged indexes, whose
+    // mapping other nodes may not use yet.
     let validate = move || {
         let mappings_json = decode_text(&body)?.to_owned();
         let mut index_names = Vec::new();
         for Index { definition, .. } in indexes {
             let merged = definition.merge_mappings(&mappings_json);
-            if merged.map_err(|error| ApiError::with_type("mapper_parsing_exception", error))?
-                != *definition
-            {
-                index_names.push(definition.name.clone());
-            }
+            merged.map_err(|error| ApiError::with_type("mapper_parsing_exception", error))?;
+            index_names.push(definition.name.clone());
         }
         Ok(
             (!index_names.is_empty()).then_some(CatalogChange::MergeMappings {
@@ -221,11 +231,19 @@ pub async fn update_settings(request: &mut Request<'_>) -> Result<Response, ApiE
             .apply_update(&index.definition)
             .map_err(convert_settings_error)?;
     }
-    for index in &indexes {
-        let service = &request.api.service;
-        service
-            .update_settings(&index.definition.name, &update)
-            .await?;
+    for (position, index) in indexes.iter().enumerate() {
+        let name = &index.definition.name;
+        let result = request.api.service.update_settings(name, &update).await;
+        match result {
+            Ok(_) => {}
+            Err(error) if position == 0 => return Err(error.into()),
+            // A concurrent deletion counts as having followed the update.
+            Err(error) if error.kind == ErrorKind::IndexNotFound => {}
+            Err(error) => {
+                let effect = format!("the {position} indexes before [{name}] were changed");
+                return Err(error.into_partial_failure(&effect).into());
+            }
+        }
     }
     Ok(create_json_response(&json!({"acknowledged": true})))
 }
