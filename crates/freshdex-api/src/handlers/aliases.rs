@@ -1,6 +1,6 @@
 //! Reads and changes aliases.
 
-use freshdex_core::catalog::{Alias, AliasAction, AliasOperation, CatalogChange};
+use freshdex_core::catalog::{Alias, AliasAction, AliasOperation, CatalogChange, is_selected};
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::service::Index;
@@ -45,11 +45,7 @@ pub(super) fn list_matches<'a>(
     patterns: &[&str],
 ) -> impl Iterator<Item = (&'a String, &'a Alias)> {
     let aliases = index.definition.aliases.iter();
-    aliases.filter(|(name, _)| {
-        patterns
-            .iter()
-            .any(|pattern| matches_wildcard(pattern, name))
-    })
+    aliases.filter(|(name, _)| is_selected(patterns, |pattern| matches_wildcard(pattern, name)))
 }
 
 pub async fn get_aliases(request: &mut Request<'_>) -> Result<Response, ApiError> {
@@ -64,6 +60,7 @@ pub async fn get_aliases(request: &mut Request<'_>) -> Result<Response, ApiError
     }
     let is_missing = |name: &&str| {
         !name.contains('*')
+            && !name.starts_with('-')
             && indexes
                 .iter()
                 .all(|index| !index.definition.aliases.contains_key(*name))

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use freshdex_core::Error;
-
+use freshdex_core::catalog::{is_selected, list_required_patterns};
 use freshdex_core::service::{ClusterStatus, Health, NodeState};
 use freshdex_core::source_filter::matches_wildcard;
 use http::StatusCode;
@@ -15,8 +15,8 @@ use serde_json::json;
 use serde_json::value::RawValue;
 use tokio::time::{sleep, timeout};
 
-use super::Request;
 use super::active_shards::{ActiveShards, count_active_replicas, parse_deadline};
+use super::{Request, matches_index};
 use crate::error::ApiError;
 use crate::metrics::{Report, format_prometheus};
 use crate::response::{JSON_CONTENT_TYPE, Response, create_json_response, create_response};
@@ -75,11 +75,7 @@ pub async fn get_health(request: &Request<'_>) -> Result<Response, ApiError> {
     let required_shards = ActiveShards::from_parameters(parameters)?;
     let waits_for_recoveries = parameters.get_flag("wait_for_no_initializing_shards")?;
     let deadline = parse_deadline(request, DEFAULT_HEALTH_TIMEOUT)?;
-    let index_patterns = request
-        .route
-        .index_name
-        .as_deref()
-        .filter(|name| *name != "_all");
+    let index_patterns = request.parse_index_patterns()?;
     let has_shard_condition =
         required_shards.is_some() || waits_for_recoveries || index_patterns.is_some();
     let has_condition =
@@ -92,15 +88,13 @@ pub async fn get_health(request: &Request<'_>) -> Result<Response, ApiError> {
         // A node outside the cluster lists no nodes, and knows nothing about shards.
         !status.nodes.is_empty()
             && required_shards.is_none_or(|required| required.is_satisfied_by(shards))
-            && index_patterns.is_none_or(|patterns| has_named_indexes(status, patterns))
             && !(waits_for_recoveries && is_recovering)
     };
     loop {
-        let status = fetch_status(request)
-            .await
-            .map(|status| select_indexes(status, index_patterns));
-        let is_satisfied = status.as_ref().is_ok_and(|status| {
-            required_health.is_none_or(|health| status.health >= health)
+        let status = fetch_index_status(request, index_patterns.as_deref()).await;
+        let is_satisfied = status.as_ref().is_ok_and(|(status, has_named_indexes)| {
+            *has_named_indexes
+                && required_health.is_none_or(|health| status.health >= health)
                 && required_node_counts
                     .as_ref()
                     .is_none_or(|counts| counts.contains(&status.nodes.len()))
@@ -108,7 +102,7 @@ pub async fn get_health(request: &Request<'_>) -> Result<Response, ApiError> {
         });
         let is_timed_out = Instant::now() >= deadline;
         if is_satisfied || is_timed_out || !has_condition {
-            return Ok(create_health_response(&status?, !is_satisfied));
+            return Ok(create_health_response(&status?.0, !is_satisfied));
         }
         sleep(HEALTH_POLL_INTERVAL).await;
     }
@@ -156,29 +150,46 @@ async fn fetch_status(request: &Request<'_>) -> freshdex_core::Result<ClusterSta
         .map_err(create_error)?
 }
 
-/// Returns whether each of `patterns` that has no wildcard names an existing index.
-fn has_named_indexes(status: &ClusterStatus, patterns: &str) -> bool {
-    let mut names = patterns.split(',').filter(|pattern| !pattern.contains('*'));
-    names.all(|name| status.shards.iter().any(|shard| shard.index == name))
-}
-
-/// Restricts `status` to the indexes that match `patterns`. While a named index is missing, the health is red.
-fn select_indexes(mut status: ClusterStatus, patterns: Option<&str>) -> ClusterStatus {
-    if let Some(patterns) = patterns {
-        status.shards.retain(|shard| {
-            patterns
-                .split(',')
-                .any(|pattern| matches_wildcard(pattern, &shard.index))
-        });
-        let lowest_health = status.shards.iter().map(|shard| shard.health).min();
-        let is_known = !status.nodes.is_empty() && has_named_indexes(&status, patterns);
-        status.health = if is_known {
-            lowest_health.unwrap_or(Health::Green)
-        } else {
-            Health::Red
-        };
-    }
+/// Returns the status of the indexes that `patterns` select, and whether each pattern without a wildcard names one.
+/// While one does not, the health is red.
+async fn fetch_index_status(
+    request: &Request<'_>,
+    patterns: Option<&[&str]>,
+) -> freshdex_core::Result<(ClusterStatus, bool)> {
+    let mut status = fetch_status(request).await?;
+    let Some(patterns) = patterns else {
+        return Ok((status, true));
+    };
+    let is_index_name = |name: &&str| status.shards.iter().any(|shard| shard.index == *name);
+    let indexes = match status.nodes.is_empty() || patterns.iter().all(is_index_name) {
+        true => Vec::new(),
+        false => request.api.service.list_indexes().await?,
+    };
+    let indexes = BTreeMap::from_iter(
+        indexes
+            .iter()
+            .map(|index| (index.definition.name.as_str(), index)),
+    );
+    let is_match = |pattern: &str, name: &str| match indexes.get(name) {
+        Some(index) => matches_index(pattern, index),
+        None => matches_wildcard(pattern, name),
+    };
+    let has_named_indexes = list_required_patterns(patterns).all(|pattern| {
+        pattern.contains('*')
+            || status
+                .shards
+                .iter()
+                .any(|shard| is_match(pattern, &shard.index))
+    });
     status
+        .shards
+        .retain(|shard| is_selected(patterns, |pattern| is_match(pattern, &shard.index)));
+    let lowest_health = status.shards.iter().map(|shard| shard.health).min();
+    status.health = match has_named_indexes && !status.nodes.is_empty() {
+        true => lowest_health.unwrap_or(Health::Green),
+        false => Health::Red,
+    };
+    Ok((status, has_named_indexes))
 }
 
 /// Parses `3`, `>=3`, `<3`, `ge(3)` and the like.

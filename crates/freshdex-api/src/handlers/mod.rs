@@ -19,7 +19,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use freshdex_core::Error;
-use freshdex_core::catalog::CatalogChange;
+use freshdex_core::catalog::{CatalogChange, is_selected, list_required_patterns};
 use freshdex_core::mapping::validate_index_name;
 use freshdex_core::service::Index;
 use freshdex_core::source_filter::matches_wildcard;
@@ -152,6 +152,16 @@ fn parse_index_name(name: Option<&str>) -> Result<&str, ApiError> {
     Ok(name)
 }
 
+/// Returns whether `pattern` matches the name or an alias of `index`.
+fn matches_index(pattern: &str, index: &Index) -> bool {
+    let mut names = index
+        .definition
+        .aliases
+        .keys()
+        .chain([&index.definition.name]);
+    names.any(|name| matches_wildcard(pattern, name))
+}
+
 impl<'a> Request<'a> {
     /// Returns the request as which a change by query commits a batch.
     pub fn for_batch(api: &'a Api, parameters: Parameters, class: &'a mut RequestClass) -> Self {
@@ -187,43 +197,37 @@ impl<'a> Request<'a> {
         Ok(create_json_response(&json!({"acknowledged": true})))
     }
 
-    /// Returns the indexes that the path names, by a comma-separated list of names, aliases and patterns, or all of them.
-    async fn list_indexes(&self) -> Result<Vec<Index>, ApiError> {
-        let expression = self
+    /// Returns the names, aliases, patterns and exclusions of the path, or `None` for all indexes.
+    fn parse_index_patterns(&self) -> Result<Option<Vec<&str>>, ApiError> {
+        let Some(expression) = self
             .route
             .index_name
             .as_deref()
             .filter(|name| *name != "_all")
-            .unwrap_or("*");
+        else {
+            return Ok(None);
+        };
+        let patterns = Vec::from_iter(expression.split(','));
+        check_limit("index names", patterns.len(), MAX_PATTERN_COUNT)?;
+        Ok(Some(patterns))
+    }
+
+    /// Returns the indexes that the path selects, by name.
+    async fn list_indexes(&self) -> Result<Vec<Index>, ApiError> {
+        let patterns = self.parse_index_patterns()?.unwrap_or_else(|| vec!["*"]);
         let ignores_missing = self.parameters.get_flag("ignore_unavailable")?;
-        let mut indexes = Vec::new();
-        check_limit(
-            "index names",
-            expression.split(',').count(),
-            MAX_PATTERN_COUNT,
-        )?;
-        let all_indexes = self.api.service.list_indexes().await?;
-        for pattern in expression.split(',') {
-            let is_match = |index: &&Index| {
-                let mut names = index
-                    .definition
-                    .aliases
-                    .keys()
-                    .chain([&index.definition.name]);
-                names.any(|name| matches_wildcard(pattern, name))
-            };
-            let mut matches = all_indexes.iter().filter(is_match).cloned().peekable();
+        let mut indexes = self.api.service.list_indexes().await?;
+        for pattern in list_required_patterns(&patterns) {
             let may_be_absent = match pattern.contains('*') {
                 true => self.parameters.find_flag("allow_no_indices")? != Some(false),
                 false => ignores_missing,
             };
-            if matches.peek().is_none() && !may_be_absent {
+            if !may_be_absent && !indexes.iter().any(|index| matches_index(pattern, index)) {
                 return Err(Error::index_not_found(&format!("{pattern:.300}")).into());
             }
-            indexes.extend(matches);
         }
+        indexes.retain(|index| is_selected(&patterns, |pattern| matches_index(pattern, index)));
         indexes.sort_by(|left, right| left.definition.name.cmp(&right.definition.name));
-        indexes.dedup_by_key(|index| index.id);
         Ok(indexes)
     }
 }

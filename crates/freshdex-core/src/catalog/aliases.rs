@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::{is_selected, list_required_patterns};
 use crate::json::JsonValue;
 use crate::mapping::{create_unsupported_error, validate_index_name};
 use crate::service::Index;
@@ -149,8 +150,18 @@ impl AliasTable {
                     }
                 }
                 AliasOperation::Remove { must_exist } => {
-                    for pattern in &action.aliases {
-                        let removed_count = table.remove_aliases(self, &index_names, pattern);
+                    let aliases = index_names.iter().flat_map(|name| self.0[*name].keys());
+                    let mut selected = BTreeSet::from_iter(aliases.map(String::as_str));
+                    selected.retain(|name| {
+                        is_selected(&action.aliases, |pattern| matches_name(pattern, name))
+                    });
+                    for (position, pattern) in action.aliases.iter().enumerate() {
+                        if position > 0 && pattern.starts_with('-') {
+                            continue;
+                        }
+                        let is_removed =
+                            |name: &str| matches_name(pattern, name) && selected.contains(name);
+                        let removed_count = table.remove_aliases(self, &index_names, is_removed);
                         change_count += removed_count;
                         match (removed_count, must_exist) {
                             (0, Some(true)) => return Err(create_absent_error(pattern)),
@@ -168,18 +179,18 @@ impl AliasTable {
         Ok(table)
     }
 
-    /// Removes the aliases of `previous` that match `pattern`, and returns their number.
+    /// Removes the aliases of `previous` that pass `is_removed`, and returns their number.
     fn remove_aliases(
         &mut self,
         previous: &Self,
         index_names: &BTreeSet<&String>,
-        pattern: &str,
+        is_removed: impl Fn(&str) -> bool,
     ) -> usize {
         let mut removed_count = 0;
         for &index_name in index_names {
             for name in previous.0[index_name]
                 .keys()
-                .filter(|name| matches_name(pattern, name))
+                .filter(|name| is_removed(name))
             {
                 removed_count += 1;
                 self.0
@@ -192,24 +203,26 @@ impl AliasTable {
 
     /// Returns the names of the indexes that the `patterns` of an action select.
     pub fn match_indexes(&self, patterns: &[String]) -> Result<BTreeSet<&String>> {
-        let mut names = BTreeSet::new();
-        for pattern in patterns {
+        for pattern in list_required_patterns(patterns) {
             if self.0.values().any(|aliases| aliases.contains_key(pattern)) {
                 return Err(Error::invalid_request(format!(
                     "[{pattern}] is an alias; name its indexes instead"
                 )));
             }
-            let mut matches = self
-                .0
-                .keys()
-                .filter(|name| matches_name(pattern, name))
-                .peekable();
-            matches
-                .peek()
-                .ok_or_else(|| Error::index_not_found(pattern))?;
-            names.extend(matches);
+            if !self.0.keys().any(|name| matches_name(pattern, name)) {
+                return Err(Error::index_not_found(pattern));
+            }
         }
-        Ok(names)
+        let has_name =
+            |name: &&String| is_selected(patterns, |pattern| matches_name(pattern, name));
+        let names = BTreeSet::from_iter(self.0.keys().filter(has_name));
+        match names.is_empty() {
+            true => Err(Error::index_not_found(&format!(
+                "{:.300}",
+                patterns.join(",")
+            ))),
+            false => Ok(names),
+        }
     }
 
     pub fn check_invariants(&self) -> Result<()> {

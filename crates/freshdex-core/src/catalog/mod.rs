@@ -1,12 +1,14 @@
 //! The changes of mappings, aliases and templates. The coordinator applies each atomically.
 
 mod aliases;
+mod patterns;
 mod templates;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::aliases::parse_aliases;
 pub use self::aliases::{Access, Alias, AliasAction, AliasOperation, AliasTable, resolve_name};
+pub use self::patterns::{is_selected, list_required_patterns};
 pub use self::templates::{IndexTemplate, TemplateKind, Templates};
 use crate::mapping::NewField;
 
