@@ -172,6 +172,17 @@ def list_alias_requests() -> Iterator[Request]:
     paths = ["/live/_mapping", "/shop-*/_alias", "/_alias/l*", "/shop-2/_alias/old", "/_alias/live,absent"]
     for path in [*paths, "/live?filter_path=*.aliases", "/_cat/aliases/old?format=json"]:
         yield Request("GET", path)
+    yield Request("PUT", "/shop-*,-shop-2/_mapping?ignore_unavailable=true", {"properties": {"first": LONG}})
+    for names in ["shop-*", "shop-*,-shop-2", "shop-*,-shop-*,shop-2", "shop-*,-ol*", "shop-*,-absent"]:
+        for query in ["", "?ignore_unavailable=true"]:
+            yield Request("GET", f"/{names}/_mapping{query}")
+    yield Request("GET", "/shop-1,-shop-1/_mapping")
+    yield Request("PUT", "/shop-*,-shop-1/_alias/only-a")
+    yield Request("PUT", "/shop-*/_alias/only-b")
+    yield Request("GET", "/shop-*/_alias/only-*,-only-b")
+    yield Request("DELETE", "/shop-*/_alias/only-*,-only-a")
+    yield Request("GET", "/shop-*/_alias")
+    yield Request("GET", "/_cluster/health/old?filter_path=status,active_primary_shards")
     for path in ["/live", "/_alias/live", "/shop-2/_alias/old"]:
         yield Request("HEAD", path)
     for _ in range(2):
@@ -198,6 +209,12 @@ def list_index_template_requests() -> Iterator[Request]:
         "PUT", "/_template/invalid", {"index_patterns": "x", "mappings": {"properties": {"a": {"type": "x"}}}}
     )
     yield Request("DELETE", "/log-deleted/_doc/1")
+    for version_type in ["external", "external_gte"]:
+        path = f"/log-{version_type}/_doc/1?version_type={version_type}"
+        yield Request("DELETE", f"{path}&version=10")
+        yield Request("PUT", f"{path}&version=5", {"a": 1})
+    yield Request("POST", "/log-malformed/_bulk", [{"update": {"_id": 1}}, {"doc": {}, "unknown": 1}])
+    yield Request("HEAD", "/log-malformed")
     yield Request("PUT", "/log-a1/_doc/1", {"b": 1})
     yield index_rows("log-b1", [{"b": 1}])
     yield create_index("log-c1", {"properties": {"a": TEXT}})

@@ -218,11 +218,11 @@ impl Worker {
             self.server.api.metrics.record_traffic(traffic);
             match outcome {
                 Some(Ok(true)) => {}
-                Some(Ok(false)) if has_unread_input => break,
+                Some(Ok(false)) if is_last => break,
                 _ => return,
             }
         }
-        // Closing with unread input resets the connection, and a client that is still sending would miss the refusal.
+        // Closing with unread input, such as a pipelined request, resets the connection and discards the unsent response.
         let discard_timeout = if self.is_closing.get() {
             SHUTDOWN_DISCARD_TIMEOUT
         } else {

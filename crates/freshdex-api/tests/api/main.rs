@@ -3,6 +3,7 @@
 mod access;
 mod admin;
 mod connection;
+mod disconnects;
 mod fuzz;
 mod get;
 mod harness;
@@ -15,4 +16,5 @@ mod query;
 mod response_budget;
 mod search;
 mod settings;
+mod several_indexes;
 mod write;

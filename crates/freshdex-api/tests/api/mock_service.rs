@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use freshdex_core::catalog::CatalogChange;
+use freshdex_core::catalog::{Access, AliasOperation, CatalogChange, Templates, resolve_name};
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::export::{Export, ExportCursor, ExportId, ExportPage};
 use freshdex_core::mapping::SettingsUpdate;
@@ -22,8 +22,13 @@ use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, Schema, Timestamp
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock};
 
+type CallHook = Box<dyn FnMut(&mut State) + Send>;
+
 #[derive(Default)]
 pub struct State {
+    /// Runs before each lookup of a name, read by key, write, deletion of an index and change of the catalog.
+    pub call_hook: Option<CallHook>,
+    pub templates: Arc<Templates>,
     /// What the cached lookup returns instead of the current index.
     pub outdated_index: Option<Index>,
     /// The index whose writes fail the admission check.
@@ -35,8 +40,9 @@ pub struct State {
     pub write_threads: Vec<std::thread::ThreadId>,
     pub searches: Vec<SearchRequest>,
     pub get_filters: Vec<SourceFilter>,
+    pub get_keys: Vec<Vec<String>>,
     pub admin_calls: Vec<String>,
-    /// Returned by writes, reads and the cluster status.
+    /// Returned by writes, reads, changes of indexes and the cluster status.
     pub error: Option<Error>,
     /// The results of keys that are not `Updated`.
     pub statuses: BTreeMap<&'static str, OperationStatus>,
@@ -116,6 +122,14 @@ fn format_members(schema: &Schema, members: MemberDecoder<'_>) -> String {
 }
 
 impl MockService {
+    fn run_call_hook(&self) {
+        let mut state = self.state.lock();
+        if let Some(mut hook) = state.call_hook.take() {
+            hook(&mut state);
+            state.call_hook = Some(hook);
+        }
+    }
+
     fn check_error(&self) -> Result<()> {
         self.state.lock().error.clone().map_or(Ok(()), Err)
     }
@@ -151,7 +165,20 @@ impl Service for MockService {
         Ok(index)
     }
 
+    async fn get_templates(&self) -> Result<Arc<Templates>> {
+        Ok(self.state.lock().templates.clone())
+    }
+
     async fn change_catalog(&self, change: CatalogChange) -> Result<()> {
+        self.run_call_hook();
+        self.check_error()?;
+        if let CatalogChange::UpdateAliases(actions) = &change
+            && let [action] = &actions[..]
+            && action.operation == AliasOperation::RemoveIndex
+        {
+            let indexes = &mut self.state.lock().indexes;
+            indexes.retain(|name, _| !action.indexes.contains(name));
+        }
         let CatalogChange::AddNewFields {
             index_id,
             documents,
@@ -172,6 +199,8 @@ impl Service for MockService {
     }
 
     async fn delete_index(&self, index_name: &str) -> Result<()> {
+        self.run_call_hook();
+        self.check_error()?;
         self.state
             .lock()
             .indexes
@@ -197,6 +226,19 @@ impl Service for MockService {
         }
     }
 
+    async fn resolve_index(
+        &self,
+        name: &str,
+        access: Access,
+        may_be_cached: bool,
+    ) -> Result<Index> {
+        self.run_call_hook();
+        if may_be_cached && let Ok(index) = self.find_cached_index(name).await {
+            return Ok(index);
+        }
+        resolve_name(self.state.lock().indexes.values(), name, access).cloned()
+    }
+
     async fn list_indexes(&self) -> Result<Vec<Index>> {
         Ok(self.state.lock().indexes.values().cloned().collect())
     }
@@ -217,6 +259,7 @@ impl Service for MockService {
         index: &Index,
         shards: Vec<ShardOperations>,
     ) -> Result<Vec<Vec<OperationResult>>> {
+        self.run_call_hook();
         self.write_started.notify_one();
         drop(self.pause_lock.read().await);
         self.check_definition(index)?;
@@ -261,6 +304,7 @@ impl Service for MockService {
         keys: Vec<String>,
         filter: SourceFilter,
     ) -> Result<Vec<Option<Document>>> {
+        self.run_call_hook();
         self.check_definition(index)?;
         assert!(keys != ["panic"], "injected fault");
         self.check_error()?;
@@ -276,6 +320,7 @@ impl Service for MockService {
                 .sum(),
         )?;
         self.state.lock().get_filters.push(filter);
+        self.state.lock().get_keys.push(keys);
         Ok(documents)
     }
 
@@ -303,6 +348,8 @@ impl Service for MockService {
     async fn close_export(&self, _: ExportId) {}
 
     async fn update_settings(&self, index_name: &str, update: &SettingsUpdate) -> Result<Index> {
+        self.run_call_hook();
+        self.check_error()?;
         let mut index = self.find_index(index_name).await?;
         index.definition = Arc::new(update.apply_update(&index.definition)?);
         let indexes = &mut self.state.lock().indexes;
