@@ -10,8 +10,9 @@ export PGHOST=127.0.0.1 PGPORT=${PGPORT:-54329} PGUSER=postgres PGPASSWORD=examp
 export PG_HOST=$PGHOST PG_PORT=$PGPORT PG_USER=$PGUSER PG_PASSWORD=$PGPASSWORD
 export REDIS_HOST=127.0.0.1 REDIS_PORT=${REDIS_PORT:-63799}
 export ELASTICSEARCH=false OPENSEARCH=true ELASTICSEARCH_URL=$url CHECKPOINT_PATH=$directory
-# Only the streaming bulk helper repeats a request after a 429.
-export ELASTICSEARCH_STREAMING_BULK=true ELASTICSEARCH_MAX_RETRIES=10
+# See docs/connectors.md.
+export ELASTICSEARCH_STREAMING_BULK=true ELASTICSEARCH_RAISE_ON_ERROR=false ELASTICSEARCH_MAX_RETRIES=1000000
+export ELASTICSEARCH_MAX_BACKOFF=30 ELASTICSEARCH_TIMEOUT=60
 
 stop_processes() {
   ((${#process_ids[@]} == 0)) || kill "${process_ids[@]}" || true
@@ -68,6 +69,7 @@ wait_for_count 500 '{"match": {"title": "run"}}'
 
 run_sql "UPDATE listing SET stock = 0 WHERE id <= 10"
 wait_for_count 10 '{"term": {"stock": 0}}'
+run_sql "INSERT INTO listing VALUES (2000, 1, 'Cap', 'hats', 9, 1, '{}'); DELETE FROM listing WHERE id = 2000"
 run_sql "DELETE FROM listing WHERE id > 900"
 wait_for_count 900 '{"match_all": {}}'
 run_sql "INSERT INTO listing VALUES (1001, 1, 'Rain jacket', 'jackets', 80, 2, '{\"color\": \"Dark Green\"}')"

@@ -1,0 +1,80 @@
+"""Runs examples/postgresql_sync through a proxy that refuses bulks and items with 429.
+
+FRESHDEX_BINARY names the binary. pgsync, PostgreSQL's programs, redis-server and curl are on PATH.
+"""
+
+import itertools
+import json
+import os
+import socket
+import subprocess
+import threading
+import unittest
+from contextlib import closing
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+
+from servers import REPOSITORY_ROOT, Connection, run_freshdex
+
+REFUSAL = {"status": 429, "error": {"type": "rejected_execution_exception", "reason": "overloaded"}}
+
+
+class RefusingProxy(HTTPServer):
+    """Of three bulks, refuses the first as a whole and each item of the second, and forwards the third."""
+
+    def __init__(self, node_url: str) -> None:
+        super().__init__(("127.0.0.1", 0), ProxyHandler)
+        self.node_url = node_url
+        self.phases = itertools.cycle(["request", "items", "forward"])
+
+    def create_response(self, method: str, path: str, body: bytes) -> tuple[int, bytes]:
+        phase = next(self.phases) if "/_bulk" in path else "forward"
+        if phase == "request":
+            return 429, json.dumps(REFUSAL).encode()
+        if phase == "items":
+            names = [next(iter(json.loads(line))) for line in body.splitlines()]
+            items = [{name: REFUSAL} for name in names if name in ("index", "delete")]
+            return 200, json.dumps({"errors": True, "items": items}).encode()
+        with closing(Connection(self.node_url)) as connection:
+            return connection.exchange_bytes(method, path, body or None)
+
+
+class ProxyHandler(BaseHTTPRequestHandler):
+    server: RefusingProxy
+
+    def forward_request(self) -> None:
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        status, response = self.server.create_response(self.command, self.path, body)
+        self.send_response_only(status)
+        self.send_header("Content-Type", "application/json")
+        self.end_headers()
+        self.wfile.write(response)
+
+    do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward_request
+
+
+def find_free_ports() -> tuple[str, str]:
+    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
+        return str(first.getsockname()[1]), str(second.getsockname()[1])
+
+
+class PgsyncTest(unittest.TestCase):
+    def test_example_follows_every_change_despite_refusals(self) -> None:
+        with run_freshdex(Path(os.environ["FRESHDEX_BINARY"])) as nodes, RefusingProxy(nodes[0].url) as proxy:
+            threading.Thread(target=proxy.serve_forever).start()
+            postgresql_port, redis_port = find_free_ports()
+            environment = os.environ | {
+                "FRESHDEX_URL": f"http://127.0.0.1:{proxy.server_port}",
+                "PGPORT": postgresql_port,
+                "REDIS_PORT": redis_port,
+                "ELASTICSEARCH_HTTP_COMPRESS": "false",
+            }
+            try:
+                result = subprocess.run([REPOSITORY_ROOT / "examples/postgresql_sync/run.sh"], env=environment)
+            finally:
+                proxy.shutdown()
+            self.assertEqual(result.returncode, 0)
+
+
+if __name__ == "__main__":
+    unittest.main()
