@@ -1,0 +1,14 @@
+# A partitioned pandas data set got wrong ids
+
+**Found by** the operator tester. Six rows in two partitions imported as three, under the ids of other rows, with exit code 0.
+
+**Cause.** pandas stores consecutive ids only as a range in the metadata, and pyarrow copies the range of the whole frame to every
+partition. Import ignored `stop` and numbered each file from `start`.
+
+**Fix.** A range counts only if its length is the file's row count. Otherwise the ids are not in the files at all, so import refuses to use
+that field as the id and says how to write it. If another field is the id, the member is omitted with a warning. Generated ids were
+rejected: a second import would duplicate every product.
+
+A table that pyarrow has sorted without changing its length cannot be detected. pandas reads the same ids from it.
+
+**Test.** `range_index_of_another_length_gives_no_ids`. **Cost.** None.

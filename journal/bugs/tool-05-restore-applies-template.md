@@ -1,0 +1,9 @@
+# A restore took a template's alias, fields and settings
+
+**Found by** the operator tester. The restored index joined the production alias, whose reads then failed, and a shorter `gc_deletes` revived a deleted row.
+
+**Cause.** The restore sent a plain `PUT /{index}`, which merges the matching templates.
+
+**Fix.** It sends `restore=true`, which applies none. Overriding the template in the body cannot work: no value removes an alias or a field.
+
+**Test.** `restore_takes_nothing_from_a_matching_template`. **Cost.** See [the entry on existing definitions](tool-02-existing-definitions.md).
