@@ -6,12 +6,14 @@ use std::fmt;
 use freshdex_core::service::Index;
 use freshdex_core::{Error, Result, ShardId};
 use freshdex_shard::FileReference;
-use freshdex_wal::{LogContent, Store, read_log};
+use freshdex_wal::{
+    LogContent, Store, list_unreplayed_segments, read_log, report_unreplayed_segments,
+};
 
 use crate::catalog::{ClusterIdentity, DurableState, IndexState, LEASE_PATH, ShardKey, load_state};
 use crate::commit::record::decode_log;
 use crate::config::SUPPORTED_CLUSTER_VERSIONS;
-use crate::replica::log_check::{LogRequirements, ReplicaPosition};
+use crate::replica::log_check::{LogRequirements, ReplicaPosition, check_repair_marker};
 use crate::replica::storage::files::verify_stored_file;
 use crate::replica::storage::manifest::{Manifest, ManifestObject};
 
@@ -123,6 +125,15 @@ impl IndexInspector {
                 read_log(&self.store, &directory, manifest.replay_point, end_epoch).await?;
             if !content.has_later_epoch {
                 requirements.verify_log(key, ReplicaPosition::from_manifest(manifest), &content)?;
+                check_repair_marker(&content)?;
+                let objects = self.store.list_objects(&directory).await;
+                let paths = list_unreplayed_segments(
+                    &self.store,
+                    &directory,
+                    &objects,
+                    &manifest.epoch_ends,
+                );
+                report_unreplayed_segments(&paths.await?)?;
                 return format_log(&content);
             }
             end_epoch += 1;

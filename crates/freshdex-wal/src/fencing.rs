@@ -81,16 +81,16 @@ async fn create_seal(
     }
 }
 
-/// Returns the paths of the segments before `replay_point`, except seals. It must come from a committed manifest.
-pub async fn list_obsolete_segments(
-    store: &Store,
-    directory: &str,
+/// Returns the paths of the segments among `objects` before `replay_point`, except seals. It must come from a committed
+/// manifest.
+pub fn list_obsolete_segments(
+    objects: Vec<(String, u64)>,
     replay_point: LogPosition,
 ) -> Vec<String> {
     let is_obsolete = |(path, size_bytes): &(String, u64)| {
         !is_seal_size(*size_bytes)
             && LogPosition::parse_path(path).is_some_and(|position| position < replay_point)
     };
-    let objects = store.list_objects(directory).await.into_iter();
+    let objects = objects.into_iter();
     objects.filter(is_obsolete).map(|(path, _)| path).collect()
 }

@@ -9,12 +9,17 @@
 pub mod envelope;
 mod fencing;
 mod reader;
+mod repair;
 mod segment;
 pub mod store;
 mod writer;
 
 pub use fencing::list_obsolete_segments;
 pub use reader::{EpochContent, LogContent, read_last_records, read_log};
+pub use repair::{
+    EpochEnds, count_lost_segments, create_repair_marker, is_repair_marker,
+    list_unreplayed_segments, report_unreplayed_segments,
+};
 pub use segment::{Epoch, LogPosition, is_seal_size};
 pub use store::{Store, Versioned};
 pub use writer::{SegmentUpload, UploadOutcome, Urgency, WalWriter};

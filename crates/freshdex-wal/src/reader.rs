@@ -12,6 +12,7 @@ use bytes::Bytes;
 use freshdex_core::{Error, Result};
 use futures::{StreamExt, stream};
 
+use crate::repair::find_repair_marker;
 use crate::segment::{Epoch, LogPosition, Segment, decode_segment, is_seal_size};
 use crate::store::Store;
 
@@ -22,6 +23,8 @@ pub struct LogContent {
     pub epochs: Vec<EpochContent>,
     /// The log has objects of an epoch after those that were read.
     pub has_later_epoch: bool,
+    /// The path of the repair marker, which forbids sealing the log.
+    pub repair_marker: Option<String>,
 }
 
 /// The contiguous segments of one epoch.
@@ -57,7 +60,8 @@ pub async fn read_log(
     start: LogPosition,
     end_epoch: Epoch,
 ) -> Result<LogContent> {
-    let mut sizes = list_segments(store, directory, start).await;
+    let objects = list_log_objects(store, directory, start).await;
+    let mut sizes = parse_segments(&objects, start);
     let later_sizes = sizes.split_off(&LogPosition::start_of_epoch(end_epoch));
     let is_seal = |position| sizes.get(&position).is_some_and(|size| is_seal_size(*size));
     // A claimant writes several seals in a row, of which only the first matters.
@@ -75,6 +79,7 @@ pub async fn read_log(
     Ok(LogContent {
         epochs,
         has_later_epoch: !later_sizes.is_empty(),
+        repair_marker: find_repair_marker(&objects),
     })
 }
 
@@ -148,17 +153,32 @@ pub async fn read_last_records(
 }
 
 /// Returns the size of each object from `start` on.
-async fn list_segments(
+pub(crate) async fn list_segments(
     store: &Store,
     directory: &str,
     start: LogPosition,
 ) -> BTreeMap<LogPosition, u64> {
+    parse_segments(&list_log_objects(store, directory, start).await, start)
+}
+
+pub(crate) async fn list_log_objects(
+    store: &Store,
+    directory: &str,
+    start: LogPosition,
+) -> Vec<(String, u64)> {
     // The offset is exclusive, and a path sorts after each of its prefixes.
     let mut offset = start.to_path(directory);
     offset.pop();
-    let objects = store.list_objects_after(directory, &offset).await;
-    (objects.into_iter())
-        .filter_map(|(path, size_bytes)| Some((LogPosition::parse_path(&path)?, size_bytes)))
+    store.list_objects_after(directory, &offset).await
+}
+
+/// Returns the size of each segment and seal among `objects`, from `start` on.
+pub(crate) fn parse_segments(
+    objects: &[(String, u64)],
+    start: LogPosition,
+) -> BTreeMap<LogPosition, u64> {
+    (objects.iter())
+        .filter_map(|(path, size_bytes)| Some((LogPosition::parse_path(path)?, *size_bytes)))
         .filter(|(position, _)| *position >= start)
         .collect()
 }

@@ -106,14 +106,12 @@ async fn former_owner_stays_fenced_after_garbage_collection() {
     replay_log(&store, 2).await;
     let object_count = store.list_objects("wal").await.len();
     let paths = list_obsolete_segments(
-        &store,
-        "wal",
+        store.list_objects("wal").await,
         LogPosition {
             epoch: 2,
             sequence: 0,
         },
-    )
-    .await;
+    );
     store.delete_objects(&paths).await;
     assert_eq!(store.list_objects("wal").await.len(), object_count - 1);
     assert_eq!(

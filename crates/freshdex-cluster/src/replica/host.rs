@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use freshdex_core::{Error, Result};
-use freshdex_runtime::Runtime;
+use freshdex_runtime::{Runtime, Time};
 use freshdex_shard::Priority;
 use freshdex_wal::Store;
 use parking_lot::Mutex;
@@ -48,6 +48,8 @@ pub(crate) struct ReplicaHost {
     pub(super) apply_retry_lock: Mutex<()>,
     /// Makes the scrubbers of all replicas share one rate.
     pub(super) scrub_lock: tokio::sync::Mutex<()>,
+    /// Makes the garbage collectors of all idle replicas share one rate.
+    pub(super) last_idle_collection_time: Mutex<Time>,
     pub(super) event_sink: EventSink<AddressedEvent>,
 }
 
@@ -78,6 +80,7 @@ impl ReplicaHost {
             apply_markers: Mutex::default(),
             apply_retry_lock: Mutex::default(),
             scrub_lock: tokio::sync::Mutex::default(),
+            last_idle_collection_time: Mutex::default(),
             event_sink,
         }
     }

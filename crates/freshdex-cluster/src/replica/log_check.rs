@@ -8,7 +8,10 @@ use std::sync::{Arc, Weak};
 
 use freshdex_core::service::IndexId;
 use freshdex_core::{Error, Result, Timestamp};
-use freshdex_wal::{LogContent, LogPosition, Store, read_last_records};
+use freshdex_wal::{
+    Epoch, LogContent, LogPosition, Store, create_repair_marker, is_repair_marker,
+    read_last_records,
+};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -155,6 +158,48 @@ impl LogRequirements {
         }
         Ok(())
     }
+}
+
+/// Fails while the log has a repair marker.
+pub(crate) fn check_repair_marker(content: &LogContent) -> Result<()> {
+    match &content.repair_marker {
+        Some(path) => Err(describe_repair("the log has lost segments", path)),
+        None => Ok(()),
+    }
+}
+
+fn describe_repair(loss: &str, marker_path: &str) -> Error {
+    Error::unavailable(format!(
+        "{loss}; put back all lost WAL segments of the shard, and then delete {marker_path}"
+    ))
+}
+
+/// Stores a repair marker as the claimant of `epoch`, and returns `loss` with the instructions for the repair.
+pub(super) async fn start_repair(
+    store: &Store,
+    key: ShardKey,
+    start: LogPosition,
+    epoch: Epoch,
+    loss: Error,
+) -> Error {
+    let marker_path = create_repair_marker(store, &key.to_wal_directory(), start, epoch).await;
+    describe_repair(&loss.message, &marker_path)
+}
+
+/// Gives the shard a second object, so that the loss of its manifest differs from that of its whole directory. A
+/// claimant of a later epoch creates seals, which serve as well.
+pub(super) async fn create_directory_marker(store: &Store, key: ShardKey, epoch: Epoch) {
+    if epoch == LogPosition::START.epoch {
+        let path = format!("{}/created", key.to_directory());
+        store.put_object(&path, "created".into()).await;
+    }
+}
+
+/// Returns whether the shard has had an owner, and has lost all of its objects.
+pub(super) async fn is_directory_lost(store: &Store, index: &IndexState, key: ShardKey) -> bool {
+    index.shards[key.shard_id as usize].has_manifest
+        && (store.list_objects(&key.to_directory()).await.iter())
+            .all(|(path, _)| is_repair_marker(path))
 }
 
 /// Lets a node's concurrent takeovers in one index share a read, whose cost grows with the shard count.

@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
-use freshdex_core::Result;
+use freshdex_core::{Error, ErrorKind, Result};
 use freshdex_runtime::Executor;
 use freshdex_shard::ShardWriter;
 use freshdex_wal::store::RequestClass;
-use freshdex_wal::{Epoch, Versioned, read_log};
+use freshdex_wal::{Epoch, LogPosition, Versioned, count_lost_segments, read_log};
 use futures::FutureExt;
 
 use super::engine::Engine;
-use super::log_check::{LogRequirements, ReplicaPosition};
+use super::log_check::{
+    LogRequirements, ReplicaPosition, check_repair_marker, create_directory_marker,
+    is_directory_lost, start_repair,
+};
 use super::storage::manifest::{Manifest, ManifestObject};
 use super::storage::{CachedManifest, ReplicaStorage};
 use super::{EventSender, ReplicaEvent};
@@ -79,7 +82,8 @@ pub(super) async fn open_standby(events: &EventSender) -> Result<OpenStorage> {
 
 /// Fences every earlier owner and reads their log. Returns `None` if `epoch` is not the shard's newest.
 ///
-/// If an object is corrupt or known to be lost, it fails without sealing anything.
+/// If an object is corrupt or known to be lost, it fails without sealing anything. Unless a single object is lost, it
+/// also stores a repair marker.
 pub(super) async fn take_over_shard(
     events: &EventSender,
     epoch: Epoch,
@@ -106,8 +110,13 @@ pub(super) async fn take_over_shard(
     object.must_exist |= requirements.requires_manifests() || installed.revision > 0;
     // From here on no former owner can commit a manifest, so the replay point and the files stay where they are.
     let claim = object.claim_manifest(host.endpoint.member.id, epoch, &installed, &initial);
-    let Some(manifest) = claim.await? else {
-        return Ok(None);
+    let mut manifest = match claim.await {
+        Ok(Some(manifest)) => manifest,
+        Ok(None) => return Ok(None),
+        Err(loss) if is_directory_lost(store, &index, key).await => {
+            return Err(start_repair(store, key, LogPosition::START, epoch, loss).await);
+        }
+        Err(error) => return Err(error),
     };
     let mut position = ReplicaPosition::from_manifest(&manifest.value);
     let mut is_open = false;
@@ -122,6 +131,7 @@ pub(super) async fn take_over_shard(
     }
 
     let directory = key.to_wal_directory();
+    let mut needs_repair_marker = false;
     let replay_log = async {
         let read = read_log(store, &directory, position.replay_point, epoch);
         let open = async {
@@ -133,25 +143,44 @@ pub(super) async fn take_over_shard(
             }
         };
         let verify = async {
-            let content = read.await?;
-            if !content.has_later_epoch {
-                requirements.verify_log(key, position, &content)?;
+            let content = read.await;
+            if content.is_err() {
+                needs_repair_marker =
+                    count_lost_segments(store, &directory, position.replay_point).await > 1;
             }
-            Ok(content)
+            let content = content?;
+            if !content.has_later_epoch {
+                let result = requirements.verify_log(key, position, &content);
+                result.inspect_err(|error| {
+                    needs_repair_marker = error.kind == ErrorKind::Unavailable
+                })?;
+                check_repair_marker(&content)?;
+            }
+            Ok::<_, Error>(content)
         };
-        let (mut content, storage) = futures::try_join!(verify, open)?;
+        // The log is verified also if the table cannot be opened, because its repair may begin before the next attempt.
+        let (mut content, storage) = futures::try_join!(verify, open.map(Ok))?;
+        let storage = storage?;
         if content.has_later_epoch {
             return Ok(None);
         }
         content.seal_epochs(store, &directory).await?;
+        manifest.value.record_epoch_ends(&content);
         Ok(Some((decode_log(content.list_records())?, storage)))
     };
-    let replayed: Result<_> = replay_log.await;
+    let (replayed, ()): (Result<_>, _) =
+        futures::join!(replay_log, create_directory_marker(store, key, epoch));
     // A later owner may have deleted segments while this process was paused, which would look like the log's end.
     let stored = object.read_existing_manifest().await?;
     if !stored.value.has_same_claim(&manifest.value) {
         return Ok(None);
     }
+    let replayed = match replayed {
+        Err(loss) if needs_repair_marker => {
+            Err(start_repair(store, key, position.replay_point, epoch, loss).await)
+        }
+        replayed => replayed,
+    };
     Ok(replayed?.map(|(log, storage)| Takeover {
         manifest,
         log,

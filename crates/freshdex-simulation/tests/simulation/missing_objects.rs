@@ -15,6 +15,8 @@ use crate::{Fixture, SECOND, Topology, run_directed_with_config};
 
 type Objects = BTreeMap<String, Bytes>;
 
+const REPAIR_MARKER_SUFFIX: &str = "/repair-pending";
+
 /// Runs `scenario` on a cluster that flushes only on request.
 fn run_with_shards(
     seed_count: u64,
@@ -55,6 +57,15 @@ impl Fixture {
     fn put_objects(&self, objects: Objects) {
         for (path, content) in objects {
             self.workload.cluster.store.replace_object(&path, content);
+        }
+    }
+
+    /// Deletes the repair markers, as an operator does once all objects are back.
+    fn confirm_repair(&self) {
+        let store = &self.workload.cluster.store;
+        let paths = store.list_objects().into_keys();
+        for path in paths.filter(|path| path.ends_with(REPAIR_MARKER_SUFFIX)) {
+            store.remove_object(&path);
         }
     }
 
@@ -114,6 +125,8 @@ impl Fixture {
     /// differs, that nothing is answered, sealed or deleted, and that putting the objects back repairs the shard.
     async fn check_restart_with(&self, prefix: &str, objects: Objects) -> Result<()> {
         self.stop_nodes().await;
+        // An older manifest looks like the loss of the segments that were collected since.
+        let needs_confirmation = matches!(prefix, "" | "wal/") || !objects.is_empty();
         let originals = self.replace_shard_objects(prefix, objects);
         ensure!(
             !originals.is_empty(),
@@ -133,10 +146,9 @@ impl Fixture {
         }
         let gateway = cluster.choose_gateway().await;
         ensure!(!self.workload.send_read(&gateway).await, "a read succeeded");
-        ensure!(
-            self.list_shard_objects("wal/") == damaged_log,
-            "the log was changed"
-        );
+        let mut log = self.list_shard_objects("wal/");
+        log.retain(|path, _| !path.ends_with(REPAIR_MARKER_SUFFIX));
+        ensure!(log == damaged_log, "the log was changed");
         let objects = cluster.store.list_objects();
         for path in damaged_objects
             .keys()
@@ -145,6 +157,11 @@ impl Fixture {
             ensure!(objects.contains_key(path), "{path} was deleted");
         }
         self.put_objects(originals);
+        if needs_confirmation {
+            sleep(10 * SECOND).await;
+            self.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
+            self.confirm_repair();
+        }
         cluster.wait_until_green().await.map(drop)
     }
 }
@@ -278,6 +295,98 @@ fn owner_uploads_lost_table_files_again() {
             "the files are still missing"
         );
         Ok(())
+    });
+}
+
+#[test]
+fn owner_of_idle_shard_uploads_lost_and_truncated_table_files_again() {
+    run_with_shards(2, 1, async |fixture| {
+        fixture.write_and_merge().await?;
+        sleep(300 * SECOND).await;
+        let mut damaged_files = fixture.list_shard_objects("files/");
+        match fixture.seed {
+            0 => damaged_files.clear(),
+            _ => damaged_files.values_mut().for_each(|file| file.truncate(1)),
+        }
+        let files = fixture.replace_shard_objects("files/", damaged_files);
+        sleep(40 * SECOND).await;
+        ensure!(
+            fixture.list_shard_objects("files/") == files,
+            "the files are still damaged"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn segments_that_are_put_back_in_ascending_order_are_all_replayed() {
+    run_with_shards(3, 1, async |fixture| {
+        fixture.write_and_merge().await?;
+        fixture.write_batches().await?;
+        fixture.stop_nodes().await;
+        let segments = fixture.list_shard_objects("wal/").into_iter();
+        let lost_objects = match fixture.seed {
+            0 => fixture.replace_shard_objects("wal/", Objects::new()),
+            1 => fixture.replace_shard_objects("wal/", segments.skip(10).take(1).collect()),
+            _ => fixture.replace_shard_objects("", Objects::new()),
+        };
+        fixture.start_nodes();
+        sleep(25 * SECOND).await;
+        let objects = Vec::from_iter(lost_objects);
+        let (first_part, second_part) = objects.split_at(objects.len() - 10);
+        for part in [first_part, second_part] {
+            fixture.put_objects(part.iter().cloned().collect());
+            sleep(10 * SECOND).await;
+            fixture.check_red_reason(REPAIR_MARKER_SUFFIX).await?;
+        }
+        fixture.confirm_repair();
+        fixture.workload.cluster.wait_until_green().await.map(drop)
+    });
+}
+
+#[test]
+fn segments_that_are_put_back_after_the_seal_are_kept_and_reported() {
+    run_with_shards(4, 1, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        fixture.write_batches().await?;
+        let remaining_segments = fixture.list_shard_objects("wal/");
+        // Flushes log batches that change no row, so the workload's history stays valid without them.
+        cluster.store.add_rule(10 * SECOND, |request| {
+            (request.object_kind == ObjectKind::Manifest).then_some(StoreFault::Fail)
+        });
+        for _ in 0..[1, 6][fixture.seed as usize % 2] {
+            let index = fixture.workload.index.clone();
+            let flush = fixture
+                .owner
+                .call_node(|node| async move { node.force_merge(&index).await });
+            ensure!(
+                tokio::time::timeout(SECOND, flush).await.is_err(),
+                "a flush has finished"
+            );
+        }
+        fixture.stop_nodes().await;
+        let mut late_segments = fixture.replace_shard_objects("wal/", remaining_segments.clone());
+        late_segments.retain(|path, _| !remaining_segments.contains_key(path));
+        sleep(10 * SECOND).await;
+        fixture.start_nodes();
+        cluster.wait_until_green().await?;
+        fixture.write_and_merge().await?;
+        if fixture.seed >= 2 {
+            fixture.stop_nodes().await;
+            fixture.start_nodes();
+            cluster.wait_until_green().await?;
+        }
+
+        let sealed_log = fixture.list_shard_objects("wal/0000000001/");
+        fixture.put_objects(late_segments.clone());
+        sleep(40 * SECOND).await;
+        fixture.check_red_reason("was put back after").await?;
+        let segments = fixture.replace_shard_objects("wal/0000000001/", sealed_log);
+        ensure!(
+            late_segments.keys().all(|path| segments.contains_key(path)),
+            "a segment was deleted"
+        );
+        cluster.wait_until_green().await.map(drop)
     });
 }
 

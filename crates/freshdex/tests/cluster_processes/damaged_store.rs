@@ -124,6 +124,7 @@ async fn check_loss(
     cluster: &mut Cluster,
     objects: Vec<(Path, Bytes)>,
     expected_documents: &Value,
+    expected_marker_count: usize,
 ) -> Result<()> {
     let (path, _) = objects.first().context("no object was removed")?;
     let expected_reason = format!("{} is missing", &path.as_ref()[STORE_PREFIX.len() + 1..]);
@@ -155,6 +156,8 @@ async fn check_loss(
             .put_opts(&path, content.into(), PutMode::Create.into())
             .await?;
     }
+    let markers = remove_objects(&store, |path, _| path.ends_with("/repair-pending")).await?;
+    assert_eq!(markers.len(), expected_marker_count);
     assert!(
         read_documents(client).await? == *expected_documents,
         "{expected_reason}: the documents differ"
@@ -180,7 +183,7 @@ async fn missing_object_is_named_until_it_is_put_back() -> Result<()> {
         let is_selected =
             |path: &str, size_bytes| path.contains(path_part) && sizes.contains(&size_bytes);
         let objects = remove_objects(&connect_to_store(&cluster, 0)?, is_selected).await?;
-        check_loss(&mut cluster, objects, &expected_documents).await?;
+        check_loss(&mut cluster, objects, &expected_documents, 0).await?;
     }
     Ok(())
 }
@@ -209,7 +212,7 @@ async fn log_that_was_copied_before_another_shows_no_partial_bulk() -> Result<()
         path.contains("/0/wal/") && !is_copied(path)
     })
     .await?;
-    check_loss(&mut cluster, objects, &expected_documents).await
+    check_loss(&mut cluster, objects, &expected_documents, 1).await
 }
 
 #[tokio::test]

@@ -8,16 +8,23 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use freshdex_core::{Result, Timestamp};
+use freshdex_runtime::Time;
 use freshdex_shard::FileReference;
-use freshdex_wal::{Epoch, list_obsolete_segments};
+use freshdex_wal::{
+    Epoch, EpochEnds, list_obsolete_segments, list_unreplayed_segments, report_unreplayed_segments,
+};
 use parking_lot::Mutex;
 
 use super::ReplicaStorage;
 use crate::replica::{EventSender, ReplicaEvent, ReplicaHost};
 
-/// Garbage is collected this long after a commit, and once more after another interval for PUTs that land late.
+/// Garbage is collected this long after a commit.
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(2);
-const LATE_COLLECTION_DELAY: Duration = Duration::from_secs(60);
+
+/// Without commits, the directory is listed at this interval, for PUTs that land late and objects that the store has lost.
+const IDLE_COLLECTION_INTERVAL: Duration = Duration::from_secs(30);
+/// Between two such passes of a node, which bounds the requests of one with many shards.
+const IDLE_COLLECTION_SPACING: Duration = Duration::from_secs(1);
 
 /// No deletion starts later than this after the confirmation of the manifest.
 const CONFIRMATION_VALIDITY: Duration = Duration::from_secs(5);
@@ -53,10 +60,12 @@ pub(super) async fn collect_garbage_forever(
     events: &EventSender,
     storage: &ReplicaStorage,
     jobs: &Mutex<JobNumbers>,
+    epoch_ends: &EpochEnds,
 ) -> Infallible {
     let runtime = &events.host.runtime;
     let mut collected_progress = None;
-    let mut late_collection_time = None;
+    let mut idle_collection_time = Time::ZERO;
+    let mut reserved_time = None;
     loop {
         let collection_time = runtime.get_time() + COLLECTION_INTERVAL;
         while runtime.get_time() < collection_time {
@@ -67,17 +76,20 @@ pub(super) async fn collect_garbage_forever(
             continue;
         }
         let progress = Some((storage.get_manifest().revision, jobs.lock().next));
-        if progress != collected_progress {
-            collected_progress = progress;
-            late_collection_time = Some(runtime.get_time() + LATE_COLLECTION_DELAY);
-        } else if late_collection_time
-            .take_if(|time| runtime.get_time() >= *time)
-            .is_none()
+        let now = runtime.get_time();
+        if progress == collected_progress
+            && (now < idle_collection_time
+                || now
+                    < *reserved_time
+                        .get_or_insert_with(|| reserve_idle_collection(&events.host, now)))
         {
             continue;
         }
+        collected_progress = progress;
+        idle_collection_time = now + IDLE_COLLECTION_INTERVAL;
+        reserved_time = None;
         match events
-            .retry_operation(|| collect_garbage(&events.host, storage, jobs))
+            .retry_operation(|| collect_garbage(&events.host, storage, jobs, epoch_ends))
             .await
         {
             CollectionOutcome::Complete => {}
@@ -87,12 +99,20 @@ pub(super) async fn collect_garbage_forever(
     }
 }
 
+/// Returns the time, at or after `now`, of the node's next pass over an idle shard.
+fn reserve_idle_collection(host: &ReplicaHost, now: Time) -> Time {
+    let mut last_time = host.last_idle_collection_time.lock();
+    *last_time = now.max(*last_time + IDLE_COLLECTION_SPACING);
+    *last_time
+}
+
 /// Deletes the files that no manifest can refer to again. This holds if the owner is replaced meanwhile too: a later
 /// manifest has only files of this one, of this owner's unfinished jobs and of later epochs.
 async fn collect_garbage(
     host: &ReplicaHost,
     storage: &ReplicaStorage,
     jobs: &Mutex<JobNumbers>,
+    epoch_ends: &EpochEnds,
 ) -> Result<CollectionOutcome> {
     let store = &host.transfer_store;
     let files = &storage.files;
@@ -112,13 +132,15 @@ async fn collect_garbage(
     files.remove_cached_files(cached_names).await;
 
     let mut chunks = files.list_stored_chunks(storage.key).await;
-    let mut paths = list_obsolete_segments(
-        store,
-        &storage.key.to_wal_directory(),
-        manifest.replay_point,
-    )
-    .await;
-    let unused_chunks = chunks.iter().filter(|(_, name)| is_garbage(name));
+    let wal_directory = storage.key.to_wal_directory();
+    let log_objects = store.list_objects(&wal_directory).await;
+    let unreplayed_paths =
+        list_unreplayed_segments(store, &wal_directory, &log_objects, epoch_ends).await?;
+    let mut paths = list_obsolete_segments(log_objects, manifest.replay_point);
+    paths.retain(|path| !unreplayed_paths.contains(path));
+    let unused_chunks = chunks
+        .iter()
+        .filter(|(_, chunk)| is_garbage(&chunk.file_name));
     paths.extend(unused_chunks.map(|(path, _)| path.clone()));
     // The coordinator deletes in these directories.
     for key in files.list_used_ancestors(&manifest) {
@@ -136,14 +158,17 @@ async fn collect_garbage(
     }
     let is_complete = store.delete_objects_before(&paths, deadline).await;
     let is_listed = |file: &&FileReference| used_names.contains(file.name.as_str());
+    // A file that cannot be repaired must not keep the others from it.
+    let mut result = report_unreplayed_segments(&unreplayed_paths);
     for file in stored
         .table
         .list_files()
         .filter(is_listed)
         .collect::<Vec<_>>()
     {
-        files.repair_stored_file(host, file, &chunks).await?;
+        result = result.and(files.repair_stored_file(host, file, &chunks).await);
     }
+    result?;
     Ok(match is_complete {
         true => CollectionOutcome::Complete,
         false => CollectionOutcome::Incomplete,

@@ -40,6 +40,11 @@ pub(super) struct ShardFiles {
     pub cache: Arc<dyn CacheDirectory>,
 }
 
+pub(super) struct StoredChunk {
+    pub file_name: String,
+    size_bytes: u64,
+}
+
 fn convert_cache_error(error: std::io::Error) -> Error {
     Error::internal(format!("the cache directory failed: {error}"))
 }
@@ -161,14 +166,17 @@ impl ShardFiles {
         &self,
         host: &ReplicaHost,
         file: &FileReference,
-        stored_chunks: &BTreeMap<String, String>,
+        stored_chunks: &BTreeMap<String, StoredChunk>,
     ) -> Result<()> {
-        let missing_path = self
-            .locations
-            .list_chunk_paths(file)
-            .into_iter()
-            .find(|path| !stored_chunks.contains_key(path));
-        let Some(path) = missing_path else {
+        let offsets = (0..file.size_bytes).step_by(CHUNK_BYTES);
+        let sizes = offsets.map(|offset| (file.size_bytes - offset).min(CHUNK_BYTES as u64));
+        let mut expected_chunks = self.locations.list_chunk_paths(file).into_iter().zip(sizes);
+        let is_incomplete = |(path, size_bytes): &(String, u64)| {
+            stored_chunks
+                .get(path)
+                .is_none_or(|chunk| chunk.size_bytes != *size_bytes)
+        };
+        let Some((path, _)) = expected_chunks.find(is_incomplete) else {
             return Ok(());
         };
         if !self.is_cached(file).await {
@@ -313,12 +321,21 @@ impl ShardFiles {
             .map_err(convert_cache_error)
     }
 
-    /// Returns the path of every chunk in the directory of `key`, with the name of its file.
-    pub(super) async fn list_stored_chunks(&self, key: ShardKey) -> BTreeMap<String, String> {
+    /// Returns every chunk in the directory of `key`, by path.
+    pub(super) async fn list_stored_chunks(&self, key: ShardKey) -> BTreeMap<String, StoredChunk> {
         let objects = self.store.list_objects(&key.to_files_directory()).await;
         objects
             .into_iter()
-            .filter_map(|(path, _)| Some((path.clone(), path.rsplit('/').nth(1)?.to_owned())))
+            .filter_map(|(path, size_bytes)| {
+                let file_name = path.rsplit('/').nth(1)?.to_owned();
+                Some((
+                    path,
+                    StoredChunk {
+                        file_name,
+                        size_bytes,
+                    },
+                ))
+            })
             .collect()
     }
 

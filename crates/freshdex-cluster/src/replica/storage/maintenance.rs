@@ -55,6 +55,7 @@ pub(crate) async fn maintain_storage(
     events
         .retry_operation(|| storage.adopt_manifest(host, claimed.value.clone()))
         .await;
+    let epoch_ends = claimed.value.epoch_ends.clone();
     let maintainer = Maintainer {
         events: &events,
         host,
@@ -83,7 +84,7 @@ pub(crate) async fn maintain_storage(
     tokio::select! {
         biased;
         (event, ..) = workers => events.send_event(event),
-        never = collect_garbage_forever(&events, &storage, &maintainer.jobs) => match never {},
+        never = collect_garbage_forever(&events, &storage, &maintainer.jobs, &epoch_ends) => match never {},
     }
 }
 

@@ -6,11 +6,13 @@ use freshdex_core::{Error, Result};
 use freshdex_shard::TableManifest;
 use freshdex_wal::envelope::{Format, Record};
 use freshdex_wal::store::PutOutcome;
-use freshdex_wal::{Epoch, LogPosition, Store, Versioned};
+use freshdex_wal::{Epoch, EpochEnds, LogContent, LogPosition, Store, Versioned};
 use serde::{Deserialize, Serialize};
 
 use super::lineage::Ancestor;
 use crate::catalog::{IndexState, NodeId, ShardKey};
+
+const MAX_EPOCH_END_COUNT: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -30,6 +32,9 @@ pub(crate) struct Manifest {
     /// The shards that this one was split from, oldest first.
     #[serde(default)]
     pub ancestors: Vec<Ancestor>,
+    /// Of the latest epochs. The seals themselves can be overwritten by segments that an operator puts back.
+    #[serde(default, skip_serializing_if = "EpochEnds::is_empty")]
+    pub epoch_ends: EpochEnds,
 }
 
 impl Record for Manifest {
@@ -50,11 +55,22 @@ impl Default for Manifest {
             table: TableManifest::default(),
             is_terminal: false,
             ancestors: Vec::new(),
+            epoch_ends: EpochEnds::new(),
         }
     }
 }
 
 impl Manifest {
+    /// Records where the epochs of `sealed_log` end.
+    pub(crate) fn record_epoch_ends(&mut self, sealed_log: &LogContent) {
+        for end in sealed_log.epochs.iter().map(|epoch| epoch.end) {
+            self.epoch_ends.entry(end.epoch).or_insert(end.sequence);
+        }
+        while self.epoch_ends.len() > MAX_EPOCH_END_COUNT {
+            self.epoch_ends.pop_first();
+        }
+    }
+
     /// Returns whether one process wrote both manifests in one epoch.
     pub(crate) fn has_same_claim(&self, other: &Self) -> bool {
         self.epoch == other.epoch && self.owner == other.owner

@@ -1,0 +1,135 @@
+//! Keeps a log whole while an operator puts its lost segments back.
+//!
+//! A log that is partly back looks like that of an earlier crash, and only the operator knows when it is complete. A
+//! claimant that has seen such a loss therefore stores a *repair marker*, and nobody seals the log until that is deleted.
+//! Segments that return after the seal cannot be replayed, because later writes have their sequence numbers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshdex_core::{Error, Result};
+
+use crate::reader::{list_log_objects, list_segments, parse_segments};
+use crate::segment::{Epoch, LogPosition, decode_segment, is_seal_size};
+use crate::store::Store;
+
+const MARKER_SUFFIX: &str = "/repair-pending";
+const MARKER_CONTENT: &str =
+    "This log has lost segments. Delete this object once all of them are back.\n";
+
+/// The sequence of the seal at which a replay has ended each epoch.
+pub type EpochEnds = BTreeMap<Epoch, u64>;
+
+pub fn is_repair_marker(path: &str) -> bool {
+    path.ends_with(MARKER_SUFFIX)
+}
+
+/// Returns the path of a marker among `objects`. One is void once the log has continued in its epoch or a later one.
+pub(crate) fn find_repair_marker(objects: &[(String, u64)]) -> Option<String> {
+    let last_written_epoch = parse_segments(objects, LogPosition::START)
+        .into_iter()
+        .rfind(|(_, size_bytes)| !is_seal_size(*size_bytes))
+        .map_or(0, |(position, _)| position.epoch);
+    let parse_epoch = |path: &str| {
+        let (_, epoch) = path.strip_suffix(MARKER_SUFFIX)?.rsplit_once('/')?;
+        epoch.parse::<Epoch>().ok()
+    };
+    let paths = objects.iter().map(|(path, _)| path);
+    paths
+        .filter(|path| parse_epoch(path) > Some(last_written_epoch))
+        .min()
+        .cloned()
+}
+
+/// Stores a marker for the claimant of `epoch`, unless the log has one from `start` on. Returns the marker's path.
+pub async fn create_repair_marker(
+    store: &Store,
+    directory: &str,
+    start: LogPosition,
+    epoch: Epoch,
+) -> String {
+    if let Some(path) = find_repair_marker(&list_log_objects(store, directory, start).await) {
+        return path;
+    }
+    let path = format!("{directory}/{epoch:010}{MARKER_SUFFIX}");
+    store.put_object(&path, MARKER_CONTENT.into()).await;
+    path
+}
+
+/// Counts the absent segments from `start` on that the last object of their epoch proves to have existed.
+pub async fn count_lost_segments(store: &Store, directory: &str, start: LogPosition) -> u64 {
+    let positions = list_segments(store, directory, start).await.into_keys();
+    let last_positions = BTreeMap::from_iter(positions.map(|position| (position.epoch, position)));
+    // A listing is no snapshot, so only a later one has everything that was written before these objects.
+    let sizes = list_segments(store, directory, start).await;
+    let mut lost_count = 0;
+    for (epoch, last) in last_positions {
+        let first = start.max(LogPosition::start_of_epoch(epoch));
+        if let Ok(Some(sequence)) = read_durable_end(store, directory, last).await
+            && sequence > first.sequence
+        {
+            let stored_count = sizes.range(first..LogPosition { epoch, sequence }).count();
+            lost_count += sequence - first.sequence - stored_count as u64;
+        }
+    }
+    lost_count
+}
+
+/// Returns `None` if the segment is corrupt, and fails if it is absent.
+async fn read_durable_end(
+    store: &Store,
+    directory: &str,
+    position: LogPosition,
+) -> Result<Option<u64>> {
+    let path = position.to_path(directory);
+    let object = (store.get_object(&path, 0).await)
+        .ok_or_else(|| Error::unavailable(format!("object {path} is missing: it was listed")))?;
+    let segment = decode_segment(&path, position, &object.value);
+    Ok(segment.ok().map(|segment| segment.durable_end))
+}
+
+/// Returns the paths of the segments among `objects` that follow the end of an epoch which was sealed too early.
+///
+/// Other segments can follow a seal too: those that were in flight when their writer was fenced.
+pub async fn list_unreplayed_segments(
+    store: &Store,
+    directory: &str,
+    objects: &[(String, u64)],
+    recorded_ends: &EpochEnds,
+) -> Result<BTreeSet<String>> {
+    let mut ends = recorded_ends.clone();
+    let mut late_positions = BTreeMap::<Epoch, Vec<_>>::new();
+    for (position, size_bytes) in parse_segments(objects, LogPosition::START) {
+        if is_seal_size(size_bytes) {
+            ends.entry(position.epoch).or_insert(position.sequence);
+        } else if ends
+            .get(&position.epoch)
+            .is_some_and(|end| position.sequence >= *end)
+        {
+            late_positions
+                .entry(position.epoch)
+                .or_default()
+                .push(position);
+        }
+    }
+    let mut paths = BTreeSet::new();
+    for (epoch, positions) in late_positions {
+        let end = ends[&epoch];
+        let has_replaced_seal = positions[0].sequence == end;
+        let last = positions[positions.len() - 1];
+        if has_replaced_seal || read_durable_end(store, directory, last).await? > Some(end) {
+            paths.extend(positions.iter().map(|position| position.to_path(directory)));
+        }
+    }
+    Ok(paths)
+}
+
+/// Fails unless `paths`, a result of [`list_unreplayed_segments`], is empty.
+pub fn report_unreplayed_segments(paths: &BTreeSet<String>) -> Result<()> {
+    let Some((first_path, last_path)) = paths.first().zip(paths.last()) else {
+        return Ok(());
+    };
+    Err(Error::internal(format!(
+        "each segment from {first_path} to {last_path} was put back after the log had been sealed, so the shard lacks \
+         its writes; send them again, and then delete these segments"
+    )))
+}
