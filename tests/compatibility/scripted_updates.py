@@ -60,6 +60,15 @@ $.r = [$.containsKey('unset'), $.containsKey('absent'), $.getOrDefault('absent',
 $.putAll(params.map); $[params.tag] = $.get('huge')
 ctx._source = params.map; $.stock = 1
 $.clear()
+def old = $; ctx._source = params.map; $.price = old.price; if (old.stock < $.width) ctx.op = 'noop'
+def map = new HashMap(); ctx._source = map; map.stock = 5
+def old = ctx.put('_source', [:]); old.stock++; ctx['_source'] = old
+ctx._source = ['old': $, 'count': $.size(), 'is_empty': $.isEmpty()]
+def copy = [:]; copy.putAll($); $.r = [$ == copy, copy.equals($), [$].contains(copy), $ == params.map]
+ctx._source = $.size; $.inner.remove('x')
+ctx._source = null; ctx.op = 'delete'
+ctx._source = params; $.r = 1
+$.r = [[0.0] == [-0.0], [0.0 / $.zero] == [0.0 / $.zero], [0f].contains(-0f), 0.0 == -0.0 * $.zero]
 $.r = [$.absent?.x, $.absent?.size(), $.size?.width, $.unset ?: 'default', $.title ?: 'default']
 $.r = [$.stock == 15.0, $.tags == ['a', 'b'], $.size == params.map, $.unset == null, $.title != 1, $.flag == true]
 $.r = $.flag ? $.stock > 20 ? 'a' : 'b' : 'c' /* comment */ // comment

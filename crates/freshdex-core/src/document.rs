@@ -67,15 +67,6 @@ pub fn read_versioned_document(
     read_object(schema, semantics, reader, encoder, false)
 }
 
-/// Like [`read_versioned_document`], with [`SemanticsVersion::V2`].
-pub fn read_document(
-    schema: &Schema,
-    reader: &mut JsonReader<'_>,
-    encoder: &mut MembersEncoder<'_>,
-) -> Result<()> {
-    read_versioned_document(schema, SemanticsVersion::V2, reader, encoder)
-}
-
 #[inline]
 fn read_object(
     schema: &Schema,

@@ -8,7 +8,7 @@ use std::cell::Cell;
 
 use bumpalo::Bump;
 use freshdex_core::json::{JsonValue, MAX_NESTING_DEPTH, write_integer, write_string};
-use freshdex_core::operation::SourceValue;
+use freshdex_core::operation::{SemanticsVersion, SourceValue};
 use freshdex_core::value::write_source_json;
 
 use crate::value::{ScriptResult, Value, create_argument_error};
@@ -39,16 +39,25 @@ pub struct Heap<'a> {
     pub lists: Vec<Collection<Vec<Value<'a>>>>,
     pub maps: Vec<Collection<Entries<'a>>>,
     pub work_bytes: Cell<usize>,
+    /// Whether the run has needed all members of [`Value::Source`] at once.
+    pub needs_whole_source: Cell<bool>,
+    semantics: SemanticsVersion,
 }
 
 impl<'a> Heap<'a> {
-    pub fn new(arena: &'a Bump) -> Self {
+    pub fn new(arena: &'a Bump, semantics: SemanticsVersion) -> Self {
         Self {
             arena,
             lists: Vec::new(),
             maps: Vec::new(),
             work_bytes: Cell::new(0),
+            needs_whole_source: Cell::new(false),
+            semantics,
         }
+    }
+
+    pub fn has_version_3(&self) -> bool {
+        self.semantics >= SemanticsVersion::V3
     }
 
     pub fn count_work(&self, work_bytes: usize) -> ScriptResult<()> {
@@ -180,6 +189,16 @@ impl<'a> Heap<'a> {
                 }
                 Ok(left.len() == right.len())
             }
+            (Value::Source, Value::Map(_)) | (Value::Map(_), Value::Source) => {
+                self.needs_whole_source.set(true);
+                Ok(false)
+            }
+            (Value::Float(_), Value::Float(_)) | (Value::Double(_), Value::Double(_))
+                if self.has_version_3() =>
+            {
+                let (left, right) = (left.expect_double()?, right.expect_double()?);
+                Ok(left.to_bits() == right.to_bits() || (left.is_nan() && right.is_nan()))
+            }
             _ => Ok(left == right),
         }
     }
@@ -223,6 +242,7 @@ impl<'a> Heap<'a> {
                 self.write_object(output, &mut entries, depth + 1)?;
             }
             Value::Context | Value::Source => {
+                self.needs_whole_source.set(true);
                 return Err(create_argument_error(
                     "[ctx] and [ctx._source] cannot be stored in a document",
                 ));

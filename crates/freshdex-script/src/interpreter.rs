@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use bumpalo::Bump;
-use freshdex_core::Error;
 use freshdex_core::json::{JsonReader, JsonValue};
-use freshdex_core::operation::{ScriptError, SourceValue};
+use freshdex_core::operation::{ScriptError, SemanticsVersion, SourceValue};
 use freshdex_core::value::is_object;
+use freshdex_core::{Error, Schema};
 
 use crate::arithmetic::{apply_numeric_operator, is_number, negate_number};
-use crate::code::{BinaryOperator, Instruction, ScriptCall};
+use crate::code::{BinaryOperator, Instruction, ScriptCall, Type};
+use crate::dotted_keys::DottedKeys;
 use crate::effect::{Effect, Removal};
 use crate::heap::{Entries, Heap, Origin};
 use crate::value::{ScriptResult, Value, create_argument_error};
@@ -28,6 +29,7 @@ type MemberReader<'run, 'a> = &'run mut dyn FnMut(&'a str) -> Option<SourceValue
 /// Runs one call any number of times. Its parameters are parsed once.
 pub struct Interpreter<'a> {
     pub(crate) call: ScriptCall<'a>,
+    schema: &'a Schema,
     pub(crate) heap: Heap<'a>,
     /// `None` before the first run, and after a run that has changed them.
     pub(crate) params: Option<ParsedParams<'a>>,
@@ -43,10 +45,16 @@ pub(crate) struct ParsedParams<'a> {
 
 impl<'a> Interpreter<'a> {
     /// `arena` receives the strings that the runs create.
-    pub fn new(call: ScriptCall<'a>, arena: &'a Bump) -> Self {
+    pub fn new(
+        call: ScriptCall<'a>,
+        schema: &'a Schema,
+        semantics: SemanticsVersion,
+        arena: &'a Bump,
+    ) -> Self {
         Self {
             call,
-            heap: Heap::new(arena),
+            schema,
+            heap: Heap::new(arena, semantics),
             params: None,
         }
     }
@@ -56,6 +64,34 @@ impl<'a> Interpreter<'a> {
         self.heap.work_bytes.get()
     }
 
+    /// Returns whether the result of [`Self::run_on_members`] must be replaced by that of [`Self::repeat_on_whole_source`].
+    pub fn needs_whole_source(&self) -> bool {
+        self.heap.has_version_3() && self.heap.needs_whole_source.get()
+    }
+
+    /// Runs the script again with `ctx._source` as an ordinary map. The work of both runs is added.
+    pub fn repeat_on_whole_source(
+        &mut self,
+        row: RowMetadata<'a>,
+        source_json: &'a str,
+    ) -> Result<Effect<'a>, ScriptError> {
+        let (code, work_bytes) = (self.call.code, self.get_work_bytes());
+        let read_member = &mut |_| None;
+        let effect = self.start_run(row, read_member).and_then(|mut run| {
+            run.source = run
+                .heap
+                .import_value(SourceValue::Json(source_json), Origin::Script)?;
+            if let Value::Map(index) = run.source {
+                run.register_map("", index);
+            }
+            run.execute_code(code)?;
+            run.create_effect()
+        });
+        self.heap.work_bytes.update(|total| total + work_bytes);
+        effect
+    }
+
+    /// Reads only the members that the script names. See [`Self::needs_whole_source`].
     pub fn run_on_members(
         &mut self,
         row: RowMetadata<'a>,
@@ -84,7 +120,11 @@ impl<'a> Interpreter<'a> {
             Ok::<(), Error>(())
         });
         result.map_err(|error| create_argument_error(error.message))?;
-        self.run_on_members(row, &mut |name| members.get(name).copied())
+        let effect = self.run_on_members(row, &mut |name| members.get(name).copied());
+        if self.needs_whole_source() {
+            return self.repeat_on_whole_source(row, source_json);
+        }
+        effect
     }
 
     pub(crate) fn start_run<'run>(
@@ -94,6 +134,7 @@ impl<'a> Interpreter<'a> {
     ) -> ScriptResult<Run<'run, 'a>> {
         let heap = &mut self.heap;
         heap.work_bytes.set(0);
+        heap.needs_whole_source.set(false);
         heap.lists
             .truncate(self.params.map_or(0, |params| params.list_count));
         heap.maps
@@ -109,6 +150,9 @@ impl<'a> Interpreter<'a> {
         };
         Ok(Run {
             heap,
+            schema: self.schema,
+            source: Value::Source,
+            dotted_keys: DottedKeys::default(),
             cached_params: &mut self.params,
             params: params.value,
             now_millis: self.call.now_millis,
@@ -147,6 +191,10 @@ pub(crate) enum MemberState {
 /// The state of one run.
 pub(crate) struct Run<'run, 'a> {
     pub heap: &'run mut Heap<'a>,
+    pub schema: &'a Schema,
+    /// `ctx._source`
+    pub source: Value<'a>,
+    pub dotted_keys: DottedKeys<'a>,
     pub cached_params: &'run mut Option<ParsedParams<'a>>,
     pub params: Value<'a>,
     pub now_millis: i64,
@@ -223,7 +271,7 @@ impl<'a> Run<'_, 'a> {
             Instruction::Double(double) => Value::Double(double),
             Instruction::String(text) => Value::String(text),
             Instruction::Context => Value::Context,
-            Instruction::Source => Value::Source,
+            Instruction::Source => self.source,
             Instruction::Params => self.params,
             Instruction::NewList(count) => {
                 let elements = self.pop_elements(count as usize)?;
@@ -322,6 +370,27 @@ impl<'a> Run<'_, 'a> {
 
     pub fn create_effect(mut self) -> ScriptResult<Effect<'a>> {
         let operation = self.operation.expect_string()?;
+        self.nest_dotted_keys()?;
+        if self.source != Value::Source {
+            let mut members_json = Vec::new();
+            match (self.source, operation) {
+                (Value::Map(index), "index" | "create") => {
+                    let entries = self.heap.maps[index].content.iter();
+                    self.heap.write_object(
+                        &mut members_json,
+                        &mut entries.map(|(&key, &value)| (key, value)),
+                        0,
+                    )?
+                }
+                (source, "index" | "create") => return Err(source.create_cast_error(Type::Map)),
+                _ => members_json.extend_from_slice(b"{}"),
+            }
+            return Ok(Effect {
+                operation,
+                members_json,
+                removal: Removal::All,
+            });
+        }
         self.members
             .retain(|_, member| member.state != MemberState::Unchanged);
         let mut members_json = Vec::with_capacity(64);

@@ -3,14 +3,15 @@
 //! A gateway compiles a script's text into the code of a stack machine, whose jumps only go forward. The code is logged
 //! with its parameters as a [`ScriptCall`], and every replica runs it in an [`Interpreter`].
 //!
-//! Invariant: the result of a run, and the work that it counts, depend only on the call and the row. A change to
-//! either needs a new version of [`ScriptCall`].
+//! Invariant: the result of a run, and the work that it counts, depend only on the call, the row, the schema and the
+//! operation's semantics version. A change to either needs a new semantics version.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 mod arithmetic;
 mod code;
 mod compiler;
+mod dotted_keys;
 mod effect;
 mod heap;
 mod interpreter;

@@ -75,6 +75,7 @@ impl<'a> Run<'_, 'a> {
                 state: MemberState::Unchanged,
             },
         );
+        self.register_objects(name, value.unwrap_or(Value::Null));
         Ok(value)
     }
 
@@ -95,7 +96,7 @@ impl<'a> Run<'_, 'a> {
     fn read_context(&self, key: &str) -> ScriptResult<Option<Value<'a>>> {
         let version = self.row.document_version;
         Ok(match key {
-            "_source" => Some(Value::Source),
+            "_source" => Some(self.source),
             "op" => Some(self.operation),
             "_now" => Some(Value::Long(self.now_millis)),
             "_id" => version.map(|_| Value::String(self.row.key)),
@@ -108,7 +109,11 @@ impl<'a> Run<'_, 'a> {
         })
     }
 
-    fn find_entry(&mut self, map: Value<'a>, key: Value<'a>) -> ScriptResult<Option<Value<'a>>> {
+    pub fn find_entry(
+        &mut self,
+        map: Value<'a>,
+        key: Value<'a>,
+    ) -> ScriptResult<Option<Value<'a>>> {
         if map.get_type() != Type::Map {
             return Err(create_access_error(map, key));
         }
@@ -116,11 +121,79 @@ impl<'a> Run<'_, 'a> {
             return Ok(None);
         }
         let key = self.heap.read_string(key)?;
+        if map == Value::Context {
+            return self.read_context(key);
+        }
+        match self.find_literal_key(map, key)? {
+            None => self.find_dotted_key(map, key),
+            value => Ok(value),
+        }
+    }
+
+    /// `map` is a map of the heap or [`Value::Source`].
+    pub fn find_literal_key(
+        &mut self,
+        map: Value<'a>,
+        key: &'a str,
+    ) -> ScriptResult<Option<Value<'a>>> {
         match map {
             Value::Map(index) => Ok(self.heap.maps[index].content.get(key).copied()),
-            Value::Source => self.load_member(key),
-            _ => self.read_context(key),
+            _ => self.load_member(key),
         }
+    }
+
+    /// Sets or removes `key` in a map of the heap or in [`Value::Source`].
+    pub fn store_literal_key(
+        &mut self,
+        map: Value<'a>,
+        key: &'a str,
+        value: Option<Value<'a>>,
+    ) -> ScriptResult<()> {
+        match (map, value) {
+            (Value::Map(index), Some(value)) => {
+                let replaces_map =
+                    matches!(self.heap.maps[index].content.get(key), Some(Value::Map(_)));
+                self.modify_map(index, replaces_map)?.insert(key, value);
+            }
+            (Value::Map(index), None) => {
+                self.heap
+                    .count_work(self.heap.maps[index].content.len() * ELEMENT_WORK_BYTES)?;
+                self.modify_map(index, true)?.shift_remove(key);
+            }
+            _ => {
+                self.replace_member(key, value);
+                self.has_removed_key |= value.is_none();
+            }
+        }
+        Ok(())
+    }
+
+    fn change_entry(
+        &mut self,
+        map: Value<'a>,
+        key: &'a str,
+        value: Option<Value<'a>>,
+    ) -> ScriptResult<()> {
+        self.track_change(map, key, value)?;
+        self.store_literal_key(map, key, value)
+    }
+
+    /// Executes `ctx._source = value`.
+    pub fn assign_source(&mut self, value: Value<'a>) -> ScriptResult<()> {
+        if value == self.source {
+            return Ok(());
+        }
+        if !self.heap.has_version_3() {
+            self.call_method(Value::Source, Method::Clear, [Value::Null; 2])?;
+            self.call_method(Value::Source, Method::PutAll, [value, Value::Null])?;
+            return Ok(());
+        }
+        let old_source = std::mem::replace(&mut self.source, value);
+        if self.is_prediction && matches!(old_source, Value::Map(_)) {
+            // Each assigned map may be the result of its branch.
+            self.call_method(Value::Source, Method::PutAll, [old_source, Value::Null])?;
+        }
+        Ok(())
     }
 
     /// Returns the index that `key` addresses in a list. In brackets, a negative one counts from the end.
@@ -163,23 +236,15 @@ impl<'a> Run<'_, 'a> {
         value: Value<'a>,
     ) -> ScriptResult<()> {
         match (container, key) {
-            (Value::Source, _) => self.replace_member(self.heap.read_string(key)?, Some(value)),
-            (Value::Map(index), _) => {
-                let key = self.heap.read_string(key)?;
-                let replaces_map =
-                    matches!(self.heap.maps[index].content.get(key), Some(Value::Map(_)));
-                self.modify_map(index, replaces_map)?.insert(key, value);
+            (Value::Source | Value::Map(_), _) => {
+                self.change_entry(container, self.heap.read_string(key)?, Some(value))?
             }
             (Value::List(list), _) if key.get_type() != Type::String => {
                 let index = self.resolve_index(list, key, true)?;
                 self.modify_list(list)[index] = value;
             }
             (Value::Context, Value::String("op")) => self.operation = value,
-            (Value::Context, Value::String("_source")) if value == Value::Source => {}
-            (Value::Context, Value::String("_source")) => {
-                self.call_method(Value::Source, Method::Clear, [Value::Null; 2])?;
-                self.call_method(Value::Source, Method::PutAll, [value, Value::Null])?;
-            }
+            (Value::Context, Value::String("_source")) => self.assign_source(value)?,
             (Value::Context, Value::String(key)) => {
                 return Err(create_argument_error(format!(
                     "[ctx.{key:.100}] cannot be assigned a value"
@@ -219,6 +284,12 @@ impl<'a> Run<'_, 'a> {
         method: Method,
         [key, value]: [Value<'a>; 2],
     ) -> ScriptResult<Value<'a>> {
+        if matches!(
+            (method, map, key),
+            (Method::Size | Method::IsEmpty, Value::Source, _) | (Method::PutAll, _, Value::Source)
+        ) {
+            self.heap.needs_whole_source.set(true);
+        }
         let mut result = Value::Null;
         match (method, map) {
             (Method::ContainsKey, _) => {
@@ -242,19 +313,9 @@ impl<'a> Run<'_, 'a> {
                     self.set_element(map, Value::String(key), value)?;
                 }
             }
-            (Method::Remove, Value::Map(index)) => {
+            (Method::Remove, Value::Map(_) | Value::Source) => {
                 if let Some(old_value) = self.find_entry(map, key)? {
-                    self.heap
-                        .count_work(self.heap.maps[index].content.len() * ELEMENT_WORK_BYTES)?;
-                    self.modify_map(index, true)?
-                        .shift_remove(key.expect_string()?);
-                    result = old_value;
-                }
-            }
-            (Method::Remove, Value::Source) => {
-                if let Some(old_value) = self.find_entry(map, key)? {
-                    self.replace_member(key.expect_string()?, None);
-                    self.has_removed_key = true;
+                    self.change_entry(map, key.expect_string()?, None)?;
                     result = old_value;
                 }
             }

@@ -5,9 +5,10 @@
 use bumpalo::Bump;
 use freshdex_core::Schema;
 use freshdex_core::json::JsonValue;
-use freshdex_core::operation::SourceValue;
+use freshdex_core::operation::{SemanticsVersion, SourceValue};
 use freshdex_core::schema::{FieldKind, Member};
 
+use crate::value::Value;
 use crate::{Interpreter, RowMetadata, Script};
 
 /// A noncharacter. A key that contains it is computed from the row, and so cannot be predicted.
@@ -47,7 +48,12 @@ impl Script {
             key: SAMPLE_TEXT,
             document_version: Some(1),
         };
-        let mut interpreter = Interpreter::new(self.create_call(params_json, 1), &arena);
+        let mut interpreter = Interpreter::new(
+            self.create_call(params_json, 1),
+            schema,
+            SemanticsVersion::CURRENT,
+            &arena,
+        );
         let mut run = interpreter.start_run(row, &mut read_sample).ok()?;
         run.is_prediction = true;
         let code_bytes: usize = self.statements.iter().map(Vec::len).sum();
@@ -57,6 +63,7 @@ impl Script {
             // A statement can fail because its condition is false for the sample.
             run.execute_code(code).ok();
         }
+        run.assign_source(Value::Source).ok()?;
         let effect = run.create_effect().ok()?;
         let mut members = JsonValue::parse_text(str::from_utf8(&effect.members_json).ok()?).ok()?;
         retain_unmapped_keys(schema, &mut members, "");

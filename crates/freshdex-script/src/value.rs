@@ -26,7 +26,7 @@ pub enum Value<'a> {
     Map(usize),
     /// `ctx`
     Context,
-    /// `ctx._source`
+    /// The stored row, which is `ctx._source` until the script assigns that. Its members are read on demand.
     Source,
 }
 

@@ -1,8 +1,9 @@
 //! The logged format, the limits and the prediction. `tests/compatibility` compares the language with OpenSearch's.
 
 use bumpalo::Bump;
+use freshdex_core::Schema;
 use freshdex_core::mapping::parse_index_definition;
-use freshdex_core::operation::ScriptError;
+use freshdex_core::operation::{ScriptError, SemanticsVersion};
 use freshdex_script::{Interpreter, RowMetadata, Script, ScriptCall};
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -15,7 +16,9 @@ const SOURCE_JSON: &str = r#"{"n":7,"s":"text","l":[1,[2]],"m":{"k":{"x":1.5}}}"
 
 fn run_call(call: ScriptCall<'_>) -> Result<Value, ScriptError> {
     let arena = Bump::new();
-    let effect = Interpreter::new(call, &arena).run_on_source(ROW, SOURCE_JSON)?;
+    let schema = Schema::default();
+    let effect = Interpreter::new(call, &schema, SemanticsVersion::CURRENT, &arena)
+        .run_on_source(ROW, SOURCE_JSON)?;
     Ok(serde_json::from_slice(&effect.create_source(SOURCE_JSON).unwrap()).unwrap())
 }
 
@@ -95,7 +98,13 @@ fn long_chains_do_not_count_as_nesting() {
 fn run_does_not_see_changes_of_an_earlier_run_to_the_parameters() {
     let script = Script::compile_text("params.l.add(1); ctx._source.n = params.l.size()").unwrap();
     let arena = Bump::new();
-    let mut interpreter = Interpreter::new(script.create_call(SOURCE_JSON, 0), &arena);
+    let schema = Schema::default();
+    let mut interpreter = Interpreter::new(
+        script.create_call(SOURCE_JSON, 0),
+        &schema,
+        SemanticsVersion::CURRENT,
+        &arena,
+    );
     for _ in 0..2 {
         assert_eq!(
             interpreter.run_on_source(ROW, "{}").unwrap().members_json,

@@ -5,6 +5,7 @@
 
 use bumpalo::Bump;
 use freshdex_core::json::decode_text;
+use freshdex_core::operation::SemanticsVersion;
 use freshdex_core::search::{Document, Hit};
 use freshdex_core::{Error, Version};
 use freshdex_script::{Interpreter, RowMetadata};
@@ -36,8 +37,15 @@ pub(super) fn create_edits(
     hits: &[Hit],
 ) -> Result<(Vec<Edit>, usize), ApiError> {
     let arena = Bump::new();
-    let mut interpreter =
-        (change.script.as_ref()).map(|script| Interpreter::new(script.create_call(), &arena));
+    let schema = &change.index.definition.schema;
+    let mut interpreter = (change.script.as_ref()).map(|script| {
+        Interpreter::new(
+            script.create_call(),
+            schema,
+            SemanticsVersion::CURRENT,
+            &arena,
+        )
+    });
     let mut edits = Vec::with_capacity(hits.len());
     let mut work_bytes = 0;
     for (index, Hit { document, .. }) in hits.iter().enumerate() {

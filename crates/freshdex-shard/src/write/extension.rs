@@ -4,7 +4,7 @@
 //! client's and then applied. Reading a row counts towards the amplification limit, which so bounds a batch's time.
 
 use bumpalo::Bump;
-use freshdex_core::document::{MAX_DOCUMENT_BYTES, read_document};
+use freshdex_core::document::{MAX_DOCUMENT_BYTES, read_versioned_document};
 use freshdex_core::json::{JsonReader, decode_text};
 use freshdex_core::operation::{
     Extension, MemberDecoder, MemberName, MembersEncoder, Operation, OperationKind,
@@ -217,7 +217,8 @@ impl<'a> CurrentRow<'a, '_> {
         if decide_operation(operation.kind, operation.condition, self.state).is_err() {
             return Ok(Resolution::Original);
         }
-        let mut interpreter = Interpreter::new(call, self.stored.arena);
+        let mut interpreter =
+            Interpreter::new(call, self.get_schema(), self.semantics, self.stored.arena);
         let resolution = match self.state {
             KeyState::Exists {
                 document_version, ..
@@ -241,12 +242,17 @@ impl<'a> CurrentRow<'a, '_> {
         metadata: RowMetadata<'a>,
     ) -> Result<Resolution> {
         let mut read_error = None;
-        let effect = interpreter.run_on_members(metadata, &mut |name| {
+        let mut effect = interpreter.run_on_members(metadata, &mut |name| {
             self.read_member(name).unwrap_or_else(|error| {
                 read_error = Some(error);
                 None
             })
         });
+        if interpreter.needs_whole_source() {
+            let source_json = self.read_source(&SourceFilter::default())?;
+            effect = interpreter
+                .repeat_on_whole_source(metadata, self.stored.arena.alloc_str(&source_json));
+        }
         let effect = match (read_error, effect) {
             (Some(error), _) => return Err(error),
             (None, Err(error)) => return Ok(Resolution::Failed(ResultDetail::ScriptError(error))),
@@ -304,7 +310,14 @@ impl<'a> CurrentRow<'a, '_> {
         }
         let mut encoded_members = Vec::with_capacity(json.len() + 32);
         let encoder = &mut MembersEncoder::new(&mut encoded_members);
-        let encode = |text| read_document(self.get_schema(), &mut JsonReader::new(text), encoder);
+        let encode = |text| {
+            read_versioned_document(
+                self.get_schema(),
+                self.semantics,
+                &mut JsonReader::new(text),
+                encoder,
+            )
+        };
         match decode_text(json).and_then(encode) {
             Ok(()) => Resolution::Replaced(kind, encoded_members),
             Err(error) => Resolution::Failed(ResultDetail::InvalidDocument(error)),

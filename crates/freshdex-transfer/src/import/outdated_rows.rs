@@ -2,9 +2,11 @@
 //!
 //! Invariant: the decision depends only on the file and on the target's mapping, so a restore can be resumed and repeated.
 
-use freshdex_core::document::read_document;
+use freshdex_core::document::read_versioned_document;
 use freshdex_core::json::{JsonReader, decode_text};
-use freshdex_core::operation::{MemberDecoder, MemberName, MembersEncoder, SourceValue};
+use freshdex_core::operation::{
+    MemberDecoder, MemberName, MembersEncoder, SemanticsVersion, SourceValue,
+};
 use freshdex_core::value::write_source_json;
 use freshdex_core::{ErrorKind, Schema};
 
@@ -46,8 +48,14 @@ fn predict_outcome(schema: &Schema, members: &[Member<'_>]) -> WriteOutcome {
     write_members(members, &mut document);
     let mut encoded = Vec::with_capacity(document.len());
     let mut encoder = MembersEncoder::new(&mut encoded);
-    let result = decode_text(&document)
-        .and_then(|text| read_document(schema, &mut JsonReader::new(text), &mut encoder));
+    let result = decode_text(&document).and_then(|text| {
+        read_versioned_document(
+            schema,
+            SemanticsVersion::CURRENT,
+            &mut JsonReader::new(text),
+            &mut encoder,
+        )
+    });
     if let Err(error) = result {
         return WriteOutcome::Refused(error.kind);
     }
