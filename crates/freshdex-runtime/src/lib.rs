@@ -67,8 +67,7 @@ pub enum Pool {
 pub trait Environment: Send + Sync + 'static {
     /// Never decreases, and keeps counting while the process or the machine is suspended.
     fn get_time(&self) -> Time;
-    /// The clock that the freshness of reads depends on: its rate must be within 5% of every other node's. Nothing
-    /// else needs a bounded rate, which the simulation shows by letting only [`Self::get_time`] jump.
+    /// The same clock, where it times the coordinator's lease. Only the lease's grace assumes a bound on its rate.
     fn get_lease_time(&self) -> Time {
         self.get_time()
     }

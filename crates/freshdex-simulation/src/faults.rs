@@ -21,6 +21,7 @@ use crate::model::{Batch, ReadKind, create_definition};
 use crate::network::{LinkFault, MESSAGE_TYPES};
 use crate::object_loss::list_detectable_losses;
 use crate::random::Random;
+use crate::stopped_clock::stop_clock;
 use crate::store::{Method, ObjectKind, StoreFault, StoreRequest};
 use crate::workload::{Workload, read_keys};
 
@@ -37,6 +38,7 @@ pub(crate) enum FaultKind {
     BlockJobs,
     WallClockJump,
     MonotonicClockJump,
+    StoppedClock,
     Drain,
     Join,
     Isolation,
@@ -157,6 +159,11 @@ impl Injector {
                     self.cut_links(&[machine], &[self.choose_machine()]);
                 }
             }
+            (FaultKind::StoppedClock, Some(process)) => {
+                stop_clock(cluster, process, duration);
+                self.effect.record_effect();
+                self.hide_replacement(machine);
+            }
             (FaultKind::BlockJobs, Some(process)) => {
                 let initial_count = process.count_delayed_jobs();
                 process.block_jobs(duration);
@@ -165,7 +172,13 @@ impl Injector {
                     self.effect.record_effect();
                 }
             }
-            (FaultKind::Pause | FaultKind::BlockJobs | FaultKind::MonotonicClockJump, None) => {}
+            (
+                FaultKind::Pause
+                | FaultKind::BlockJobs
+                | FaultKind::MonotonicClockJump
+                | FaultKind::StoppedClock,
+                None,
+            ) => {}
             (FaultKind::PauseAtStoreRequest, _) => {
                 let matches_request = self.generate_request_filter();
                 self.pause_at_request(random.draw_value(0..3), matches_request)

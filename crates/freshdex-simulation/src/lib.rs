@@ -23,6 +23,7 @@ pub mod resizing;
 pub mod runner;
 pub mod scenario;
 mod stock;
+mod stopped_clock;
 pub mod store;
 mod watchdog;
 pub mod workload;

@@ -29,10 +29,18 @@ pub struct Process {
     /// No job starts before this time.
     job_start_time: Mutex<Instant>,
     delayed_job_count: Mutex<u64>,
-    /// The sum of the monotonic clock's jumps.
-    clock_jump: Mutex<Duration>,
-    /// The part of `clock_jump` that has also moved the lease clock.
-    lease_clock_jump: Mutex<Duration>,
+    clock_error: Arc<Mutex<ClockError>>,
+}
+
+/// How far the monotonic clock is from the environment's.
+#[derive(Default)]
+struct ClockError {
+    /// The sum of the forward jumps.
+    gained: Duration,
+    /// The sum of the stops, the current one included.
+    lost: Duration,
+    /// The clock keeps this reading until the current stop ends.
+    stop_reading: Time,
 }
 
 impl Process {
@@ -50,8 +58,7 @@ impl Process {
             panics_in_next_query: false.into(),
             job_start_time: Instant::now().into(),
             delayed_job_count: Mutex::new(0),
-            clock_jump: Mutex::default(),
-            lease_clock_jump: Mutex::default(),
+            clock_error: Arc::default(),
         };
         process.randomize_wall_clock(random);
         Arc::new(process)
@@ -66,15 +73,20 @@ impl Process {
     }
 
     /// Moves the monotonic clock forward, which puts this node's timestamps ahead of the other nodes'.
-    /// The lease clock, whose rate the protocol assumes to be bounded, does not jump.
     pub fn advance_clock(&self, amount: Duration) {
-        *self.clock_jump.lock() += amount;
+        let mut error = self.clock_error.lock();
+        error.gained += amount;
+        error.stop_reading += amount;
     }
 
-    /// Like [`Self::advance_clock`], and also moves the lease clock, as on a real machine. Reads may then be stale.
-    pub fn advance_clock_and_lease_clock(&self, amount: Duration) {
-        self.advance_clock(amount);
-        *self.lease_clock_jump.lock() += amount;
+    /// Stops the process and its monotonic clock for `duration`, as the pause of a virtual machine can.
+    pub fn pause_with_stopped_clock(self: &Arc<Self>, duration: Duration) {
+        let reading = self.get_lease_time();
+        let mut error = self.clock_error.lock();
+        let lost_at_end = self.environment.get_time() + duration + error.gained - reading;
+        error.lost = error.lost.max(lost_at_end);
+        error.stop_reading = reading;
+        self.pause_process(duration);
     }
 
     pub fn panic_in_next_query(&self) {
@@ -133,11 +145,12 @@ impl Environment for Process {
         {
             panic!("injected fault");
         }
-        self.environment.get_time() + *self.clock_jump.lock()
+        self.get_lease_time()
     }
 
     fn get_lease_time(&self) -> Time {
-        self.environment.get_time() + *self.lease_clock_jump.lock()
+        let error = self.clock_error.lock();
+        (self.environment.get_time() + error.gained - error.lost).max(error.stop_reading)
     }
 
     fn get_wall_clock_micros(&self) -> u64 {
@@ -149,7 +162,20 @@ impl Environment for Process {
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
-        self.environment.sleep(duration)
+        let (environment, error) = (self.environment.clone(), self.clock_error.clone());
+        let mut timer = environment.sleep(duration);
+        let mut known_lost = error.lock().lost;
+        // A timer stops with its clock.
+        Box::pin(async move {
+            loop {
+                timer.await;
+                let lost = error.lock().lost;
+                if lost == known_lost {
+                    return;
+                }
+                timer = environment.sleep(lost - std::mem::replace(&mut known_lost, lost));
+            }
+        })
     }
 
     fn spawn_task(&self, executor: Executor, task: BoxFuture<'static, ()>) {

@@ -168,6 +168,10 @@ impl SimulatedStore {
         self.bucket.lock().objects.clone()
     }
 
+    pub(crate) fn find_object(&self, path: &str) -> Option<Bytes> {
+        self.bucket.lock().objects.get(path).cloned()
+    }
+
     /// Removes an object, as a lifecycle rule or an operator would.
     pub fn remove_object(&self, path: &str) -> Option<Bytes> {
         self.bucket.lock().objects.remove(path)

@@ -161,8 +161,6 @@ impl Candidate {
     pub(crate) fn receive_grant(&mut self, context: &Context, from: NodeId, grant: &Grant) {
         if let Some(coordinator) = &mut self.coordinator {
             coordinator.renewal.receive_grant(context, from, grant);
-            let round_trip = context.lease_now.saturating_sub(grant.heartbeat_send_time);
-            coordinator.publisher.record_round_trip(round_trip);
         }
     }
 
@@ -179,7 +177,7 @@ impl Candidate {
 
     fn step_down(&mut self, context: &Context, reason: &str) -> Option<Coordinator> {
         let coordinator = self.coordinator.take()?;
-        self.host.views.end_lease();
+        self.host.views.set_coordinator(false);
         self.observer.record_activity(context.lease_now);
         self.suspicion_time = context.now;
         tracing::info!(reason, "no longer the coordinator");
@@ -192,6 +190,7 @@ impl Candidate {
         context: &mut Context,
         is_draining: bool,
     ) -> Result<()> {
+        self.observer.record_poll(context.lease_now);
         self.registry.poll_registry(context);
         if let Some(Some(election)) = StoreTask::take_result(&mut self.claim) {
             self.start_term(context, election);

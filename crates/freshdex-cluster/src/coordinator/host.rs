@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use freshdex_core::{Error, Result};
-use freshdex_runtime::Runtime;
+use freshdex_runtime::{Runtime, Time};
 use freshdex_wal::Store;
 use parking_lot::RwLock;
 use tokio::sync::oneshot;
@@ -71,11 +71,13 @@ impl CoordinatorHost {
         (self.event_sink)(event);
     }
 
-    /// Makes the control loop ask the coordinator for a publication.
-    pub(crate) fn request_view(&self) {
-        if !self.views.is_requested.swap(true, Relaxed) {
+    /// Makes the control loop ask the coordinator for a publication, and returns the last request before that one.
+    pub(crate) fn request_view(&self) -> Time {
+        let (preceding_request, is_first) = self.views.register_query();
+        if is_first {
             self.send_event(CoordinatorEvent::Wake);
         }
+        preceding_request
     }
 
     /// Returns the fraction of the packets to its peers that this node has lost lately.

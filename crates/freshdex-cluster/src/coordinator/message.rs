@@ -28,7 +28,7 @@ pub(crate) enum CoordinationMessage {
         routing: Option<Arc<Routing>>,
         timing: Timing,
     },
-    /// Coordinator to a gateway with queries: a publication is repeated with a later end.
+    /// Answers a request for a view with the publication that the gateway already has.
     Extension {
         publication_id: PublicationId,
         timing: Timing,
@@ -81,7 +81,7 @@ pub(crate) struct NodeCondition {
 /// From a gateway that has had queries since its last request.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct ViewRequest {
-    /// On the sender's lease clock.
+    /// On the sender's lease clock. It identifies the request.
     pub send_time: Time,
     pub publication_id: PublicationId,
     pub routing_revision: RoutingRevision,
@@ -128,6 +128,7 @@ pub(crate) struct Timing {
     pub clock_micros: u64,
     /// `None` while the lease has lapsed. The publication then never becomes visible.
     pub validity: Option<Validity>,
+    /// The receiver's last request that the coordinator has confirmed.
     pub last_request: Option<ClockSample>,
 }
 

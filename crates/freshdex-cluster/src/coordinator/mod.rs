@@ -4,6 +4,7 @@ pub(crate) mod administration;
 mod ancestors;
 mod catalog_changes;
 mod collector;
+mod confirmation;
 mod election;
 mod health;
 pub(crate) mod heartbeat;
@@ -38,12 +39,14 @@ use freshdex_runtime::{TaskHandle, Time};
 
 use self::administration::DeferredReply;
 use self::collector::Collector;
+use self::confirmation::Confirmation;
 pub(crate) use self::election::Candidate;
 use self::election::Election;
 use self::health::{HealthModel, Severity};
 pub(crate) use self::host::{CoordinatorEvent, CoordinatorHost};
 use self::losses::Losses;
 use self::membership::Membership;
+use self::message::ViewRequest;
 pub(crate) use self::message::{CoordinationMessage, NodeCondition, Publication, Report};
 use self::placement::trigger::PlanningTrigger;
 use self::placement::{PlacementInput, ShardCondition};
@@ -90,7 +93,8 @@ pub(crate) struct Coordinator {
     updated_revisions: [u64; 2],
     /// The indexes with a replica that does not serve, or with admission pressure.
     unsteady_index_ids: BTreeSet<IndexId>,
-    pub(crate) publisher: Publisher,
+    confirmation: Confirmation,
+    publisher: Publisher,
     result_relay: ResultRelay,
     deferred_replies: Vec<DeferredReply>,
     collector: Collector,
@@ -166,6 +170,7 @@ impl Coordinator {
             planning_trigger: PlanningTrigger::default(),
             updated_revisions: [0; 2],
             unsteady_index_ids: BTreeSet::new(),
+            confirmation: Confirmation::default(),
             publisher: Publisher::new(&state, term_start),
             result_relay: ResultRelay::default(),
             deferred_replies: Vec::new(),
@@ -211,10 +216,6 @@ impl Coordinator {
     }
 
     fn release_lease(self, context: &Context) -> TaskHandle {
-        let delay = self
-            .publisher
-            .get_last_end()
-            .saturating_sub(context.lease_now);
         // A successor repeats the pending changes sooner than an unhealthy node would store them.
         let state = if self.health.get_summary().is_unhealthy(context.node_id) {
             ClusterState::clone(&self.renewal.get_durable().state)
@@ -222,7 +223,7 @@ impl Coordinator {
             self.state
         };
         self.renewal
-            .release_lease(state, self.membership.get_cluster_size(), delay)
+            .release_lease(state, self.membership.get_cluster_size())
     }
 
     /// Lets a process that is not a member join before the first placement, so that it keeps its predecessor's shards.
@@ -246,6 +247,16 @@ impl Coordinator {
             }
         }
         self.has_new_reports = true;
+    }
+
+    pub(crate) fn receive_view_request(
+        &mut self,
+        context: &Context,
+        from: NodeId,
+        request: ViewRequest,
+    ) {
+        self.confirmation
+            .add_request(context, &self.renewal, from, request);
     }
 
     pub(crate) fn receive_report(&mut self, context: &mut Context, report: Report) {
@@ -350,6 +361,12 @@ impl Coordinator {
         self.result_relay.poll_relay(context, has_advanced);
         self.renewal
             .poll_renewal(context, &self.state, self.membership.get_cluster_size());
+        self.confirmation.poll_confirmation(
+            context,
+            &self.host,
+            &mut self.renewal,
+            |context, from, request| self.publisher.receive_request(context, from, request),
+        );
         let lease_end = self.renewal.get_lease_end(context);
         self.publisher
             .poll_publisher(context, &self.state, &self.host.views, lease_end);

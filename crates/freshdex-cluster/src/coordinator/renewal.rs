@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshdex_runtime::{Executor, TaskHandle, Time};
 
-use super::lease::{LEASE_DURATION, LeaseHolder, LeaseParameters};
+use super::lease::{LEASE_DURATION, LeaseHolder, LeaseParameters, create_unique_time};
 use super::message::{Grant, LeaseHeartbeat};
 use super::store_task::StoreTask;
 use super::{CoordinationMessage, CoordinatorHost};
@@ -40,6 +40,9 @@ pub(super) struct LeaseRenewal {
     write: Option<StoreTask<Option<DurableState>>>,
     clock_lead: Duration,
     next_heartbeat_time: Time,
+    /// The last round of [`super::confirmation`], and the last one that was a heartbeat.
+    last_round: Time,
+    heartbeat_round: Time,
     /// Until then, missing grants prove nothing.
     quorum_deadline: Time,
     /// The nodes that answered this node's pings before its claim. They stand in for the first grants.
@@ -71,6 +74,9 @@ impl LeaseRenewal {
             write: None,
             clock_lead: MIN_CLOCK_LEAD,
             next_heartbeat_time: context.now,
+            // No grant of an earlier term may confirm a request.
+            last_round: context.lease_now,
+            heartbeat_round: Time::ZERO,
             quorum_deadline: context.now + LEASE_DURATION,
             supporters,
             is_outpaced: false,
@@ -85,6 +91,27 @@ impl LeaseRenewal {
     /// Returns a time of the lease clock.
     pub(super) fn get_lease_end(&self, context: &Context) -> Time {
         self.holder.get_lease_end(context.lease_now)
+    }
+
+    /// Returns the time of the lease clock that identifies a new round.
+    pub(super) fn start_round(&mut self, context: &Context) -> Time {
+        self.last_round = create_unique_time(context.lease_now, self.last_round);
+        self.last_round
+    }
+
+    pub(super) fn get_last_round(&self) -> Time {
+        self.last_round
+    }
+
+    pub(super) fn get_heartbeat_round(&self) -> Time {
+        self.heartbeat_round
+    }
+
+    /// Returns the last round that all voters have granted.
+    pub(super) fn get_granted_round(&self) -> Time {
+        self.holder
+            .find_granted_time()
+            .unwrap_or(self.heartbeat_round)
     }
 
     pub(super) fn has_quorum(&self, context: &Context, cluster_size: usize) -> bool {
@@ -176,6 +203,15 @@ impl LeaseRenewal {
         if candidates.is_empty() {
             candidates.clone_from(&self.supporters);
         }
+        // Every query waits for the slowest voter. A sole voter's failure would cost the grace, which is worse.
+        let publication = self.host.publication.read().clone().unwrap_or_default();
+        let has_fast_link = |node_id: &NodeId| {
+            let diagnosis = publication.health.find_current_diagnosis(*node_id);
+            diagnosis.is_none_or(|diagnosis| !diagnosis.refuses_writes)
+        };
+        if candidates.iter().any(has_fast_link) {
+            candidates.retain(has_fast_link);
+        }
         LeaseParameters::choose_voters(&self.durable.state, candidates, context.config.store_grace)
     }
 
@@ -199,12 +235,29 @@ impl LeaseRenewal {
             .collect();
         receivers.extend(self.holder.list_voter_candidates(context.lease_now));
         receivers.remove(&context.node_id);
-        for node_id in receivers {
+        self.send_heartbeat_round(context, &receivers, &next_voters);
+    }
+
+    /// Starts a round between the periodic heartbeats.
+    pub(super) fn send_voter_heartbeats(&mut self, context: &mut Context) {
+        let voters = self.holder.list_other_voters().collect();
+        self.send_heartbeat_round(context, &voters, &voters);
+    }
+
+    fn send_heartbeat_round(
+        &mut self,
+        context: &mut Context,
+        receivers: &BTreeSet<NodeId>,
+        voters: &BTreeSet<NodeId>,
+    ) {
+        self.heartbeat_round = self.start_round(context);
+        let record = &self.durable.record.value;
+        for &node_id in receivers {
             let heartbeat = LeaseHeartbeat {
                 term: record.term,
                 version: record.version,
-                send_time: context.lease_now,
-                is_voter: next_voters.contains(&node_id),
+                send_time: self.heartbeat_round,
+                is_voter: voters.contains(&node_id),
             };
             context.send_directly(node_id, CoordinationMessage::LeaseHeartbeat(heartbeat));
         }
@@ -241,13 +294,8 @@ impl LeaseRenewal {
         }));
     }
 
-    /// Commits `state` with a released record, once the last publication has expired after `delay`.
-    pub(super) fn release_lease(
-        self,
-        state: ClusterState,
-        cluster_size: usize,
-        delay: Duration,
-    ) -> TaskHandle {
+    /// Commits `state` with a released record.
+    pub(super) fn release_lease(self, state: ClusterState, cluster_size: usize) -> TaskHandle {
         let Self {
             host,
             mut durable,
@@ -256,7 +304,6 @@ impl LeaseRenewal {
         } = self;
         let runtime = host.runtime.clone();
         runtime.spawn(Executor::Control, async move {
-            host.runtime.sleep(delay).await;
             if let Some(write) = write {
                 let Some(Some(confirmed)) = write.wait_for_result().await else {
                     return;

@@ -2,38 +2,26 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use freshdex_core::service::IndexId;
 use freshdex_runtime::Time;
 
 use super::health::HealthSummary;
 use super::message::{PublicationId, Timing, ViewRequest};
-use super::schedule::ClockBounds;
 use super::view::{Routing, RoutingRevision, View};
 use super::{CoordinationMessage, CoordinatorHost, Publication};
 use crate::catalog::IndexPublication;
 use crate::rpc::Context;
 
-/// A request bounds the coordinator's clock less tightly as it ages: by 0.5 ms at this age.
-const CLOCK_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
-
-/// The least time between two requests for waiting queries, unless a view arrives in between.
-const UNANSWERED_REQUEST_INTERVAL: Duration = Duration::from_millis(2);
-
 pub(crate) struct Subscriber {
     host: Arc<CoordinatorHost>,
     publication: Arc<Publication>,
     routing: Arc<Routing>,
-    bounds: ClockBounds,
     /// The publications that are not visible yet, each with the time of the lease clock at which it is.
     scheduled: VecDeque<(Time, Arc<Publication>)>,
     visible_id: PublicationId,
     /// The indexes whose highest prepare timestamp has changed, until their replicas are woken.
     pub(crate) written_index_ids: Vec<IndexId>,
-    last_request_time: Time,
-    next_request_time: Time,
 }
 
 impl Subscriber {
@@ -42,12 +30,9 @@ impl Subscriber {
             host,
             publication: Arc::default(),
             routing: Arc::default(),
-            bounds: ClockBounds::default(),
             scheduled: VecDeque::new(),
             visible_id: PublicationId::default(),
             written_index_ids: Vec::new(),
-            last_request_time: Time::ZERO,
-            next_request_time: Time::ZERO,
         }
     }
 
@@ -82,9 +67,6 @@ impl Subscriber {
     ) {
         if publication.id < self.publication.id {
             return;
-        }
-        if publication.get_term() != self.publication.get_term() {
-            self.bounds = ClockBounds::default();
         }
         if let Some(routing) = routing {
             self.routing = routing;
@@ -142,25 +124,18 @@ impl Subscriber {
             return;
         };
         let publication = self.publication.clone();
-        // The coordinator has installed its own view.
-        if context.state.coordinator == context.node_id {
-            return self.scheduled.push_back((validity.start, publication));
-        }
-        let validity =
-            self.bounds
-                .convert_validity(context.lease_now, validity, timing.last_request);
+        let visible_time = validity.get_visible_time(context.lease_now);
         self.scheduled
-            .push_back((validity.visible_time, publication.clone()));
-        if self.routing.revision == publication.routing_revision {
+            .push_back((visible_time, publication.clone()));
+        if let Some(request) = timing.last_request
+            && self.routing.revision == publication.routing_revision
+        {
             let view = View {
                 publication,
                 routing: self.routing.clone(),
-                validity,
+                visible_time,
             };
-            self.host
-                .views
-                .install_view(context.lease_now, view, Time::ZERO);
-            self.next_request_time = Time::ZERO;
+            self.host.views.install_view(request.gateway_time, view);
         }
     }
 
@@ -185,28 +160,19 @@ impl Subscriber {
     }
 
     pub(super) fn poll_request(&mut self, context: &mut Context) {
-        if context.state.revision == 0 || context.state.coordinator == context.node_id {
+        if context.state.revision == 0 {
             return;
         }
-        let views = &self.host.views;
-        let is_waiting =
-            views.is_requested.load(Relaxed) && context.poll_deadline(self.next_request_time);
-        if is_waiting {
-            views.is_requested.store(false, Relaxed);
-            self.next_request_time = context.now + UNANSWERED_REQUEST_INTERVAL;
-        } else if context.get_elapsed(self.last_request_time) < CLOCK_SAMPLE_INTERVAL {
+        let now = context.lease_now;
+        let is_due = |time| context.poll_lease_deadline(time);
+        let Some(send_time) = self.host.views.start_request(now, is_due) else {
             return;
-        }
-        if !views.take_has_queries() && !is_waiting {
-            return;
-        }
-        self.last_request_time = context.now;
+        };
         let request = ViewRequest {
-            // The poll's own time may precede the arrival of a waiting query.
-            send_time: context.runtime.get_lease_time(),
+            send_time,
             publication_id: self.publication.id,
             routing_revision: self.routing.revision,
-            is_waiting,
+            is_waiting: true,
         };
         context.send_directly(
             context.state.coordinator,

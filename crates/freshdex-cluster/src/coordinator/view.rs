@@ -1,18 +1,28 @@
-//! The publications that this node's queries choose from.
+//! The publication that this node's queries use.
+//!
+//! Invariant: a query gets a view only in answer to a request that this node sent after the query's arrival. The order
+//! of the two follows from a lock, and not from a clock.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use freshdex_core::service::IndexId;
 use freshdex_runtime::Time;
-use parking_lot::RwLock;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use super::Publication;
-use super::schedule::LocalValidity;
+use super::lease::create_unique_time;
 use crate::catalog::NodeId;
+
+/// How long one attempt of a query waits for a view.
+pub(crate) const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The least time between two requests for a view, or two heartbeats that confirm some, unless the first is answered.
+pub(super) const UNANSWERED_REQUEST_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The term, and a counter within it.
 pub(crate) type RoutingRevision = (u64, u64);
@@ -28,152 +38,117 @@ pub(crate) struct Routing {
 pub(crate) struct View {
     pub publication: Arc<Publication>,
     pub routing: Arc<Routing>,
-    pub validity: LocalValidity,
+    /// On the lease clock.
+    pub visible_time: Time,
 }
 
 #[derive(Default)]
 pub(crate) struct Views {
-    list: RwLock<ViewList>,
+    state: Mutex<ViewState>,
     pub installed: Notify,
-    /// A query has chosen a view since the control loop last looked.
-    has_queries: AtomicBool,
-    /// A query has found none.
-    pub(super) is_requested: AtomicBool,
+    is_coordinator: AtomicBool,
 }
 
+/// A request is identified by its send time, which is unique.
 #[derive(Default)]
-struct ViewList {
-    /// The newest visible view, and those that follow it.
-    views: VecDeque<View>,
-    /// The coordinator installs each publication before it sends it, so there the last view holds for the whole lease.
-    lease_end: Time,
+struct ViewState {
+    view: Option<View>,
+    answered_request: Time,
+    last_request: Time,
+    /// A query has arrived since the last request.
+    is_requested: bool,
 }
 
 impl Views {
-    /// Adds a publication, or extends the last one. `lease_end` is zero unless this node is the coordinator.
-    pub(super) fn install_view(&self, now: Time, mut view: View, lease_end: Time) {
-        let mut list = self.list.write();
-        if let Some(last) = list.views.back() {
-            view.validity.expiry_time = view.validity.expiry_time.max(last.validity.expiry_time);
-        }
-        if let Some(last) = list
-            .views
-            .pop_back_if(|last| last.publication.id == view.publication.id)
-        {
-            view.validity.visible_time = view.validity.visible_time.min(last.validity.visible_time);
-        }
-        list.views.push_back(view);
-        while list
-            .views
-            .get(1)
-            .is_some_and(|second| second.validity.visible_time <= now)
-        {
-            list.views.pop_front();
-        }
-        list.lease_end = lease_end;
-        drop(list);
-        // A query that this view does not cover asks again.
-        self.is_requested.store(false, Relaxed);
-        self.installed.notify_waiters();
+    /// Returns the last request before this query, and whether the query is the first that needs another one.
+    pub(super) fn register_query(&self) -> (Time, bool) {
+        let mut state = self.state.lock();
+        let is_first = !std::mem::replace(&mut state.is_requested, true);
+        (state.last_request, is_first)
     }
 
-    pub(super) fn end_lease(&self) {
-        self.list.write().lease_end = Time::ZERO;
+    /// Returns the send time of a new request if a query needs one. While the last request is unanswered, `is_due` must
+    /// also hold for the earliest time of the next.
+    pub(super) fn start_request(
+        &self,
+        now: Time,
+        is_due: impl FnOnce(Time) -> bool,
+    ) -> Option<Time> {
+        let mut state = self.state.lock();
+        let is_ready = state.is_requested
+            && (state.answered_request == state.last_request
+                || is_due(state.last_request + UNANSWERED_REQUEST_INTERVAL));
+        is_ready.then(|| {
+            state.is_requested = false;
+            state.last_request = create_unique_time(now, state.last_request);
+            state.last_request
+        })
+    }
+
+    /// Installs a view that the coordinator sent after it had confirmed `answered_request`.
+    pub(super) fn install_view(&self, answered_request: Time, view: View) {
+        let mut state = self.state.lock();
+        if answered_request > state.answered_request {
+            state.answered_request = answered_request;
+            state.view = Some(view);
+            drop(state);
+            self.installed.notify_waiters();
+        }
+    }
+
+    /// Returns the view, if it answers a later request than `preceding_request`.
+    pub(crate) fn select_view(&self, preceding_request: Time) -> Option<View> {
+        let state = self.state.lock();
+        let is_current = state.answered_request > preceding_request;
+        state.view.as_ref().filter(|_| is_current).cloned()
+    }
+
+    pub(super) fn set_coordinator(&self, is_coordinator: bool) {
+        self.is_coordinator.store(is_coordinator, Relaxed);
     }
 
     pub(crate) fn is_coordinator(&self) -> bool {
-        self.list.read().lease_end > Time::ZERO
-    }
-
-    /// Returns the oldest view that has everything that was visible at `arrival_time`.
-    ///
-    /// `get_part` returns the part of a publication that the caller depends on. The view counts as visible as soon as
-    /// one with an equal part is.
-    pub(crate) fn select_view<T: PartialEq>(
-        &self,
-        arrival_time: Time,
-        get_part: impl Fn(&Publication) -> T,
-    ) -> Option<View> {
-        if !self.has_queries.load(Relaxed) {
-            self.has_queries.store(true, Relaxed);
-        }
-        let list = self.list.read();
-        let unexpired = list
-            .views
-            .iter()
-            .find(|view| arrival_time < view.validity.expiry_time);
-        let leased = list.views.back().filter(|_| arrival_time < list.lease_end);
-        let mut view = unexpired.or(leased)?.clone();
-        let part = get_part(&view.publication);
-        let first_equal = list
-            .views
-            .iter()
-            .find(|earlier| get_part(&earlier.publication) == part)?;
-        view.validity.visible_time = first_equal.validity.visible_time;
-        Some(view)
-    }
-
-    pub(super) fn take_has_queries(&self) -> bool {
-        self.has_queries.load(Relaxed) && self.has_queries.swap(false, Relaxed)
+        self.is_coordinator.load(Relaxed)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
-    const MS: Duration = Duration::from_millis(1);
+    const NOW: Time = Duration::from_secs(1);
 
-    fn install_view(
-        views: &Views,
-        sequence: u64,
-        visible_ms: u32,
-        expiry_ms: u32,
-        lease_end_ms: u32,
-    ) {
+    fn answer_request(views: &Views, request: Time) {
         let view = View {
-            publication: Arc::new(Publication {
-                id: (1, sequence),
-                ..Publication::default()
-            }),
+            publication: Arc::default(),
             routing: Arc::default(),
-            validity: LocalValidity {
-                visible_time: visible_ms * MS,
-                expiry_time: expiry_ms * MS,
-            },
+            visible_time: NOW,
         };
-        views.install_view(10 * MS, view, lease_end_ms * MS);
-    }
-
-    /// Returns the sequence of the selected view, and when it is visible.
-    fn select_view(views: &Views, arrival_ms: u32) -> Option<(u64, Time)> {
-        let view = views.select_view(arrival_ms * MS, |publication| publication.id)?;
-        Some((view.publication.id.1, view.validity.visible_time))
+        views.install_view(request, view);
     }
 
     #[test]
-    fn query_gets_oldest_unexpired_view() {
+    fn query_needs_a_request_after_its_arrival_even_if_the_clock_has_stopped() {
         let views = Views::default();
-        install_view(&views, 1, 10, 12, 0);
-        install_view(&views, 2, 13, 14, 0);
-        assert_eq!(select_view(&views, 11), Some((1, 10 * MS)));
-        assert_eq!(select_view(&views, 12), Some((2, 13 * MS)));
-        assert_eq!(select_view(&views, 14), None);
-        install_view(&views, 2, 15, 16, 0);
-        assert_eq!(select_view(&views, 14), Some((2, 13 * MS)));
-        let unchanged = views.select_view(14 * MS, |publication| publication.catalog_version);
-        assert_eq!(unchanged.unwrap().validity.visible_time, 10 * MS);
+        let (first_query, _) = views.register_query();
+        let first_request = views.start_request(NOW, |_| true).unwrap();
+        let (second_query, _) = views.register_query();
+        answer_request(&views, first_request);
+        assert!(views.select_view(first_query).is_some());
+        assert!(views.select_view(second_query).is_none());
+        answer_request(&views, views.start_request(NOW, |_| true).unwrap());
+        assert!(views.select_view(second_query).is_some());
     }
 
     #[test]
-    fn coordinator_uses_last_view_until_its_lease_ends() {
+    fn queries_share_a_request_and_the_next_waits_for_its_answer() {
         let views = Views::default();
-        install_view(&views, 1, 10, 10, 500);
-        assert_eq!(select_view(&views, 499), Some((1, 10 * MS)));
-        assert_eq!(select_view(&views, 500), None);
-        views.end_lease();
-        assert_eq!(select_view(&views, 11), None);
+        assert_eq!([(); 2].map(|()| views.register_query().1), [true, false]);
+        let request = views.start_request(NOW, |_| false).unwrap();
+        assert_eq!(views.start_request(NOW, |_| true), None);
+        views.register_query();
+        assert_eq!(views.start_request(NOW, |_| false), None);
+        answer_request(&views, request);
+        assert!(views.start_request(NOW, |_| false) > Some(request));
     }
 }

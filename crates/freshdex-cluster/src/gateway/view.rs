@@ -1,8 +1,8 @@
-//! Chooses a request's view among the coordinator's publications, and asks for one only if all have expired.
+//! Obtains a request's view from the coordinator.
 //!
 //! Invariants:
-//! 1. The view has not expired when the request arrives, so it covers every acknowledged write and everything that an
-//!    earlier request has seen.
+//! 1. The coordinator has confirmed the view after the request's arrival, so it covers every acknowledged write and
+//!    everything that an earlier request has seen.
 //! 2. No answer, errors included, leaves before the view is visible, so every later request sees at least as much.
 //! 3. A read runs only on a view with the version of the definition that it was parsed with.
 
@@ -15,13 +15,11 @@ use freshdex_runtime::Time;
 
 use super::Gateway;
 use crate::catalog::ClusterState;
-use crate::coordinator::Publication;
-use crate::coordinator::view::View;
+use crate::coordinator::view::{VIEW_TIMEOUT, View};
 use crate::metrics::{Counter, Stage};
 
 /// A request for a view is repeated at this interval, in case a message was lost.
 const REQUEST_RETRY_INTERVAL: Duration = Duration::from_millis(25);
-const VIEW_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Gateway {
     /// Runs `read` on a view that has `index`.
@@ -33,20 +31,12 @@ impl Gateway {
     where
         F: Future<Output = Result<T>>,
     {
-        let find_version = |publication: &Publication| {
-            Some(publication.indexes.get(&index.id)?.definition_version)
-        };
-        let get_part = |publication: &Publication| {
-            (
-                publication.find_read_timestamp(index.id),
-                find_version(publication),
-            )
-        };
-        let view = self.choose_view(get_part).await?;
-        if find_version(&view.publication) != Some(index.definition.version) {
+        let view = self.choose_view().await?;
+        let published = view.publication.indexes.get(&index.id);
+        if published.map(|index| index.definition_version) != Some(index.definition.version) {
             return Err(Box::pin(self.explain_other_definition(index)).await?);
         }
-        let visible_time = view.validity.visible_time;
+        let visible_time = view.visible_time;
         let start_timer = |stage| self.metrics.start_timer(stage, &self.runtime);
         let execution_timer = start_timer(Stage::ReadExecution);
         let result = read(view).await;
@@ -76,10 +66,8 @@ impl Gateway {
     }
 
     async fn attempt_current_state(&self) -> Result<Arc<ClusterState>> {
-        let view = self
-            .choose_view(|publication| publication.catalog_version)
-            .await?;
-        self.wait_until_visible(view.validity.visible_time).await;
+        let view = self.choose_view().await?;
+        self.wait_until_visible(view.visible_time).await;
         let state = self.endpoint.state.load_full();
         if state.revision == 0 || state.catalog_version != view.publication.catalog_version {
             return Err(Error::unavailable(
@@ -89,30 +77,32 @@ impl Gateway {
         Ok(state)
     }
 
-    async fn choose_view<T: PartialEq>(
-        &self,
-        get_part: impl Fn(&Publication) -> T,
-    ) -> Result<View> {
+    async fn choose_view(&self) -> Result<View> {
         let _timer = self
             .metrics
             .start_timer(Stage::ReadTimestamp, &self.runtime);
         let views = &self.coordinator.views;
+        let preceding_request = self.coordinator.request_view();
         let arrival_time = self.runtime.get_lease_time();
-        if let Some(view) = views.select_view(arrival_time, &get_part) {
-            return Ok(view);
-        }
+        let mut retry_time = arrival_time + REQUEST_RETRY_INTERVAL;
         self.metrics.add_count(Counter::QueriesWithoutView, 1);
-        while self.runtime.get_lease_time() < arrival_time + VIEW_TIMEOUT {
+        loop {
             let installation = views.installed.notified();
-            if let Some(view) = views.select_view(arrival_time, &get_part) {
+            if let Some(view) = views.select_view(preceding_request) {
                 return Ok(view);
             }
-            self.coordinator.request_view();
+            let now = self.runtime.get_lease_time();
+            if now >= arrival_time + VIEW_TIMEOUT {
+                return Err(self.coordinator.explain_outage());
+            }
+            if now >= retry_time {
+                retry_time = now + REQUEST_RETRY_INTERVAL;
+                self.coordinator.request_view();
+            }
             self.runtime
-                .run_with_timeout(REQUEST_RETRY_INTERVAL, installation)
+                .run_with_timeout(retry_time - now, installation)
                 .await;
         }
-        Err(self.coordinator.explain_outage())
     }
 
     async fn wait_until_visible(&self, visible_time: Time) {

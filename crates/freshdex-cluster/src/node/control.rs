@@ -245,9 +245,7 @@ impl ControlLoop {
             }
             CoordinationMessage::ViewRequest(request) => {
                 if let Some(coordinator) = self.candidate.get_coordinator() {
-                    coordinator
-                        .publisher
-                        .receive_request(context, from, &request);
+                    coordinator.receive_view_request(context, from, request);
                 }
             }
             CoordinationMessage::LeaseHeartbeat(heartbeat) => {

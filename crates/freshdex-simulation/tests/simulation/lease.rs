@@ -23,7 +23,7 @@ const THREE_NODES: Topology = Topology {
 };
 
 /// Every node can answer a read by itself.
-const fn create_replicated_topology(node_count: usize) -> Topology {
+pub(crate) const fn create_replicated_topology(node_count: usize) -> Topology {
     Topology {
         node_count,
         shard_count: 1,
@@ -51,7 +51,7 @@ impl Fixture {
     }
 
     /// Checks that no search through any node fails or is delayed during the next `duration`, under writes.
-    async fn check_searches_continue(&self, duration: Duration) -> Result<()> {
+    pub(crate) async fn check_searches_continue(&self, duration: Duration) -> Result<()> {
         let start_time = Instant::now();
         let clients = self.workload.start_clients(2, 100);
         self.send_reads(50 * MILLISECOND, duration).await;
@@ -68,7 +68,11 @@ impl Fixture {
     }
 
     /// Checks for `duration` that `isolated` neither reports green nor keeps the other nodes from serving.
-    async fn check_isolated_node(&self, isolated: &NodeHandle, duration: Duration) -> Result<()> {
+    pub(crate) async fn check_isolated_node(
+        &self,
+        isolated: &NodeHandle,
+        duration: Duration,
+    ) -> Result<()> {
         let end_time = Instant::now() + duration;
         while Instant::now() < end_time {
             let status = isolated.call_node(|node| async move { node.get_cluster_status().await });
@@ -91,13 +95,13 @@ impl Fixture {
         Ok(())
     }
 
-    fn list_nodes_except(&self, excluded: &NodeHandle) -> Vec<NodeHandle> {
+    pub(crate) fn list_nodes_except(&self, excluded: &NodeHandle) -> Vec<NodeHandle> {
         let mut nodes = self.workload.cluster.list_gateways();
         nodes.retain(|node| node.process.machine != excluded.process.machine);
         nodes
     }
 
-    fn block_store(&self, machines: Vec<usize>, duration: Duration) {
+    pub(crate) fn block_store(&self, machines: Vec<usize>, duration: Duration) {
         let store = &self.workload.cluster.store;
         store.add_rule(duration, move |request| {
             machines
@@ -106,7 +110,7 @@ impl Fixture {
         });
     }
 
-    fn list_voters(&self) -> Result<Vec<usize>> {
+    pub(crate) fn list_voters(&self) -> Result<Vec<usize>> {
         let objects = self.workload.cluster.store.list_objects();
         let record = decode_object(&objects[LEASE_PATH]);
         let state = decode_object(&objects[&find_named_path(&objects, "state")]);
@@ -300,38 +304,6 @@ fn only_voter_whose_puts_succeed_becomes_coordinator_before_the_grace_ends() {
     });
 }
 
-/// A jump violates the lease's clock assumption, so reads are checked only once the nodes have exchanged messages again.
-#[test]
-fn lease_clock_jumps_lose_no_write_and_reads_recover() {
-    run_directed(2 * SEED_COUNT, THREE_NODES, async |fixture| {
-        let cluster = &fixture.workload.cluster;
-        let machines = cluster.list_machines();
-        for gateway in cluster.list_gateways() {
-            tokio::spawn(fixture.send_writes(&gateway, 3 * SECOND));
-        }
-        for node in cluster.list_gateways() {
-            let amount = cluster.random.draw_duration(100..4000);
-            node.process.advance_clock_and_lease_clock(amount);
-            if cluster.random.draw_bool(0.7) {
-                cluster
-                    .network
-                    .add_partition(&[node.process.machine], &machines, LOSS, SECOND);
-            }
-            sleep(SECOND).await;
-        }
-        sleep(SECOND).await;
-        cluster.wait_until_green().await?;
-        for gateway in cluster.list_gateways() {
-            let machine = gateway.process.machine;
-            ensure!(
-                fixture.workload.send_write(&gateway).await,
-                "a write through node {machine} failed"
-            );
-        }
-        fixture.check_searches_continue(2 * SECOND).await
-    });
-}
-
 #[test]
 fn nodes_that_restart_with_their_caches_do_not_wait_for_the_grace() {
     run_directed(SEED_COUNT, THREE_NODES, async |fixture| {
@@ -495,16 +467,27 @@ fn gateways_with_delayed_publications_answer_no_stale_read() {
 }
 
 #[test]
-fn busy_gateways_choose_read_timestamps_without_waiting() {
+fn concurrent_reads_share_their_requests_for_a_view() {
+    const READS_PER_MS: u64 = 20;
+    const DURATION_MS: u64 = 50;
     run_directed(SEED_COUNT, THREE_NODES, async |fixture| {
-        tokio::spawn(fixture.send_writes(&fixture.owner, SECOND));
-        let initial_count = fixture.sum_counters("queries_without_view").await;
-        fixture.send_reads(5 * MILLISECOND, SECOND).await;
-        let wait_count = fixture.sum_counters("queries_without_view").await - initial_count;
-        // Timers and links each add up to 1 ms here, which together can exceed the lead of a publication.
+        let gateway = &fixture.list_nodes_except(&fixture.find_coordinator())[0];
+        let send_reads = async {
+            let mut reads = Vec::new();
+            for _ in 0..DURATION_MS {
+                reads.extend((0..READS_PER_MS).map(|_| fixture.workload.send_read(gateway)));
+                sleep(MILLISECOND).await;
+            }
+            futures::future::join_all(reads).await
+        };
+        let network = &fixture.workload.cluster.network;
+        let (outcomes, counts) = network.count_messages(send_reads).await;
+        ensure!(!outcomes.contains(&false), "a read failed");
+        // Each of the two voters also gets one periodic heartbeat.
         ensure!(
-            wait_count < 150,
-            "{wait_count} of 400 remote reads waited for a publication"
+            counts.by_type["ViewRequest"] <= DURATION_MS
+                && counts.by_type["LeaseHeartbeat"] <= 2 * (DURATION_MS + 1),
+            "{counts:?}"
         );
         Ok(())
     });

@@ -3,6 +3,7 @@
 mod availability;
 mod cache_cleanup;
 mod catalog_versions;
+mod clock_faults;
 mod cluster_state;
 mod containment;
 mod corruption;

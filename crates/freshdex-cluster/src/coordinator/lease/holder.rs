@@ -73,25 +73,38 @@ impl LeaseHolder {
         grant.receive_time = now;
     }
 
+    /// Returns the parameters of each record that may be in effect.
+    fn list_parameters(&self) -> impl Iterator<Item = &LeaseParameters> {
+        let records = [&self.confirmed].into_iter().chain(&self.pending);
+        records.map(|record| &record.parameters)
+    }
+
+    pub(crate) fn list_other_voters(&self) -> impl Iterator<Item = NodeId> {
+        let voters = self
+            .list_parameters()
+            .flat_map(|parameters| &parameters.voters);
+        voters.copied().filter(|voter| *voter != self.node_id)
+    }
+
+    /// Returns the send time of the last heartbeat that all other voters have granted, or `None` if there are none.
+    pub(crate) fn find_granted_time(&self) -> Option<Time> {
+        self.list_other_voters()
+            .map(|voter| {
+                self.grants
+                    .get(&voter)
+                    .map_or(Time::ZERO, |grant| grant.heartbeat_send_time)
+            })
+            .min()
+    }
+
     /// Returns the time before which no other node's claim can take effect.
     pub(crate) fn get_lease_end(&self, now: Time) -> Time {
         let send_time = self.confirmed.send_time;
-        let mut extension_end = now + LEASE_DURATION;
-        for record in [&self.confirmed].into_iter().chain(&self.pending) {
-            extension_end = extension_end.min(send_time + record.parameters.grace);
-            for voter in record
-                .parameters
-                .voters
-                .iter()
-                .filter(|voter| **voter != self.node_id)
-            {
-                let grant = self.grants.get(voter);
-                let grant_end = grant.map_or(Time::ZERO, |grant| {
-                    grant.heartbeat_send_time + LEASE_DURATION
-                });
-                extension_end = extension_end.min(grant_end);
-            }
-        }
+        let grant_end = self.find_granted_time().unwrap_or(now) + LEASE_DURATION;
+        let grace_ends = self
+            .list_parameters()
+            .map(|parameters| send_time + parameters.grace);
+        let extension_end = grace_ends.fold(grant_end, Time::min);
         extension_end.max(send_time + LEASE_DURATION)
     }
 

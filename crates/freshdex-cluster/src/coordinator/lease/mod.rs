@@ -6,6 +6,7 @@
 //!
 //! Invariant: no two coordinators' leases overlap, as long as clock rates differ by less than [`CLOCK_RATE_MARGIN`].
 //! The holder counts each period from before it sent a request, and every other node from after it received one.
+//! Queries depend on that only for a claim after the grace; see [`super::confirmation`].
 //! All times here are readings of `Environment::get_lease_time`.
 
 mod holder;
@@ -13,6 +14,8 @@ mod observer;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
+
+use freshdex_runtime::Time;
 
 pub(super) use self::holder::LeaseHolder;
 pub(super) use self::observer::LeaseObserver;
@@ -26,6 +29,11 @@ pub(super) const CLOCK_RATE_MARGIN: f64 = 1.05;
 /// A node that replaces a sole voter, and lacks its cache directory, waits this long.
 const SINGLE_VOTER_GRACE: Duration = Duration::from_millis(3500);
 const MAX_VOTER_COUNT: usize = 3;
+
+/// Returns `now`, or the least time above `previous` if the clock has not advanced, so that it can identify a message.
+pub(super) fn create_unique_time(now: Time, previous: Time) -> Time {
+    now.max(previous + Duration::from_nanos(1))
+}
 
 /// The members of a lease record that determine who may serve or claim, and when.
 #[derive(Clone, Debug)]

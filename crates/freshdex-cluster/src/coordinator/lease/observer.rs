@@ -1,11 +1,15 @@
 //! Every other node's side of the lease: which heartbeats it grants, and when it may claim.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use freshdex_runtime::Time;
 
 use super::{CLOCK_RATE_MARGIN, LEASE_DURATION, LeaseParameters};
 use crate::catalog::NodeId;
+
+/// Of the time between two polls, at most this much counts toward the grace. The rest may be a jump of the clock.
+const MAX_COUNTED_POLL_INTERVAL: Duration = Duration::from_millis(40);
 
 pub(crate) struct LeaseObserver {
     /// This process, and the earlier ones that held the lock of its cache directory and so have ended.
@@ -13,6 +17,9 @@ pub(crate) struct LeaseObserver {
     /// The newest version of the record that this node knows, and when it first learned of it.
     version: u64,
     version_time: Time,
+    /// `version_time`, plus the time since then that does not count toward the grace.
+    grace_start_time: Time,
+    last_poll_time: Time,
     /// The last moment at which this process or a predecessor may have granted or served.
     last_activity_time: Time,
     /// This node has tried to replace every version up to this one.
@@ -27,6 +34,8 @@ impl LeaseObserver {
             process_ids,
             version: 0,
             version_time: start_time,
+            grace_start_time: start_time,
+            last_poll_time: start_time,
             last_activity_time: start_time,
             claimed_through: 0,
             probe_count: 0,
@@ -41,6 +50,7 @@ impl LeaseObserver {
         if version > self.version {
             self.version = version;
             self.version_time = now;
+            self.grace_start_time = now;
             self.probe_count = 0;
         }
     }
@@ -55,6 +65,13 @@ impl LeaseObserver {
         is_granted
     }
 
+    /// Must precede each call of [`Self::get_expiry_time`].
+    pub(crate) fn record_poll(&mut self, now: Time) {
+        let interval = now.saturating_sub(self.last_poll_time.max(self.version_time));
+        self.grace_start_time += interval.saturating_sub(MAX_COUNTED_POLL_INTERVAL);
+        self.last_poll_time = now;
+    }
+
     pub(crate) fn record_activity(&mut self, now: Time) {
         self.last_activity_time = now;
     }
@@ -63,7 +80,7 @@ impl LeaseObserver {
     pub(crate) fn get_expiry_time(&self, parameters: &LeaseParameters) -> Time {
         if parameters.voters.is_disjoint(&self.process_ids) {
             let duration = parameters.grace.max(LEASE_DURATION);
-            return self.version_time + duration.mul_f64(CLOCK_RATE_MARGIN);
+            return self.grace_start_time + duration.mul_f64(CLOCK_RATE_MARGIN);
         }
         self.version_time.max(self.last_activity_time) + LEASE_DURATION.mul_f64(CLOCK_RATE_MARGIN)
     }
@@ -90,8 +107,6 @@ impl LeaseObserver {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::super::create_parameters;
     use super::*;
 

@@ -1,0 +1,227 @@
+//! Reads are fresh while monotonic clocks jump or stop.
+
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use freshdex_simulation::network::LinkFault;
+use tokio::time::{sleep, timeout};
+
+use crate::lease::create_replicated_topology;
+use crate::{SECOND, Topology, run_directed};
+
+const SEED_COUNT: u64 = 16;
+const MILLISECOND: Duration = Duration::from_millis(1);
+const LOSS: LinkFault = LinkFault::Lose(1.0);
+
+#[test]
+fn clock_jumps_cause_no_stale_read_and_lose_no_write() {
+    let sharded = Topology {
+        node_count: 3,
+        shard_count: 3,
+        standby_count: 1,
+    };
+    for topology in [sharded, create_replicated_topology(3)] {
+        run_directed(SEED_COUNT, topology, async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let machines = cluster.list_machines();
+            for gateway in cluster.list_gateways() {
+                tokio::spawn(fixture.send_writes(&gateway, 3 * SECOND));
+            }
+            let advance_clocks = async {
+                for node in cluster.list_gateways() {
+                    node.process
+                        .advance_clock(cluster.random.draw_duration(100..4000));
+                    if cluster.random.draw_bool(0.7) {
+                        cluster.network.add_partition(
+                            &[node.process.machine],
+                            &machines,
+                            LOSS,
+                            SECOND,
+                        );
+                    }
+                    sleep(SECOND).await;
+                }
+            };
+            futures::join!(
+                advance_clocks,
+                fixture.send_reads(10 * MILLISECOND, 4 * SECOND)
+            );
+            cluster.wait_until_green().await?;
+            for gateway in cluster.list_gateways() {
+                let machine = gateway.process.machine;
+                ensure!(
+                    fixture.workload.send_write(&gateway).await,
+                    "a write through node {machine} failed"
+                );
+            }
+            fixture.check_searches_continue(2 * SECOND).await
+        });
+    }
+}
+
+#[test]
+fn gateway_with_a_stopped_clock_answers_no_stale_read() {
+    run_directed(SEED_COUNT, create_replicated_topology(3), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let coordinator = fixture.find_coordinator();
+        let gateway = cluster
+            .random
+            .choose_element(&fixture.list_nodes_except(&coordinator));
+        fixture.send_reads(MILLISECOND, 100 * MILLISECOND).await;
+        gateway.process.pause_with_stopped_clock(3 * SECOND);
+        let machines = cluster.list_machines();
+        cluster.network.add_partition(
+            &[gateway.process.machine],
+            &machines,
+            LOSS,
+            3100 * MILLISECOND,
+        );
+        let write = timeout(3 * SECOND, fixture.workload.send_write(&coordinator));
+        ensure!(
+            write.await == Ok(true),
+            "incomplete schedule: no write during the pause"
+        );
+        ensure!(
+            fixture.workload.send_read(&gateway).await,
+            "the read failed"
+        );
+        Ok(())
+    });
+}
+
+/// After its pause, the coordinator hears of its successor neither from a node nor from its own PUTs.
+#[test]
+fn replaced_coordinator_with_a_stopped_clock_answers_no_stale_read() {
+    for node_count in 2..=5 {
+        run_directed(
+            SEED_COUNT,
+            create_replicated_topology(node_count),
+            async |fixture| {
+                let cluster = &fixture.workload.cluster;
+                let coordinator = fixture.find_coordinator();
+                let machine = coordinator.process.machine;
+                if fixture.seed.is_multiple_of(2) {
+                    fixture.block_store(vec![machine], 5 * SECOND);
+                } else {
+                    cluster.store.fail_lease_puts(machine, 5 * SECOND);
+                }
+                fixture
+                    .send_reads(10 * MILLISECOND, 100 * MILLISECOND)
+                    .await;
+                coordinator.process.pause_with_stopped_clock(3 * SECOND);
+                cluster.network.add_partition(
+                    &[machine],
+                    &cluster.list_machines(),
+                    LOSS,
+                    5 * SECOND,
+                );
+                let writer = &fixture.list_nodes_except(&coordinator)[0];
+                let write = timeout(3 * SECOND, fixture.workload.send_write(writer));
+                ensure!(
+                    write.await == Ok(true),
+                    "incomplete schedule: no write during the pause"
+                );
+                fixture.send_reads(20 * MILLISECOND, 3 * SECOND).await;
+                Ok(())
+            },
+        );
+    }
+}
+
+/// The other voter keeps granting, and the replaced lease has not ended on its holder's clock.
+#[test]
+fn coordinator_and_one_voter_with_stopped_clocks_answer_no_stale_read() {
+    run_directed(SEED_COUNT, create_replicated_topology(5), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let holder = fixture.find_coordinator().process.machine;
+        let mut old_side = fixture.list_voters()?;
+        old_side.sort_by_key(|voter| *voter != holder);
+        let claimant = old_side
+            .pop()
+            .and_then(|voter| cluster.find_node(voter))
+            .context("the voter is running")?;
+        let new_side: Vec<_> = (0..5)
+            .filter(|machine| !old_side.contains(machine))
+            .collect();
+        cluster
+            .network
+            .add_partition(&old_side, &new_side, LOSS, 7 * SECOND);
+        fixture.block_store(old_side.clone(), 7 * SECOND);
+        for node in old_side
+            .iter()
+            .filter_map(|machine| cluster.find_node(*machine))
+        {
+            node.process.pause_with_stopped_clock(5 * SECOND);
+        }
+        sleep(3 * SECOND).await;
+        let write = timeout(2 * SECOND, fixture.workload.send_write(&claimant));
+        ensure!(
+            write.await == Ok(true),
+            "incomplete schedule: no write during the pause"
+        );
+        fixture.send_reads(20 * MILLISECOND, 3 * SECOND).await;
+        Ok(())
+    });
+}
+
+/// The voters confirm each other without the store, so only the grace separates them from a successor.
+#[test]
+fn clock_jump_does_not_shorten_the_grace() {
+    run_directed(
+        SEED_COUNT / 2,
+        create_replicated_topology(7),
+        async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let voters = fixture.list_voters()?;
+            let others: Vec<_> = (0..7).filter(|machine| !voters.contains(machine)).collect();
+            // Both sides have a quorum with the one node that reaches all, and it learns of no election.
+            let (bridge, claimants) = others.split_at(1);
+            cluster
+                .network
+                .add_partition(&voters, claimants, LOSS, 4 * SECOND);
+            fixture.block_messages(claimants, bridge, "State", 4 * SECOND);
+            fixture.block_store([&voters, bridge].concat(), 4 * SECOND);
+            sleep(300 * MILLISECOND).await;
+            let claimant = cluster
+                .find_node(claimants[0])
+                .context("the node is running")?;
+            claimant.process.advance_clock(60 * SECOND);
+            tokio::spawn(fixture.send_writes(&claimant, 3 * SECOND));
+            fixture.send_reads(50 * MILLISECOND, 4 * SECOND).await;
+            Ok(())
+        },
+    );
+}
+
+/// The clock assumption of `docs/guarantees.md`: all voters are paused for longer than the grace, and cut off afterward.
+#[test]
+#[should_panic(expected = "known issue: voters with stopped clocks answer after the grace")]
+fn known_issue_all_voters_with_stopped_clocks_answer_after_a_takeover() {
+    run_directed(1, create_replicated_topology(5), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let coordinator = fixture.find_coordinator();
+        let voters = fixture.list_voters()?;
+        let (paused, others): (Vec<_>, Vec<_>) = (cluster.list_gateways().into_iter())
+            .partition(|node| voters.contains(&node.process.machine));
+        let other_machines: Vec<_> = others.iter().map(|node| node.process.machine).collect();
+        cluster
+            .network
+            .add_partition(&voters, &other_machines, LOSS, 14 * SECOND);
+        fixture.block_store(voters, 14 * SECOND);
+        for node in paused {
+            node.process.pause_with_stopped_clock(12 * SECOND);
+        }
+        let resumption = sleep(12 * SECOND);
+        ensure!(
+            fixture.workload.send_write(&others[0]).await,
+            "incomplete schedule: no write during the pause"
+        );
+        resumption.await;
+        let read = timeout(SECOND, fixture.workload.send_read(&coordinator));
+        ensure!(
+            read.await != Ok(true),
+            "known issue: voters with stopped clocks answer after the grace"
+        );
+        Ok(())
+    });
+}
