@@ -1,7 +1,8 @@
 //! Every node's part in elections: it grants the holder's heartbeats, and claims the lease when they end.
 //!
-//! [`super::lease`] decides when a claim is safe. This module adds what keeps the cluster available: a node claims only
-//! if a quorum answers its pings, or once it has written to the store for so long that no quorum can exist elsewhere.
+//! [`super::lease`] decides when a claim is safe. This module adds what keeps the cluster available: a member claims if
+//! a quorum answers its pings, and any node once it has written to the store for so long that no quorum can exist
+//! elsewhere.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +11,8 @@ use std::time::Duration;
 use freshdex_core::Result;
 use freshdex_runtime::{TaskHandle, Time};
 
-use super::lease::{LEASE_DURATION, LeaseObserver, LeaseParameters, is_quorum};
+use super::candidacy::{CANDIDACY_DELAY, get_candidacy_delay, has_claim_quorum};
+use super::lease::{LEASE_DURATION, LeaseObserver, LeaseParameters};
 use super::losses::Losses;
 use super::message::{Grant, LeaseHeartbeat};
 use super::registry::Registry;
@@ -33,9 +35,6 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// After this many probes under one version of the record, a node claims without a quorum.
 const MINORITY_PROBE_COUNT: u32 = 15;
-
-/// A node that has resigned, drains or is unhealthy leaves a vacant lease to the others for this long.
-const CANDIDACY_DELAY: Duration = TIMINGS.candidacy_delay;
 
 /// A claim that has taken effect.
 pub(super) struct Election {
@@ -331,10 +330,17 @@ impl Candidate {
         let Some(stored) = &self.stored else { return };
         self.pong_times
             .retain(|_, time| context.get_elapsed(*time) < LEASE_DURATION);
-        let reachable_count = self.pong_times.len() + 1;
-        let mut cluster_size = reachable_count;
-        if let Some(record) = stored.as_ref().map(|durable| &durable.record.value) {
-            let has_quorum = is_quorum(reachable_count, record.cluster_size);
+        let reachable_ids: Vec<_> = self
+            .pong_times
+            .keys()
+            .copied()
+            .chain([context.node_id])
+            .collect();
+        let mut cluster_size = reachable_ids.len();
+        if let Some(durable) = stored {
+            let state = &durable.state;
+            let record = &durable.record.value;
+            let has_quorum = has_claim_quorum(context, durable, &reachable_ids);
             if !has_quorum && self.observer.is_renewal_overdue(context.lease_now) {
                 self.registry.discover_peers(context);
             }
@@ -343,16 +349,29 @@ impl Candidate {
             {
                 return;
             }
-            if has_quorum {
-                cluster_size = record.cluster_size;
-            } else if self.observer.get_probe_count() < MINORITY_PROBE_COUNT {
+            // A removed process may be isolated, and the cluster size may no longer include it.
+            let is_member = state.members.values().any(|member| {
+                member.name == context.endpoint.member.name || self.observer.has_process(member.id)
+            });
+            if !(has_quorum && is_member) && self.observer.get_probe_count() < MINORITY_PROBE_COUNT
+            {
                 return;
             }
+            if context.get_elapsed(self.suspicion_time)
+                < get_candidacy_delay(context, state, is_draining)
+            {
+                return;
+            }
+            cluster_size = if has_quorum {
+                record.cluster_size
+            } else {
+                reachable_ids
+                    .iter()
+                    .filter(|node_id| !state.draining.contains(node_id))
+                    .count()
+            };
         }
-        let is_unsuitable = is_draining || context.unhealthy_nodes.contains(&context.node_id);
-        let is_yielding =
-            is_unsuitable && context.get_elapsed(self.suspicion_time) < CANDIDACY_DELAY;
-        if context.now >= self.candidacy_time && !is_yielding {
+        if context.now >= self.candidacy_time {
             self.start_claim(context, cluster_size);
         }
     }

@@ -6,7 +6,8 @@ use std::time::Duration;
 use freshdex_runtime::Time;
 
 use super::health::Observation;
-use super::losses::Losses;
+use super::lease::MAX_SIZE_WITHOUT_MAJORITY;
+use super::losses::{Loss, Losses};
 use super::placement::get_desired_replica_count;
 use super::{NodeCondition, Report};
 use crate::catalog::{ClusterState, NodeDescriptor, NodeId, ShardKey};
@@ -27,6 +28,8 @@ const CLUSTER_SIZE_RETENTION: Duration = Duration::from_secs(600);
 pub(super) struct Membership {
     /// The node count that defines a quorum.
     cluster_size: usize,
+    /// The drained nodes that have joined again, and that `cluster_size` does not include yet.
+    restarted_count: usize,
     last_removal_time: Time,
     start_time: Time,
     nodes: BTreeMap<NodeId, NodeTracker>,
@@ -69,6 +72,7 @@ impl Membership {
             .collect();
         Self {
             cluster_size,
+            restarted_count: 0,
             last_removal_time: now,
             start_time: now,
             nodes,
@@ -96,7 +100,17 @@ impl Membership {
         self.cluster_size
     }
 
+    /// Returns whether half of the cluster keeps the lease. After a drain, it is the remainder of a majority.
+    pub(super) fn accepts_tie(&self, now: Time) -> bool {
+        self.cluster_size <= MAX_SIZE_WITHOUT_MAJORITY
+            || self
+                .losses
+                .list_losses(now)
+                .any(|(_, loss)| is_recent_drain(now, loss))
+    }
+
     pub(super) fn update_cluster_size(&mut self, now: Time, state: &ClusterState) {
+        self.cluster_size += std::mem::take(&mut self.restarted_count);
         if now >= self.last_removal_time + CLUSTER_SIZE_RETENTION {
             self.cluster_size = self.cluster_size.min(state.members.len());
         }
@@ -158,6 +172,9 @@ impl Membership {
             let loss = self.losses.take_loss(&member.name);
             if loss.as_ref().is_some_and(|loss| loss.node_id == member.id) {
                 self.returned_nodes.push(member.id);
+            }
+            if loss.as_ref().is_some_and(|loss| is_recent_drain(now, loss)) {
+                self.restarted_count += 1;
             }
             // After a restart of all nodes, no one remembers a loss.
             let mut former_shards = report.cached_shards.clone();
@@ -283,6 +300,10 @@ impl Membership {
             .min()
             .unwrap_or(0)
     }
+}
+
+fn is_recent_drain(now: Time, loss: &Loss) -> bool {
+    loss.is_planned && now < loss.time + CLUSTER_SIZE_RETENTION
 }
 
 fn is_replica_missing(state: &ClusterState, key: ShardKey) -> bool {

@@ -2,6 +2,7 @@
 
 pub(crate) mod administration;
 mod ancestors;
+mod candidacy;
 mod catalog_changes;
 mod collector;
 mod confirmation;
@@ -44,6 +45,7 @@ pub(crate) use self::election::Candidate;
 use self::election::Election;
 use self::health::{HealthModel, Severity};
 pub(crate) use self::host::{CoordinatorEvent, CoordinatorHost};
+use self::lease::is_quorum;
 use self::losses::Losses;
 use self::membership::Membership;
 use self::message::ViewRequest;
@@ -79,6 +81,8 @@ pub(crate) struct Coordinator {
     /// The predecessor served no read timestamp above it.
     term_start: Timestamp,
     resignation_allowed_time: Time,
+    /// A node that is elected while it drains serves until then, because no other one has just been able to claim.
+    drain_resignation_time: Time,
     membership: Membership,
     health: HealthModel,
     progress: BTreeMap<IndexId, IndexProgress>,
@@ -151,6 +155,8 @@ impl Coordinator {
                 } else {
                     Duration::ZERO
                 },
+            drain_resignation_time: context.now
+                + MIN_TERM_DURATION * u32::from(state.draining.contains(&context.node_id)),
             health: HealthModel::new(context.now, last_publication.health.clone()),
             membership,
             progress: state
@@ -180,8 +186,21 @@ impl Coordinator {
     }
 
     fn has_quorum(&self, context: &Context) -> bool {
-        self.renewal
-            .has_quorum(context, self.membership.get_cluster_size())
+        is_quorum(
+            self.renewal.list_supporters(context),
+            &self.state,
+            self.membership.get_cluster_size(),
+            self.membership.accepts_tie(context.now),
+        )
+    }
+
+    /// Returns whether a member reports, does not drain, and has a severity below `severity_limit`.
+    fn has_successor(&self, now: Time, severity_limit: Severity) -> bool {
+        self.state.members.keys().any(|node_id| {
+            self.membership.is_reporting(now, *node_id)
+                && !self.state.draining.contains(node_id)
+                && self.health.get_summary().get_severity(*node_id) < severity_limit
+        })
     }
 
     /// Returns whether this node may describe the cluster.
@@ -193,7 +212,8 @@ impl Coordinator {
         let state = &context.state;
         // Shards move first: a new coordinator serves no read timestamp while a shard is between owners.
         if state.draining.contains(&context.node_id)
-            && state.members.len() > state.draining.len()
+            && context.now >= self.drain_resignation_time
+            && self.has_successor(context.now, Severity::WithoutStore)
             && !state
                 .list_placements()
                 .any(|(_, placement)| placement.has_replica(context.node_id))
@@ -207,12 +227,12 @@ impl Coordinator {
                 .publisher
                 .get_published_health()
                 .is_unhealthy(context.node_id)
-            && self.has_healthy_member(context.now)
+            && self.has_successor(context.now, Severity::Degraded)
         {
             return Some("the node is unhealthy");
         }
         self.renewal
-            .find_resignation_reason(context, self.membership.get_cluster_size())
+            .find_resignation_reason(context, self.has_quorum(context))
     }
 
     fn release_lease(self, context: &Context) -> TaskHandle {

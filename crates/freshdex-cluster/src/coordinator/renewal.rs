@@ -114,8 +114,8 @@ impl LeaseRenewal {
             .unwrap_or(self.heartbeat_round)
     }
 
-    pub(super) fn has_quorum(&self, context: &Context, cluster_size: usize) -> bool {
-        self.holder.has_quorum(context.lease_now, cluster_size)
+    pub(super) fn list_supporters(&self, context: &Context) -> impl Iterator<Item = NodeId> {
+        self.holder.list_supporters(context.lease_now)
     }
 
     /// Gives the other nodes one lease duration to grant before a missing quorum is a reason to resign.
@@ -127,13 +127,12 @@ impl LeaseRenewal {
     pub(super) fn find_resignation_reason(
         &self,
         context: &Context,
-        cluster_size: usize,
+        has_quorum: bool,
     ) -> Option<&'static str> {
         if self.is_outpaced {
             return Some("other nodes can write to the store, and this one cannot");
         }
-        let is_isolated =
-            context.now >= self.quorum_deadline && !self.has_quorum(context, cluster_size);
+        let is_isolated = context.now >= self.quorum_deadline && !has_quorum;
         is_isolated.then_some("no quorum of nodes answers")
     }
 

@@ -1,7 +1,5 @@
 //! Feeds the health model from the members' reports, and logs its diagnoses.
 
-use freshdex_runtime::Time;
-
 use super::Coordinator;
 use super::health::{HealthInput, HealthSummary};
 use crate::metrics::Counter;
@@ -65,12 +63,5 @@ impl Coordinator {
                 _ => {}
             }
         }
-    }
-
-    pub(super) fn has_healthy_member(&self, now: Time) -> bool {
-        self.state.members.keys().any(|&node_id| {
-            self.membership.is_reporting(now, node_id)
-                && !self.health.get_summary().is_unhealthy(node_id)
-        })
     }
 }

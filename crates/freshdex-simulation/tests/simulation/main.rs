@@ -9,6 +9,7 @@ mod containment;
 mod corruption;
 mod degraded_nodes;
 mod delete_retention;
+mod drains;
 mod fencing;
 mod gateways;
 mod hedged_reads;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshdex_runtime::Time;
 
-use super::{LEASE_DURATION, LeaseParameters, is_quorum};
+use super::{LEASE_DURATION, LeaseParameters};
 use crate::catalog::NodeId;
 use crate::timings::TIMINGS;
 
@@ -117,9 +117,10 @@ impl LeaseHolder {
         recent_grants.map(|(node_id, _)| *node_id)
     }
 
-    pub(crate) fn has_quorum(&self, now: Time, cluster_size: usize) -> bool {
-        let granting_count = self.list_granting_nodes(now, LEASE_DURATION).count();
-        is_quorum(granting_count + 1, cluster_size)
+    /// Returns the nodes that count toward the quorum, this one included.
+    pub(crate) fn list_supporters(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        self.list_granting_nodes(now, LEASE_DURATION)
+            .chain([self.node_id])
     }
 
     /// Returns the other nodes that may vote in the next record, the current voters first.
@@ -189,9 +190,9 @@ mod tests {
             holder.list_voter_candidates(5600 * MS),
             [NodeId(3), NodeId(2)]
         );
-        assert!(holder.has_quorum(5600 * MS, 5) && !holder.has_quorum(5600 * MS, 6));
+        assert_eq!(holder.list_supporters(5600 * MS).count(), 3);
         assert_eq!(holder.list_voter_candidates(5700 * MS), [NodeId(3)]);
-        assert!(holder.has_quorum(5700 * MS, 2) && !holder.has_quorum(5700 * MS, 3));
+        assert_eq!(holder.list_supporters(5700 * MS).count(), 1);
         assert_eq!(holder.list_voter_candidates(6200 * MS), []);
     }
 }

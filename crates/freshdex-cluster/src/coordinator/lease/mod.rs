@@ -91,9 +91,24 @@ impl LeaseParameters {
     }
 }
 
-/// Two nodes have no majority that survives a failure, so there the store alone decides.
-pub(super) fn is_quorum(node_count: usize, cluster_size: usize) -> bool {
-    cluster_size <= 2 || node_count * 2 > cluster_size
+/// In a cluster up to this size no majority survives a failure, so the store alone decides between its halves.
+pub(super) const MAX_SIZE_WITHOUT_MAJORITY: usize = 2;
+
+/// Returns whether `node_ids` are more than half of the cluster, or exactly half if `accepts_tie`.
+///
+/// `cluster_size` excludes the nodes that drain in `state`, so those among `node_ids` are added to it.
+pub(super) fn is_quorum(
+    node_ids: impl Iterator<Item = NodeId>,
+    state: &ClusterState,
+    cluster_size: usize,
+    accepts_tie: bool,
+) -> bool {
+    let (mut node_count, mut total_count) = (0, cluster_size);
+    for node_id in node_ids {
+        node_count += 1;
+        total_count += usize::from(state.draining.contains(&node_id));
+    }
+    node_count * 2 + usize::from(accepts_tie) > total_count
 }
 
 #[cfg(test)]

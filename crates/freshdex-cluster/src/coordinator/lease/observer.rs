@@ -42,6 +42,11 @@ impl LeaseObserver {
         }
     }
 
+    /// Returns whether `node_id` is this process or a predecessor.
+    pub(crate) fn has_process(&self, node_id: NodeId) -> bool {
+        self.process_ids.contains(&node_id)
+    }
+
     pub(crate) fn get_version(&self) -> u64 {
         self.version
     }
