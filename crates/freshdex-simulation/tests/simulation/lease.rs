@@ -424,6 +424,96 @@ fn late_claim_overlaps_no_extended_lease() {
     );
 }
 
+/// A voter never learns that its claim took effect, and a node that was no voter replaces that claim.
+#[test]
+fn voter_with_an_unresolved_claim_confirms_no_stale_read() {
+    run_directed_with_config(
+        SEED_COUNT,
+        create_replicated_topology(5),
+        &create_config(8 * SECOND),
+        async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            let holder = fixture.find_coordinator().process.machine;
+            let mut voters = fixture.list_voters()?;
+            voters.sort_by_key(|voter| *voter != holder);
+            let others: Vec<_> = (0..5).filter(|machine| !voters.contains(machine)).collect();
+            let claimant = voters.pop().context("the record has voters")?;
+            fixture.block_store(voters.clone(), 7 * SECOND);
+            let mut has_claimed = false;
+            cluster.store.add_rule(7 * SECOND, move |request| {
+                if request.machine != claimant {
+                    return None;
+                }
+                if has_claimed {
+                    return Some(StoreFault::Discard);
+                }
+                has_claimed =
+                    request.object_kind == ObjectKind::Lease && request.method == Method::Put;
+                has_claimed.then_some(StoreFault::LoseReply)
+            });
+            cluster
+                .network
+                .add_partition(&voters, &[claimant], LOSS, 800 * MILLISECOND);
+            sleep(SECOND).await;
+            cluster
+                .network
+                .add_partition(&voters, &others, LOSS, 6 * SECOND);
+            fixture.block_messages(&others, &[claimant], "State", 6 * SECOND);
+            let writer = cluster
+                .find_node(others[0])
+                .context("the node is running")?;
+            tokio::spawn(fixture.send_writes(&writer, 4 * SECOND));
+            fixture.send_reads(50 * MILLISECOND, 6 * SECOND).await;
+            Ok(())
+        },
+    );
+}
+
+/// A coordinator of an earlier release answers queries for its whole lease without asking its voters.
+#[test]
+fn voter_does_not_claim_before_the_lease_ends() {
+    run_directed(SEED_COUNT, create_replicated_topology(2), async |fixture| {
+        let coordinator = fixture.find_coordinator();
+        fixture
+            .workload
+            .cluster
+            .kill_node(coordinator.process.machine);
+        // The last heartbeat is about 100 ms old at most.
+        sleep(400 * MILLISECOND).await;
+        ensure!(
+            !fixture.list_nodes_except(&coordinator)[0].is_coordinator(),
+            "the voter was elected within the lease"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn voter_with_a_slow_link_stops_delaying_reads() {
+    run_directed(SEED_COUNT, create_replicated_topology(3), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let voters = fixture.list_nodes_except(&fixture.find_coordinator());
+        let delay = LinkFault::Delay(1.0, 150);
+        cluster.network.add_partition(
+            &[voters[0].process.machine],
+            &cluster.list_machines(),
+            delay,
+            7 * SECOND,
+        );
+        fixture.send_writes(&voters[1], 5 * SECOND).await;
+        for _ in 0..20 {
+            let read =
+                tokio::time::timeout(20 * MILLISECOND, fixture.workload.send_read(&voters[1]));
+            ensure!(
+                read.await == Ok(true),
+                "a read waited for the slow voter or the store"
+            );
+        }
+        sleep(2 * SECOND).await;
+        Ok(())
+    });
+}
+
 /// The clock passes the record's limit, and the successor's replica lacks the last writes.
 #[test]
 fn successor_with_a_lagging_replica_answers_no_stale_read() {
