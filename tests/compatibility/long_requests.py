@@ -63,6 +63,7 @@ def list_change_requests() -> Iterator[Request]:
     def create_body(source: str) -> Json:
         return {"query": LOW_NUMBERS, "script": {"source": source, "params": {"prices": {"3": 5, "4": 6.5}}}}
 
+    ranked_clauses = [{"match_all": {}}, {"ids": {"values": [50]}}]
     changes: list[tuple[str, Json]] = [
         ("update_by_query?scroll_size=7", None),
         ("update_by_query?conflicts=proceed", create_body("ctx._source.number *= 0.9; ctx._source.sizes.add(1)")),
@@ -75,6 +76,11 @@ def list_change_requests() -> Iterator[Request]:
         ("update_by_query?", create_body("ctx._source.number = 'x'") | {"query": {"ids": {"values": [50]}}}),
         ("update_by_query?conflicts=ignore", {}),
         ("delete_by_query?max_docs=5&scroll_size=2", {"query": {"match_all": {}}, "sort": {"number": "desc"}}),
+        ("update_by_query?", {"size": 7}),
+        ("update_by_query?scroll_size=9", {"size": 7}),
+        ("delete_by_query?", {"query": {"match_all": {}}, "sort": "number", "max_docs": 2, "size": 9}),
+        ("delete_by_query?max_docs=3", {"query": {"match_all": {}}, "max_docs": 2}),
+        ("delete_by_query?max_docs=1", {"query": {"bool": {"should": ranked_clauses}}, "sort": "_score"}),
         ("delete_by_query?", {"query": {"match": {"title": "red"}}}),
         ("delete_by_query?", {"query": {"term": {"number": -1}}}),
         ("delete_by_query?", {}),

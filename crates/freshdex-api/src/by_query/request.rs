@@ -1,5 +1,6 @@
 //! Parses the body and the URL parameters of a change by query.
 
+use freshdex_core::Error;
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::search::SourceFilter;
@@ -24,7 +25,7 @@ pub struct ChangeByQuery {
     pub(super) proceeds_on_conflict: bool,
     /// `max_docs`
     pub(super) row_limit: u64,
-    /// `scroll_size`
+    /// `scroll_size`, or else the body's `size`.
     pub(super) batch_row_count: u32,
     /// `requests_per_second`
     pub(super) rows_per_second: Option<f64>,
@@ -74,6 +75,11 @@ impl ChangeByQuery {
         let schema = &change.index.definition.schema;
         let mut search = parse_search(schema, search_body.as_bytes(), &Parameters::default())
             .map_err(|error| ApiError::with_type("parsing_exception", error))?;
+        // The parsed sort is also empty for `_score`.
+        let sort = body
+            .find_member("sort")
+            .filter(|sort| **sort != JsonValue::Null);
+        search.is_unordered |= sort.is_none_or(|sort| sort.list_elements().is_empty());
         let member_names = match &change.script {
             Some(script) => script.script.list_patched_members(schema),
             None => Some(Vec::new()),
@@ -97,8 +103,17 @@ impl ChangeByQuery {
                 self.proceeds_on_conflict = text == "proceed"
             }
             ("conflicts", _) => return Err(value.create_type_error(key, "[abort] or [proceed]")),
-            ("max_docs" | "size", _) => self.row_limit = value.expect_integer(key, 1..=u64::MAX)?,
-            ("scroll_size", _) => {
+            ("max_docs", _) => {
+                let row_limit = value.expect_integer(key, 1..=u64::MAX)?;
+                if ![u64::MAX, row_limit].contains(&self.row_limit) {
+                    return Err(Error::invalid_request(format!(
+                        "[max_docs] is set to two different values, [{}] and [{row_limit}]",
+                        self.row_limit
+                    )));
+                }
+                self.row_limit = row_limit;
+            }
+            ("scroll_size" | "size", _) => {
                 self.batch_row_count = value.expect_integer(key, 1..=MAX_BATCH_ROW_COUNT)?
             }
             ("requests_per_second", _) => {
