@@ -11,6 +11,7 @@ use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::service::Service;
 use freshdex_flow::CreditPool;
 use http::StatusCode;
+use tokio_util::sync::CancellationToken;
 
 use crate::ApiArgs;
 use crate::access::check_role;
@@ -39,6 +40,8 @@ pub struct Api {
     pub response_budget: Arc<CreditPool>,
     /// Fails the readiness endpoint. Other requests are still served.
     pub is_stopping: AtomicBool,
+    /// Ends the requests that have no time limit, so that they are answered before the process exits.
+    pub shutdown: CancellationToken,
     pub credentials: Credentials,
     pub contexts: Contexts,
     pub background: BackgroundThread,
@@ -59,6 +62,7 @@ impl Api {
             body_reader: BodyReader::new(args),
             response_budget: create_budget("responses", args.max_in_flight_mib),
             is_stopping: AtomicBool::new(false),
+            shutdown: CancellationToken::new(),
             credentials: Credentials::load_files(args, listen_address)?,
             contexts: Contexts::default(),
             background,
@@ -158,12 +162,17 @@ impl Api {
             body,
             start_time,
             class: &mut trace.class,
+            is_disconnected: connection.is_disconnected.clone(),
             unconfirmed_index: None,
             lookup: IndexLookup::default(),
         };
         let mut response = match (&read_permit, pin!(run_handler(&mut request))) {
-            (Some(permit), handler) => permit.run_read(handler).await?,
-            (None, handler) => handler.await?,
+            (Some(permit), handler) => {
+                connection
+                    .run_watched(pin!(permit.run_read(handler)))
+                    .await?
+            }
+            (None, handler) => connection.run_watched(handler).await?,
         };
         let filter_path = request.filter_path;
         if (is_pretty || filter_path.is_some()) && response.content_type == JSON_CONTENT_TYPE {

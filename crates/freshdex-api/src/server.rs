@@ -31,6 +31,7 @@ const HANDSHAKE_PERIOD: Duration = Duration::from_millis(250);
 const QUIET_PERIOD: Duration = Duration::from_secs(1);
 /// Limits the wait for [`QUIET_PERIOD`].
 const QUIET_TIMEOUT: Duration = Duration::from_secs(20);
+/// Requests without a time limit are ended after half of it. The other half covers their writes in flight.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 const ABSENT_INTERFACE_INDEX: NonZeroU32 = NonZeroU32::new(i32::MAX as u32).unwrap();
 
@@ -105,7 +106,12 @@ pub async fn serve(
     workers
         .iter()
         .for_each(|worker| drop(worker.send(Command::CloseIdleConnections)));
-    if timeout(DRAIN_TIMEOUT, wait_until_closed()).await.is_err() {
+    _ = timeout(DRAIN_TIMEOUT / 2, wait_until_closed()).await;
+    server.api.shutdown.cancel();
+    if timeout(DRAIN_TIMEOUT / 2, wait_until_closed())
+        .await
+        .is_err()
+    {
         tracing::warn!(timeout = ?DRAIN_TIMEOUT, "HTTP connections are still open after the drain timeout");
     }
     Ok(())

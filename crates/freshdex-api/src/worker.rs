@@ -1,7 +1,7 @@
 //! One HTTP thread, which serves its connections. Between two requests a connection can move to another thread.
 //!
-//! A running request is never cancelled, not even when its client disconnects: a commit that is abandoned halfway
-//! would delay every later write of its shards until it is resolved.
+//! A disconnect does not cancel a request, whose steps may hold memory or have effects. It only ends waits, and makes
+//! the gateway refuse a write that it has not sent yet.
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;

@@ -14,6 +14,9 @@ use crate::search::{Hit, SearchRequest, SearchResponse};
 pub trait PinnedIndex: Send + Sync {
     async fn search(&self, request: SearchRequest) -> Result<SearchResponse>;
 
+    /// Makes a drain of a node that holds one of the snapshots wait until they are released.
+    async fn delay_drains(&self) -> Result<()>;
+
     /// Starts to iterate over all matches of `request`. Without `is_ordered`, its sort is ignored.
     async fn open_scroll(
         self: Arc<Self>,

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -41,6 +43,35 @@ pub struct ShardOperations {
     pub operation_count: u32,
     /// Written by [`crate::operation::encode_operation`].
     pub encoded: Bytes,
+}
+
+/// A request counts as abandoned once it is this old and its connection has ended. A client may close only its sending
+/// side and still read the response, which looks the same.
+pub const DISCONNECTION_GRACE_PERIOD: Duration = Duration::from_millis(250);
+
+/// What tells whether the client of a write may have given up on it, and written newer values since.
+#[derive(Clone, Debug, Default)]
+pub struct WriteOrigin {
+    /// The time since the node received the request.
+    pub request_age: Duration,
+    pub is_disconnected: Arc<AtomicBool>,
+}
+
+/// The members of the cluster at one revision of its state.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MemberList {
+    pub revision: u64,
+    /// For each member, the last revision that is known to have lacked it, or 0.
+    pub absence_revisions: BTreeMap<ProcessId, u64>,
+}
+
+impl MemberList {
+    /// Returns whether the process has been a member without a break since `revision`.
+    pub fn is_member_since(&self, process_id: ProcessId, revision: u64) -> bool {
+        self.absence_revisions
+            .get(&process_id)
+            .is_some_and(|absence| *absence <= revision)
+    }
 }
 
 /// What one node offers to its clients. Every method works on every node, and waits out a failover.
@@ -124,6 +155,16 @@ pub trait Service: Send + Sync + 'static {
         shards: Vec<ShardOperations>,
     ) -> Result<Vec<Vec<OperationResult>>>;
 
+    /// Like [`Self::write_batch`], but refuses a write that is abandoned before it is sent to the shards.
+    async fn write_client_batch(
+        &self,
+        index: &Index,
+        shards: Vec<ShardOperations>,
+        _origin: WriteOrigin,
+    ) -> Result<Vec<Vec<OperationResult>>> {
+        self.write_batch(index, shards).await
+    }
+
     /// Reads all keys at one timestamp.
     async fn get_documents(
         &self,
@@ -198,7 +239,15 @@ pub trait Service: Send + Sync + 'static {
         0
     }
 
-    /// Returns the processes that are members of the cluster.
+    /// Returns the members at some moment during the call.
+    async fn fetch_members(&self) -> Result<MemberList> {
+        Ok(MemberList {
+            revision: 0,
+            absence_revisions: [(self.get_process_id(), 0)].into(),
+        })
+    }
+
+    /// Returns the processes that are members of the cluster, as far as this node knows.
     fn list_process_ids(&self) -> Vec<ProcessId> {
         vec![self.get_process_id()]
     }

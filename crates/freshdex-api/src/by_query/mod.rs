@@ -9,4 +9,4 @@ mod runner;
 
 pub use progress::Progress;
 pub use request::ChangeByQuery;
-pub use runner::run_change;
+pub use runner::{convert_snapshot_error, run_change};

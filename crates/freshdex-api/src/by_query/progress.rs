@@ -41,6 +41,17 @@ impl Progress {
         self.updated + self.deleted
     }
 
+    /// A conflict has its documented status. Any other one below 500 would deny that rows were changed.
+    pub fn get_response_status(&self) -> StatusCode {
+        match self.failure_status {
+            None => StatusCode::OK,
+            Some(status) if status == StatusCode::CONFLICT || self.count_changed_rows() == 0 => {
+                status
+            }
+            Some(_) => StatusCode::INTERNAL_SERVER_ERROR,
+        }
+    }
+
     pub(super) fn record_outcome(
         &mut self,
         change: &ChangeByQuery,

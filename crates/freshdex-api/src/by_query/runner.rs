@@ -39,6 +39,8 @@ struct Runner<'a> {
     api: &'a Api,
     change: Arc<ChangeByQuery>,
     task: &'a Task,
+    /// Of the cluster state.
+    start_revision: u64,
 }
 
 pub async fn run_change(
@@ -46,11 +48,13 @@ pub async fn run_change(
     change: ChangeByQuery,
     mut scroll: Box<dyn Scroll>,
     task: &Task,
+    start_revision: u64,
 ) -> Result<(), ApiError> {
     let runner = Runner {
         api,
         change: Arc::new(change),
         task,
+        start_revision,
     };
     let mut result = runner.run_rounds(&mut *scroll).await;
     let changed_count = task.progress.lock().count_changed_rows();
@@ -58,12 +62,27 @@ pub async fn run_change(
         && changed_count > 0
     {
         error.reason += &format!(" (after {changed_count} documents were changed)");
-        // These statuses promise that nothing was applied.
-        if is_refusal(error) {
+        // Other statuses promise that nothing was applied.
+        if !may_have_applied(error) {
             error.status = StatusCode::INTERNAL_SERVER_ERROR;
         }
     }
     result
+}
+
+/// The client has not opened the snapshot, so its loss is no 404. Another attempt takes a new one.
+pub fn convert_snapshot_error(error: Error) -> ApiError {
+    match error.kind {
+        ErrorKind::SnapshotLost => Error::unavailable(error.message).into(),
+        _ => error.into(),
+    }
+}
+
+fn may_have_applied(error: &ApiError) -> bool {
+    matches!(
+        error.status,
+        StatusCode::INTERNAL_SERVER_ERROR | StatusCode::GATEWAY_TIMEOUT
+    )
 }
 
 fn is_refusal(error: &ApiError) -> bool {
@@ -123,7 +142,10 @@ impl Runner<'_> {
                 .map(|(index, edits)| self.write_batch(edits, BATCH_INTERVAL * index));
             // Every write finishes first, so that the counters are complete after an error.
             let mut slowest_duration = Duration::ZERO;
-            for duration in join_all(writes).await {
+            let mut durations = join_all(writes).await;
+            // An unknown outcome takes precedence over other errors.
+            durations.sort_by_key(|duration| !duration.as_ref().is_err_and(may_have_applied));
+            for duration in durations {
                 let duration = duration?;
                 fastest_duration = fastest_duration.min(duration);
                 slowest_duration = slowest_duration.max(duration);
@@ -145,7 +167,23 @@ impl Runner<'_> {
                 self.throttle_task(delay).await;
             }
         }
-        Ok(())
+        let progress = self.task.progress.lock();
+        let changed_count = progress.count_changed_rows();
+        let is_complete = changed_count + progress.noops + progress.version_conflicts
+            >= scroll.get_match_count()
+            || changed_count >= self.change.row_limit
+            || progress.failure_status.is_some();
+        match self.api.shutdown.is_cancelled() && !is_complete {
+            true => Err(ApiError::node_stopping()),
+            false => Ok(()),
+        }
+    }
+
+    /// Returns whether this node has been outside the cluster. Other nodes have then reported the task as ended.
+    async fn has_left_cluster(&self) -> Result<bool, ApiError> {
+        let service = &self.api.service;
+        let members = service.fetch_members().await?;
+        Ok(!members.is_member_since(service.get_process_id(), self.start_revision))
     }
 
     fn is_finished(&self, remaining_count: u64) -> bool {
@@ -233,6 +271,9 @@ impl Runner<'_> {
                 Err(error) if error.kind == ErrorKind::SourceLimitExceeded && hit_limit > 1 => {
                     hit_limit = hit_limit.div_ceil(4)
                 }
+                Err(error) if error.kind == ErrorKind::SnapshotLost => {
+                    return Err(convert_snapshot_error(error));
+                }
                 Err(error) => {
                     self.wait_for_retry(error.into(), start_time).await?;
                     self.task.progress.lock().retries.search += 1;
@@ -251,7 +292,16 @@ impl Runner<'_> {
         sleep(delay).await;
         let start_time = Instant::now();
         while !self.task.cancellation.is_cancelled() {
-            let error = match self.commit_edits(&edits).await {
+            let outcomes = match self.has_left_cluster().await {
+                Ok(true) => {
+                    let reason =
+                        "the task has ended, because its node was removed from the cluster";
+                    return Err(Error::unavailable(reason).into());
+                }
+                Ok(false) => self.commit_edits(&edits).await,
+                Err(error) => Err(error),
+            };
+            let error = match outcomes {
                 Ok(outcomes) => self.record_outcomes(&mut edits, outcomes),
                 Err(error) => Some(error),
             };

@@ -48,10 +48,14 @@ impl BackgroundThread {
 fn register_call_handler(api: &Arc<Api>) {
     let weak_api = Arc::downgrade(api);
     api.service.set_call_handler(Box::new(move |call| {
-        let (sender, reply) = oneshot::channel();
+        let (mut sender, reply) = oneshot::channel();
         if let Some(api) = weak_api.upgrade() {
             api.background.spawn_job(async move |api| {
-                drop(sender.send(serve_encoded_call(&api, &call).await))
+                tokio::select! {
+                    biased;
+                    reply = serve_encoded_call(&api, &call) => drop(sender.send(reply)),
+                    () = sender.closed() => {}
+                }
             });
         }
         Box::pin(async {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshdex_core::service::ProcessId;
 use freshdex_core::{Error, ErrorKind};
-use futures::future::try_join_all;
+use futures::future::join_all;
 use http::StatusCode;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -52,20 +52,16 @@ pub async fn call_process(
     if process_id == api.service.get_process_id() {
         return serve_call(api, call).await;
     }
-    let check_membership = || match api.service.list_process_ids().contains(&process_id) {
-        true => Ok(()),
-        false => Err(Error::new(
-            ErrorKind::SnapshotLost,
-            format!("node [{process_id:x}], which held the search context, has left the cluster"),
-        )),
-    };
-    check_membership()?;
+    check_membership(api, process_id).await?;
     let encoded_call = postcard::to_stdvec(&call).map_err(create_encoding_error)?;
     let reply = api
         .service
         .call_process(process_id, encoded_call.into())
         .await;
-    let reply = reply.or_else(|error| check_membership().and(Err(error)))?;
+    if reply.is_err() {
+        check_membership(api, process_id).await?;
+    }
+    let reply = reply?;
     let (status, body): (u16, &[u8]) =
         postcard::from_bytes(&reply).map_err(create_encoding_error)?;
     let status = StatusCode::from_u16(status).map_err(create_encoding_error)?;
@@ -76,19 +72,50 @@ pub async fn call_process(
     ))
 }
 
+/// This node's list may be outdated, so only the coordinator's shows that a process has left.
+async fn check_membership(api: &Api, process_id: ProcessId) -> Result<(), Error> {
+    let service = &api.service;
+    if service.list_process_ids().contains(&process_id)
+        || service
+            .fetch_members()
+            .await?
+            .absence_revisions
+            .contains_key(&process_id)
+    {
+        return Ok(());
+    }
+    Err(Error::new(
+        ErrorKind::SnapshotLost,
+        format!("node [{process_id:x}], which held the search context, has left the cluster"),
+    ))
+}
+
 /// Concatenates the arrays that `call` returns in every process, or only in that of `id`.
 pub async fn call_all_processes(
     api: &Api,
     id: Option<ContextId>,
     call: Call,
 ) -> Result<Vec<Value>, ApiError> {
-    let mut process_ids = api.service.list_process_ids();
-    process_ids.retain(|&process_id| id.is_none_or(|id| id.process_id == process_id));
+    let process_ids = match id {
+        Some(id) => vec![id.process_id],
+        None => Vec::from_iter(
+            api.service
+                .fetch_members()
+                .await?
+                .absence_revisions
+                .into_keys(),
+        ),
+    };
     let calls = process_ids
         .into_iter()
         .map(|process_id| call_process(api, process_id, call.clone()));
     let mut elements = Vec::new();
-    for response in try_join_all(calls).await? {
+    for result in join_all(calls).await {
+        let response = match result {
+            // The contexts and the tasks of a process end when it leaves the cluster.
+            Err(error) if error.status == StatusCode::NOT_FOUND => continue,
+            result => result?,
+        };
         elements.extend(
             serde_json::from_slice::<Vec<Value>>(&response.body).map_err(create_encoding_error)?,
         );

@@ -84,7 +84,7 @@ pub fn create_missing_task_error(id: &str) -> ApiError {
         StatusCode::NOT_FOUND,
         "resource_not_found_exception",
         format!(
-            "task [{id:.100}] is not running and has no result; if its node has stopped, its changes may be incomplete"
+            "task [{id:.100}] is not running and has no result; if its node has left the cluster, its changes may be incomplete"
         ),
     )
 }
@@ -100,6 +100,7 @@ impl TaskRegistry {
         action: &'static str,
         description: String,
         progress: Progress,
+        cancellation: CancellationToken,
     ) -> Result<Arc<Task>, Error> {
         let mut tasks = self.0.lock();
         if tasks
@@ -120,7 +121,7 @@ impl TaskRegistry {
         let task = Arc::new(Task {
             id,
             progress: Mutex::new(progress),
-            cancellation: CancellationToken::new(),
+            cancellation,
             action,
             description,
             start_time: Instant::now(),

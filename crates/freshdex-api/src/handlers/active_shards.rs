@@ -8,6 +8,7 @@ use freshdex_core::{Error, Result};
 
 use super::Request;
 use super::cluster::{HEALTH_POLL_INTERVAL, fetch_status_as_member};
+use crate::error::ApiError;
 use crate::parameters::Parameters;
 
 const PARAMETER: &str = "wait_for_active_shards";
@@ -56,6 +57,16 @@ pub fn parse_deadline(request: &Request<'_>, default_timeout: Duration) -> Resul
 
 /// Returns when each shard of `index_name` has the `required` replicas, or fails at the request's `timeout`.
 pub async fn wait_for_each_shard(
+    request: &Request<'_>,
+    index_name: &str,
+    required: ActiveShards,
+) -> Result<(), ApiError> {
+    request
+        .run_until_abandoned(poll_shards(request, index_name, required))
+        .await
+}
+
+async fn poll_shards(
     request: &Request<'_>,
     index_name: &str,
     required: ActiveShards,

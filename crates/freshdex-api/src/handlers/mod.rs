@@ -13,8 +13,11 @@ mod search;
 mod statistics;
 mod tasks;
 mod templates;
+mod waits;
 mod write;
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -27,6 +30,7 @@ use serde_json::json;
 
 pub use self::lookup::IndexLookup;
 pub use self::search::{SearchOverrides, run_search, write_search_response};
+use self::waits::run_until_shutdown;
 pub use self::write::{check_write_prefix, commit_batch};
 use crate::access::Role;
 use crate::dispatch::Api;
@@ -47,6 +51,7 @@ pub struct Request<'a> {
     pub filter_path: Option<FilterPath>,
     pub body: Bytes,
     pub start_time: Instant,
+    pub is_disconnected: Arc<AtomicBool>,
     /// The class under which the request is measured. A search refines it once its query is parsed.
     pub class: &'a mut RequestClass,
     /// A cached index that a read has used.
@@ -88,9 +93,19 @@ async fn run_endpoint(request: &mut Request<'_>) -> Result<Response, ApiError> {
         Endpoint::GetIndex | Endpoint::GetMapping | Endpoint::GetSettings => {
             Box::pin(index::describe_indexes(request)).await
         }
-        Endpoint::UpdateSettings => Box::pin(index::update_settings(request)).await,
+        Endpoint::UpdateSettings => {
+            Box::pin(run_until_shutdown(
+                request.api,
+                index::update_settings(request),
+            ))
+            .await
+        }
         Endpoint::Refresh | Endpoint::Flush | Endpoint::ForceMerge => {
-            Box::pin(index::maintain_indexes(request)).await
+            Box::pin(run_until_shutdown(
+                request.api,
+                index::maintain_indexes(request),
+            ))
+            .await
         }
         Endpoint::UpdateMapping => Box::pin(index::update_mapping(request)).await,
         Endpoint::GetAliases => Box::pin(aliases::get_aliases(request)).await,
@@ -116,12 +131,14 @@ async fn run_endpoint(request: &mut Request<'_>) -> Result<Response, ApiError> {
         Endpoint::UpdateByQuery | Endpoint::DeleteByQuery => {
             Box::pin(tasks::start_change_by_query(request)).await
         }
-        Endpoint::GetTask => Box::pin(tasks::get_task(request)).await,
+        Endpoint::GetTask => Box::pin(request.run_until_abandoned(tasks::get_task(request))).await,
         Endpoint::ListTasks | Endpoint::CancelTasks => Box::pin(tasks::list_tasks(request)).await,
         Endpoint::OpenExport => Box::pin(export::open_export(request)).await,
         Endpoint::ReadExportPage => Box::pin(export::read_export_page(request)).await,
         Endpoint::CloseExport => Box::pin(export::close_export(request)).await,
-        Endpoint::GetHealth => Box::pin(cluster::get_health(request)).await,
+        Endpoint::GetHealth => {
+            Box::pin(request.run_until_abandoned(cluster::get_health(request))).await
+        }
         Endpoint::GetReadiness => Ok(Box::pin(cluster::get_readiness(request)).await),
         Endpoint::GetShards => Box::pin(cluster::get_shards(request)).await,
         Endpoint::GetClusterStatistics => {
@@ -177,6 +194,7 @@ impl<'a> Request<'a> {
             filter_path: None,
             body: Bytes::new(),
             start_time: Instant::now(),
+            is_disconnected: Arc::default(),
             class,
             unconfirmed_index: None,
             lookup: IndexLookup::default(),

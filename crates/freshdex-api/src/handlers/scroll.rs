@@ -99,7 +99,9 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
         keep_alive: parse_keep_alive("scroll", keep_alive.as_ref())?,
         is_total_integer: request.parameters.get_flag("rest_total_hits_as_int")?,
     });
-    match call_process(request.api, id.context_id.process_id, call).await {
+    // A page that is abandoned does not count as returned, so the client's repetition gets it.
+    let read = call_process(request.api, id.context_id.process_id, call);
+    match request.run_until_abandoned(read).await {
         // The scroll may have moved, and a repetition with this id would move it again.
         Err(error) if id.is_first() && error.status == StatusCode::SERVICE_UNAVAILABLE => {
             Err(id.context_id.create_lost_error(&error.reason).into())

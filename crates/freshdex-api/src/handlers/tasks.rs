@@ -5,7 +5,7 @@ use http::StatusCode;
 use serde_json::json;
 
 use super::Request;
-use crate::by_query::{ChangeByQuery, run_change};
+use crate::by_query::{ChangeByQuery, convert_snapshot_error, run_change};
 use crate::contexts::{
     Call, ContextId, call_all_processes, call_process, create_missing_task_error,
 };
@@ -26,9 +26,15 @@ pub async fn start_change_by_query(request: &mut Request<'_>) -> Result<Response
         .body_reader
         .run_sized_work(request.body.len(), parse)
         .await?;
-    let pinned = api.service.clone().pin_index(&change.index).await?;
-    let is_ordered = !search.is_unordered && !search.request.sort.is_empty();
-    let scroll = pinned.open_scroll(search.request, is_ordered).await?;
+    let start_revision = api.service.fetch_members().await?.revision;
+    let open_scroll = async {
+        let pinned = api.service.clone().pin_index(&change.index).await?;
+        pinned.delay_drains().await?;
+        pinned
+            .open_scroll(search.request, !search.is_unordered)
+            .await
+    };
+    let scroll = open_scroll.await.map_err(convert_snapshot_error)?;
 
     let index_name = &change.index.definition.name;
     let (action, description) = match is_delete {
@@ -43,13 +49,16 @@ pub async fn start_change_by_query(request: &mut Request<'_>) -> Result<Response
     };
     let id = ContextId::generate_id(api.service.get_process_id());
     let progress = change.create_progress(scroll.get_match_count());
-    let task = api
-        .contexts
-        .tasks
-        .add_task(id, action, description, progress)?;
+    let task = api.contexts.tasks.add_task(
+        id,
+        action,
+        description,
+        progress,
+        api.shutdown.child_token(),
+    )?;
     let running_task = task.clone();
     api.background.spawn_job(async move |api| {
-        let result = run_change(&api, change, scroll, &running_task).await;
+        let result = run_change(&api, change, scroll, &running_task, start_revision).await;
         running_task.complete_task(result.err());
         if waits_for_completion {
             api.contexts.tasks.remove_task(id);
@@ -64,11 +73,7 @@ pub async fn start_change_by_query(request: &mut Request<'_>) -> Result<Response
     if let Some(members) = body.as_object_mut() {
         members.retain(|name, _| name != "created" && !(is_delete && name == "updated"));
     }
-    let status = task
-        .progress
-        .lock()
-        .failure_status
-        .unwrap_or(StatusCode::OK);
+    let status = task.progress.lock().get_response_status();
     Ok(Response {
         status,
         ..create_json_response(&body)
@@ -82,7 +87,7 @@ fn parse_task_id(text: &str) -> Result<ContextId, ApiError> {
     })
 }
 
-pub async fn get_task(request: &mut Request<'_>) -> Result<Response, ApiError> {
+pub async fn get_task(request: &Request<'_>) -> Result<Response, ApiError> {
     let text = request.route.key.as_deref().unwrap_or_default();
     let id = parse_task_id(text)?;
     let timeout = parse_duration(

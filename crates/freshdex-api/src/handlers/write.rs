@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freshdex_core::Error;
 use freshdex_core::catalog::Access;
 use freshdex_core::json::decode_text;
-use freshdex_core::service::Index;
+use freshdex_core::service::{Index, WriteOrigin};
 use futures::future::join_all;
 use http::StatusCode;
 
@@ -311,7 +311,12 @@ async fn send_batch(
             .await?
         }
     }
-    match defer_completion(Pin::new(&mut api.service.write_batch(index, shards))).await {
+    let origin = WriteOrigin {
+        request_age: request.start_time.elapsed(),
+        is_disconnected: request.is_disconnected.clone(),
+    };
+    let mut write = api.service.write_client_batch(index, shards, origin);
+    match defer_completion(Pin::new(&mut write)).await {
         Ok(results) => {
             api.metrics.record_batch(operation_count, body_bytes as u64);
             Ok(results)

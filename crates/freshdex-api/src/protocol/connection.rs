@@ -5,7 +5,9 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
 use std::pin::Pin;
-use std::task::{Poll, ready};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
 use freshdex_core::json::write_integer;
@@ -67,6 +69,8 @@ pub struct Connection {
     is_head_request: bool,
     step_count: u8,
     traffic: Traffic,
+    /// Set when the input ends during [`Self::run_watched`].
+    pub is_disconnected: Arc<AtomicBool>,
 }
 
 impl Connection {
@@ -80,6 +84,7 @@ impl Connection {
             is_head_request: false,
             step_count: 0,
             traffic: Traffic::default(),
+            is_disconnected: Arc::default(),
         }
     }
 
@@ -269,15 +274,34 @@ impl Connection {
     /// Appends at least one byte to the input, and holds no buffer while it waits.
     async fn receive_input(&mut self) -> io::Result<()> {
         self.count_step().await;
-        poll_fn(|context| {
-            let mut storage = [MaybeUninit::uninit(); STACK_BUFFER_BYTES];
-            let mut buffer = ReadBuf::uninit(&mut storage);
-            ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
-            self.input.extend_from_slice(buffer.filled());
-            self.traffic.received_bytes += buffer.filled().len();
-            Poll::Ready(check_received_bytes(buffer.filled().len()))
+        poll_fn(|context| self.poll_input(context)).await
+    }
+
+    fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut storage = [MaybeUninit::uninit(); STACK_BUFFER_BYTES];
+        let mut buffer = ReadBuf::uninit(&mut storage);
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer))?;
+        self.input.extend_from_slice(buffer.filled());
+        self.traffic.received_bytes += buffer.filled().len();
+        Poll::Ready(check_received_bytes(buffer.filled().len()))
+    }
+
+    /// Runs `handler`, and meanwhile watches for the end of the input. A large pipelined request hides that.
+    pub fn run_watched<F: Future>(
+        &mut self,
+        mut handler: Pin<&mut F>,
+    ) -> impl Future<Output = F::Output> {
+        poll_fn(move |context| {
+            let poll = handler.as_mut().poll(context);
+            while poll.is_pending()
+                && self.input.len() < STACK_BUFFER_BYTES
+                && !self.is_disconnected.load(Relaxed)
+                && let Poll::Ready(result) = self.poll_input(context)
+            {
+                self.is_disconnected.store(result.is_err(), Relaxed);
+            }
+            poll
         })
-        .await
     }
 
     async fn count_step(&mut self) {

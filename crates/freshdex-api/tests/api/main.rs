@@ -14,6 +14,7 @@ mod outdated_definition;
 mod protocol;
 mod query;
 mod response_budget;
+mod scrolls;
 mod search;
 mod settings;
 mod several_indexes;

@@ -12,10 +12,11 @@ use freshdex_core::operation::{
     MemberDecoder, MemberName, OperationDecoder, OperationKind, OperationResult, OperationStatus,
     SemanticsVersion,
 };
+use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::{
     ClusterStatus, Health, Index, NodeStatistics, Service, ShardOperations, ShardStatus,
-    TierStatistics,
+    TierStatistics, WriteOrigin,
 };
 use freshdex_core::value::{extract_field_values, write_source_json};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, Schema, Timestamp};
@@ -29,6 +30,8 @@ pub struct State {
     /// Runs before each lookup of a name, read by key, write, deletion of an index and change of the catalog.
     pub call_hook: Option<CallHook>,
     pub templates: Arc<Templates>,
+    pub pinned_index: Option<Arc<dyn PinnedIndex>>,
+    pub write_origins: Vec<WriteOrigin>,
     /// What the cached lookup returns instead of the current index.
     pub outdated_index: Option<Index>,
     /// The index whose writes fail the admission check.
@@ -298,6 +301,16 @@ impl Service for MockService {
         Ok(shards.iter().map(create_results).collect())
     }
 
+    async fn write_client_batch(
+        &self,
+        index: &Index,
+        shards: Vec<ShardOperations>,
+        origin: WriteOrigin,
+    ) -> Result<Vec<Vec<OperationResult>>> {
+        self.state.lock().write_origins.push(origin);
+        self.write_batch(index, shards).await
+    }
+
     async fn get_documents(
         &self,
         index: &Index,
@@ -335,6 +348,11 @@ impl Service for MockService {
             .check_size(hits.iter().map(|hit| hit.document.source_json.len()).sum())?;
         state.searches.push(request);
         Ok(state.search_response.clone())
+    }
+
+    async fn pin_index(self: Arc<Self>, _: &Index) -> Result<Arc<dyn PinnedIndex>> {
+        let pinned_index = self.state.lock().pinned_index.clone();
+        pinned_index.ok_or_else(|| Error::invalid_request("the service cannot pin an index"))
     }
 
     async fn open_export(self: Arc<Self>, _: &Index) -> Result<Export> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::catalog::CatalogChange;
-use freshdex_core::service::{Index, IndexId};
+use freshdex_core::service::{Index, IndexId, MemberList};
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result};
 use freshdex_runtime::Time;
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,8 @@ pub(crate) enum Administration {
     CancelSplit(Split),
     SetMergesPaused(bool),
     GetStatus,
+    /// From cluster version 3 on.
+    ListMembers,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +56,7 @@ pub(crate) enum AdministrationReply {
     /// The index has changed since the request was prepared.
     Conflict,
     Done,
+    Members(MemberList),
 }
 
 impl Request for Administration {
@@ -101,8 +104,13 @@ impl Coordinator {
             _ => Vec::new(),
         };
         let reply = match request {
-            Administration::GetStatus if !self.is_authoritative(context) => {
+            Administration::GetStatus | Administration::ListMembers
+                if !self.is_authoritative(context) =>
+            {
                 return drop(sender.send(Err(self.host.explain_outage())));
+            }
+            Administration::ListMembers => {
+                return drop(sender.send(Ok(AdministrationReply::Members(context.list_members()))));
             }
             Administration::GetStatus => {
                 let json = serde_json::to_string(&self.get_status(context.now))

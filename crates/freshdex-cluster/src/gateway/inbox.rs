@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshdex_runtime::Time;
 use parking_lot::Mutex;
 
-use super::write::WriteRequest;
+use super::write_request::WriteRequest;
 use crate::rpc::{Context, EventSink};
 
 /// After a group of this many requests, the next group is collected [`COLLECTION_DELAY`] later.

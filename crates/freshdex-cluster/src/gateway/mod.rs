@@ -19,6 +19,7 @@ mod service;
 mod settings;
 mod view;
 pub(crate) mod write;
+mod write_request;
 
 use std::sync::{Arc, OnceLock};
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::export::ExportShard;
 use freshdex_core::pinned_index::{PinnedIndex, Scroll};
 use freshdex_core::search::{SearchRequest, SearchResponse};
@@ -10,7 +11,7 @@ use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Result};
 use freshdex_runtime::{Executor, TaskHandle};
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::Gateway;
 use super::scatter::ReadPlan;
@@ -143,6 +144,18 @@ impl PinnedIndex for PinnedShards {
         let gateway = &self.gateway;
         self.retry_read(|| gateway.search_shards(&self.plan, &request, gateway.runtime.get_time()))
             .await
+    }
+
+    async fn delay_drains(&self) -> Result<()> {
+        if self.gateway.endpoint.state.load().get_cluster_version() < ClusterVersion::V3 {
+            return Ok(());
+        }
+        let call_node = |node_id| {
+            self.gateway
+                .call_pin_node(node_id, ExportRequest::DelayDrain(self.pin_id))
+        };
+        let call_nodes = || try_join_all(self.plan.list_node_ids().into_iter().map(call_node));
+        self.retry_read(call_nodes).await.map(drop)
     }
 
     async fn open_scroll(

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freshdex_core::Result;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::schema_history::SchemaVersion;
-use freshdex_core::service::{Index, IndexId, ShardOperations};
+use freshdex_core::service::{Index, IndexId, ShardOperations, WriteOrigin};
 use parking_lot::RwLock;
 
 use super::Gateway;
@@ -29,6 +29,7 @@ impl Gateway {
         &self,
         index: &Index,
         mut shards: Vec<ShardOperations>,
+        origin: WriteOrigin,
     ) -> Result<Vec<Vec<OperationResult>>> {
         let written_count = shards.len();
         for shard_id in 0..index.definition.get_shard_count() {
@@ -43,7 +44,10 @@ impl Gateway {
                 });
             }
         }
-        let mut results = self.submit_write(index, Some(shards)).await?.results;
+        let mut results = self
+            .submit_write(index, Some(shards), origin)
+            .await?
+            .results;
         results.truncate(written_count);
 
         let state = self.endpoint.state.load();

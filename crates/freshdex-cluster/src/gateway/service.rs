@@ -14,15 +14,15 @@ use freshdex_core::operation::OperationResult;
 use freshdex_core::pinned_index::PinnedIndex;
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::service::{
-    CallHandler, ClusterStatus, Index, IndexId, NodeStatistics, ProcessId, ReportSource, Service,
-    ShardOperations, TierStatistics,
+    CallHandler, ClusterStatus, Index, IndexId, MemberList, NodeStatistics, ProcessId,
+    ReportSource, Service, ShardOperations, TierStatistics, WriteOrigin,
 };
 use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId};
 use tokio::sync::oneshot;
 
 use super::Gateway;
 use super::forwarding::ForwardedCall;
-use super::write::{WriteReply, WriteRequest};
+use super::write_request::{WriteReply, WriteRequest};
 use crate::catalog::{NodeId, ShardKey};
 use crate::coordinator::administration::{Administration, AdministrationReply};
 use crate::replica::read::MAX_PENDING_QUERIES;
@@ -71,6 +71,7 @@ impl Gateway {
         &self,
         index: &Index,
         operations: Option<Vec<ShardOperations>>,
+        origin: WriteOrigin,
     ) -> Result<WriteReply> {
         self.coordinator
             .check_health(|diagnosis| diagnosis.refuses_writes)?;
@@ -92,6 +93,7 @@ impl Gateway {
             operations,
             size_bytes,
             arrival_time,
+            origin,
             reply,
         });
         receiver.await.unwrap_or_else(|_| {
@@ -114,7 +116,10 @@ impl Gateway {
 
     /// Freezes every shard, and waits until each owner has reached `goal` that far.
     async fn maintain_shards(&self, index: &Index, goal: MaintenanceGoal) -> Result<()> {
-        let freeze_timestamp = self.submit_write(index, None).await?.commit_timestamp;
+        let freeze_timestamp = self
+            .submit_write(index, None, WriteOrigin::default())
+            .await?
+            .commit_timestamp;
         let wait_for_shard = |shard_id| async move {
             let key = ShardKey {
                 index_id: index.id,
@@ -259,13 +264,26 @@ impl Service for Gateway {
         index: &Index,
         shards: Vec<ShardOperations>,
     ) -> Result<Vec<Vec<OperationResult>>> {
+        self.write_client_batch(index, shards, WriteOrigin::default())
+            .await
+    }
+
+    async fn write_client_batch(
+        &self,
+        index: &Index,
+        shards: Vec<ShardOperations>,
+        origin: WriteOrigin,
+    ) -> Result<Vec<Vec<OperationResult>>> {
         if shards.is_empty() {
             return Ok(Vec::new());
         }
         if !self.is_schema_adopted(index) {
-            return Box::pin(self.write_to_all_shards(index, shards)).await;
+            return Box::pin(self.write_to_all_shards(index, shards, origin)).await;
         }
-        Ok(self.submit_write(index, Some(shards)).await?.results)
+        Ok(self
+            .submit_write(index, Some(shards), origin)
+            .await?
+            .results)
     }
 
     fn get_cluster_version(&self) -> ClusterVersion {
@@ -343,6 +361,21 @@ impl Service for Gateway {
 
     fn get_process_id(&self) -> ProcessId {
         self.endpoint.member.id.0
+    }
+
+    async fn fetch_members(&self) -> Result<MemberList> {
+        if self.get_cluster_version() < ClusterVersion::V3 {
+            let state = self.load_current_state().await?;
+            return Ok(MemberList {
+                revision: state.revision,
+                absence_revisions: state.members.keys().map(|node_id| (node_id.0, 0)).collect(),
+            });
+        }
+        let attempt = || self.call_coordinator(Administration::ListMembers);
+        match self.retry_while_unavailable(attempt).await? {
+            AdministrationReply::Members(members) => Ok(members),
+            reply => Err(create_reply_error(&reply)),
+        }
     }
 
     fn list_process_ids(&self) -> Vec<ProcessId> {

@@ -13,13 +13,13 @@ use bytes::Bytes;
 use freshdex_core::batch_header::BatchHeader;
 use freshdex_core::operation::OperationResult;
 use freshdex_core::service::{IndexId, ShardOperations};
-use freshdex_core::{Error, ErrorKind, IndexDefinition, Result, ShardId, Timestamp};
+use freshdex_core::{Error, ErrorKind, IndexDefinition, ShardId, Timestamp};
 use freshdex_flow::CreditPool;
 use freshdex_runtime::Time;
-use tokio::sync::oneshot;
 
 use super::Gateway;
 use super::inbox::InboxCollector;
+use super::write_request::{WriteReply, WriteRequest};
 use crate::catalog::{IndexState, ShardKey};
 use crate::commit::dispatch::{announce_outcome, get_dispatch_interval, send_decision};
 use crate::commit::tally::{StatusRequestSet, Tally};
@@ -53,40 +53,13 @@ const OVERLOAD_TIMEOUT: Duration = Duration::from_millis(800);
 /// Requests that are read this soon after a pause were probably waiting in a socket during it.
 const PAUSE_REFUSAL_PERIOD: Duration = Duration::from_millis(300);
 
-pub(crate) struct WriteRequest {
-    pub index_id: IndexId,
-    /// The version that `operations` were validated and routed with.
-    pub definition_version: u64,
-    /// `None` freezes every shard.
-    pub operations: Option<Vec<ShardOperations>>,
-    pub size_bytes: usize,
-    pub arrival_time: Time,
-    pub reply: oneshot::Sender<Result<WriteReply>>,
-}
-
-pub(crate) struct WriteReply {
-    pub commit_timestamp: Timestamp,
-    /// One list per element of the request's operations.
-    pub results: Vec<Vec<OperationResult>>,
-}
-
-impl WriteRequest {
-    fn is_outdated(&self, definition: &IndexDefinition) -> bool {
-        self.operations.is_some() && self.definition_version != definition.version
-    }
-
-    fn fail_request(self, error: Error) {
-        drop(self.reply.send(Err(error)));
-    }
-}
-
 pub(crate) struct WriteDispatcher {
     inbox: InboxCollector,
     credits: Arc<CreditPool>,
     coordinator: Arc<CoordinatorHost>,
     indexes: BTreeMap<IndexId, IndexDispatcher>,
     batch_count: u64,
-    /// Requests that arrived before it are refused unless they are committed.
+    /// Requests that the node received before it are refused unless they are committed.
     pause_refusal_time: Time,
     next_timeout_check_time: Time,
     has_progress: bool,
@@ -132,7 +105,7 @@ impl WriteDispatcher {
 
     fn enqueue_requests(&mut self, context: &mut Context) {
         for request in self.inbox.collect_requests(context) {
-            match request.arrival_time < self.pause_refusal_time {
+            match request.get_receipt_time() < self.pause_refusal_time {
                 true => request.fail_request(create_pause_error()),
                 false => self
                     .indexes
@@ -267,11 +240,11 @@ impl WriteDispatcher {
             if is_timeout_check_due {
                 index.check_timeouts(context, *index_id);
             }
-            index.refuse_outdated_requests(&index_state.index.definition);
+            index.refuse_outdated_requests(context.now, &index_state.index.definition);
             while index.can_dispatch(context, *index_id) {
                 self.batch_count += 1;
                 index.dispatch_batch(context, index_state, self.batch_count);
-                index.refuse_outdated_requests(&index_state.index.definition);
+                index.refuse_outdated_requests(context.now, &index_state.index.definition);
             }
             !is_timeout_check_due || !index.queue.is_empty() || !index.batches.is_empty()
         });
@@ -285,6 +258,10 @@ fn get_window_bytes(context: &Context, index_id: IndexId) -> usize {
         .pressure
         .max(context.congestion.write_pressure);
     (MAX_BYTES_IN_FLIGHT * (1.0 - pressure).max(0.0).powi(3)) as usize
+}
+
+fn create_abandonment_error() -> Error {
+    Error::unavailable("the client closed its connection before the write was sent")
 }
 
 fn create_pause_error() -> Error {
@@ -322,13 +299,17 @@ impl IndexDispatcher {
         get_window_bytes(context, index_id).saturating_sub(self.bytes_in_flight)
     }
 
-    /// Requests further back in the queue are refused when they reach its front.
-    fn refuse_outdated_requests(&mut self, definition: &IndexDefinition) {
+    /// Also refuses abandoned ones. Requests further back in the queue are refused when they reach its front.
+    fn refuse_outdated_requests(&mut self, now: Time, definition: &IndexDefinition) {
         while let Some(request) = self
             .queue
-            .pop_front_if(|request| request.is_outdated(definition))
+            .pop_front_if(|request| !request.may_be_sent(now, definition))
         {
-            request.fail_request(Error::outdated_definition(&definition.name));
+            let error = match request.is_abandoned(now) {
+                true => create_abandonment_error(),
+                false => Error::outdated_definition(&definition.name),
+            };
+            request.fail_request(error);
         }
     }
 
@@ -354,7 +335,8 @@ impl IndexDispatcher {
         while !is_freeze
             && size_bytes < target_bytes
             && let Some(request) = self.queue.pop_front_if(|request| {
-                request.operations.is_some() && !request.is_outdated(&index.index.definition)
+                request.operations.is_some()
+                    && request.may_be_sent(context.now, &index.index.definition)
             })
         {
             size_bytes += request.size_bytes;
@@ -424,7 +406,7 @@ impl IndexDispatcher {
         };
         self.bytes_in_flight -= batch.size_bytes;
         for request in batch.requests {
-            if request.arrival_time < pause_refusal_time {
+            if request.get_receipt_time() < pause_refusal_time {
                 request.fail_request(create_pause_error());
             } else {
                 let position = self
@@ -517,8 +499,12 @@ impl IndexDispatcher {
             true => OVERLOAD_TIMEOUT,
             false => context.config.write_timeout,
         };
-        // A request whose client has disconnected is dropped too, before it can overwrite that client's retry.
-        self.queue.retain(|request| !request.reply.is_closed());
+        for request in std::mem::take(&mut self.queue) {
+            match request.is_abandoned(context.now) {
+                true => request.fail_request(create_abandonment_error()),
+                false => self.queue.push_back(request),
+            }
+        }
         while let Some(request) = self
             .queue
             .pop_front_if(|request| context.get_elapsed(request.arrival_time) > timeout)

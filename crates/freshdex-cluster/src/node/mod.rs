@@ -5,6 +5,7 @@ mod message;
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshdex_core::service::Service;
 use freshdex_core::{Error, Result};
@@ -32,6 +33,8 @@ use crate::replica::storage::cache::Cache;
 use crate::rpc::{
     Body, Context, Endpoint, EventSink, Header, Message, MessageReceiver, Network, RequestKind,
 };
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Everything that a node reaches outside its own memory.
 pub struct NodeResources {
@@ -180,6 +183,9 @@ impl Node {
         let (sender, receiver) = oneshot::channel();
         (self.event_sink)(Event::Drain(sender));
         let _ = receiver.await;
+        while self.replicas.is_drain_delayed() {
+            self.replicas.runtime.sleep(DRAIN_POLL_INTERVAL).await;
+        }
     }
 }
 

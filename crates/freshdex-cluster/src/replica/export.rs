@@ -38,6 +38,8 @@ pub(crate) enum ExportRequest {
     ReadPage(ExportCursor),
     Renew(PinId),
     Release(PinId),
+    /// From cluster version 3 on.
+    DelayDrain(PinId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,6 +96,7 @@ impl Request for ExportRequest {
                     .map(ExportReply::Page)
             }
             Self::Renew(pin_id) => host.renew_pin(pin_id).map(|()| ExportReply::Done),
+            Self::DelayDrain(pin_id) => host.delay_drain(pin_id).map(|()| ExportReply::Done),
             Self::Release(pin_id) => {
                 host.release_pin(pin_id);
                 Ok(ExportReply::Done)

@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 
 use super::ReplicaHost;
-use crate::catalog::ShardKey;
+use crate::catalog::{NodeId, ShardKey};
 
 /// A node releases a pin that has been neither read nor renewed for this long.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -38,6 +38,8 @@ pub(crate) struct Pin {
     snapshots: BTreeMap<ShardId, Snapshot>,
     /// Set when the copying begins.
     is_detached: bool,
+    /// Set for a change by query, which cannot start again on another snapshot.
+    delays_drain: bool,
     last_use_time: Time,
     _supervisor: TaskHandle,
 }
@@ -81,6 +83,23 @@ impl ReplicaHost {
         self.access_pin(pin_id, |_| Some(()))
     }
 
+    pub(super) fn delay_drain(&self, pin_id: PinId) -> Result<()> {
+        self.access_pin(pin_id, |pin| {
+            pin.delays_drain = true;
+            Some(())
+        })
+    }
+
+    /// A change by query cannot finish if every node stops.
+    pub(crate) fn is_drain_delayed(&self) -> bool {
+        let state = self.endpoint.state.load();
+        let is_staying = |node_id: &NodeId| {
+            *node_id != self.endpoint.member.id && !state.draining.contains(node_id)
+        };
+        state.members.keys().any(is_staying)
+            && self.pins.lock().values().any(|pin| pin.delays_drain)
+    }
+
     pub(super) fn find_pinned_snapshot(
         &self,
         pin_id: PinId,
@@ -114,6 +133,7 @@ impl ReplicaHost {
             index_id,
             snapshots,
             is_detached,
+            delays_drain: false,
             last_use_time: self.runtime.get_time(),
             _supervisor: self.runtime.spawn(Executor::Transfer, supervisor),
         };

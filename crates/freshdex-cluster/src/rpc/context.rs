@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::Timestamp;
-use freshdex_core::service::IndexId;
+use freshdex_core::service::{IndexId, MemberList};
 use freshdex_runtime::{Runtime, Time};
 
 use super::clock::ClusterClock;
@@ -39,6 +39,8 @@ pub(crate) struct Context {
     /// The same moment on the lease clock.
     pub lease_now: Time,
     pub state: Arc<ClusterState>,
+    /// For each member, the revision of the last state without it.
+    absence_revisions: BTreeMap<NodeId, u64>,
     pub publications: BTreeMap<IndexId, IndexPublication>,
     /// As last published by a coordinator.
     pub unhealthy_nodes: BTreeSet<NodeId>,
@@ -75,6 +77,7 @@ impl Context {
             config,
             metrics,
             state: Arc::default(),
+            absence_revisions: BTreeMap::new(),
             publications: BTreeMap::new(),
             unhealthy_nodes: BTreeSet::new(),
             local_messages: VecDeque::new(),
@@ -252,6 +255,24 @@ impl Context {
             .network
             .set_members(&state.members.values().collect::<Vec<_>>());
         self.endpoint.state.store(state.clone());
+        self.absence_revisions
+            .retain(|node_id, _| state.members.contains_key(node_id));
+        let joined_ids = state
+            .members
+            .keys()
+            .filter(|node_id| !self.state.members.contains_key(node_id));
+        self.absence_revisions
+            .extend(joined_ids.map(|node_id| (*node_id, self.state.revision)));
         self.state = state;
+    }
+
+    pub(crate) fn list_members(&self) -> MemberList {
+        let absences = self.absence_revisions.iter();
+        MemberList {
+            revision: self.state.revision,
+            absence_revisions: absences
+                .map(|(node_id, revision)| (node_id.0, *revision))
+                .collect(),
+        }
     }
 }

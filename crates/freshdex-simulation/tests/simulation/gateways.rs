@@ -1,12 +1,14 @@
 //! What a gateway answers when the catalog or the members change during a request.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, ensure};
 use freshdex_core::ErrorKind;
 use freshdex_core::catalog::Access;
 use freshdex_core::mapping::SettingsUpdate;
-use freshdex_core::operation::OperationKind;
+use freshdex_core::operation::{Condition, OperationKind, encode_operation};
+use freshdex_core::service::{Index, ShardOperations, WriteOrigin};
 use freshdex_simulation::catalog_changes::write_rows;
 use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::network::LinkFault;
@@ -186,6 +188,75 @@ fn aborted_batch_is_resent_with_backoff() {
             (1..30).contains(&abort_count),
             "one write was aborted {abort_count} times in 4 s"
         );
+        Ok(())
+    });
+}
+
+/// Starts a delete in an index with one shard. The result is the kind of its error.
+fn send_delete(
+    gateway: &NodeHandle,
+    index: Index,
+    origin: WriteOrigin,
+) -> impl Future<Output = Option<ErrorKind>> + use<> {
+    let write = gateway.call_node(|node| async move {
+        let mut encoded = Vec::new();
+        encode_operation(
+            &mut encoded,
+            OperationKind::Delete,
+            Condition::None,
+            "key",
+            |_| freshdex_core::Result::<()>::Ok(()),
+        )?;
+        let shard = ShardOperations {
+            shard_id: 0,
+            operation_count: 1,
+            encoded: encoded.into(),
+        };
+        node.write_client_batch(&index, vec![shard], origin).await
+    });
+    async { Some(write.await?.err()?.kind) }
+}
+
+#[test]
+fn queued_write_is_refused_once_its_client_has_disconnected() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let gateway = fixture.choose_other_node();
+        fixture
+            .workload
+            .cluster
+            .kill_node(fixture.owner.process.machine);
+        let origin = WriteOrigin::default();
+        let [abandoned, awaited] = [origin.clone(), WriteOrigin::default()]
+            .map(|origin| send_delete(&gateway, fixture.workload.index.clone(), origin));
+        sleep(SECOND / 2).await;
+        origin.is_disconnected.store(true, Relaxed);
+        let kinds = [abandoned.await, awaited.await];
+        ensure!(
+            kinds == [Some(ErrorKind::Unavailable), None],
+            "the writes ended with {kinds:?}"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn write_that_was_received_before_a_pause_is_refused_however_late_it_is_submitted() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let gateway = fixture.choose_other_node();
+        gateway.process.pause_process(3 * SECOND);
+        sleep(6 * SECOND).await;
+        for (request_age, expected) in [(6 * SECOND, Some(ErrorKind::Unavailable)), (SECOND, None)]
+        {
+            let origin = WriteOrigin {
+                request_age,
+                ..WriteOrigin::default()
+            };
+            let kind = send_delete(&gateway, fixture.workload.index.clone(), origin).await;
+            ensure!(
+                kind == expected,
+                "a write of age {request_age:?} ended with {kind:?}"
+            );
+        }
         Ok(())
     });
 }

@@ -15,4 +15,5 @@ mod search;
 mod splits;
 mod startup;
 mod storage;
+mod tasks;
 mod values;

@@ -1,0 +1,45 @@
+//! Ends requests that can wait for any length of time, when their client has gone or the node stops.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use freshdex_core::service::DISCONNECTION_GRACE_PERIOD;
+use freshdex_core::{Error, ErrorKind};
+use tokio::time::sleep;
+
+use super::Request;
+use crate::dispatch::Api;
+use crate::error::ApiError;
+
+const DISCONNECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Request<'_> {
+    /// Runs `wait`, which has no effect unless it completes.
+    pub(super) async fn run_until_abandoned<T, E: Into<ApiError>>(
+        &self,
+        wait: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, ApiError> {
+        let disconnection = async {
+            sleep(DISCONNECTION_GRACE_PERIOD).await;
+            while !self.is_disconnected.load(Relaxed) {
+                sleep(DISCONNECTION_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = disconnection => Err(Error::unavailable("the client has closed its connection").into()),
+            result = wait => result.map_err(Into::into),
+            () = self.api.shutdown.cancelled() => Err(ApiError::node_stopping()),
+        }
+    }
+}
+
+/// Runs `change`, which is safe to repeat and may continue on other nodes.
+pub(super) async fn run_until_shutdown<T>(
+    api: &Api,
+    change: impl Future<Output = Result<T, ApiError>>,
+) -> Result<T, ApiError> {
+    let message = "the node stops before the request has completed; repeat it on another node";
+    let result = api.shutdown.run_until_cancelled(change).await;
+    result.ok_or_else(|| Error::new(ErrorKind::OutcomeUnknown, message))?
+}

@@ -1,0 +1,117 @@
+//! Repetitions of a scroll's first id.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use freshdex_api::ApiArgs;
+use freshdex_core::Result;
+use freshdex_core::pinned_index::{PinnedIndex, Scroll};
+use freshdex_core::search::{Hit, SearchRequest, SearchResponse};
+use serde_json::Value;
+
+use crate::connection::send_text;
+use crate::harness::TestServer;
+use crate::mock_service::{MockService, create_document};
+
+/// Has the rows `a` and `b`. A page waits like a write.
+#[derive(Clone)]
+struct MockScroll {
+    service: Arc<MockService>,
+    position: usize,
+}
+
+#[async_trait]
+impl PinnedIndex for MockScroll {
+    async fn search(&self, _: SearchRequest) -> Result<SearchResponse> {
+        Ok(SearchResponse::default())
+    }
+
+    async fn delay_drains(&self) -> Result<()> {
+        Ok(())
+    }
+
+    async fn open_scroll(self: Arc<Self>, _: SearchRequest, _: bool) -> Result<Box<dyn Scroll>> {
+        Ok(Box::new(Self::clone(&self)))
+    }
+}
+
+#[async_trait]
+impl Scroll for MockScroll {
+    fn get_match_count(&self) -> u64 {
+        2
+    }
+
+    async fn read_page(&mut self, hit_limit: u32, _: u64) -> Result<Vec<Hit>> {
+        drop(self.service.pause_lock.read().await);
+        let create_hit = |key| Hit {
+            document: create_document(key),
+            score: None,
+            sort_values: Vec::new(),
+        };
+        let keys = ["a", "b"].into_iter().skip(self.position);
+        Ok(keys.take(hit_limit as usize).map(create_hit).collect())
+    }
+
+    fn skip_hits(&mut self, hit_count: usize) {
+        self.position += hit_count;
+    }
+}
+
+/// Returns a server that has one connection at a time, and the request line for the page with `b`.
+async fn open_scroll() -> (TestServer, String) {
+    let server = TestServer::start_with(ApiArgs {
+        max_connections: 1,
+        ..ApiArgs::default()
+    })
+    .await;
+    let service = server.service.clone();
+    server.lock_state().pinned_index = Some(Arc::new(MockScroll {
+        service,
+        position: 0,
+    }));
+    let response = server
+        .send_request("GET /shop/_search?scroll=1h&size=1", "")
+        .await;
+    let id = response.expect_json(200)["_scroll_id"]
+        .as_str()
+        .unwrap()
+        .to_owned();
+    (server, format!("GET /_search/scroll?scroll_id={id}"))
+}
+
+#[tokio::test]
+async fn page_whose_client_has_timed_out_is_returned_to_the_repetition() {
+    let (server, request_line) = open_scroll().await;
+    let pause = server.service.pause_lock.write().await;
+    drop(
+        send_text(
+            &server,
+            &format!("{request_line} HTTP/1.1\r\nHost: localhost\r\n\r\n"),
+        )
+        .await,
+    );
+    // This connection is served once the abandoned one has ended.
+    _ = tokio::time::timeout(Duration::from_secs(60), server.send_request("GET /", "")).await;
+    drop(pause);
+    let page = server
+        .send_request(&request_line, "")
+        .await
+        .expect_json(200);
+    assert_eq!(page["hits"]["hits"][0]["_id"], "b");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the last page is skipped")]
+async fn known_issue_first_scroll_id_skips_a_last_page_that_was_lost_in_transit() {
+    let (server, request_line) = open_scroll().await;
+    server
+        .send_request(&request_line, "")
+        .await
+        .expect_json(200);
+    let response = server.send_request(&request_line, "").await;
+    assert!(
+        response.status != 200 || response.expect_json(200)["hits"]["hits"][0] != Value::Null,
+        "known issue: the last page is skipped"
+    );
+}

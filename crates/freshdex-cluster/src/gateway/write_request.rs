@@ -1,0 +1,54 @@
+//! A write on its way from the REST layer to a batch.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use freshdex_core::operation::OperationResult;
+use freshdex_core::service::{DISCONNECTION_GRACE_PERIOD, IndexId, ShardOperations, WriteOrigin};
+use freshdex_core::{Error, IndexDefinition, Result, Timestamp};
+use freshdex_runtime::Time;
+use tokio::sync::oneshot;
+
+pub(crate) struct WriteRequest {
+    pub index_id: IndexId,
+    /// The version that `operations` were validated and routed with.
+    pub definition_version: u64,
+    /// `None` freezes every shard.
+    pub operations: Option<Vec<ShardOperations>>,
+    pub size_bytes: usize,
+    /// When it entered the inbox.
+    pub arrival_time: Time,
+    pub origin: WriteOrigin,
+    pub reply: oneshot::Sender<Result<WriteReply>>,
+}
+
+pub(crate) struct WriteReply {
+    pub commit_timestamp: Timestamp,
+    /// One list per element of the request's operations.
+    pub results: Vec<Vec<OperationResult>>,
+}
+
+impl WriteRequest {
+    fn is_outdated(&self, definition: &IndexDefinition) -> bool {
+        self.operations.is_some() && self.definition_version != definition.version
+    }
+
+    /// Returns when the node received the client's request, which may since have waited for a new field or for replicas.
+    pub(super) fn get_receipt_time(&self) -> Time {
+        self.arrival_time.saturating_sub(self.origin.request_age)
+    }
+
+    /// Sending such a request could overwrite its client's later writes.
+    pub(super) fn is_abandoned(&self, now: Time) -> bool {
+        self.reply.is_closed()
+            || (now > self.get_receipt_time() + DISCONNECTION_GRACE_PERIOD
+                && self.origin.is_disconnected.load(Relaxed))
+    }
+
+    pub(super) fn may_be_sent(&self, now: Time, definition: &IndexDefinition) -> bool {
+        !self.is_outdated(definition) && !self.is_abandoned(now)
+    }
+
+    pub(super) fn fail_request(self, error: Error) {
+        drop(self.reply.send(Err(error)));
+    }
+}

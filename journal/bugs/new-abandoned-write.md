@@ -1,0 +1,18 @@
+# A write that its client had abandoned replaced that client's later writes
+
+Suspected by the reviewer, and shown by a clients tester. A client timed out on a paused or cut-off node, repeated its write elsewhere, and
+deleted the row. The first attempt then revived it.
+
+**Causes.** The gateway dropped queued writes whose caller had gone, but the HTTP layer never noticed a disconnect. The refusal after a pause
+counted from a write's submission, which a new field or `wait_for_active_shards` delays.
+
+**Fix.** A write carries its connection's state and its age. One whose connection has ended is refused unless it is in a batch already, and
+a pause counts from the receipt of the request.
+
+Dropping the handler at a disconnect was rejected: it would release memory budgets that are still in use, and leave a client that only
+closes its sending side without a response. For such clients, a request is not abandoned in its first 250 ms.
+
+**Tests.** `service_learns_that_the_client_of_a_pending_write_has_disconnected`; in the simulation,
+`queued_write_is_refused_once_its_client_has_disconnected` and `write_that_was_received_before_a_pause_is_refused_however_late_it_is_submitted`.
+
+**Cost.** A client that closes its sending side gets 503 for a write that is not sent within 250 ms.
