@@ -53,6 +53,9 @@ pub(crate) struct FlushPoint {
     pub schema: SchemaPoint,
     #[serde(default)]
     pub fold: FoldProgress,
+    /// The rows below this id need no repair.
+    #[serde(default)]
+    pub repair_cursor: RowId,
 }
 
 /// How far the members of deltas have been moved into their groups.

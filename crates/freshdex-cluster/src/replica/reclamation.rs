@@ -64,7 +64,8 @@ impl Reclamation {
         if !is_forced && !writer.is_folded_through(now) {
             fold_through = now.saturating_sub(storage.shard.get_purge_interval());
         }
-        let step = writer.plan_maintenance(steady_time, fold_through)?;
+        let semantics = context.state.get_cluster_version().get_semantics();
+        let step = writer.plan_maintenance(steady_time, fold_through, semantics)?;
         if is_forced || matches!(step, MaintenanceStep::ExpireDeletes { .. }) {
             return Some(step);
         }

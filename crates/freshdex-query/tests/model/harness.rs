@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshdex_core::operation::OperationResult;
+use freshdex_core::operation::SemanticsVersion;
 use freshdex_core::{IndexDefinition, Timestamp};
 use freshdex_shard::{
     FileStore, Job, MaintenanceStep, MemoryFileStore, MergeGoal, Shard, ShardOptions, ShardWriter,
@@ -207,11 +208,11 @@ impl Harness {
 
     /// Logs the steps that are due, and rebuilds the owner's directory if that is due.
     pub fn run_maintenance(&mut self) {
-        while let Some(step) = self
-            .get_replica(Role::Owner)
-            .writer
-            .plan_maintenance(self.get_next_timestamp(), Timestamp::MAX)
-        {
+        while let Some(step) = self.get_replica(Role::Owner).writer.plan_maintenance(
+            self.get_next_timestamp(),
+            Timestamp::MAX,
+            SemanticsVersion::CURRENT,
+        ) {
             self.append_record(Payload::Maintenance(step));
         }
         let writer = &mut self.replicas[Role::Owner as usize].writer;

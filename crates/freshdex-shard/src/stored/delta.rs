@@ -211,6 +211,8 @@ pub enum SourceSize {
     Exact(usize),
     /// An upper bound for the members in large groups and the long keywords. Patches of other members leave it.
     Bounded(usize),
+    /// The row keeps a dotted key of a mapped object, so every patch rewrites and measures all of it.
+    HasDottedKeys,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -5,10 +5,12 @@
 
 use std::ops::Range;
 
-use freshdex_core::operation::{MemberName, MembersEncoder, SemanticsVersion, SourceValue};
+use freshdex_core::operation::{
+    MemberDecoder, MemberName, MembersEncoder, SemanticsVersion, SourceValue,
+};
 use freshdex_core::schema::MemberId;
 use freshdex_core::value::{FieldValue, extract_field_values, extract_fitting_values};
-use freshdex_core::{FieldId, Result};
+use freshdex_core::{FieldId, Result, RowId};
 use itertools::{EitherOrBoth, Itertools};
 use smallvec::SmallVec;
 
@@ -20,7 +22,7 @@ use crate::layout::{
     UNMAPPED_FAMILY, is_small_mirror,
 };
 use crate::read::{SourceMember, is_mirrored};
-use crate::stored::DeltaHeader;
+use crate::stored::{DeltaHeader, SourceSize};
 
 /// The new value of a member in its group. `None` removes it, because its mirror field reproduces it.
 pub type GroupUpdate<'a> = (MemberName<'a>, Option<SourceValue<'a>>);
@@ -50,6 +52,10 @@ pub struct RowChange<'a> {
     pub reread_bytes: usize,
     /// Whether the patch is known to name exactly the row's unmapped members, whose payload is short.
     pub has_all_unmapped: bool,
+    /// Whether an earlier semantics version leaves the row in a state that the repair pass must visit.
+    pub needs_repair: bool,
+    /// Whether a member has a value that its fields refuse in a new document, such as a dotted key.
+    has_invalid_value: bool,
 }
 
 impl<'a> RowChange<'a> {
@@ -66,6 +72,8 @@ impl<'a> RowChange<'a> {
             is_large: false,
             reread_bytes: 0,
             has_all_unmapped: false,
+            needs_repair: false,
+            has_invalid_value: false,
         }
     }
 
@@ -93,14 +101,32 @@ impl<'a> RowChange<'a> {
             let field_ids = row.view.list_possible_fields(row_id);
             self.fields
                 .extend(field_ids.filter(|&id| !(keeps_text && layout.is_in_text_group(id))));
+            if keeps_text {
+                self.add_delta_text_fields(row, row_id)?;
+            }
+        }
+        let has_dotted_key = self.has_dotted_key(row, members)?;
+        let keeps_dotted_keys = has_dotted_key && self.semantics >= SemanticsVersion::V3;
+        if keeps_dotted_keys {
+            let first_index = self.values.len();
+            self.add_dotted_values(row, members)?;
+            self.fields
+                .extend(self.values[first_index..].iter().map(|value| value.0));
+        } else {
+            self.needs_repair |= has_dotted_key;
         }
         self.sort_fields();
         self.finish_values(row)?;
 
-        if self.is_large {
-            let source_bytes = measure_source(&row.context.definition.schema, members);
+        if self.is_large || keeps_dotted_keys {
             let header = DeltaHeader {
-                source_size: classify_size(layout, source_bytes),
+                source_size: match keeps_dotted_keys {
+                    true => SourceSize::HasDottedKeys,
+                    false => classify_size(
+                        layout,
+                        measure_source(&row.context.definition.schema, members),
+                    ),
+                },
                 wasted_bytes: 0,
             };
             self.add_entry(layout.delta_family, |output| header.write_header(output));
@@ -108,6 +134,49 @@ impl<'a> RowChange<'a> {
             self.add_entry(layout.delta_family, |_| {});
         }
         Ok(Outcome::Changed)
+    }
+
+    /// Lists the text fields whose entries have values from outside the text group: the delta, or dotted keys.
+    #[inline]
+    fn add_delta_text_fields(&mut self, row: &StoredRow<'a, '_>, row_id: RowId) -> Result<()> {
+        let layout = row.context.layout;
+        let (header, delta_members) =
+            DeltaHeader::split_payload(row.read_payload(layout.delta_family)?)?;
+        let field_count = self.fields.len();
+        if header.source_size == SourceSize::HasDottedKeys {
+            self.fields.extend(row.view.list_possible_fields(row_id));
+        }
+        for member in MemberDecoder::new(delta_members) {
+            if let (MemberName::Mapped(member_id), _) = member? {
+                let field_ids = layout.get_member(member_id).fields.iter().copied();
+                self.fields
+                    .extend(field_ids.filter(|&id| layout.is_in_text_group(id)));
+            }
+        }
+        if self.semantics < SemanticsVersion::V3 {
+            self.needs_repair = self.fields.len() > field_count;
+            self.fields.truncate(field_count);
+        }
+        Ok(())
+    }
+
+    /// Returns whether `members`, whose values have been added, have a dotted key of a mapped object.
+    #[inline]
+    fn has_dotted_key(
+        &self,
+        row: &StoredRow<'a, '_>,
+        members: &[SourceMember<'a>],
+    ) -> Result<bool> {
+        for &member in members {
+            let is_candidate = match member.0 {
+                MemberName::Mapped(_) => self.has_invalid_value,
+                MemberName::Unmapped(name) => name.contains('.'),
+            };
+            if is_candidate && row.has_dotted_key(member)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Replaces the values of `members` in a row without a delta, and keeps its other members.
@@ -207,6 +276,7 @@ impl<'a> RowChange<'a> {
         };
         // An earlier schema, another semantics version or a restore may have accepted a value that does not fit.
         if extract_field_values(schema, member_id, value, self.semantics, sink).is_err() {
+            self.has_invalid_value = true;
             self.values.truncate(first_index);
             let values =
                 extract_fitting_values(schema, member_id, value, self.semantics)?.into_iter();

@@ -5,6 +5,9 @@ use freshdex_core::operation::{
     Condition, Operation, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
 };
 
+/// The highest `_version` that clients can parse, and that a restore can assign.
+const MAX_DOCUMENT_VERSION: u64 = i64::MAX as u64;
+
 #[derive(Clone, Copy)]
 pub enum KeyState {
     Exists {
@@ -53,6 +56,19 @@ pub fn is_external(condition: Condition) -> bool {
         condition,
         Condition::External(_) | Condition::ExternalOrEqual(_)
     )
+}
+
+/// Like [`decide_operation`], with the `_version` that the semantics of `operation` assign.
+#[inline]
+pub fn decide_change(
+    operation: &Operation<'_>,
+    state: KeyState,
+) -> Result<(OperationStatus, u64), OperationResult> {
+    let (status, version) = decide_operation(operation.kind, operation.condition, state)?;
+    Ok(match operation.semantics >= SemanticsVersion::V3 {
+        true => (status, version.min(MAX_DOCUMENT_VERSION)),
+        false => (status, version),
+    })
 }
 
 /// Returns the status and the new `_version` if the state permits the operation, and otherwise its result as the error.

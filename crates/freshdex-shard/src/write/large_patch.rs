@@ -16,6 +16,7 @@ use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::change::{Outcome, RowChange};
+use super::group_cache::{CacheLookup, GroupCache};
 use super::source::{
     classify_size, is_same_value, measure_key, measure_member_name, measure_source, measure_value,
 };
@@ -73,7 +74,7 @@ impl Difference {
     fn compare_node<'a>(
         &mut self,
         patch: Node<'a>,
-        current: Layers<'_, 'a>,
+        current: Layers<'_, '_>,
         arena: &'a Bump,
     ) -> Result<Option<Node<'a>>> {
         let patch = match (patch, current.top) {
@@ -112,10 +113,30 @@ impl Difference {
 }
 
 /// A member as its group or its mirror field holds it.
-struct StoredMember<'a> {
+pub struct StoredMember<'a> {
     node: Node<'a>,
     /// The change in length when a merge writes the stored text of an object compactly.
     reformatted_bytes: isize,
+}
+
+impl<'a> StoredMember<'a> {
+    /// Parses a `value` of `row`, which is charged for that.
+    pub fn parse_value(
+        row: &mut StoredRow<'_, '_>,
+        value: SourceValue<'a>,
+        arena: &'a Bump,
+    ) -> Result<Self> {
+        row.record_parse(value);
+        let node = Node::parse_value(value, arena)?;
+        let reformatted_bytes = match node {
+            Node::Leaf(_) => 0,
+            _ => measure_value(node.to_value(arena)) as isize - measure_value(value) as isize,
+        };
+        Ok(Self {
+            node,
+            reformatted_bytes,
+        })
+    }
 }
 
 /// A large row with the patches that have been evaluated so far.
@@ -136,6 +157,7 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
     ) -> Result<Self> {
         let old_payload = row.read_payload(row.context.layout.delta_family)?;
         let delta = Delta::decode_payload(old_payload, row.arena)?;
+        row.parsed_bytes += old_payload.len();
         Ok(Self {
             row,
             change,
@@ -149,20 +171,31 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
     /// Evaluates the next patch, which changes this value only if the outcome is [`Outcome::Changed`].
     pub fn evaluate_patch(
         &mut self,
+        cache: &mut GroupCache,
         members: &[SourceMember<'a>],
         detects_noop: bool,
     ) -> Result<Outcome> {
         let mut difference = Difference::default();
         let mut changes = Vec::new();
         for &(name, value) in members {
-            let patch = Node::parse_value(value, self.row.arena)?;
+            let patch = self.row.parse_value(value)?;
             let delta_node = self.delta.members.get(&name);
             let stored = match (delta_node, self.stored_members.entry(name)) {
                 (Some(node), _) if node.covers_patch(&patch) => None,
                 (_, Entry::Occupied(entry)) => entry.into_mut().as_ref(),
-                (_, Entry::Vacant(entry)) => {
-                    entry.insert(parse_stored_member(self.row, name)?).as_ref()
-                }
+                (_, Entry::Vacant(entry)) => match cache.find_member(self.row, name)? {
+                    CacheLookup::Found(stored) => Some(stored),
+                    lookup => {
+                        let value = match lookup {
+                            CacheLookup::Absent => self.row.read_ungrouped_member(name)?,
+                            _ => self.row.read_member(name)?,
+                        };
+                        let arena = self.row.arena;
+                        let stored =
+                            value.map(|value| StoredMember::parse_value(self.row, value, arena));
+                        entry.insert(stored.transpose()?).as_ref()
+                    }
+                },
             };
             let current = Layers::new(delta_node, stored.map(|stored| &stored.node));
             let Some(change) = difference.compare_node(patch, current, self.row.arena)? else {
@@ -327,23 +360,33 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
             .filter(|input| self.change.fields.binary_search(&input.field_id).is_ok());
         match changed_inputs.all(|input| node.covers_path(&input.path)) {
             true => Ok(Some(node.to_value(arena))),
-            false => node
-                .resolve_value(|| self.row.read_member(name), arena)
-                .map(Some),
+            false => self.row.resolve_node(name, node).map(Some),
         }
     }
 
-    /// Moves the members `names` from the delta into their group. Their fields are up to date already.
+    /// Returns whether the mirror field of a member has `value`, or gets it with this change.
+    /// It lacks a keyword that was above the `ignore_above` of an earlier schema.
+    fn is_in_mirror(&self, member_id: MemberId, value: SourceValue<'a>) -> Result<bool> {
+        let mirror_field = self.row.context.layout.get_member(member_id).mirror_field;
+        Ok(
+            mirror_field.is_some_and(|field_id| self.change.fields.contains(&field_id))
+                || self
+                    .row
+                    .read_ungrouped_member(MemberName::Mapped(member_id))?
+                    == Some(value),
+        )
+    }
+
+    /// Moves the members `names` from the delta into their group, and changes no field.
     fn rewrite_group(&mut self, group: FamilyId, names: &[MemberName<'a>]) -> Result<()> {
-        let arena = self.row.arena;
         let field_count = self.change.fields.len();
         let value_count = self.change.values.len();
         let mut updates = SmallVec::<[_; 4]>::new();
-        for (name, node) in names
-            .iter()
-            .filter_map(|name| self.delta.members.remove_entry(name))
-        {
-            let value = node.resolve_value(|| self.row.read_member(name), arena)?;
+        for &name in names {
+            let Some(node) = self.delta.members.remove(&name) else {
+                continue;
+            };
+            let value = self.row.resolve_node(name, &node)?;
             let is_mirrored = match name {
                 MemberName::Mapped(member_id)
                     if self
@@ -355,6 +398,8 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
                         .is_some() =>
                 {
                     self.change.add_values(self.row, member_id, value)?
+                        && (self.change.semantics < SemanticsVersion::V3
+                            || self.is_in_mirror(member_id, value)?)
                 }
                 _ => false,
             };
@@ -369,21 +414,3 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
 
 /// Copying a delta of this size costs less than the rest of a patch, so it never leads to rewriting a group.
 const FREE_DELTA_BYTES: usize = 128;
-
-fn parse_stored_member<'a>(
-    row: &mut StoredRow<'a, '_>,
-    name: MemberName<'_>,
-) -> Result<Option<StoredMember<'a>>> {
-    let Some(value) = row.read_member(name)? else {
-        return Ok(None);
-    };
-    let node = Node::parse_value(value, row.arena)?;
-    let reformatted_bytes = match node {
-        Node::Leaf(_) => 0,
-        _ => measure_value(node.to_value(row.arena)) as isize - measure_value(value) as isize,
-    };
-    Ok(Some(StoredMember {
-        node,
-        reformatted_bytes,
-    }))
-}

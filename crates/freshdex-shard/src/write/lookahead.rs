@@ -4,12 +4,15 @@
 //! reader can tell, because a batch becomes visible as a whole. A bulk therefore tokenizes and indexes a large row
 //! once, and parses it at most twice. Only an `if_seq_no` that the batch itself may assign starts a new evaluation.
 
-use freshdex_core::operation::{Condition, Operation, OperationDecoder, OperationKind};
+use freshdex_core::operation::{
+    Condition, Operation, OperationDecoder, OperationKind, SemanticsVersion,
+};
 use freshdex_core::{Result, Version};
 
 use super::MAX_VERSIONS_PER_OPERATION;
 use super::change::{Outcome, RowChange};
-use super::condition::{KeyState, decide_operation, detects_noop};
+use super::condition::{KeyState, decide_change, detects_noop};
+use super::group_cache::GroupCache;
 use super::large_patch::LargeRow;
 use super::stored_row::StoredRow;
 use super::window::{BatchItem, decode_members};
@@ -30,6 +33,7 @@ pub struct Lookahead<'a> {
     operations: Vec<(Operation<'a>, Option<Finding>)>,
     /// The key hash and the index of each operation, in ascending order.
     key_order: Vec<(u64, usize)>,
+    group_cache: GroupCache,
 }
 
 impl<'a> Lookahead<'a> {
@@ -38,6 +42,7 @@ impl<'a> Lookahead<'a> {
             encoded_operations,
             operations: Vec::new(),
             key_order: Vec::new(),
+            group_cache: GroupCache::default(),
         }
     }
 
@@ -64,8 +69,15 @@ impl<'a> Lookahead<'a> {
     {
         self.decode_operations()?;
         let layout = stored_row.context.layout;
+        let end = self
+            .key_order
+            .partition_point(|item| item.0 <= first.key_hash);
+        let cache = &mut self.group_cache;
+        cache.current_index = first.index;
+        cache.last_index = self.key_order[end - 1].1;
         let mut row = LargeRow::open(stored_row, change)?;
-        let first_outcome = row.evaluate_patch(first.members, detects_noop(first.operation))?;
+        let first_outcome =
+            row.evaluate_patch(cache, first.members, detects_noop(first.operation))?;
         let has_changed = first_outcome == Outcome::Changed;
         let version_count = MAX_VERSIONS_PER_OPERATION * self.operations.len() as u64;
         let unassigned_versions = sequence_number..sequence_number + version_count;
@@ -93,8 +105,11 @@ impl<'a> Lookahead<'a> {
                 },
                 false => old_state,
             };
-            let Ok((_, new_version)) = decide_operation(operation.kind, operation.condition, state)
-            else {
+            let Ok((_, new_version)) = decide_change(operation, state) else {
+                if operation.semantics >= SemanticsVersion::V3 {
+                    // It must not be refused as overloaded when a later patch of the row is applied.
+                    *finding = Some(Finding::Evaluated(Outcome::Noop));
+                }
                 continue;
             };
             if !matches!(
@@ -105,7 +120,7 @@ impl<'a> Lookahead<'a> {
             }
             members.clear();
             decode_members(operation.members.clone(), layout, &mut members)?;
-            let outcome = row.evaluate_patch(&members, detects_noop(operation))?;
+            let outcome = row.evaluate_patch(cache, &members, detects_noop(operation))?;
             if outcome == Outcome::Changed {
                 if !has_changed {
                     *finding = Some(Finding::FirstChange);

@@ -18,7 +18,7 @@ use super::{BatchContext, BatchTime, ShardWriter, read_delete_expiry};
 use crate::KeywordId;
 use crate::directory::hash_key;
 use crate::layout::{
-    DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, FieldTarget, SEQUENCE_NUMBER_COLUMN,
+    DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, FieldTarget, Layout, SEQUENCE_NUMBER_COLUMN,
     STATE_COLUMN,
 };
 use crate::stored::DeltaHeader;
@@ -30,7 +30,7 @@ const MAX_EXPIRY_COUNT: u32 = 1 << 15;
 const MAX_WRITTEN_BYTES: u32 = 1 << 20;
 const MAX_SCANNED_ROW_COUNT: u32 = 1 << 20;
 /// What a row counts in a step besides its written bytes.
-const ROW_OVERHEAD_BYTES: usize = 128;
+pub const ROW_OVERHEAD_BYTES: usize = 128;
 
 /// A step is part of the log's format, so a variant never changes its position or its effect.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -42,31 +42,65 @@ pub enum MaintenanceStep {
     /// Continues or starts a pass over all rows that moves their deltas' members into their groups, which drops the
     /// values that those have replaced.
     FoldDeltas { max_bytes: u32, max_row_count: u32 },
+    /// Like `MoveRows`, with [`SemanticsVersion::V3`].
+    MoveRowsV3 { max_bytes: u32 },
+    /// Like `FoldDeltas`, with [`SemanticsVersion::V3`].
+    FoldDeltasV3 { max_bytes: u32, max_row_count: u32 },
+    /// Continues the pass that repairs what earlier semantics versions have left wrong.
+    RepairRows { max_bytes: u32 },
+}
+
+impl MaintenanceStep {
+    fn get_semantics(self) -> SemanticsVersion {
+        match self {
+            Self::ExpireDeletes { .. } | Self::MoveRows { .. } | Self::FoldDeltas { .. } => {
+                SemanticsVersion::V2
+            }
+            Self::MoveRowsV3 { .. } | Self::FoldDeltasV3 { .. } | Self::RepairRows { .. } => {
+                SemanticsVersion::V3
+            }
+        }
+    }
 }
 
 impl ShardWriter {
     /// Returns the most urgent step that is due at `steady_time`. Deltas are due if they precede `fold_through`.
+    /// `semantics` is the newest version that every replica can apply.
     pub fn plan_maintenance(
         &self,
         steady_time: Timestamp,
         fold_through: Timestamp,
+        semantics: SemanticsVersion,
     ) -> Option<MaintenanceStep> {
         let first_expiry = self.remembered_deletes.keys().next().map(|key| key.0);
         let is_overdue =
             first_expiry.is_some_and(|expiry| expiry.saturating_add(EXPIRY_DELAY) <= steady_time);
         let max_bytes = MAX_WRITTEN_BYTES;
+        let max_row_count = MAX_SCANNED_ROW_COUNT;
+        let has_v3 = semantics >= SemanticsVersion::V3;
         if is_overdue {
             Some(MaintenanceStep::ExpireDeletes {
                 max_count: MAX_EXPIRY_COUNT,
             })
         } else if !self.is_folded_through(fold_through) {
-            Some(MaintenanceStep::FoldDeltas {
-                max_bytes,
-                max_row_count: MAX_SCANNED_ROW_COUNT,
+            Some(match has_v3 {
+                true => MaintenanceStep::FoldDeltasV3 {
+                    max_bytes,
+                    max_row_count,
+                },
+                false => MaintenanceStep::FoldDeltas {
+                    max_bytes,
+                    max_row_count,
+                },
             })
-        } else {
+        } else if !has_v3 {
             self.needs_moves()
                 .then_some(MaintenanceStep::MoveRows { max_bytes })
+        } else if self.needs_repair() {
+            Some(MaintenanceStep::RepairRows { max_bytes })
+        } else {
+            self.needs_moves()
+                .then_some(MaintenanceStep::MoveRowsV3 { max_bytes })
         }
     }
 
@@ -90,25 +124,39 @@ impl ShardWriter {
         step: MaintenanceStep,
     ) -> Result<()> {
         let time: BatchTime = time.into();
-        self.run_batch(time, |writer, context| match step {
-            MaintenanceStep::ExpireDeletes { max_count } => {
-                writer.expire_deletes(context.layout, max_count as usize);
-                Ok(())
+        self.run_batch(time, |writer, mut context| {
+            context.semantics = step.get_semantics();
+            match step {
+                MaintenanceStep::ExpireDeletes { max_count } => {
+                    writer.expire_deletes(context.layout, max_count as usize);
+                    Ok(())
+                }
+                MaintenanceStep::RepairRows { max_bytes } => {
+                    writer.repair_rows(context, max_bytes as usize)
+                }
+                MaintenanceStep::MoveRows { max_bytes }
+                | MaintenanceStep::MoveRowsV3 { max_bytes } => {
+                    writer.move_rows(context, max_bytes as usize)
+                }
+                MaintenanceStep::FoldDeltas {
+                    max_bytes,
+                    max_row_count,
+                }
+                | MaintenanceStep::FoldDeltasV3 {
+                    max_bytes,
+                    max_row_count,
+                } => writer.fold_deltas(
+                    context,
+                    time.commit_timestamp,
+                    max_bytes as usize,
+                    max_row_count,
+                ),
             }
-            MaintenanceStep::MoveRows { max_bytes } => {
-                writer.move_rows(context, max_bytes as usize)
-            }
-            MaintenanceStep::FoldDeltas {
-                max_bytes,
-                max_row_count,
-            } => writer.fold_deltas(
-                context,
-                time.commit_timestamp,
-                max_bytes as usize,
-                max_row_count,
-            ),
         })?;
-        self.is_moving |= matches!(step, MaintenanceStep::MoveRows { .. });
+        self.is_moving |= matches!(
+            step,
+            MaintenanceStep::MoveRows { .. } | MaintenanceStep::MoveRowsV3 { .. }
+        );
         self.is_moving &= self.needs_moves();
         Ok(())
     }
@@ -149,17 +197,25 @@ impl ShardWriter {
         if members.is_empty() {
             return Ok(ROW_OVERHEAD_BYTES);
         }
-        let sequence_number = view.get_sequence_number(row_id);
-
-        let mut change = RowChange::for_stored_values(&mut payloads);
+        let mut change = RowChange::new(context.semantics, &mut payloads);
         LargeRow::open(&mut row, &mut change)?.fold_delta()?;
+        Ok(ROW_OVERHEAD_BYTES + self.commit_maintenance(context.layout, row_id, &change))
+    }
 
+    /// Writes `change` to an existing row, which keeps its `_version` and `_seq_no`. Returns the written bytes.
+    pub(super) fn commit_maintenance(
+        &mut self,
+        layout: &Layout,
+        row_id: RowId,
+        change: &RowChange<'_>,
+    ) -> usize {
+        let sequence_number = self.rows.directory.get_view().get_sequence_number(row_id);
         let entry = self.assign_version(row_id);
         self.rows
             .directory
             .stage_bits(SEQUENCE_NUMBER_COLUMN, sequence_number);
-        self.rows.stage_change(context.layout, entry, &change);
-        Ok(ROW_OVERHEAD_BYTES + self.rows.commit_row(context.layout, entry, true))
+        self.rows.stage_change(layout, entry, change);
+        self.rows.commit_row(layout, entry, true)
     }
 
     fn move_rows(&mut self, context: BatchContext<'_>, max_bytes: usize) -> Result<()> {
@@ -207,12 +263,15 @@ impl ShardWriter {
         let [copied_payloads, removed_payloads] = &mut [Vec::new(), Vec::new()];
         let mut row = StoredRow::new(context, view, exists.then_some(old_row_id), arena);
 
-        let mut copy = RowChange::for_stored_values(copied_payloads);
+        let mut copy = RowChange::new(context.semantics, copied_payloads);
         copy.evaluate_copy(&mut row)?;
-        let mut removal = RowChange::for_stored_values(removed_payloads);
+        let mut removal = RowChange::new(context.semantics, removed_payloads);
         removal.evaluate_replacement(&mut row, &[])?;
 
         let row_id = self.rows.directory.allocate_row();
+        if old_row_id >= self.repair_cursor {
+            self.rewind_repair(row_id);
+        }
         let entry = self.assign_version(row_id);
         self.rows.directory.stage_key(row_id, key, hash_key(key));
         for (column_id, bits) in cells {
@@ -236,10 +295,6 @@ impl ShardWriter {
 }
 
 impl<'a> RowChange<'a> {
-    fn for_stored_values(payloads: &'a mut Vec<u8>) -> Self {
-        Self::new(SemanticsVersion::V2, payloads)
-    }
-
     /// Adds all payloads and field values of `row`, whose delta has no member.
     fn evaluate_copy(&mut self, row: &mut StoredRow<'a, '_>) -> Result<()> {
         let Some(row_id) = row.row_id else {
@@ -260,6 +315,7 @@ impl<'a> RowChange<'a> {
         self.fields
             .extend(row.view.list_possible_fields(row_id).filter(has_text));
         self.evaluate_members(row, &[])?;
+        self.add_stored_dotted_values(row)?;
         self.values
             .retain(|(field_id, _)| self.fields.binary_search(field_id).is_ok());
 

@@ -7,14 +7,18 @@ mod amplification;
 mod change;
 mod cleanup;
 mod condition;
+mod dotted_keys;
 mod extension;
+mod group_cache;
 mod keyword_prefetch;
 mod large_patch;
 mod lookahead;
 mod maintenance;
 mod memtables;
+mod operation;
 mod page_prefetch;
 mod patch;
+mod repair;
 mod row;
 mod source;
 mod stored_row;
@@ -22,14 +26,12 @@ mod unmapped_names;
 mod upgrade;
 mod window;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bumpalo::Bump;
 use freshdex_core::batch_header::BatchHeader;
-use freshdex_core::operation::{
-    Operation, OperationDecoder, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
-};
+use freshdex_core::operation::{OperationDecoder, OperationResult, SemanticsVersion};
 use freshdex_core::schema::DeleteRetention;
 use freshdex_core::{EntryId, Error, IndexDefinition, Result, RowId, Timestamp, Version};
 
@@ -42,18 +44,14 @@ use crate::Shard;
 use crate::context::ShardContext;
 use crate::directory::DirectoryWriter;
 use crate::layout::{
-    DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, MAX_SMALL_GROUP_BYTES,
-    SEQUENCE_NUMBER_COLUMN, STATE_COLUMN,
+    DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, Layout, MAX_SMALL_GROUP_BYTES, STATE_COLUMN,
 };
 use crate::manifest::{FlushPoint, FoldProgress, SchemaPoint};
 use crate::sources::SourceLists;
-use change::{Outcome, RowChange};
-use condition::{KeyState, decide_operation, detects_noop, is_external};
-use lookahead::{Finding, Lookahead};
-use patch::is_small_patch;
+use condition::KeyState;
+use lookahead::Lookahead;
 use row::RowWriter;
-use stored_row::StoredRow;
-use window::{BatchItem, Window, decode_members};
+use window::Window;
 
 /// An operation adds at most one remembered delete, so this rate keeps up and bounds the delay of a batch.
 const EXPIRIES_PER_OPERATION: usize = 2;
@@ -85,6 +83,8 @@ struct BatchContext<'a> {
     definition: &'a IndexDefinition,
     layout: &'a Layout,
     sources: &'a SourceLists,
+    /// That of the current operation or maintenance step.
+    semantics: SemanticsVersion,
 }
 
 /// The batch that is being applied.
@@ -99,6 +99,8 @@ struct Batch<'a> {
     payloads: Vec<u8>,
     /// The size of the details in the results so far.
     detail_bytes: usize,
+    /// The keys of the operations that were refused as overloaded.
+    refused_keys: BTreeSet<&'a str>,
 }
 
 /// The only writer of a shard.
@@ -121,6 +123,8 @@ pub struct ShardWriter {
     /// The rows that hold only the key and the version of a delete, in the order in which they expire.
     remembered_deletes: BTreeMap<(Timestamp, Version), RowId>,
     fold: FoldProgress,
+    /// See [`FlushPoint::repair_cursor`].
+    repair_cursor: RowId,
     /// Whether the last step that moved rows has left more to move.
     is_moving: bool,
     min_unused_id_count: u32,
@@ -160,6 +164,7 @@ impl ShardWriter {
             unmeasured_version: manifest.get_unmeasured_version(),
             remembered_deletes,
             fold: flushed.fold,
+            repair_cursor: flushed.repair_cursor,
             is_moving: false,
             rebuild: None,
         }
@@ -196,6 +201,7 @@ impl ShardWriter {
                 arena: Bump::new(),
                 payloads: Vec::with_capacity(MAX_SMALL_GROUP_BYTES),
                 detail_bytes: 0,
+                refused_keys: BTreeSet::new(),
             };
             let mut decoder = OperationDecoder::new(encoded_operations);
             let mut window = Window::new();
@@ -205,10 +211,7 @@ impl ShardWriter {
                 results.reserve(window.list_operations().len());
                 for item in window.list_operations() {
                     writer.expire_deletes(context.layout, EXPIRIES_PER_OPERATION);
-                    results.push(match item.operation.extension {
-                        None => writer.apply_operation(&mut batch, &item)?,
-                        Some(extension) => writer.apply_extension(&mut batch, &item, extension)?,
-                    });
+                    results.push(writer.apply_item(&mut batch, &item)?);
                 }
                 writer.rows.append_index_entries();
             }
@@ -245,6 +248,7 @@ impl ShardWriter {
             definition: &shard_context.definition,
             layout: &shard_context.directory.layout,
             sources: &sources,
+            semantics: SemanticsVersion::CURRENT,
         };
         let output = change_rows(self, context)?;
         if std::mem::take(&mut self.rows.has_written_delta) {
@@ -288,6 +292,7 @@ impl ShardWriter {
             steady_time: Some(self.steady_time),
             schema: self.schema,
             fold: self.fold,
+            repair_cursor: self.repair_cursor,
         };
         self.shard
             .rotate_memtables(end, self.rows.memtables.list_readers());
@@ -335,175 +340,6 @@ impl ShardWriter {
             KeyState::Unknown
         } else {
             KeyState::Deleted { document_version }
-        }
-    }
-
-    /// Evaluates an operation completely, and then changes its row.
-    fn apply_operation(
-        &mut self,
-        batch: &mut Batch<'_>,
-        item: &BatchItem<'_, '_>,
-    ) -> Result<OperationResult> {
-        let context = batch.context;
-        let operation = item.operation;
-        let view = self.rows.directory.get_view();
-        let row_id = view.find_hashed_key(operation.key, item.key_hash);
-        let key_state = row_id.map_or(KeyState::Unknown, |row_id| self.read_key_state(row_id));
-        let finding = batch.lookahead.get_finding(item.index);
-        if self.shard.amplification.exceeds_limit()
-            && operation.semantics >= SemanticsVersion::V2
-            && !matches!(finding, Some(Finding::Evaluated(_)))
-        {
-            return Ok(key_state.create_result(OperationStatus::Overloaded));
-        }
-        let (status, document_version) =
-            match decide_operation(operation.kind, operation.condition, key_state) {
-                Ok(decision) => decision,
-                Err(result_without_change) => return Ok(result_without_change),
-            };
-
-        batch.arena.reset();
-        let existing_row_id = row_id.filter(|_| matches!(key_state, KeyState::Exists { .. }));
-        let mut row = StoredRow::new(context, view, existing_row_id, &batch.arena);
-        let mut change = RowChange::new(operation.semantics, &mut batch.payloads);
-        let is_delete = operation.kind == OperationKind::Delete;
-        let is_patch = matches!(
-            operation.kind,
-            OperationKind::Update | OperationKind::Upsert
-        );
-        let row_version = match key_state {
-            KeyState::Exists {
-                sequence_number, ..
-            } => sequence_number,
-            _ => Version::MAX,
-        };
-        let is_measured = row_version > self.unmeasured_version;
-        if !is_patch && row_version <= self.schema.unindexed_through {
-            change.add_changed_fields(&row);
-        }
-        let outcome = match (finding, existing_row_id) {
-            (Some(Finding::Evaluated(outcome)), _) => outcome,
-            _ if is_delete => change.evaluate_replacement(&mut row, &[])?,
-            _ if !is_patch && batch.is_outdated => {
-                change.evaluate_outdated_document(&mut row, item.members)?
-            }
-            _ if !is_patch => change.evaluate_replacement(&mut row, item.members)?,
-            (_, None) => {
-                let mut document = Vec::new();
-                decode_members(
-                    operation.members.get_upsert_document(),
-                    context.layout,
-                    &mut document,
-                )?;
-                match batch.is_outdated {
-                    true => change.evaluate_outdated_document(&mut row, &document)?,
-                    false => change.evaluate_replacement(&mut row, &document)?,
-                }
-            }
-            _ if batch.is_outdated || self.schema.is_row_outdated(&mut row, row_version)? => {
-                let outcome =
-                    change.evaluate_upgrade(&mut row, item.members, detects_noop(operation))?;
-                if outcome != Outcome::Changed {
-                    self.shard
-                        .amplification
-                        .record_patch(operation.members.get_encoded_bytes(), change.reread_bytes);
-                }
-                outcome
-            }
-            (None, Some(row_id)) if is_small_patch(&row, item, is_measured)? => {
-                change.has_all_unmapped = self
-                    .rows
-                    .unmapped_names
-                    .has_same_names(row_id, item.members);
-                change.evaluate_patch(&mut row, row_id, item.members, detects_noop(operation))?
-            }
-            (_, Some(_)) => batch.lookahead.evaluate_patches(
-                &mut row,
-                &mut change,
-                item,
-                key_state,
-                document_version,
-                self.version + 1,
-            )?,
-        };
-        match outcome {
-            Outcome::Changed => {}
-            Outcome::Noop => return Ok(key_state.create_result(OperationStatus::Noop)),
-            Outcome::TooLarge => return Ok(key_state.create_result(OperationStatus::RowTooLarge)),
-        }
-
-        let row_id = row_id.unwrap_or_else(|| {
-            let row_id = self.rows.directory.allocate_row();
-            self.rows
-                .directory
-                .stage_key(row_id, operation.key, item.key_hash);
-            row_id
-        });
-        let entry = self.assign_version(row_id);
-        if is_delete || existing_row_id.is_none() {
-            self.stage_delete_expiry(batch.delete_retention, operation, entry);
-        }
-        self.rows
-            .directory
-            .stage_bits(DOCUMENT_VERSION_COLUMN, document_version);
-        if self
-            .rows
-            .directory
-            .get_view()
-            .read_bits(SEQUENCE_NUMBER_COLUMN, row_id)
-            != 0
-        {
-            self.rows.directory.stage_bits(SEQUENCE_NUMBER_COLUMN, 0);
-        }
-        self.rows.stage_change(context.layout, entry, &change);
-        let written_bytes = self.rows.commit_row(context.layout, entry, !is_delete);
-        if is_patch && existing_row_id.is_some() {
-            self.shard.amplification.record_patch(
-                operation.members.get_encoded_bytes(),
-                written_bytes + change.reread_bytes,
-            );
-        }
-        Ok(OperationResult {
-            status,
-            document_version,
-            sequence_number: entry.version,
-            detail: None,
-        })
-    }
-
-    /// Remembers a delete, or forgets the delete of a row that `operation` creates again.
-    fn stage_delete_expiry(
-        &mut self,
-        retention: DeleteRetention,
-        operation: &Operation<'_>,
-        entry: EntryId,
-    ) {
-        let directory = &mut self.rows.directory;
-        let old_expiry = read_delete_expiry(directory, entry.row_id);
-        if old_expiry != Timestamp::ZERO {
-            let old_state = directory.get_view().read_stamp(STATE_COLUMN, entry.row_id);
-            self.remembered_deletes
-                .remove(&(old_expiry, old_state.get_version()));
-        }
-        // A row record with the expiry zero is that of an existing row.
-        let get_expiry = |retention| self.steady_time.saturating_add(retention).max(Timestamp(1));
-        let plain_expiry = get_expiry(retention.plain);
-        let is_inherited = old_expiry > plain_expiry && operation.semantics >= SemanticsVersion::V2;
-        let mut expiry = if is_inherited {
-            old_expiry
-        } else {
-            Timestamp::ZERO
-        };
-        if operation.kind == OperationKind::Delete {
-            expiry = expiry.max(match is_external(operation.condition) {
-                true => get_expiry(retention.external),
-                false => plain_expiry,
-            });
-            self.remembered_deletes
-                .insert((expiry, entry.version), entry.row_id);
-        }
-        if expiry != old_expiry {
-            directory.stage_bits(DELETE_EXPIRY_COLUMN, expiry.0);
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A shard applies its operations in order, so one that waited for each window's pages would be limited by the disk's
 //! latency instead of its throughput.
 
-use freshdex_core::operation::OperationDecoder;
+use freshdex_core::operation::{OperationDecoder, SemanticsVersion};
 
 use super::window::Window;
 use super::{BatchContext, ShardWriter};
@@ -18,6 +18,7 @@ impl ShardWriter {
             definition: &self.context.definition,
             layout: &self.context.directory.layout,
             sources: &sources,
+            semantics: SemanticsVersion::CURRENT,
         };
         let request_payload = |source: &StoredSource, payload: &[u8]| {
             source.prefetch_pages(&payload[..payload.len().min(MAX_SPECULATIVE_READ_BYTES)]);

@@ -10,7 +10,12 @@ use super::BatchContext;
 use crate::directory::DirectoryView;
 use crate::layout::{FamilyId, MAX_SMALL_GROUP_BYTES, is_small_mirror};
 use crate::read::{SourceMember, read_group, read_mirror, report_missing_entry};
-use crate::stored::Delta;
+use crate::stored::{Delta, Node};
+
+/// Parsing this many stored bytes counts like writing one.
+const PARSED_BYTES_PER_WRITTEN_BYTE: usize = 4;
+/// Decoding this many bytes of a large group counts like writing one.
+const DECODED_BYTES_PER_WRITTEN_BYTE: usize = 16;
 
 /// The payload of a group and its members, in the order of their names.
 #[derive(Clone, Copy, Default)]
@@ -28,6 +33,10 @@ pub struct StoredRow<'a, 'view> {
     /// Lives until the change is committed.
     pub arena: &'a Bump,
     decoded_groups: SmallVec<[(FamilyId, Group<'a>); 2]>,
+    /// The groups that an earlier operation of the batch has decoded instead, with their sizes.
+    cached_groups: Vec<(FamilyId, usize)>,
+    /// The length of the stored JSON text that has been parsed.
+    pub parsed_bytes: usize,
 }
 
 impl<'a, 'view> StoredRow<'a, 'view> {
@@ -44,6 +53,8 @@ impl<'a, 'view> StoredRow<'a, 'view> {
             row_id,
             arena,
             decoded_groups: SmallVec::new(),
+            cached_groups: Vec::new(),
+            parsed_bytes: 0,
         }
     }
 
@@ -53,7 +64,7 @@ impl<'a, 'view> StoredRow<'a, 'view> {
     }
 
     #[inline]
-    fn find_entry(&self, family_id: FamilyId) -> Option<EntryId> {
+    pub fn find_entry(&self, family_id: FamilyId) -> Option<EntryId> {
         let row_id = self.row_id?;
         self.view.get_liveness(family_id).get_entry(row_id)
     }
@@ -108,11 +119,73 @@ impl<'a, 'view> StoredRow<'a, 'view> {
         Ok(group)
     }
 
+    pub fn record_cached_group(&mut self, family_id: FamilyId, payload_bytes: usize) {
+        if !self.cached_groups.contains(&(family_id, payload_bytes)) {
+            self.cached_groups.push((family_id, payload_bytes));
+        }
+    }
+
+    pub fn record_parse(&mut self, value: SourceValue<'_>) {
+        if let SourceValue::Json(json) = value {
+            self.parsed_bytes += json.len();
+        }
+    }
+
+    /// Returns the size of the groups that were used, whether they were cached or not.
     pub fn count_decoded_bytes(&self) -> usize {
-        self.decoded_groups
+        let decoded_groups = self
+            .decoded_groups
             .iter()
-            .map(|(_, group)| group.payload.len())
+            .map(|(family_id, group)| (*family_id, group.payload.len()));
+        let uncached_groups = decoded_groups.filter(|group| !self.cached_groups.contains(group));
+        uncached_groups
+            .chain(self.cached_groups.iter().copied())
+            .map(|(_, size_bytes)| size_bytes)
             .sum()
+    }
+
+    /// Returns how many written bytes the reads so far count as. Small groups are free, because not every replica
+    /// reads the same ones.
+    #[inline]
+    pub fn count_read_cost(&self) -> usize {
+        let sizes = self
+            .decoded_groups
+            .iter()
+            .map(|(_, group)| group.payload.len());
+        let decoded_bytes: usize = sizes.filter(|&size| size > MAX_SMALL_GROUP_BYTES).sum();
+        decoded_bytes / DECODED_BYTES_PER_WRITTEN_BYTE
+            + self.parsed_bytes / PARSED_BYTES_PER_WRITTEN_BYTE
+    }
+
+    pub fn parse_value(&self, value: SourceValue<'a>) -> Result<Node<'a>> {
+        Node::parse_value(value, self.arena)
+    }
+
+    /// Returns the value of the member `name`, which has `node` in the delta.
+    pub fn resolve_node(
+        &mut self,
+        name: MemberName<'_>,
+        node: &Node<'a>,
+    ) -> Result<SourceValue<'a>> {
+        let arena = self.arena;
+        let read_base = || {
+            Ok(self
+                .read_member(name)?
+                .inspect(|&base| self.record_parse(base)))
+        };
+        node.resolve_value(read_base, arena)
+    }
+
+    /// Returns the value of a member with the changes of `delta`.
+    pub fn read_merged_member(
+        &mut self,
+        delta: &Delta<'a>,
+        name: MemberName<'a>,
+    ) -> Result<Option<SourceValue<'a>>> {
+        match delta.members.get(&name) {
+            Some(node) => self.resolve_node(name, node).map(Some),
+            None => self.read_member(name),
+        }
     }
 
     /// Returns the value of a member, from its group or from its mirror field.
@@ -120,10 +193,17 @@ impl<'a, 'view> StoredRow<'a, 'view> {
         let members = self
             .read_group(self.context.layout.get_group(name))?
             .members;
-        match (members.binary_search_by(|member| member.0.cmp(&name)), name) {
-            (Ok(index), _) => Ok(Some(members[index].1)),
-            (Err(_), MemberName::Mapped(member_id)) => self.read_mirror(member_id),
-            (Err(_), MemberName::Unmapped(_)) => Ok(None),
+        match members.binary_search_by(|member| member.0.cmp(&name)) {
+            Ok(index) => Ok(Some(members[index].1)),
+            Err(_) => self.read_ungrouped_member(name),
+        }
+    }
+
+    /// Returns the value that a member has if its group lacks it.
+    pub fn read_ungrouped_member(&self, name: MemberName<'_>) -> Result<Option<SourceValue<'a>>> {
+        match name {
+            MemberName::Mapped(member_id) => self.read_mirror(member_id),
+            MemberName::Unmapped(_) => Ok(None),
         }
     }
 
@@ -175,9 +255,8 @@ impl<'a, 'view> StoredRow<'a, 'view> {
     pub fn read_merged_members(&mut self, delta: &Delta<'a>) -> Result<Vec<SourceMember<'a>>> {
         let mut members = self.read_members()?;
         members.retain(|(name, _)| !delta.members.contains_key(name));
-        let arena = self.arena;
         for (&name, node) in &delta.members {
-            members.push((name, node.resolve_value(|| self.read_member(name), arena)?));
+            members.push((name, self.resolve_node(name, node)?));
         }
         Ok(members)
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
 use freshdex_core::json::{JsonValue, decode_text, write_string};
-use freshdex_core::operation::{MemberName, SourceValue};
+use freshdex_core::operation::{MemberDecoder, MemberName, SemanticsVersion, SourceValue};
 use freshdex_core::schema::MemberId;
 use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::value::{is_object, merge_source_values, write_source_json};
@@ -22,9 +22,9 @@ use super::stored_row::StoredRow;
 use crate::layout::UNMAPPED_FAMILY;
 use crate::manifest::SchemaPoint;
 use crate::read::SourceMember;
-use crate::stored::Delta;
+use crate::stored::{Delta, DeltaHeader};
 
-type MemberMap<'a> = BTreeMap<MemberName<'a>, SourceValue<'a>>;
+pub type MemberMap<'a> = BTreeMap<MemberName<'a>, SourceValue<'a>>;
 
 impl ShardWriter {
     /// Lets the writer apply batches that were encoded with any version of the schema of `definition`.
@@ -82,12 +82,26 @@ fn has_unindexed_member(row: &mut StoredRow<'_, '_>, checks_changed_members: boo
     let layout = row.context.layout;
     let schema = &row.context.definition.schema;
     let is_mapped = |&(name, _): &SourceMember<'_>| find_mapped_member(schema, name).is_some();
-    if row.has_entry(layout.delta_family)
-        || row
-            .read_group(UNMAPPED_FAMILY)?
-            .members
-            .iter()
-            .any(is_mapped)
+    if row.has_entry(layout.delta_family) {
+        if row.context.semantics < SemanticsVersion::V3 {
+            return Ok(true);
+        }
+        let (_, delta_members) =
+            DeltaHeader::split_payload(row.read_payload(layout.delta_family)?)?;
+        for member in MemberDecoder::new(delta_members) {
+            let member = member?;
+            let is_changed =
+                matches!(member.0, MemberName::Mapped(id) if layout.changed_members.contains(&id));
+            if is_mapped(&member) || (checks_changed_members && is_changed) {
+                return Ok(true);
+            }
+        }
+    }
+    if row
+        .read_group(UNMAPPED_FAMILY)?
+        .members
+        .iter()
+        .any(is_mapped)
     {
         return Ok(true);
     }
@@ -102,7 +116,7 @@ fn has_unindexed_member(row: &mut StoredRow<'_, '_>, checks_changed_members: boo
 }
 
 /// Returns the member that `schema` has for the unmapped `name`, and the remainder of a dotted name.
-fn find_mapped_member<'a>(
+pub fn find_mapped_member<'a>(
     schema: &Schema,
     name: MemberName<'a>,
 ) -> Option<(MemberId, Option<&'a str>)> {
@@ -125,7 +139,8 @@ impl<'a> StoredRow<'a, '_> {
         self.rename_members(&members)
     }
 
-    /// A dotted key moves into its object. It keeps its name if that member is not an object.
+    /// Before [`SemanticsVersion::V3`], a dotted key replaces the value in its object. It keeps its name if that member
+    /// is not an object.
     fn rename_members(&self, members: &[SourceMember<'a>]) -> Result<MemberMap<'a>> {
         let mut renamed = MemberMap::new();
         let mut dotted_members = Vec::new();
@@ -140,25 +155,38 @@ impl<'a> StoredRow<'a, '_> {
                 }
             }
         }
+        if self.context.semantics >= SemanticsVersion::V3 {
+            renamed.extend(dotted_members.into_iter().map(|(.., member)| member));
+            self.nest_dotted_keys(&mut renamed)?;
+            return Ok(renamed);
+        }
         for (parent, child, (name, value)) in dotted_members {
-            if renamed.get(&parent).is_some_and(|&value| !is_object(value)) {
-                renamed.insert(name, value);
-                continue;
-            }
-            let mut json = b"{".to_vec();
-            write_string(&mut json, child);
-            json.push(b':');
-            write_source_json(&mut json, value);
-            json.push(b'}');
-            let json = self.arena.alloc_str(decode_text(&json)?);
-            // The further level may exceed the nesting limit.
-            if JsonValue::parse_text(json).is_ok() {
-                self.merge_member(&mut renamed, (parent, SourceValue::Json(json)))?;
+            if renamed.get(&parent).is_none_or(|&value| is_object(value))
+                && let Some(object) = self.create_object(child, value)?
+            {
+                self.merge_member(&mut renamed, (parent, object))?;
             } else {
                 renamed.insert(name, value);
             }
         }
         Ok(renamed)
+    }
+
+    /// Returns an object with one member, or `None` if the further level exceeds the nesting limit.
+    pub fn create_object(
+        &self,
+        key: &str,
+        value: SourceValue<'_>,
+    ) -> Result<Option<SourceValue<'a>>> {
+        let mut json = b"{".to_vec();
+        write_string(&mut json, key);
+        json.push(b':');
+        write_source_json(&mut json, value);
+        json.push(b'}');
+        let json = &*self.arena.alloc_str(decode_text(&json)?);
+        Ok(JsonValue::parse_text(json)
+            .is_ok()
+            .then_some(SourceValue::Json(json)))
     }
 
     /// Applies one member of a patch to `members`, and returns whether that changes a value.
@@ -199,8 +227,13 @@ impl<'a> RowChange<'a> {
     ) -> Result<Outcome> {
         let mut members = row.read_current_members()?;
         self.reread_bytes = row.count_decoded_bytes();
+        row.parsed_bytes += self.reread_bytes;
         let mut has_changed = !detects_noop;
-        for member in row.rename_members(patch)? {
+        let patch = row.rename_members(patch)?;
+        if self.semantics >= SemanticsVersion::V3 {
+            has_changed |= row.remove_patched_keys(&mut members, &patch)?;
+        }
+        for member in patch {
             has_changed |= row.merge_member(&mut members, member)?;
         }
         if !has_changed {

@@ -8,8 +8,8 @@ use freshdex_shard::{MergeGoal, Shard, TableManifest};
 use rand::prelude::*;
 
 use crate::harness::{TestShard, encode_writes, read_rows};
-use crate::histories::generate_write;
 use crate::indexes::verify_indexes;
+use crate::write_model::generate_write;
 
 fn run_jobs(shard: &Shard, is_finished: &AtomicBool) {
     let mut manifest = TableManifest::default();

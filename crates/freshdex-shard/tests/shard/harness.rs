@@ -263,16 +263,22 @@ impl TestShard {
         self.commit_edit(edit);
     }
 
-    /// Does what an idle owner does within the next minute, except for purges.
-    pub fn finish_maintenance(&mut self) {
+    /// Applies the steps that an idle owner logs within the next minute, and folds all deltas.
+    pub fn apply_due_steps(&mut self) {
         self.clock_millis += 60_000;
-        while let Some(step) = self
-            .writer
-            .plan_maintenance(self.get_timestamp(), Timestamp::MAX)
-        {
+        while let Some(step) = self.writer.plan_maintenance(
+            self.get_timestamp(),
+            Timestamp::MAX,
+            SemanticsVersion::CURRENT,
+        ) {
             let timestamp = self.advance_clock();
             self.writer.apply_maintenance(timestamp, step).unwrap();
         }
+    }
+
+    /// Does what an idle owner does within the next minute, except for purges.
+    pub fn finish_maintenance(&mut self) {
+        self.apply_due_steps();
         if let Some(rebuild) = self.writer.plan_rebuild() {
             rebuild.run();
         }

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshdex_core::Timestamp;
-use freshdex_core::operation::{
-    Condition, OperationKind, OperationResult, OperationStatus, ResultDetail, SemanticsVersion,
-};
+use freshdex_core::operation::{OperationKind, OperationResult};
 use freshdex_shard::{Job, MaintenanceStep, MergeGoal, Shard, ShardWriter, TableEdit};
 use rand::prelude::*;
 use serde_json::{Value, json};
@@ -16,198 +14,7 @@ use crate::harness::{
     read_rows,
 };
 use crate::indexes::verify_indexes;
-
-const REPLACING_SCRIPT: &str = "ctx._source.putAll(params)";
-const MOVING_SCRIPT: &str =
-    "ctx._source.other_extra = ctx._source.remove('extra'); ctx._source.putAll(params)";
-
-fn generate_document(random: &mut StdRng, member_probability: f64) -> Value {
-    let mut generate_number = || random.random_range(0..8);
-    let [first, second, third] = [(); 3].map(|()| generate_number());
-    let keyword = format!("k{first}");
-    let text = format!("word{second} word{third}");
-    let keywords = json!([
-        keyword,
-        keyword,
-        [keyword, format!("k{second}"), keyword],
-        [],
-        5
-    ]);
-    // These make a row large, so that later patches go through its delta.
-    let is_long = random.random_bool(0.1);
-    let long_text = format!("{text}{}", " ".repeat(usize::from(is_long) * 3000));
-    let long_keyword = format!("{keyword}{}", "-".repeat(usize::from(is_long) * 600));
-    let choices = [
-        ("category", keywords.clone()),
-        (
-            "brand",
-            if is_long {
-                json!([long_keyword, vec![&keyword; 500]])
-            } else {
-                keywords.clone()
-            },
-        ),
-        ("tags", keywords),
-        (
-            "price",
-            json!([
-                first,
-                second,
-                third.to_string(),
-                [third, first, third],
-                i32::MAX,
-                i32::MIN,
-                ""
-            ]),
-        ),
-        ("views", json!([first, i64::MIN, i64::MAX])),
-        ("rating", json!([-1.5, second])),
-        ("is_active", json!([true, false, "true"])),
-        ("updated_at", json!([third, "2026-01-02"])),
-        ("title", json!([text, [text, "word0"]])),
-        (
-            "description",
-            json!([format!("word{first}"), "", long_text]),
-        ),
-        (
-            "details",
-            json!([{"color": keyword}, {"weight": second}, {"other": {keyword.clone(): long_text}}, {"other": null}, {}]),
-        ),
-        ("note", json!([text])),
-        (
-            "embedding",
-            json!([[
-                f64::from(first) + 0.5,
-                f64::from(second) + 0.5,
-                f64::from(third) + 0.5,
-                0.5
-            ]]),
-        ),
-        (
-            "extra",
-            json!([{keyword.clone(): first}, {"k0": {keyword.clone(): [second]}}, {"long": long_text}, second]),
-        ),
-        ("other_extra", json!([long_text])),
-    ];
-    let members = choices.into_iter().filter_map(|(name, values)| {
-        let value = values.as_array().unwrap().choose(random).unwrap().clone();
-        let value = if random.random_bool(0.1) {
-            Value::Null
-        } else {
-            value
-        };
-        random
-            .random_bool(member_probability)
-            .then(|| (name.to_owned(), value))
-    });
-    Value::Object(members.collect())
-}
-
-pub fn generate_write(random: &mut StdRng, key: &str) -> Write {
-    use OperationKind::{Create, Delete, Index, Update, Upsert};
-    let kind = *[
-        Index, Index, Create, Update, Update, Update, Upsert, Delete, Delete,
-    ]
-    .choose(random)
-    .unwrap();
-    let member_probability = match kind {
-        Index | Create => 0.8,
-        Update | Upsert => 0.2,
-        Delete => 0.0,
-    };
-    let is_external = random.random_bool(0.25);
-    let condition = if is_external {
-        Condition::External(random.random_range(0..20))
-    } else {
-        Condition::None
-    };
-    let semantics = if random.random_bool(0.1) {
-        SemanticsVersion::V1
-    } else {
-        SemanticsVersion::CURRENT
-    };
-    Write {
-        condition,
-        semantics,
-        is_forced: random.random_bool(0.1),
-        ..Write::new(kind, key, generate_document(random, member_probability))
-    }
-}
-
-pub fn merge_json(target: &mut Value, patch: &Value) {
-    match (target, patch) {
-        (Value::Object(target), Value::Object(patch)) => {
-            patch.iter().for_each(|(name, value)| {
-                merge_json(target.entry(name).or_insert(Value::Null), value)
-            });
-        }
-        (target, patch) => *target = patch.clone(),
-    }
-}
-
-/// Applies a write to the expected sources, given that it had `result`.
-pub fn update_sources(
-    sources: &mut BTreeMap<String, Value>,
-    write: &Write,
-    result: &OperationResult,
-) {
-    match (result.status, write.kind) {
-        (OperationStatus::Created, _) => assert!(
-            sources
-                .insert(write.key.clone(), write.document.clone())
-                .is_none()
-        ),
-        (OperationStatus::Updated, OperationKind::Index) => {
-            *sources.get_mut(&write.key).unwrap() = write.document.clone()
-        }
-        (OperationStatus::Updated, _) if write.script.is_some() => {
-            let source = sources
-                .get_mut(&write.key)
-                .unwrap()
-                .as_object_mut()
-                .unwrap();
-            if write.script == Some(MOVING_SCRIPT) {
-                let moved = source.remove("extra").unwrap_or_default();
-                source.insert("other_extra".to_owned(), moved);
-            }
-            source.extend(write.document.as_object().unwrap().clone());
-        }
-        (OperationStatus::Updated | OperationStatus::Noop, _) => {
-            let source = sources.get_mut(&write.key).unwrap();
-            let old_source = source.clone();
-            merge_json(source, &write.document);
-            let detects_noop = write.semantics > SemanticsVersion::V1
-                && !write.is_forced
-                && write.condition == Condition::None;
-            assert_eq!(
-                result.status == OperationStatus::Noop,
-                detects_noop && *source == old_source,
-                "{}",
-                write.document
-            );
-        }
-        (OperationStatus::Deleted, _) => assert!(sources.remove(&write.key).is_some()),
-        (OperationStatus::NotFound | OperationStatus::DocumentMissing, _) => {
-            assert!(!sources.contains_key(&write.key))
-        }
-        (OperationStatus::VersionConflict, _) => {}
-        (
-            OperationStatus::RowTooLarge | OperationStatus::Overloaded | OperationStatus::Failed,
-            _,
-        ) => {
-            panic!("unexpected {result:?}")
-        }
-    }
-    if write.returns_source && !result.status.is_error() {
-        let Some(ResultDetail::Source(json)) = result.detail.as_deref() else {
-            panic!("{result:?} has no source")
-        };
-        assert_eq!(
-            serde_json::from_str::<Value>(json).unwrap(),
-            sources[&write.key]
-        );
-    }
-}
+use crate::write_model::{WriteGenerator, update_sources};
 
 enum LogRecord {
     Batch(Vec<u8>, Vec<OperationResult>),
@@ -218,7 +25,7 @@ enum LogRecord {
 struct History {
     random: StdRng,
     key_count: u32,
-    has_extensions: bool,
+    generator: WriteGenerator,
     owner: TestShard,
     standby: (Arc<Shard>, ShardWriter),
     log: Vec<(Timestamp, LogRecord)>,
@@ -255,15 +62,7 @@ impl History {
             .map(|_| {
                 let key_bound = self.random.random_range(1..=self.key_count);
                 let key = format!("key-{}", self.random.random_range(0..key_bound));
-                let mut write = generate_write(&mut self.random, &key);
-                if self.has_extensions
-                    && matches!(write.kind, OperationKind::Update | OperationKind::Upsert)
-                {
-                    let scripts = [None, None, Some(REPLACING_SCRIPT), Some(MOVING_SCRIPT)];
-                    write.script = *scripts.choose(&mut self.random).unwrap();
-                    write.returns_source = self.random.random_bool(0.3);
-                }
-                write
+                self.generator.generate_write(&mut self.random, &key)
             })
             .collect();
         self.apply_writes(writes);
@@ -280,6 +79,10 @@ impl History {
             encode_writes(&self.owner.definition, &writes),
             results,
         ));
+        // It changes nothing unless an operation of an earlier semantics version has left a row wrong.
+        self.apply_step(MaintenanceStep::RepairRows {
+            max_bytes: u32::MAX,
+        });
         let rows = read_rows(&self.owner.get_snapshot());
         assert_eq!(
             rows.iter()
@@ -300,12 +103,26 @@ impl History {
         self.owner.clock_millis += DELETE_RETENTION_MILLIS;
     }
 
+    fn apply_step(&mut self, step: MaintenanceStep) {
+        let timestamp = self.owner.advance_clock();
+        self.owner
+            .writer
+            .apply_maintenance(timestamp, step)
+            .unwrap();
+        self.append_record(LogRecord::Maintenance(step));
+    }
+
     fn apply_maintenance(&mut self) {
         let max_bytes = self.random.random_range(1..10_000);
         let max_count = self.random.random_range(1..100);
         let steps = [
             MaintenanceStep::ExpireDeletes { max_count },
             MaintenanceStep::MoveRows { max_bytes },
+            MaintenanceStep::MoveRowsV3 { max_bytes },
+            MaintenanceStep::FoldDeltasV3 {
+                max_bytes,
+                max_row_count: max_count,
+            },
             MaintenanceStep::FoldDeltas {
                 max_bytes,
                 max_row_count: max_count,
@@ -313,18 +130,13 @@ impl History {
         ];
         let step = *steps.choose(&mut self.random).unwrap();
         let mut expected_rows = read_rows(&self.owner.get_snapshot());
-        let timestamp = self.owner.advance_clock();
-        self.owner
-            .writer
-            .apply_maintenance(timestamp, step)
-            .unwrap();
-        self.append_record(LogRecord::Maintenance(step));
+        self.apply_step(step);
         let rows = read_rows(&self.owner.get_snapshot());
         for (key, row) in &mut expected_rows {
             row.row_id = rows[key].row_id;
         }
         assert_eq!(rows, expected_rows);
-        self.states.push((timestamp, rows));
+        self.states.push((self.owner.get_timestamp(), rows));
     }
 
     fn run_cleanup(&mut self) {
@@ -462,7 +274,7 @@ fn run_histories(seed_count: u64, has_extensions: bool) {
         let mut history = History {
             random: StdRng::seed_from_u64(seed),
             key_count: [4, 40, 200][seed as usize % 3],
-            has_extensions,
+            generator: WriteGenerator::new(has_extensions),
             standby: owner.open_replica(),
             owner,
             log: Vec::new(),

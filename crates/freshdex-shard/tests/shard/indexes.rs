@@ -3,12 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use freshdex_core::document::encode_document;
-use freshdex_core::operation::{
-    MemberDecoder, MemberName, MembersEncoder, OperationKind, SemanticsVersion,
-};
+use freshdex_core::operation::{OperationKind, SemanticsVersion, SourceValue};
 use freshdex_core::schema::FieldKind;
-use freshdex_core::value::{FieldValue, extract_field_values};
+use freshdex_core::value::{FieldValue, extract_fitting_values};
 use freshdex_core::{EntryId, FieldId, RowId, Schema};
 use freshdex_shard::{
     AttributeIndex, MISSING_CELL, MULTIPLE_CELL, Snapshot, encode_float, hash_keyword,
@@ -23,49 +20,41 @@ use crate::harness::{Row, TestShard, Write, read_rows};
 struct ExpectedValues {
     /// Sorted; a keyword is its hash.
     attributes: BTreeMap<FieldId, Vec<i64>>,
-    words: BTreeSet<String>,
+    words: BTreeSet<(FieldId, String)>,
     vector: Option<Vec<u8>>,
 }
 
 fn extract_values(schema: &Schema, source: &Value) -> ExpectedValues {
-    let mut encoded = Vec::new();
     let mut expected = ExpectedValues::default();
-    encode_document(
-        schema,
-        source.to_string().as_bytes(),
-        &mut MembersEncoder::new(&mut encoded),
-    )
-    .unwrap();
-    for (name, value) in MemberDecoder::new(&encoded).map(Result::unwrap) {
-        let MemberName::Mapped(member_id) = name else {
+    for (name, value) in source.as_object().unwrap() {
+        let (name, json) = match name.split_once('.') {
+            Some((parent, child)) => (parent, json!({child: value}).to_string()),
+            None => (name.as_str(), value.to_string()),
+        };
+        let Some(member_id) = schema.find_member(name) else {
             continue;
         };
-        let result = extract_field_values(
-            schema,
-            member_id,
-            value,
-            SemanticsVersion::CURRENT,
-            |field_id, value| {
-                let is_text = matches!(schema.get_field(field_id).kind, FieldKind::Text { .. });
-                let values = expected.attributes.entry(field_id).or_default();
-                match value {
-                    FieldValue::String(text) if is_text => {
-                        if schema.get_field(field_id).name == "content" {
-                            expected
-                                .words
-                                .extend(text.split_whitespace().map(String::from))
-                        }
-                    }
-                    FieldValue::String(keyword) if values.contains(&hash_keyword(&keyword)) => {}
-                    FieldValue::String(keyword) => values.push(hash_keyword(&keyword)),
-                    FieldValue::Integer(integer) => values.push(integer),
-                    FieldValue::Float(float) => values.push(encode_float(float)),
-                    FieldValue::Vector(vector) => expected.vector = Some(vector.into_owned()),
+        let value = SourceValue::Json(&json);
+        for (field_id, value) in
+            extract_fitting_values(schema, member_id, value, SemanticsVersion::CURRENT).unwrap()
+        {
+            let is_text = matches!(schema.get_field(field_id).kind, FieldKind::Text { .. });
+            let values = expected.attributes.entry(field_id).or_default();
+            match value {
+                FieldValue::String(text) if is_text => {
+                    let words = text.split([' ', '-']).filter(|word| !word.is_empty());
+                    expected
+                        .words
+                        .extend(words.map(|word| (field_id, word.to_owned())))
                 }
-                values.sort_unstable();
-            },
-        );
-        result.unwrap();
+                FieldValue::String(keyword) if values.contains(&hash_keyword(&keyword)) => {}
+                FieldValue::String(keyword) => values.push(hash_keyword(&keyword)),
+                FieldValue::Integer(integer) => values.push(integer),
+                FieldValue::Float(float) => values.push(encode_float(float)),
+                FieldValue::Vector(vector) => expected.vector = Some(vector.into_owned()),
+            }
+            values.sort_unstable();
+        }
     }
     expected
 }
@@ -96,7 +85,12 @@ pub fn verify_rows_with_schemas<'a>(
     snapshot
         .list_attribute_indexes()
         .for_each(|index| verify_attribute_index(index, &expected));
-    verify_text_index(snapshot, &expected);
+    let newest_values = rows
+        .values()
+        .map(|row| (row.row_id, extract_values(schema, &row.source)))
+        .collect();
+    (0..schema.fields.len() as FieldId)
+        .for_each(|field_id| verify_text_index(snapshot, field_id, &expected, &newest_values));
     verify_vector_index(snapshot, &expected);
 }
 
@@ -192,11 +186,19 @@ fn verify_attribute_index(index: AttributeIndex<'_>, expected: &BTreeMap<RowId, 
     }
 }
 
-fn verify_text_index(snapshot: &Snapshot, expected: &BTreeMap<RowId, ExpectedValues>) {
-    let index = snapshot
-        .get_text_index(snapshot.get_schema().find_field("content").unwrap())
-        .unwrap();
-    for word in ["word0", "word1", "word2"] {
+/// Maintenance may index a text field with the newest schema, which adds the words of `newest_values`.
+fn verify_text_index(
+    snapshot: &Snapshot,
+    field_id: FieldId,
+    expected: &BTreeMap<RowId, ExpectedValues>,
+    newest_values: &BTreeMap<RowId, ExpectedValues>,
+) {
+    let Some(index) = snapshot.get_text_index(field_id) else {
+        return;
+    };
+    for (prefix, number) in ["word", "k", ""].into_iter().cartesian_product(0..10) {
+        let field_word = (field_id, format!("{prefix}{number}"));
+        let word = field_word.1.as_str();
         let mut is_live = |entry: EntryId, _: f32| index.get_liveness().is_live(entry);
         let hits = index
             .create_searcher(|| false)
@@ -204,29 +206,33 @@ fn verify_text_index(snapshot: &Snapshot, expected: &BTreeMap<RowId, ExpectedVal
             .unwrap()
             .search_top(10_000, &mut is_live)
             .unwrap();
-        let expected_rows = expected
-            .iter()
-            .filter(|(_, row)| row.words.contains(word))
-            .map(|(row_id, _)| *row_id);
         let document_frequency = index
             .create_searcher(|| false)
             .count_documents(word)
             .unwrap();
-        assert_eq!(document_frequency as usize, expected_rows.clone().count());
+        let mut row_ids = BTreeSet::from_iter(hits.iter().map(|hit| hit.entry.row_id));
         assert_eq!(
-            hits.iter()
-                .map(|hit| hit.entry.row_id)
-                .sorted()
-                .collect_vec(),
-            expected_rows.collect_vec()
+            [document_frequency as usize, hits.len()],
+            [row_ids.len(); 2]
         );
+        for (row_id, row) in expected {
+            let is_match = row_ids.remove(row_id);
+            assert!(
+                [row, &newest_values[row_id]]
+                    .iter()
+                    .any(|values| values.words.contains(&field_word) == is_match),
+                "row {row_id}, field {field_id}, word {word}: is_match is {is_match}"
+            );
+        }
+        assert!(row_ids.is_empty(), "missing rows {row_ids:?} match {word}");
     }
 }
 
 fn verify_vector_index(snapshot: &Snapshot, expected: &BTreeMap<RowId, ExpectedValues>) {
-    let index = snapshot
-        .get_vector_index(snapshot.get_schema().find_field("embedding").unwrap())
-        .unwrap();
+    let Some(field_id) = snapshot.get_schema().find_field("embedding") else {
+        return;
+    };
+    let index = snapshot.get_vector_index(field_id).unwrap();
     let expected = expected
         .iter()
         .filter_map(|(&row_id, row)| Some((row_id, row.vector.as_deref()?)))

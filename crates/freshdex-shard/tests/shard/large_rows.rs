@@ -11,7 +11,7 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 
 use crate::harness::{TestShard, Write, read_rows};
-use crate::histories::merge_json;
+use crate::write_model::merge_json;
 
 fn create_shard() -> TestShard {
     let mut properties = json!({
@@ -147,17 +147,24 @@ fn patch_that_shrinks_large_member_releases_its_bytes() {
 
 #[test]
 fn inherent_amplification_is_refused_until_next_freeze() {
+    check_amplification_limit(SemanticsVersion::V2, 18);
+    // Reading the keywords counts too.
+    check_amplification_limit(SemanticsVersion::V3, 17);
+}
+
+fn check_amplification_limit(semantics: SemanticsVersion, applied_count: usize) {
     let mut shard = create_shard();
     let keywords = vec!["k".repeat(30_000); 250];
     shard.apply_writes(&[Write::new(Index, "key", json!({"category": keywords}))]);
     let statuses = (0..20)
-        .map(|count| apply_patch(&mut shard, json!({"label": count})))
+        .map(|count| Write::new(Update, "key", json!({"label": count})).with_semantics(semantics))
+        .map(|write| shard.apply_writes(&[write])[0].status)
         .collect_vec();
     assert_eq!(
         statuses.iter().dedup_with_count().collect_vec(),
-        [(18, &Updated), (2, &Overloaded)]
+        [(applied_count, &Updated), (20 - applied_count, &Overloaded)]
     );
-    assert_eq!(shard.get_source("key").unwrap()["label"], 17);
+    assert_eq!(shard.get_source("key").unwrap()["label"], applied_count - 1);
     assert!(shard.shard.get_statistics(Timestamp::MAX).needs_freeze);
     let logged_patch =
         Write::new(Update, "key", json!({"label": 20})).with_semantics(SemanticsVersion::V1);

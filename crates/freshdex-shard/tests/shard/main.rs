@@ -3,6 +3,7 @@
 mod apply;
 mod concurrency;
 mod corruption;
+mod dotted_keys;
 mod files;
 mod harness;
 mod histories;
@@ -12,6 +13,9 @@ mod memory;
 mod opening;
 mod packs;
 mod reclamation;
+mod repair;
 mod schema_growth;
 mod scripts;
+mod semantics;
 mod splits;
+mod write_model;

@@ -13,11 +13,11 @@ use rand::prelude::*;
 use serde_json::{Value, json};
 
 use crate::harness::{Row, TestShard, Write, encode_writes, read_rows};
-use crate::histories::{generate_write, update_sources};
 use crate::indexes::verify_rows_with_schemas;
+use crate::write_model::{WriteGenerator, update_sources};
 
 /// Returns each version of a definition that starts with the first of `properties` and gains the others.
-fn create_versions(properties: &[Value]) -> Vec<Arc<IndexDefinition>> {
+pub fn create_versions(properties: &[Value]) -> Vec<Arc<IndexDefinition>> {
     let body = json!({"mappings": {"dynamic": false, "properties": properties[0]}});
     let mut versions = vec![Arc::new(
         parse_index_definition("listings", body.to_string().as_bytes()).unwrap(),
@@ -35,7 +35,7 @@ fn encode_batch(definition: &IndexDefinition, writes: &[Write]) -> bytes::Bytes 
     BatchHeader::new(definition).encode_batch(&[&encode_writes(definition, writes).into()])
 }
 
-fn apply_with(
+pub fn apply_with(
     shard: &mut TestShard,
     definition: &IndexDefinition,
     writes: &[Write],
@@ -50,9 +50,10 @@ fn apply_with(
 fn generate_versions(random: &mut StdRng) -> Vec<Arc<IndexDefinition>> {
     let copy_text = json!({"type": "text", "index": false, "copy_to": "content"});
     let copy_keyword = json!({"type": "keyword", "copy_to": "labels"});
-    let mut properties = [
+    let mut properties = vec![
         json!({"category": {"type": "keyword"}}),
         json!({"category": {"type": "keyword", "ignore_above": 1, "fields": {"words": {"type": "text"}}}}),
+        json!({"category": {"type": "keyword", "ignore_above": 100}}),
         json!({"brand": copy_keyword, "labels": {"type": "keyword"}}),
         json!({"tags": copy_keyword, "labels": {"type": "keyword", "fields": {"copy": {"type": "keyword"}}}}),
         json!({"price": {"type": "integer"}}),
@@ -68,6 +69,14 @@ fn generate_versions(random: &mut StdRng) -> Vec<Arc<IndexDefinition>> {
         json!({"note": {"type": "text", "copy_to": "content"}}),
     ];
     properties.split_last_mut().unwrap().1.shuffle(random);
+    if random.random() {
+        // The first and the ninth attribute share a group, so a short `category` can stay in a delta.
+        let text = json!({"type": "text"});
+        let mut first = json!({"a0": text, "content": text, "description": copy_text, "aliases": {"type": "keyword"}});
+        (0..7).for_each(|index| first[format!("c{index}")] = json!({"type": "long"}));
+        first["category"] = json!({"type": "keyword", "ignore_above": 1});
+        properties.insert(0, first);
+    }
     create_versions(&properties)
 }
 
@@ -82,12 +91,16 @@ fn run_history(seed: u64) {
     let mut versions_by_sequence_number = BTreeMap::new();
     let mut snapshots = Vec::new();
     let mut shard_version = 0;
+    let mut generator = WriteGenerator::new(seed % 2 == 1);
+    let key_count = [30, 8, 16][seed as usize % 3];
     for step in 0..versions.len() * 4 {
         let batch_version = (step / 4).saturating_sub(random.random_range(0..4) / 3);
         shard_version = shard_version.max(batch_version);
         let mut generate_item = |_| {
-            let key = random.random_range(0..30).to_string();
-            generate_write(random, &key).with_semantics(SemanticsVersion::CURRENT)
+            let key = random.random_range(0..key_count).to_string();
+            generator
+                .generate_write(random, &key)
+                .with_semantics(SemanticsVersion::CURRENT)
         };
         let writes: Vec<_> = (0..6).map(&mut generate_item).collect();
         standby.clock_millis = shard.clock_millis;
@@ -114,6 +127,11 @@ fn run_history(seed: u64) {
                 .plan_flush()
                 .into_iter()
                 .for_each(|job| shard.commit_edit(job.run().unwrap())),
+            5..7 => {
+                standby.clock_millis = shard.clock_millis;
+                shard.apply_due_steps();
+                standby.apply_due_steps();
+            }
             _ => continue,
         }
         snapshots.push((shard.get_snapshot(), sources.clone()));
@@ -136,10 +154,10 @@ fn run_history(seed: u64) {
 
 #[test]
 fn each_row_is_indexed_with_the_schema_of_its_last_change() {
-    (0..40).for_each(run_history);
+    (0..100).for_each(run_history);
 }
 
-fn list_values(shard: &TestShard, field_name: &str) -> Vec<i64> {
+pub fn list_values(shard: &TestShard, field_name: &str) -> Vec<i64> {
     let snapshot = shard.get_snapshot();
     let column = snapshot.get_attribute(snapshot.get_schema().find_field(field_name).unwrap());
     column
@@ -176,6 +194,7 @@ fn patch_indexes_the_old_values_that_fit_and_keeps_the_others_in_the_source() {
         &[Write::new(Update, "key", json!({"price": 2}))],
     );
     source["price"] = json!(2);
+    source["inner"] = json!({"a": {"b": 5}});
     source["size"] = json!({"width": source.as_object_mut().unwrap().remove("size.width")});
     assert_eq!(shard.get_source("key"), Some(source));
     let values = ["word", "mixed", "scalar.a", "size.width", "inner.a.b"]

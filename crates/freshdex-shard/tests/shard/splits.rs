@@ -9,8 +9,8 @@ use rand::prelude::*;
 use serde_json::json;
 
 use crate::harness::{DELETE_RETENTION_MILLIS, TestShard, Write, encode_writes, read_rows};
-use crate::histories::generate_write;
 use crate::indexes::verify_indexes;
+use crate::write_model::generate_write;
 
 /// The second lies within the first.
 const HASH_RANGES: [HashRange; 2] = [

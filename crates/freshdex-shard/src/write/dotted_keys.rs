@@ -1,0 +1,268 @@
+//! Handles the dotted keys that a row stored before their object was mapped, from [`SemanticsVersion::V3`] on.
+//!
+//! A dotted key moves into its object unless that would displace a value, because the row does not record which
+//! spelling is newer. A key that stays is indexed, and a patch of its field removes it.
+//!
+//! [`SemanticsVersion::V3`]: freshdex_core::operation::SemanticsVersion::V3
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use freshdex_core::json::JsonValue;
+use freshdex_core::operation::{MemberName, SourceValue};
+use freshdex_core::schema::MemberId;
+use freshdex_core::value::is_object;
+use freshdex_core::{Result, Schema};
+
+use super::change::RowChange;
+use super::stored_row::StoredRow;
+use super::upgrade::{MemberMap, find_mapped_member};
+use crate::read::SourceMember;
+use crate::stored::{Delta, DeltaHeader, Node, NodeMembers, SourceSize};
+
+/// The mapped objects within an object, by key.
+#[derive(Default)]
+struct MappedObjects<'a>(BTreeMap<&'a str, Self>);
+
+impl<'s> MappedObjects<'s> {
+    fn new(schema: &'s Schema, member_id: MemberId) -> Self {
+        let mut root = Self::default();
+        for input in &schema.members[usize::from(member_id)].inputs {
+            let mut objects = &mut root;
+            for key in &input.path[..input.path.len().saturating_sub(1)] {
+                objects = objects.0.entry(key).or_default();
+            }
+        }
+        root
+    }
+
+    /// Returns the mapped object that a dotted `key` starts with, and the remainder.
+    fn split_key<'k>(&self, key: &'k str) -> Option<(&'k str, &'k str)> {
+        (key.split_once('.')).filter(|(parent, _)| self.0.contains_key(parent))
+    }
+
+    fn has_dotted_key(&self, members: &NodeMembers<'_>) -> bool {
+        members.keys().any(|key| self.split_key(key).is_some())
+            || self.0.iter().any(|(&key, objects)| {
+                let children = members.get(key).and_then(Node::get_members);
+                children.is_some_and(|children| objects.has_dotted_key(children))
+            })
+    }
+
+    /// Moves each dotted key into its object, which replaces a `null`. Returns whether one has moved.
+    fn nest_keys(&self, members: &mut NodeMembers<'_>) -> bool {
+        let mut has_moved = false;
+        let is_dotted = |key: &Cow<'_, str>, _: &mut _| self.split_key(key).is_some();
+        for (key, node) in Vec::from_iter(members.extract_if(.., is_dotted)) {
+            let (parent, child) = self.split_key(&key).expect("the key is dotted");
+            let null = Node::Leaf(SourceValue::Json("null"));
+            let target = members
+                .entry(parent.to_owned().into())
+                .or_insert(null.clone());
+            if *target == null {
+                *target = Node::Object(NodeMembers::default());
+            }
+            match target {
+                Node::Object(children) if !children.contains_key(child) => {
+                    children.insert(child.to_owned().into(), node);
+                    has_moved = true;
+                }
+                _ => drop(members.insert(key, node)),
+            }
+        }
+        for (&key, objects) in &self.0 {
+            if let Some(Node::Object(children)) = members.get_mut(key) {
+                has_moved |= objects.nest_keys(children);
+            }
+        }
+        has_moved
+    }
+
+    /// Removes the values of dotted keys that `patch` replaces. Returns whether there was one.
+    fn remove_patched_keys(&self, members: &mut NodeMembers<'_>, patch: &NodeMembers<'_>) -> bool {
+        let mut has_removed =
+            remove_patched_values(members, patch, &|key| self.split_key(key).is_some());
+        for (&key, objects) in &self.0 {
+            if let (Some(Node::Object(children)), Some(Node::Object(patch))) =
+                (members.get_mut(key), patch.get(key))
+            {
+                has_removed |= objects.remove_patched_keys(children, patch);
+            }
+        }
+        has_removed
+    }
+}
+
+/// Returns the node of `patch` at the path `key`, or the leaf that replaces an object above it.
+fn find_patch<'n, 'a>(patch: &'n NodeMembers<'a>, key: &str) -> Option<&'n Node<'a>> {
+    patch.get(key).or_else(|| {
+        let (parent, child) = key.split_once('.')?;
+        let node = patch.get(parent)?;
+        node.get_members()
+            .map_or(Some(node), |patch| find_patch(patch, child))
+    })
+}
+
+/// Removes what `patch` replaces from the `members` whose key passes `is_selected`. Returns whether there was any.
+fn remove_patched_values(
+    members: &mut NodeMembers<'_>,
+    patch: &NodeMembers<'_>,
+    is_selected: &dyn Fn(&str) -> bool,
+) -> bool {
+    let old_count = members.len();
+    let mut has_removed = false;
+    members.retain(|key, node| {
+        !is_selected(key)
+            || match (node, find_patch(patch, key)) {
+                (Node::Object(children), Some(Node::Object(patch))) => {
+                    has_removed |= remove_patched_values(children, patch, &|_| true);
+                    !children.is_empty()
+                }
+                (_, patch) => patch.is_none(),
+            }
+    });
+    has_removed || members.len() < old_count
+}
+
+impl<'a> StoredRow<'a, '_> {
+    /// Returns whether the row's delta records that it keeps a dotted key.
+    pub fn keeps_dotted_keys(&self) -> Result<bool> {
+        let (header, _) =
+            DeltaHeader::split_payload(self.read_payload(self.context.layout.delta_family)?)?;
+        Ok(header.source_size == SourceSize::HasDottedKeys)
+    }
+
+    /// Returns whether a member is, or has outside of arrays, a dotted key of a mapped object.
+    pub fn has_dotted_key(&self, (name, value): SourceMember<'a>) -> Result<bool> {
+        let schema = &self.context.definition.schema;
+        let MemberName::Mapped(member_id) = name else {
+            return Ok(matches!(
+                find_mapped_member(schema, name),
+                Some((_, Some(_)))
+            ));
+        };
+        let objects = MappedObjects::new(schema, member_id);
+        if objects.0.is_empty() || !is_object(value) {
+            return Ok(false);
+        }
+        let node = self.parse_value(value)?;
+        Ok(node
+            .get_members()
+            .is_some_and(|members| objects.has_dotted_key(members)))
+    }
+
+    /// Nests the dotted keys of `members` that displace no value.
+    pub fn nest_dotted_keys(&self, members: &mut MemberMap<'a>) -> Result<()> {
+        self.edit_dotted_keys(members, |_, objects, root| Ok(objects.nest_keys(root)))
+            .map(drop)
+    }
+
+    /// Removes the values of dotted keys that `patch` replaces. Returns whether there was one.
+    pub fn remove_patched_keys(
+        &self,
+        members: &mut MemberMap<'a>,
+        patch: &MemberMap<'a>,
+    ) -> Result<bool> {
+        self.edit_dotted_keys(members, |member_id, objects, root| {
+            let Some(&value) = patch.get(&MemberName::Mapped(member_id)) else {
+                return Ok(false);
+            };
+            let key = self.get_member_key(MemberName::Mapped(member_id));
+            let patch = NodeMembers::from_iter([(key.into(), self.parse_value(value)?)]);
+            Ok(objects.remove_patched_keys(root, &patch))
+        })
+    }
+
+    /// Calls `edit` for each mapped member with dotted keys, on an object of that member and its top-level dotted keys.
+    /// `edit` and this function return whether they have changed anything.
+    fn edit_dotted_keys(
+        &self,
+        members: &mut MemberMap<'a>,
+        edit: impl Fn(MemberId, &MappedObjects<'_>, &mut NodeMembers<'a>) -> Result<bool>,
+    ) -> Result<bool> {
+        let schema = &self.context.definition.schema;
+        let mut names_by_member = BTreeMap::<_, Vec<_>>::new();
+        for (&name, &value) in members.iter() {
+            match (name, find_mapped_member(schema, name)) {
+                (_, Some((member_id, Some(_)))) => {
+                    names_by_member.entry(member_id).or_default().push(name)
+                }
+                (MemberName::Mapped(member_id), _) if self.has_dotted_key((name, value))? => {
+                    names_by_member.entry(member_id).or_default();
+                }
+                _ => {}
+            }
+        }
+        let mut has_changed = false;
+        for (member_id, mut names) in names_by_member {
+            let parent = MemberName::Mapped(member_id);
+            names.push(parent);
+            let objects = MappedObjects(
+                [(
+                    self.get_member_key(parent),
+                    MappedObjects::new(schema, member_id),
+                )]
+                .into(),
+            );
+            let mut root = NodeMembers::default();
+            for (&name, &value) in names.iter().filter_map(|name| members.get_key_value(name)) {
+                root.insert(self.get_member_key(name).into(), self.parse_value(value)?);
+            }
+            if !edit(member_id, &objects, &mut root)? {
+                continue;
+            }
+            let get_value = |name| Some(root.get(self.get_member_key(name))?.to_value(self.arena));
+            // The further levels may exceed the nesting limit.
+            if matches!(get_value(parent), Some(SourceValue::Json(json)) if JsonValue::parse_text(json).is_err())
+            {
+                continue;
+            }
+            for name in names {
+                members.remove(&name);
+                members.extend(get_value(name).map(|value| (name, value)));
+            }
+            has_changed = true;
+        }
+        Ok(has_changed)
+    }
+
+    fn get_member_key(&self, name: MemberName<'a>) -> &'a str {
+        match name {
+            MemberName::Mapped(id) => &self.context.definition.schema.members[usize::from(id)].name,
+            MemberName::Unmapped(key) => key,
+        }
+    }
+}
+
+impl<'a> RowChange<'a> {
+    /// Adds the field values of the top-level dotted keys that `row` keeps.
+    pub fn add_stored_dotted_values(&mut self, row: &mut StoredRow<'a, '_>) -> Result<()> {
+        if !row.keeps_dotted_keys()? {
+            return Ok(());
+        }
+        let delta = Delta::decode_payload(
+            row.read_payload(row.context.layout.delta_family)?,
+            row.arena,
+        )?;
+        let members = row.read_merged_members(&delta)?;
+        self.add_dotted_values(row, &members)
+    }
+
+    /// Adds the field values of the top-level dotted keys among `members`.
+    #[cold]
+    pub fn add_dotted_values(
+        &mut self,
+        row: &StoredRow<'a, '_>,
+        members: &[SourceMember<'a>],
+    ) -> Result<()> {
+        for &(name, value) in members {
+            if let Some((member_id, Some(child))) =
+                find_mapped_member(&row.context.definition.schema, name)
+                && let Some(object) = row.create_object(child, value)?
+            {
+                self.add_values(row, member_id, object)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,230 @@
+//! Applies one operation: decides it, chooses its evaluator and changes its row.
+
+use freshdex_core::operation::{
+    Operation, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
+};
+use freshdex_core::schema::DeleteRetention;
+use freshdex_core::{EntryId, Result, Timestamp, Version};
+
+use super::change::{Outcome, RowChange};
+use super::condition::{KeyState, decide_change, detects_noop, is_external};
+use super::lookahead::Finding;
+use super::patch::is_small_patch;
+use super::repair::REPAIR_END;
+use super::stored_row::StoredRow;
+use super::window::{BatchItem, decode_members};
+use super::{Batch, ShardWriter, read_delete_expiry};
+use crate::layout::{
+    DELETE_EXPIRY_COLUMN, DOCUMENT_VERSION_COLUMN, SEQUENCE_NUMBER_COLUMN, STATE_COLUMN,
+};
+
+impl ShardWriter {
+    #[inline]
+    pub(super) fn apply_item<'a>(
+        &mut self,
+        batch: &mut Batch<'a>,
+        item: &BatchItem<'a, '_>,
+    ) -> Result<OperationResult> {
+        let operation = item.operation;
+        batch.context.semantics = operation.semantics;
+        if operation.semantics >= SemanticsVersion::V3 {
+            if self.version == 0 {
+                self.repair_cursor = REPAIR_END;
+            }
+            // The client repeats a refused operation, which would then undo this one.
+            if batch.refused_keys.contains(operation.key) {
+                return Ok(KeyState::Unknown.create_result(OperationStatus::Overloaded));
+            }
+        }
+        let result = match operation.extension {
+            None => self.apply_operation(batch, item)?,
+            Some(extension) => self.apply_extension(batch, item, extension)?,
+        };
+        if result.status == OperationStatus::Overloaded {
+            batch.refused_keys.insert(operation.key);
+        }
+        Ok(result)
+    }
+
+    /// Evaluates an operation completely, and then changes its row.
+    pub(super) fn apply_operation(
+        &mut self,
+        batch: &mut Batch<'_>,
+        item: &BatchItem<'_, '_>,
+    ) -> Result<OperationResult> {
+        let context = batch.context;
+        let operation = item.operation;
+        let view = self.rows.directory.get_view();
+        let row_id = view.find_hashed_key(operation.key, item.key_hash);
+        let key_state = row_id.map_or(KeyState::Unknown, |row_id| self.read_key_state(row_id));
+        let finding = batch.lookahead.get_finding(item.index);
+        if self.shard.amplification.exceeds_limit()
+            && operation.semantics >= SemanticsVersion::V2
+            && !matches!(finding, Some(Finding::Evaluated(_)))
+        {
+            return Ok(key_state.create_result(OperationStatus::Overloaded));
+        }
+        let (status, document_version) = match decide_change(operation, key_state) {
+            Ok(decision) => decision,
+            Err(result_without_change) => return Ok(result_without_change),
+        };
+
+        batch.arena.reset();
+        let existing_row_id = row_id.filter(|_| matches!(key_state, KeyState::Exists { .. }));
+        let mut row = StoredRow::new(context, view, existing_row_id, &batch.arena);
+        let mut change = RowChange::new(operation.semantics, &mut batch.payloads);
+        let is_delete = operation.kind == OperationKind::Delete;
+        let is_patch = matches!(
+            operation.kind,
+            OperationKind::Update | OperationKind::Upsert
+        );
+        let row_version = match key_state {
+            KeyState::Exists {
+                sequence_number, ..
+            } => sequence_number,
+            _ => Version::MAX,
+        };
+        let is_measured = row_version > self.unmeasured_version;
+        if !is_patch && row_version <= self.schema.unindexed_through {
+            change.add_changed_fields(&row);
+        }
+        let outcome = match (finding, existing_row_id) {
+            (Some(Finding::Evaluated(outcome)), _) => outcome,
+            _ if is_delete => change.evaluate_replacement(&mut row, &[])?,
+            _ if !is_patch && batch.is_outdated => {
+                change.evaluate_outdated_document(&mut row, item.members)?
+            }
+            _ if !is_patch => change.evaluate_replacement(&mut row, item.members)?,
+            (_, None) => {
+                let mut document = Vec::new();
+                decode_members(
+                    operation.members.get_upsert_document(),
+                    context.layout,
+                    &mut document,
+                )?;
+                match batch.is_outdated {
+                    true => change.evaluate_outdated_document(&mut row, &document)?,
+                    false => change.evaluate_replacement(&mut row, &document)?,
+                }
+            }
+            _ if batch.is_outdated || self.schema.is_row_outdated(&mut row, row_version)? => {
+                let outcome =
+                    change.evaluate_upgrade(&mut row, item.members, detects_noop(operation))?;
+                if outcome != Outcome::Changed {
+                    self.shard
+                        .amplification
+                        .record_patch(operation.members.get_encoded_bytes(), change.reread_bytes);
+                }
+                outcome
+            }
+            (None, Some(row_id)) if is_small_patch(&row, item, is_measured)? => {
+                change.has_all_unmapped = self
+                    .rows
+                    .unmapped_names
+                    .has_same_names(row_id, item.members);
+                change.evaluate_patch(&mut row, row_id, item.members, detects_noop(operation))?
+            }
+            _ if row.keeps_dotted_keys()? => {
+                change.evaluate_upgrade(&mut row, item.members, detects_noop(operation))?
+            }
+            (_, Some(_)) => batch.lookahead.evaluate_patches(
+                &mut row,
+                &mut change,
+                item,
+                key_state,
+                document_version,
+                self.version + 1,
+            )?,
+        };
+        let read_cost_bytes = match operation.semantics >= SemanticsVersion::V3 {
+            true => row.count_read_cost(),
+            false => 0,
+        };
+        if outcome != Outcome::Changed && read_cost_bytes > 0 {
+            (self.shard.amplification)
+                .record_patch(operation.members.get_encoded_bytes(), read_cost_bytes);
+        }
+        match outcome {
+            Outcome::Changed => {}
+            Outcome::Noop => return Ok(key_state.create_result(OperationStatus::Noop)),
+            Outcome::TooLarge => return Ok(key_state.create_result(OperationStatus::RowTooLarge)),
+        }
+
+        let row_id = row_id.unwrap_or_else(|| {
+            let row_id = self.rows.directory.allocate_row();
+            self.rows
+                .directory
+                .stage_key(row_id, operation.key, item.key_hash);
+            row_id
+        });
+        let entry = self.assign_version(row_id);
+        if change.needs_repair {
+            self.rewind_repair(row_id);
+        }
+        if is_delete || existing_row_id.is_none() {
+            self.stage_delete_expiry(batch.delete_retention, operation, entry);
+        }
+        self.rows
+            .directory
+            .stage_bits(DOCUMENT_VERSION_COLUMN, document_version);
+        if self
+            .rows
+            .directory
+            .get_view()
+            .read_bits(SEQUENCE_NUMBER_COLUMN, row_id)
+            != 0
+        {
+            self.rows.directory.stage_bits(SEQUENCE_NUMBER_COLUMN, 0);
+        }
+        self.rows.stage_change(context.layout, entry, &change);
+        let written_bytes = self.rows.commit_row(context.layout, entry, !is_delete);
+        if is_patch && existing_row_id.is_some() {
+            self.shard.amplification.record_patch(
+                operation.members.get_encoded_bytes(),
+                written_bytes + change.reread_bytes + read_cost_bytes,
+            );
+        }
+        Ok(OperationResult {
+            status,
+            document_version,
+            sequence_number: entry.version,
+            detail: None,
+        })
+    }
+
+    /// Remembers a delete, or forgets the delete of a row that `operation` creates again.
+    fn stage_delete_expiry(
+        &mut self,
+        retention: DeleteRetention,
+        operation: &Operation<'_>,
+        entry: EntryId,
+    ) {
+        let directory = &mut self.rows.directory;
+        let old_expiry = read_delete_expiry(directory, entry.row_id);
+        if old_expiry != Timestamp::ZERO {
+            let old_state = directory.get_view().read_stamp(STATE_COLUMN, entry.row_id);
+            self.remembered_deletes
+                .remove(&(old_expiry, old_state.get_version()));
+        }
+        // A row record with the expiry zero is that of an existing row.
+        let get_expiry = |retention| self.steady_time.saturating_add(retention).max(Timestamp(1));
+        let plain_expiry = get_expiry(retention.plain);
+        let is_inherited = old_expiry > plain_expiry && operation.semantics >= SemanticsVersion::V2;
+        let mut expiry = if is_inherited {
+            old_expiry
+        } else {
+            Timestamp::ZERO
+        };
+        if operation.kind == OperationKind::Delete {
+            expiry = expiry.max(match is_external(operation.condition) {
+                true => get_expiry(retention.external),
+                false => plain_expiry,
+            });
+            self.remembered_deletes
+                .insert((expiry, entry.version), entry.row_id);
+        }
+        if expiry != old_expiry {
+            directory.stage_bits(DELETE_EXPIRY_COLUMN, expiry.0);
+        }
+    }
+}
