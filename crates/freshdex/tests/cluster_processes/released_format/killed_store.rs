@@ -24,7 +24,7 @@ use crate::damaged_store::run_inspect;
 use crate::fixture::*;
 
 /// Saved beside the objects: the result of [`read_rows`] on the release.
-const ANSWERS_PATH: &str = "answers.json";
+pub const ANSWERS_PATH: &str = "answers.json";
 
 /// JSON values at which a conversion could round or parse differently, by member.
 const EDGE_VALUES: [(&str, &[&str]); 7] = [
@@ -69,7 +69,10 @@ async fn read_rows(cluster: &Cluster) -> Result<Vec<Value>> {
 }
 
 async fn check_rows(cluster: &Cluster, expected_rows: &[Value]) -> Result<()> {
-    let rows = read_rows(cluster).await?;
+    compare_rows(&read_rows(cluster).await?, expected_rows)
+}
+
+pub fn compare_rows(rows: &[Value], expected_rows: &[Value]) -> Result<()> {
     assert_eq!(rows.len(), expected_rows.len());
     for (row, expected_row) in rows.iter().zip(expected_rows) {
         ensure!(
@@ -82,7 +85,7 @@ async fn check_rows(cluster: &Cluster, expected_rows: &[Value]) -> Result<()> {
     Ok(())
 }
 
-fn format_upsert(id: &str, patch: impl std::fmt::Display) -> String {
+pub fn format_upsert(id: &str, patch: impl std::fmt::Display) -> String {
     format!(
         "{}\n{{\"doc\":{patch},\"doc_as_upsert\":true}}\n",
         json!({"update": {"_id": id}})
@@ -97,7 +100,7 @@ fn format_external_action(action: &str, id: &str, version: u64) -> String {
 }
 
 /// Returns the result of each item.
-async fn send_bulk(client: &Client, body: String) -> Result<Vec<Value>> {
+pub async fn send_bulk(client: &Client, body: String) -> Result<Vec<Value>> {
     let response = client.post_json("/changes/_bulk", body).await?;
     let items = response["items"]
         .as_array()

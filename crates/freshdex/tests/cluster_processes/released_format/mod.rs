@@ -7,6 +7,7 @@
 mod content;
 mod generator;
 mod killed_store;
+mod semantics_version_2;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
