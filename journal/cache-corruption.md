@@ -40,3 +40,5 @@ The CPU difference is within the noise. The scrubber was not timed.
 ## What remains
 A query does not verify what it reads. It touches a few cache lines of each 4 KiB page of postings, attribute indexes and vector codes, so
 checksums that are cheap in bytes would multiply its memory traffic. Scrubbing at 32 MiB/s passes over a cache of 24 GB in 12 minutes.
+
+Most of this was closed later: see [bugs/loss-16-altered-cache.md](bugs/loss-16-altered-cache.md).

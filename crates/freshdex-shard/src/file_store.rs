@@ -9,7 +9,7 @@ use freshdex_core::{Error, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::PageCache;
+use crate::{CopyState, PageCache};
 
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
@@ -47,6 +47,8 @@ pub(crate) enum Residency {
     Resident,
     /// At their first read, or when the [`PageCache`] loads them.
     OnDemand,
+    /// Likewise, unless the store copies the file.
+    Queried,
 }
 
 /// Local storage for files that are written once.
@@ -60,6 +62,11 @@ pub trait FileStore: Send + Sync {
     /// Like [`Self::open_file`], but a store of mapped files maps no page in advance.
     fn open_file_on_demand(&self, name: &str) -> io::Result<Bytes> {
         self.open_file(name)
+    }
+
+    /// Opens a file that queries read. A store of mapped files copies it into memory if it fits.
+    fn open_queried_file(&self, file: &FileReference) -> io::Result<(Bytes, CopyState)> {
+        Ok((self.open_file_on_demand(&file.name)?, CopyState::default()))
     }
 
     /// Returns what keeps the mapped files within the node's memory, or `None` if the files are not mapped.
@@ -190,15 +197,17 @@ pub(crate) fn read_file<T>(
     store: &dyn FileStore,
     file: &FileReference,
     residency: Residency,
-    decode_content: impl FnOnce(Bytes) -> Result<T>,
+    decode_content: impl FnOnce(Bytes, CopyState) -> Result<T>,
 ) -> Result<T> {
     let describe_error =
         |cause: String| Error::internal(format!("cannot open file {}: {cause}", file.name));
-    let content = match residency {
-        Residency::Resident => store.open_file(&file.name),
-        Residency::OnDemand => store.open_file_on_demand(&file.name),
+    let add_state = |content| (content, CopyState::default());
+    let opened = match residency {
+        Residency::Resident => store.open_file(&file.name).map(add_state),
+        Residency::OnDemand => store.open_file_on_demand(&file.name).map(add_state),
+        Residency::Queried => store.open_queried_file(file),
     };
-    let content = content.map_err(|error| describe_error(error.to_string()))?;
+    let (content, copy_state) = opened.map_err(|error| describe_error(error.to_string()))?;
     if content.len() as u64 != file.size_bytes {
         return Err(describe_error(format!(
             "size is {} bytes, expected {}",
@@ -206,7 +215,7 @@ pub(crate) fn read_file<T>(
             file.size_bytes
         )));
     }
-    decode_content(content).map_err(|error| describe_error(error.message))
+    decode_content(content, copy_state).map_err(|error| describe_error(error.message))
 }
 
 /// The last 8 bytes of a file: its format version and its magic number.

@@ -13,6 +13,7 @@
 mod context;
 mod directory;
 mod file_store;
+mod integrity;
 mod layout;
 mod loaded_table;
 #[cfg(all(test, feature = "loom"))]
@@ -40,6 +41,7 @@ pub use directory::{
     encode_float, hash_keyword,
 };
 pub use file_store::{FileReference, FileStore, MemoryFileStore};
+pub use integrity::{CopyState, CorruptionState};
 pub use manifest::{TableEdit, TableManifest};
 pub use merge::{Job, JobInputs, MergeGoal};
 pub use options::{IndexLimits, ShardOptions, StoredLimits};

@@ -117,6 +117,7 @@ impl LoadedTable {
                     }
                 }
             }
+            file.verify_content(ROWS_FAMILY, store)?;
         }
         updater.finish_update();
 

@@ -10,7 +10,9 @@ use freshdex_core::{Error, Result};
 
 use crate::file_store::{Residency, read_file, write_file};
 use crate::manifest::SourceFile;
-use crate::{FileContent, FileReference, FileStore, MemoryFileStore, Priority, TableManifest};
+use crate::{
+    CopyState, FileContent, FileReference, FileStore, MemoryFileStore, Priority, TableManifest,
+};
 
 /// Segments expect their content to start at a cache line.
 const ALIGNMENT_BYTES: usize = 64;
@@ -85,8 +87,9 @@ pub fn open_packs(
     let open_pack = |file: &FileReference| {
         let pack = match previous.and_then(|packs| packs.get(&file.name)) {
             Some(pack) => pack.clone(),
-            None => read_file(store, file, Residency::OnDemand, |bytes| {
-                let content = FileContent::for_index(bytes.clone(), Priority::TextIndex);
+            None => read_file(store, file, Residency::Queried, |bytes, copy_state| {
+                let content = FileContent::for_index(bytes.clone(), Priority::TextIndex)
+                    .with_copy_state(copy_state);
                 Ok(OpenedPack { bytes, content })
             })?,
         };
@@ -98,7 +101,7 @@ pub fn open_packs(
 /// A store in which the packed files of one manifest can be opened too.
 pub struct UnpackedStore<'a> {
     store: &'a dyn FileStore,
-    packed_files: BTreeMap<&'a str, Bytes>,
+    packed_files: BTreeMap<&'a str, (Bytes, CopyState)>,
 }
 
 impl<'a> UnpackedStore<'a> {
@@ -111,7 +114,10 @@ impl<'a> UnpackedStore<'a> {
             let pack = packs.get(&format_pack_name(get_job_name(&source.file)?))?;
             let suffix = pack.bytes.get(source.pack_offset? as usize..)?;
             let content = suffix.get(..source.file.size_bytes as usize)?;
-            Some(pack.bytes.slice_ref(content))
+            Some((
+                pack.bytes.slice_ref(content),
+                pack.content.copy_state.clone(),
+            ))
         };
         let mut packed_files = BTreeMap::new();
         for source in manifest.list_sources().filter(|source| source.is_packed()) {
@@ -134,12 +140,17 @@ impl FileStore for UnpackedStore<'_> {
     }
 
     fn open_file(&self, name: &str) -> io::Result<Bytes> {
-        let content = self.packed_files.get(name).cloned();
+        let content = self.packed_files.get(name).map(|file| file.0.clone());
         content.map_or_else(|| self.store.open_file(name), Ok)
     }
 
+    fn open_queried_file(&self, file: &FileReference) -> io::Result<(Bytes, CopyState)> {
+        let opened = self.packed_files.get(file.name.as_str()).cloned();
+        opened.map_or_else(|| self.store.open_queried_file(file), Ok)
+    }
+
     fn open_file_on_demand(&self, name: &str) -> io::Result<Bytes> {
-        let content = self.packed_files.get(name).cloned();
+        let content = self.packed_files.get(name).map(|file| file.0.clone());
         content.map_or_else(|| self.store.open_file_on_demand(name), Ok)
     }
 }

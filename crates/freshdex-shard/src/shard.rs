@@ -17,13 +17,14 @@ use crate::layout::{Layout, ROWS_FAMILY};
 use crate::loaded_table::LoadedTable;
 use crate::manifest::{FlushPoint, Tier};
 use crate::merge::JobPlanner;
-use crate::sources::{Source, SourceLists};
+use crate::sources::{FamilySources, Source, SourceLists};
 use crate::table::Table;
 use crate::text_removals::TextRemovals;
 use crate::timeline::Timeline;
 use crate::write::{Amplification, Memtables};
 use crate::{
-    FileReference, FileStore, Job, MergeGoal, ShardOptions, ShardWriter, Snapshot, TableManifest,
+    CorruptionState, FileReference, FileStore, Job, MergeGoal, ShardOptions, ShardWriter, Snapshot,
+    TableManifest,
 };
 
 /// The sizes that drive freezes, backpressure and status reports.
@@ -74,9 +75,21 @@ impl Tiers {
                 let memtables = frozen
                     .filter(|source| source.get_entry_count() > 0)
                     .chain([&self.active.memtables[family_id]]);
-                family.list_sources().chain(memtables.cloned()).collect()
+                let files = family
+                    .files
+                    .iter()
+                    .filter(|file| !matches!(file.source, Source::Stored(_)));
+                FamilySources {
+                    index_files: files
+                        .map(|file| (file.description.file.clone(), file.content.clone()))
+                        .collect(),
+                    ..family.list_sources().chain(memtables.cloned()).collect()
+                }
             });
-        SourceLists(families.collect())
+        SourceLists {
+            families: families.collect(),
+            corruption: self.table.corruption.clone(),
+        }
     }
 }
 
@@ -88,6 +101,8 @@ pub struct Shard {
     tiers: Mutex<Tiers>,
     pub(crate) timeline: Arc<Mutex<Timeline>>,
     pub(crate) amplification: Amplification,
+    /// Once it has an error, the shard must be opened again from verified files.
+    pub corruption: CorruptionState,
 }
 
 /// Opens a shard in three steps, of which the longest, [`Self::load_rows`], can run on several threads.
@@ -154,8 +169,13 @@ impl ShardOpener {
 
     /// Like [`Self::finish_open`], but the result can advance to later manifests before the shard starts.
     pub fn finish_load(self) -> Result<PreloadedShard> {
+        let loaded = LoadedTable::new(self.table, self.loader)?;
+        // Row records have no checksums of their own, and their files can have changed since they were fetched.
+        for file in &loaded.table.families[ROWS_FAMILY].files {
+            file.verify_content(ROWS_FAMILY, &*self.store)?;
+        }
         Ok(PreloadedShard {
-            loaded: LoadedTable::new(self.table, self.loader)?,
+            loaded,
             definition: self.definition,
             newest_definition: self.newest_definition,
             options: self.options,
@@ -229,6 +249,7 @@ impl PreloadedShard {
             installation: Mutex::new(()),
             text_removals: TextRemovals::default(),
             timeline,
+            corruption: tiers.table.corruption.clone(),
             tiers: Mutex::new(tiers),
             amplification: Amplification::default(),
         });

@@ -9,6 +9,7 @@ use freshdex_vector::VectorSource;
 use crate::layout::FamilyId;
 use crate::ordered::{OrderedSource, PackedEntry};
 use crate::stored::{StoredSource, StoredSources};
+use crate::{CorruptionState, FileContent, FileReference};
 
 /// A memtable or a file of one family.
 #[derive(Clone)]
@@ -75,6 +76,8 @@ pub struct FamilySources {
     pub ordered: Vec<OrderedSource>,
     pub text: Vec<TextSource>,
     pub vector: Vec<VectorSource>,
+    /// The files of an index. Unlike payloads, their entries have no checksums.
+    pub index_files: Vec<(FileReference, FileContent)>,
 }
 
 impl FromIterator<Source> for FamilySources {
@@ -93,13 +96,18 @@ impl FromIterator<Source> for FamilySources {
 }
 
 /// An immutable list of the sources of every family, in which each entry occurs once.
-pub struct SourceLists(pub Vec<FamilySources>);
+pub struct SourceLists {
+    pub families: Vec<FamilySources>,
+    pub corruption: CorruptionState,
+}
 
 impl SourceLists {
     /// A family that is newer than the list has no sources.
     #[inline]
     pub fn get_family(&self, family_id: FamilyId) -> &FamilySources {
         static EMPTY_FAMILY: LazyLock<FamilySources> = LazyLock::new(FamilySources::default);
-        self.0.get(family_id).unwrap_or_else(|| &EMPTY_FAMILY)
+        self.families
+            .get(family_id)
+            .unwrap_or_else(|| &EMPTY_FAMILY)
     }
 }

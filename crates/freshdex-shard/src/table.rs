@@ -9,14 +9,16 @@ use freshdex_text::{TextSegment, TextSource};
 use freshdex_vector::{Quantizer, VectorSegment, VectorSource};
 
 use crate::file_store::{Residency, read_file};
-use crate::layout::{Family, FamilyId, FamilyKind, Layout};
+use crate::layout::{Family, FamilyId, FamilyKind, Layout, ROWS_FAMILY};
 use crate::manifest::{FamilyManifest, SourceFile};
 use crate::merge::FileEstimator;
 use crate::ordered::{OrderedSegment, OrderedSource};
 use crate::pack::{OpenedPacks, UnpackedStore, open_packs};
 use crate::sources::Source;
 use crate::stored::{StoredSegment, StoredSource, SymbolTable};
-use crate::{FileContent, FileReference, FileStore, Priority, TableManifest};
+use crate::{
+    CopyState, CorruptionState, FileContent, FileReference, FileStore, Priority, TableManifest,
+};
 
 #[derive(Clone)]
 pub struct TableFile {
@@ -30,6 +32,17 @@ pub struct TableFile {
 }
 
 impl TableFile {
+    /// Compares the bytes that the readers of this file of `family_id` see with the checksum of the manifest.
+    pub fn verify_content(&self, family_id: FamilyId, store: &dyn FileStore) -> Result<()> {
+        let reference = &self.description.file;
+        if family_id == ROWS_FAMILY
+            && let Ok(content) = store.open_file(&reference.name)
+        {
+            return reference.verify_content(&content);
+        }
+        self.content.verify_file(reference)
+    }
+
     /// Maps a file of row records again, so that its pages are resident only while the result exists. Returns the
     /// table's own mapping if the file has been removed from `store`.
     pub fn open_row_records(&self, store: &dyn FileStore) -> Arc<StoredSegment> {
@@ -40,7 +53,7 @@ impl TableFile {
             store,
             &self.description.file,
             Residency::Resident,
-            StoredSegment::open,
+            |content, _| StoredSegment::open(content),
         );
         result.map_or_else(|_| segment.clone(), Arc::new)
     }
@@ -51,7 +64,11 @@ impl TableFile {
         if let Some(page_cache) = store.get_page_cache()
             && !self.description.is_packed()
         {
-            page_cache.add_regions(&[(Priority::RowRecords, segment.get_payload_region())]);
+            page_cache.add_regions(&[(
+                Priority::RowRecords,
+                segment.get_payload_region(),
+                &CopyState::default(),
+            )]);
         }
         segment
     }
@@ -119,11 +136,15 @@ impl TableFamily {
                     file,
                 ) {
                     (Some(quantizer), _) => quantizer.clone(),
-                    (None, Some(file)) => {
-                        Arc::new(read_file(store, file, Residency::Resident, |content| {
-                            Quantizer::open(&content)
-                        })?)
-                    }
+                    (None, Some(file)) => Arc::new(read_file(
+                        store,
+                        file,
+                        Residency::Resident,
+                        |content, _| {
+                            let quantizer = Quantizer::open(&content)?;
+                            file.verify_content(&content).map(|()| quantizer)
+                        },
+                    )?),
                     (None, None) => Arc::new(Quantizer::new_untrained(space, dimension)),
                 };
                 opened.quantizers.insert(name.to_owned(), quantizer);
@@ -140,16 +161,26 @@ impl TableFamily {
                     ..file.clone()
                 },
                 None => {
+                    let residency = match family.kind {
+                        FamilyKind::Rows => Residency::OnDemand,
+                        _ => Residency::Queried,
+                    };
+                    let open_content = |bytes: Bytes, copy_state: CopyState| {
+                        let source = opened.open_source(
+                            family,
+                            description,
+                            bytes.clone(),
+                            &copy_state,
+                            previous,
+                        )?;
+                        let content = divide_content(family, &description.file, bytes, &source);
+                        Ok((content.with_copy_state(copy_state), source))
+                    };
                     let (content, source) =
-                        read_file(store, &description.file, Residency::OnDemand, |content| {
-                            Ok((
-                                content.clone(),
-                                opened.open_source(family, description, content, previous)?,
-                            ))
-                        })?;
+                        read_file(store, &description.file, residency, open_content)?;
                     TableFile {
                         description: description.clone(),
-                        content: divide_content(family, &description.file, content, &source),
+                        content,
                         source,
                         opened_version: flushed_version,
                         estimator: Arc::default(),
@@ -167,6 +198,7 @@ impl TableFamily {
         family: &Family,
         description: &SourceFile,
         content: Bytes,
+        copy_state: &CopyState,
         previous: &Self,
     ) -> Result<Source> {
         Ok(match family.kind {
@@ -175,6 +207,7 @@ impl TableFamily {
                     .list_symbol_tables()
                     .chain(previous.list_symbol_tables());
                 let mut segment = StoredSegment::open(content)?.share_symbol_table(tables);
+                segment.copy_state = copy_state.clone();
                 if !matches!(family.kind, FamilyKind::Rows) {
                     segment = segment.scan_version_1_payloads();
                 }
@@ -219,6 +252,7 @@ pub struct Table {
     /// Indexed by family id.
     pub families: Vec<TableFamily>,
     pub packs: OpenedPacks,
+    pub corruption: CorruptionState,
 }
 
 impl Table {
@@ -261,6 +295,9 @@ impl Table {
             manifest: manifest.clone(),
             families: families.collect::<Result<_>>()?,
             packs,
+            corruption: previous
+                .map(|table| table.corruption.clone())
+                .unwrap_or_default(),
         };
         if let Some(page_cache) = store.get_page_cache() {
             page_cache.add_files(&table.list_new_contents(previous));
@@ -325,6 +362,7 @@ impl Table {
             manifest: self.manifest.clone(),
             families: families.collect(),
             packs: OpenedPacks::new(),
+            corruption: self.corruption.clone(),
         }
     }
 }

@@ -172,6 +172,9 @@ impl Engine {
         let split_phase = context.state.find_split_phase(self.events.key.index_id);
         self.storage.signals.lock().is_splitting = split_phase.is_some();
         self.storage.housekeeping.notify_waiters();
+        if let Err(error) = self.storage.shard.corruption.check_corruption() {
+            self.events.send_event(ReplicaEvent::CacheCorrupt(error));
+        }
         self.history
             .forget_outcomes(context.now, publication.settled_through);
         let flushed_timestamp = self.storage.get_manifest().table.get_flushed_timestamp();

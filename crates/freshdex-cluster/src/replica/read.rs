@@ -40,6 +40,7 @@ struct PinnedRead {
     host: Arc<ReplicaHost>,
     read: ShardRead,
     snapshots: Vec<Snapshot>,
+    has_pin: bool,
     /// The results of the shards that an interrupted attempt has searched, which the next attempt skips.
     finished_results: Mutex<Vec<ShardResult>>,
 }
@@ -62,9 +63,14 @@ impl ReplicaHost {
             ShardRead::Match { shard_id, .. } => [*shard_id][..].into(),
             ShardRead::Search { shard_count, .. } => (0..*shard_count).collect(),
         };
+        let verifies_indexes = pin_id.is_some() && selects_scrolled_rows(&read);
         let get_snapshot = |shard_id| {
             if let Some(pin_id) = pin_id {
-                return self.find_pinned_snapshot(pin_id, shard_id);
+                let snapshot = self.find_pinned_snapshot(pin_id, shard_id)?;
+                return Ok(match verifies_indexes {
+                    true => snapshot.with_index_verification(),
+                    false => snapshot,
+                });
             }
             let key = ShardKey { index_id, shard_id };
             let snapshot = self.find_snapshot(key, timestamp)?;
@@ -82,10 +88,12 @@ impl ReplicaHost {
             host: self.clone(),
             read,
             snapshots,
+            has_pin: pin_id.is_some(),
             finished_results: Mutex::default(),
         };
         let is_short = pinned.count_rows() <= MAX_INLINE_ROWS
             && !pinned.has_aggregations()
+            && !verifies_indexes
             && !pinned.expects_large_sources();
         let reads_disk = pinned.may_read_disk();
         if is_short
@@ -131,6 +139,15 @@ impl ReplicaHost {
             ErrorKind::DeadlineExceeded,
             format!("the query exceeded its deadline of {query_timeout:?}"),
         ))
+    }
+}
+
+/// Returns whether `read`, if it has a pin, can decide which rows a scroll returns or a change by query changes.
+fn selects_scrolled_rows(read: &ShardRead) -> bool {
+    match read {
+        ShardRead::Match { .. } => true,
+        ShardRead::Rank { options, .. } => options.prefetch_count == 0,
+        _ => false,
     }
 }
 
@@ -186,7 +203,18 @@ impl PinnedRead {
         is_abandoned: &dyn Fn() -> bool,
     ) -> Option<Result<ReadReply>> {
         let result = contain_panic(|| self.run_time_slice(time_slice, is_abandoned));
-        result.unwrap_or_else(|message| Some(Err(Error::internal(message))))
+        let reply = result.unwrap_or_else(|message| Some(Err(Error::internal(message))))?;
+        // The replica is opened again, but a pin keeps the corrupt file.
+        let kind = match self.has_pin {
+            true => ErrorKind::SnapshotLost,
+            false => ErrorKind::Unavailable,
+        };
+        let verification = self.snapshots.iter().try_for_each(Snapshot::verify_reads);
+        Some(
+            verification
+                .map_err(|error| Error::new(kind, error.message))
+                .and(reply),
+        )
     }
 
     /// Returns `None` if the read used `time_slice` of CPU time or was abandoned. Time spent preempted does not count,

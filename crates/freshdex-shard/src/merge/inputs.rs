@@ -6,7 +6,7 @@ use freshdex_core::Result;
 
 use super::job::{JobContext, JobKind};
 use crate::FileStore;
-use crate::layout::{FamilyId, FamilyKind, ROWS_FAMILY};
+use crate::layout::{FamilyId, FamilyKind};
 use crate::table::TableFile;
 
 /// The files that a [`Job`](super::Job) merges or moves into the base, and the vectors that it trains on or encodes.
@@ -60,15 +60,7 @@ impl JobInputs {
     /// Compares the bytes that the job reads with the checksums of the manifest.
     pub fn verify_files(&self) -> Result<()> {
         for (family_id, file) in &self.files {
-            let reference = &file.description.file;
-            if *family_id == ROWS_FAMILY
-                && let Ok(content) = self.store.open_file(&reference.name)
-            {
-                reference.verify_content(&content)?;
-            } else {
-                let checksum = (file.content).extend_checksum(0, 0..reference.size_bytes as usize);
-                reference.verify_checksum(reference.size_bytes, checksum)?;
-            }
+            file.verify_content(*family_id, &*self.store)?;
         }
         Ok(())
     }

@@ -4,23 +4,31 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use freshdex_core::Result;
 use smallvec::{SmallVec, smallvec};
 
 use super::readahead::CHUNK_BYTES;
 use super::{Priority, Readahead, Region};
+use crate::{CopyState, FileReference};
 
 /// The bytes that the readers of a table file see.
 #[derive(Clone)]
 pub struct FileContent {
     /// In file order. A region that neither queries nor patches read has no priority.
     regions: SmallVec<[(Option<Priority>, Arc<Region>); 2]>,
+    pub copy_state: CopyState,
 }
 
 impl FileContent {
     pub(crate) fn for_index(content: Bytes, priority: Priority) -> Self {
         Self {
             regions: smallvec![(Some(priority), Arc::new(Region::new(content)))],
+            copy_state: CopyState::default(),
         }
+    }
+
+    pub(crate) fn with_copy_state(self, copy_state: CopyState) -> Self {
+        Self { copy_state, ..self }
     }
 
     /// `payloads` is a prefix of `content`.
@@ -40,6 +48,12 @@ impl FileContent {
     pub(super) fn list_queried_regions(&self) -> impl Iterator<Item = (Priority, &Arc<Region>)> {
         let regions = self.regions.iter();
         regions.filter_map(|(priority, region)| Some(((*priority)?, region)))
+    }
+
+    /// Fails unless the bytes have the checksum of `file`.
+    pub(crate) fn verify_file(&self, file: &FileReference) -> Result<()> {
+        let checksum = self.extend_checksum(0, 0..file.size_bytes as usize);
+        file.verify_checksum(file.size_bytes, checksum)
     }
 
     /// Continues the CRC-32 `checksum` with the bytes of `range`, and leaves the page cache as it was.

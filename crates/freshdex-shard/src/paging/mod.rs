@@ -5,7 +5,8 @@
 //! without a system call. Readers of a paged one announce their reads, so that the disk serves them together.
 //!
 //! While any region is paged, the resident ones are locked if the process may do that, and otherwise read without
-//! read-ahead. No answer depends on any of this. See `journal/paging.md`.
+//! read-ahead. The regions of a copied file are resident, and the capacity excludes their memory.
+//! No answer depends on any of this. See `journal/paging.md`.
 
 mod content;
 mod readahead;
@@ -26,7 +27,7 @@ pub(crate) use readahead::Readahead;
 pub(crate) use region::Region;
 pub use region::is_any_region_paged;
 
-use crate::FileReference;
+use crate::{CopyState, FileReference};
 
 /// The interval at which the owner of a [`PageCache`] calls [`PageCache::run_tick`].
 pub const PAGE_CACHE_TICK_INTERVAL: Duration = Duration::from_millis(250);
@@ -86,6 +87,7 @@ pub struct PageCacheStatistics {
 
 struct Entry {
     region: Weak<Region>,
+    copy_state: CopyState,
     /// The length of the prefix that is kept in memory. It is the whole region unless that is paged.
     resident_bytes: usize,
     /// The last tick at which the region did not fit.
@@ -133,17 +135,21 @@ impl PageCache {
 
     /// Tracks the regions of newly opened `files`, and loads those that fit.
     pub(crate) fn add_files(&self, files: &[&FileContent]) {
-        let regions = files.iter().flat_map(|file| file.list_queried_regions());
+        let regions = files.iter().flat_map(|file| {
+            (file.list_queried_regions())
+                .map(|(priority, region)| (priority, region, &file.copy_state))
+        });
         self.add_regions(&regions.collect::<Vec<_>>());
     }
 
-    pub(crate) fn add_regions(&self, regions: &[(Priority, &Arc<Region>)]) {
+    pub(crate) fn add_regions(&self, regions: &[(Priority, &Arc<Region>, &CopyState)]) {
         let mut state = self.state.lock();
-        for &(priority, region) in regions {
+        for &(priority, region, copy_state) in regions {
             state.added_count += 1;
             let key = (priority, Reverse(state.added_count));
             let entry = Entry {
                 region: Arc::downgrade(region),
+                copy_state: copy_state.clone(),
                 resident_bytes: region.get_size_bytes(),
                 excluded_tick: 0,
                 may_lock: false,
@@ -152,7 +158,7 @@ impl PageCache {
         }
         self.enforce_budget(&mut state);
         drop(state);
-        for (_, region) in regions.iter().filter(|(_, region)| !region.is_paged()) {
+        for (_, region, _) in regions.iter().filter(|(_, region, _)| !region.is_paged()) {
             region.load_pages(0..region.get_size_bytes());
         }
     }
@@ -177,7 +183,7 @@ impl PageCache {
             if region.is_paged() && tick >= entry.excluded_tick + PROMOTION_DELAY_TICKS {
                 promotion_bytes -= entry.continue_promotion(&region, promotion_bytes);
             }
-            if entry.resident_bytes > 0 && !region.is_locked() {
+            if entry.resident_bytes > 0 && !region.is_locked() && !entry.copy_state.is_copied() {
                 let extension = loaded_bytes..entry.resident_bytes;
                 extensions.push((entry.region.clone(), extension, entry.may_lock));
             }
@@ -212,10 +218,21 @@ impl PageCache {
         let mut first_paged_priority = NOTHING_PAGED;
         // Shards that share a file have regions with the same address. Only the first one counts.
         let mut end_offsets = foldhash::HashMap::default();
+        let mut copied_sizes = foldhash::HashMap::default();
         state.entries.retain(|&(priority, _), entry| {
             let Some(region) = entry.region.upgrade() else {
                 return false;
             };
+            if entry.copy_state.is_copied() {
+                region.unlock_pages();
+                region.stop_paging();
+                entry.resident_bytes = region.get_size_bytes();
+                copied_sizes.insert(
+                    region.get_bytes().as_ptr_range(),
+                    entry.resident_bytes as u64,
+                );
+                return true;
+            }
             let mut size_bytes = 0;
             let end_offset = *end_offsets
                 .entry(region.get_bytes().as_ptr_range())
@@ -246,6 +263,7 @@ impl PageCache {
             }
             true
         });
+        statistics.resident_bytes += copied_sizes.values().sum::<u64>();
         state.statistics = statistics;
         self.first_paged_priority
             .store(first_paged_priority, Relaxed);

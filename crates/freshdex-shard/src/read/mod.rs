@@ -5,12 +5,15 @@ mod deletes;
 mod detach;
 mod row;
 mod row_reader;
+mod verification;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use freshdex_core::{EntryId, FieldId, IndexDefinition, Result, RowId, Schema, Version};
 use freshdex_text::{FieldSnapshot, TextSearcher, TextSource};
 use freshdex_vector::{VectorSource, VectorStore};
+use parking_lot::Mutex;
 
 pub use attribute_index::{AttributeIndex, IndexRanges, IndexScan};
 pub(crate) use row::{SourceMember, is_mirrored, read_group, read_mirror, report_missing_entry};
@@ -32,6 +35,8 @@ pub struct Snapshot {
     point: CommitPoint,
     sources: Arc<SourceLists>,
     has_repeatable_scores: bool,
+    /// The families that [`Self::verify_reads`] has yet to verify, if it verifies indexes.
+    used_indexes: Option<Arc<Mutex<BTreeSet<FamilyId>>>>,
 }
 
 impl Snapshot {
@@ -46,6 +51,7 @@ impl Snapshot {
             point,
             sources,
             has_repeatable_scores: false,
+            used_indexes: None,
         }
     }
 
@@ -184,6 +190,7 @@ impl Snapshot {
                 let FamilyKind::AttributeIndex { fields, .. } = &family.kind else {
                     return None;
                 };
+                self.record_index_use(family_id);
                 let sources = &self.sources.get_family(family_id).ordered;
                 Some(AttributeIndex {
                     fields,
@@ -198,6 +205,7 @@ impl Snapshot {
         let FieldTarget::Text { index } = self.get_target(field_id) else {
             return None;
         };
+        self.record_index_use(index);
         Some(TextIndex {
             has_repeatable_scores: self.has_repeatable_scores,
             field: FieldSnapshot {
@@ -219,7 +227,10 @@ impl Snapshot {
         let FieldTarget::Vector { vectors, index } = self.get_target(field_id) else {
             return None;
         };
+        self.record_index_use(index);
         Some(VectorIndex {
+            snapshot: self,
+            vectors_family: vectors,
             sources: &self.sources.get_family(index).vector,
             vectors: &self.sources.get_family(vectors).stored,
             liveness: self.get_liveness(index),
@@ -262,8 +273,11 @@ impl<'a> TextIndex<'a> {
 }
 
 /// The codes and the full vectors of one vector field in a snapshot. Vectors are unaligned little-endian `f32`.
+/// After a corrupt one has been returned, [`Snapshot::verify_reads`] fails.
 #[derive(Clone, Copy)]
 pub struct VectorIndex<'a> {
+    snapshot: &'a Snapshot,
+    vectors_family: FamilyId,
     sources: &'a [VectorSource],
     vectors: &'a StoredSources,
     liveness: Liveness<'a>,
@@ -281,7 +295,16 @@ impl<'a> VectorIndex<'a> {
 
     /// Returns `Some` for every live entry. [`Self::visit_vectors`] is faster for several entries.
     pub fn get_vector(&self, entry: EntryId) -> Option<&'a [u8]> {
+        self.verify_vector(entry);
         self.vectors.find_payload(entry.version)
+    }
+
+    #[inline]
+    fn verify_vector(&self, entry: EntryId) {
+        if !self.vectors.has_intact_payload(entry.version) && self.liveness.is_live(entry) {
+            self.snapshot
+                .record_corrupt_entry(self.vectors_family, entry);
+        }
     }
 
     /// Calls `visit` with the position in `entries` and the prefetched vector of each entry that is still stored.
@@ -303,18 +326,27 @@ impl<'a> VectorIndex<'a> {
                     .flatten()
                     .unwrap_or_default(),
             );
+            self.verify_vector(entries[index]);
             vector.inspect(|vector| visit(index, vector));
         }
     }
 
     /// Iterates over all stored vectors in file order, including those that are not live in this snapshot.
     pub fn scan_vectors(&self) -> impl Iterator<Item = (EntryPosition<'a>, &'a [u8])> + use<'a> {
-        self.vectors.scan_payloads()
+        let index = *self;
+        self.vectors.scan_payloads().inspect(move |(position, _)| {
+            if !position.is_intact() {
+                index
+                    .snapshot
+                    .record_corrupt_entry(index.vectors_family, position.get_entry());
+            }
+        })
     }
 }
 
 impl VectorStore for VectorIndex<'_> {
     fn get_vectors<'a>(&'a self, entries: &[EntryId], vectors: &mut Vec<Option<&'a [u8]>>) {
         self.vectors.get_vectors(entries, vectors);
+        entries.iter().for_each(|&entry| self.verify_vector(entry));
     }
 }

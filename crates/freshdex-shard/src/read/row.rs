@@ -46,7 +46,11 @@ pub(crate) fn read_group<'a>(
         .get_family(family_id)
         .stored
         .read_payload(entry.version, arena);
-    payload.ok_or_else(|| report_missing_entry(view, family_id, entry))
+    payload.ok_or_else(|| {
+        sources
+            .corruption
+            .record_corruption(report_missing_entry(view, family_id, entry))
+    })
 }
 
 #[cold]

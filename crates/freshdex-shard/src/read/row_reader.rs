@@ -14,7 +14,7 @@ use itertools::{EitherOrBoth, Itertools};
 use smallvec::{SmallVec, smallvec};
 
 use super::Snapshot;
-use super::row::{Mirror, SourceMember, read_group, read_mirror, report_missing_entry};
+use super::row::{Mirror, SourceMember, read_group, read_mirror};
 use crate::directory::{ColumnContent, UNLISTED_ATTRIBUTE_COUNT, hash_key};
 use crate::layout::{
     DOCUMENT_VERSION_COLUMN, FamilyId, FieldTarget, IDENTITY_COLUMNS, Layout, STATE_COLUMN,
@@ -247,7 +247,11 @@ impl<'a> RowReader<'a> {
             {
                 let (source, bytes) = payload
                     .location
-                    .ok_or_else(|| report_missing_entry(view, payload.group, payload.entry))?;
+                    .filter(|(source, _)| source.has_intact_payload(payload.entry.version))
+                    .ok_or_else(|| {
+                        self.snapshot
+                            .record_corrupt_entry(payload.group, payload.entry)
+                    })?;
                 for member in MemberDecoder::new(source.decode_payload(bytes, arena)) {
                     let member = member?;
                     if self.is_selected(member.0) {

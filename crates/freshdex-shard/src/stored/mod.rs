@@ -45,9 +45,37 @@ impl EntryPosition<'_> {
     pub fn get_entry(self) -> EntryId {
         self.source.get_entry(self.ordinal)
     }
+
+    /// Returns false if the payload has changed in its file.
+    #[inline]
+    pub(crate) fn is_intact(self) -> bool {
+        (self.source.get_uncopied_segment()).is_none_or(|segment| {
+            segment
+                .get_verified_payload(self.ordinal, VerifiedPart::Content)
+                .is_some()
+        })
+    }
 }
 
 impl StoredSource {
+    /// Returns the segment if its bytes are those of a file on the disk.
+    #[inline]
+    fn get_uncopied_segment(&self) -> Option<&StoredSegment> {
+        match self {
+            Self::Segment(segment) if !segment.copy_state.is_copied() => Some(segment),
+            _ => None,
+        }
+    }
+
+    /// Returns false if the entry with `version`, which this source has had, has changed in its file.
+    #[inline]
+    pub fn has_intact_payload(&self, version: Version) -> bool {
+        self.get_uncopied_segment().is_none()
+            || self
+                .find_verified_payload(version, VerifiedPart::Content)
+                .is_some()
+    }
+
     #[inline]
     pub fn get_entry_count(&self) -> u32 {
         match self {
@@ -224,6 +252,13 @@ impl StoredSources {
     pub fn find_payload(&self, version: Version) -> Option<&[u8]> {
         let source = self.find_source(version)?;
         source.search_bucket(source.read_bucket(version), version)
+    }
+
+    /// See [`StoredSource::has_intact_payload`].
+    #[inline]
+    pub fn has_intact_payload(&self, version: Version) -> bool {
+        self.find_source(version)
+            .is_some_and(|source| source.has_intact_payload(version))
     }
 
     /// Like [`Self::find_payload`], but verifies and decodes the payload. A corrupt one is `None`.

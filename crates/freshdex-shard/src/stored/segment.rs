@@ -12,6 +12,7 @@ use freshdex_core::{EntryId, Error, Result, RowId, Version};
 
 use super::checksum::{VerifiedPart, compute_checksum};
 use super::{MAX_SPECULATIVE_READ_BYTES, SymbolTable};
+use crate::CopyState;
 use crate::file_store::FileTrailer;
 use crate::layout::{FamilyId, ROWS_FAMILY};
 use crate::memory::prefetch_line;
@@ -37,7 +38,7 @@ const VERSION_COLUMN: usize = 1;
 /// The payload's end offset minus that of payloads of the mean length. It has no bytes if all lengths are equal.
 const OFFSET_COLUMN: usize = 2;
 const CHECKSUM_COLUMN: usize = 3;
-/// The checksum of every row record. Those are only read right after their whole file has been verified.
+/// The checksum of every row record. Their readers verify the whole file.
 const NO_CHECKSUM: u32 = u32::MAX;
 
 enum Checksums {
@@ -65,6 +66,7 @@ pub struct StoredSegment {
     bucket_shift: u32,
     mean_payload_bytes: i64,
     size_bytes: u64,
+    pub copy_state: CopyState,
 }
 
 impl StoredSegment {
@@ -110,6 +112,7 @@ impl StoredSegment {
             bucket_shift,
             mean_payload_bytes,
             size_bytes,
+            copy_state: CopyState::default(),
         };
         (bucket_shift < Version::BITS).then_some(segment)
     }

@@ -1,5 +1,7 @@
 //! Lost objects, wrong 404s and altered bytes cost time, and never a row.
 
+mod altered_cache;
+
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -24,6 +26,8 @@ use crate::fixture::*;
 
 const DOCUMENT_COUNT: usize = 100;
 const NODE_FLAGS: [&str; 2] = ["--flush-interval=1h", "--query-timeout=2s"];
+/// The node reads its files from the disk, and not from copies in memory.
+const PAGING_NODE_FLAGS: [&str; 3] = [NODE_FLAGS[0], NODE_FLAGS[1], "--memory-mib=1"];
 
 /// Starts node 0 behind a proxy. `intercept` may change a request's body, or return the code of a 404.
 async fn start_proxied_node(
@@ -292,7 +296,7 @@ fn flip_cached_bit(cluster_directory: &std::path::Path) -> Result<()> {
 
 #[tokio::test]
 async fn bit_that_flips_in_the_cache_does_not_reach_the_store() -> Result<()> {
-    let (_directory, options) = create_options(1, &NODE_FLAGS)?;
+    let (_directory, options) = create_options(1, &PAGING_NODE_FLAGS)?;
     let cluster_directory = options.directory.clone();
     let mut cluster = Cluster::start(options).await?;
     let client = &cluster.get_clients()[0].clone();
@@ -320,7 +324,7 @@ async fn bit_that_flips_in_the_cache_does_not_reach_the_store() -> Result<()> {
 
 #[tokio::test]
 async fn patch_does_not_copy_a_bit_that_flips_in_the_cache() -> Result<()> {
-    let (_directory, options) = create_options(1, &NODE_FLAGS)?;
+    let (_directory, options) = create_options(1, &PAGING_NODE_FLAGS)?;
     let cluster_directory = options.directory.clone();
     let cluster = Cluster::start(options).await?;
     let client = &cluster.get_clients()[0].clone();

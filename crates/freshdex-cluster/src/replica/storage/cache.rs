@@ -3,18 +3,20 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Read, Write};
-use std::os::unix::fs::MetadataExt;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use freshdex_shard::{FileReference, FileStore, MemoryFileStore, PageCache};
+use freshdex_shard::{CopyState, FileReference, FileStore, MemoryFileStore, PageCache};
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 
+use super::copies::FileCopies;
 use super::deletion::DeletionQueue;
-use super::mapping::FileMappings;
+use super::mapping::{FileMapping, FileMappings};
 use super::memory::start_page_cache;
 
 use crate::catalog::NodeId;
@@ -73,6 +75,13 @@ pub trait CacheDirectory: FileStore {
     fn list_cached_files(&self) -> Vec<String>;
     fn remove_cached_file(&self, name: &str);
 
+    /// Returns `range` of the file `name` as the disk has it. Fails if the file is shorter.
+    fn read_range(&self, name: &str, range: Range<usize>) -> io::Result<Bytes> {
+        let content = self.open_file(name)?;
+        let part = content.get(range).ok_or(io::ErrorKind::UnexpectedEof)?;
+        Ok(content.slice_ref(part))
+    }
+
     /// Returns whether the cached copy of `file` has its size and checksum.
     fn has_intact_file(&self, file: &FileReference) -> io::Result<bool> {
         Ok(file.verify_content(&self.open_file(&file.name)?).is_ok())
@@ -94,6 +103,7 @@ pub struct DiskCache {
     _lock: File,
     page_cache: Arc<PageCache>,
     mappings: Arc<FileMappings>,
+    copies: Arc<FileCopies>,
     deletions: Arc<DeletionQueue>,
     errors: ErrorCounter,
 }
@@ -120,8 +130,10 @@ impl DiskCache {
                 fs::remove_file(shard_directory.join(name))?;
             }
         }
+        let copies = Arc::default();
         Ok(Self {
-            page_cache: start_page_cache(&root, memory_limit_bytes)?,
+            page_cache: start_page_cache(&root, memory_limit_bytes, &copies)?,
+            copies,
             root,
             _lock: lock,
             mappings: Arc::default(),
@@ -201,6 +213,7 @@ impl Cache for DiskCache {
             path: self.root.join(name),
             page_cache: self.page_cache.clone(),
             mappings: self.mappings.clone(),
+            copies: self.copies.clone(),
             deletions: self.deletions.clone(),
             errors: self.errors.clone(),
         }))
@@ -251,6 +264,7 @@ struct DiskDirectory {
     path: PathBuf,
     page_cache: Arc<PageCache>,
     mappings: Arc<FileMappings>,
+    copies: Arc<FileCopies>,
     deletions: Arc<DeletionQueue>,
     errors: ErrorCounter,
 }
@@ -280,6 +294,7 @@ impl FileStore for DiskDirectory {
 
     fn open_file(&self, name: &str) -> io::Result<Bytes> {
         self.map_file(name, memmap2::MmapOptions::new().populate())
+            .map(FileMapping::into_bytes)
     }
 
     fn get_page_cache(&self) -> Option<&PageCache> {
@@ -288,6 +303,14 @@ impl FileStore for DiskDirectory {
 
     fn open_file_on_demand(&self, name: &str) -> io::Result<Bytes> {
         self.map_file(name, &memmap2::MmapOptions::new())
+            .map(FileMapping::into_bytes)
+    }
+
+    fn open_queried_file(&self, file: &FileReference) -> io::Result<(Bytes, CopyState)> {
+        let mapping = self.map_file(&file.name, &memmap2::MmapOptions::new())?;
+        self.copies.add_file(&mapping, file)?;
+        let copy_state = mapping.copy_state.clone();
+        Ok((mapping.into_bytes(), copy_state))
     }
 
     fn get_free_bytes(&self) -> u64 {
@@ -296,13 +319,20 @@ impl FileStore for DiskDirectory {
 }
 
 impl DiskDirectory {
-    fn map_file(&self, name: &str, options: &memmap2::MmapOptions) -> io::Result<Bytes> {
+    fn map_file(&self, name: &str, options: &memmap2::MmapOptions) -> io::Result<Arc<FileMapping>> {
         self.mappings
             .map_file(&self.deletions, &self.path.join(name), options)
     }
 }
 
 impl CacheDirectory for DiskDirectory {
+    fn read_range(&self, name: &str, range: Range<usize>) -> io::Result<Bytes> {
+        let (file, _guard) = self.deletions.open_file(&self.path.join(name))?;
+        let mut buffer = vec![0; range.len()];
+        file.read_exact_at(&mut buffer, range.start as u64)?;
+        Ok(buffer.into())
+    }
+
     /// Unlike page faults, sequential reads overlap with the disk, fill large folios, and mark no page as reused.
     fn has_intact_file(&self, reference: &FileReference) -> io::Result<bool> {
         const READ_BUFFER_BYTES: u64 = 256 << 10;

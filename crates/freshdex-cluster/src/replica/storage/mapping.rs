@@ -2,13 +2,16 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::ops::Deref;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use super::copyable_mapping::CopyableMapping;
 use super::deletion::{ContentGuard, DeletionQueue};
 
 /// One mapping of each mapped file, by inode number. The number is not reused while the mapping exists.
@@ -21,17 +24,20 @@ impl FileMappings {
         deletions: &DeletionQueue,
         path: &Path,
         options: &memmap2::MmapOptions,
-    ) -> io::Result<Bytes> {
+    ) -> io::Result<Arc<FileMapping>> {
         let (file, guard) = deletions.open_file(path)?;
         let metadata = file.metadata()?;
         let existing = self.0.lock().get(&metadata.ino()).and_then(Weak::upgrade);
         if let Some(mapping) = existing.filter(|_| metadata.nlink() > 1) {
-            return Ok(Bytes::from_owner(MappedBytes(mapping)));
+            return Ok(mapping);
         }
         // SAFETY: a file gets its name only when it is complete, and is never written afterward. `guard` prevents its
         // truncation, the cache's lock keeps other nodes out, and a mapping outlives the file's name.
         let memory = unsafe { options.map(&file)? };
-        let mapping = Arc::new(FileMapping(Some((memory, guard))));
+        let mapping = Arc::new(FileMapping {
+            content: Some((CopyableMapping::new(memory), guard)),
+            is_tracked: AtomicBool::new(false),
+        });
         let mut mappings = self.0.lock();
         if mappings.len() == mappings.capacity() {
             mappings.retain(|_, mapping| mapping.strong_count() > 0);
@@ -40,7 +46,7 @@ impl FileMappings {
         if entry.strong_count() == 0 {
             *entry = Arc::downgrade(&mapping);
         }
-        Ok(Bytes::from_owner(MappedBytes(mapping)))
+        Ok(mapping)
     }
 }
 
@@ -48,22 +54,43 @@ struct MappedBytes(Arc<FileMapping>);
 
 impl AsRef<[u8]> for MappedBytes {
     fn as_ref(&self) -> &[u8] {
-        let FileMapping(content) = &*self.0;
-        content.as_ref().map_or(&[], |(mapping, _)| mapping)
+        &self.0.memory
     }
 }
 
 /// Unmaps on a thread of its own. Unmapping a large deleted file frees its pages, which takes up to hundreds of
 /// milliseconds, and the last reference is dropped by the apply loop or by a query.
-struct FileMapping(Option<(memmap2::Mmap, ContentGuard)>);
+pub(super) struct FileMapping {
+    content: Option<(CopyableMapping, ContentGuard)>,
+    /// `FileCopies` has it.
+    pub is_tracked: AtomicBool,
+}
+
+impl FileMapping {
+    pub(super) fn into_bytes(self: Arc<Self>) -> Bytes {
+        Bytes::from_owner(MappedBytes(self))
+    }
+}
+
+impl Deref for FileMapping {
+    type Target = CopyableMapping;
+
+    fn deref(&self) -> &CopyableMapping {
+        &self
+            .content
+            .as_ref()
+            .expect("only drop takes the content")
+            .0
+    }
+}
 
 impl Drop for FileMapping {
     fn drop(&mut self) {
         const MAX_INLINE_UNMAP_BYTES: usize = 1 << 20;
         if let Some(mapping) = self
-            .0
+            .content
             .take()
-            .filter(|(mapping, _)| mapping.len() > MAX_INLINE_UNMAP_BYTES)
+            .filter(|(mapping, _)| mapping.memory.len() > MAX_INLINE_UNMAP_BYTES)
         {
             // If no thread can start, the closure is dropped, which unmaps here.
             _ = std::thread::Builder::new()

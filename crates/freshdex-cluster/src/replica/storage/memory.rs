@@ -1,10 +1,12 @@
 //! Measures how much memory the kernel can use for this node's table files, and passes that to the [`PageCache`].
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::{fs, io, thread};
 
 use freshdex_shard::{PAGE_CACHE_TICK_INTERVAL, PageCache};
+
+use super::copies::FileCopies;
 
 const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 
@@ -35,30 +37,50 @@ const CGROUP_VERSIONS: [CgroupVersion; 2] = [
 
 /// Returns the page cache for the files in `directory`, which a thread adapts to the free memory until it is dropped.
 /// With `limit_bytes`, the process's heap and its resident regions together also stay below that.
+/// The thread limits `copies` too.
+pub(super) fn start_page_cache(
+    directory: &Path,
+    limit_bytes: Option<u64>,
+    copies: &Arc<FileCopies>,
+) -> io::Result<Arc<PageCache>> {
+    let is_tmpfs = rustix::fs::statfs(directory)?.f_type == TMPFS_MAGIC;
+    let page_cache = Arc::new(PageCache::new(u64::MAX));
+    let limited_copies = copies.clone();
+    let run_tick = move |page_cache: &PageCache| {
+        let capacity_bytes = measure_capacity(Path::new("/"), limit_bytes);
+        limited_copies.set_free_bytes(capacity_bytes);
+        page_cache.run_tick(if is_tmpfs { u64::MAX } else { capacity_bytes });
+    };
+    run_tick(&page_cache);
+    start_ticks("paging", Arc::downgrade(&page_cache), run_tick)?;
+    start_ticks(
+        "file-copy",
+        Arc::downgrade(copies),
+        FileCopies::copy_remaining_files,
+    )?;
+    Ok(page_cache)
+}
+
+/// Starts a thread that calls `run_tick` periodically until `target` is dropped.
 #[expect(
     clippy::disallowed_methods,
     reason = "the simulation has no disk cache"
 )]
-pub(super) fn start_page_cache(
-    directory: &Path,
-    limit_bytes: Option<u64>,
-) -> io::Result<Arc<PageCache>> {
-    if rustix::fs::statfs(directory)?.f_type == TMPFS_MAGIC {
-        return Ok(Arc::new(PageCache::new(u64::MAX)));
-    }
-    let measure_capacity = move || measure_capacity(Path::new("/"), limit_bytes);
-    let page_cache = Arc::new(PageCache::new(measure_capacity()));
-    let weak_cache = Arc::downgrade(&page_cache);
+fn start_ticks<T: Send + Sync + 'static>(
+    thread_name: &str,
+    target: Weak<T>,
+    run_tick: impl Fn(&T) + Send + 'static,
+) -> io::Result<()> {
     let run_thread = move || {
-        while let Some(page_cache) = weak_cache.upgrade() {
-            page_cache.run_tick(measure_capacity());
+        while let Some(target) = target.upgrade() {
+            run_tick(&target);
             thread::sleep(PAGE_CACHE_TICK_INTERVAL);
         }
     };
     thread::Builder::new()
-        .name("paging".into())
-        .spawn(run_thread)?;
-    Ok(page_cache)
+        .name(thread_name.into())
+        .spawn(run_thread)
+        .map(drop)
 }
 
 /// Returns the lowest capacity that the machine, any enclosing cgroup and `limit_bytes` allow. `root` holds `proc` and `sys`.

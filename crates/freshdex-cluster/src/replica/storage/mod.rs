@@ -2,6 +2,8 @@
 
 pub(crate) mod cache;
 mod collection;
+mod copies;
+mod copyable_mapping;
 mod deletion;
 pub(crate) mod files;
 mod inherited;

@@ -1,11 +1,14 @@
 //! Verifies the open files of a replica in the background.
 //!
-//! Patches and merges verify what they copy, but queries verify nothing. Scrubbing bounds how long they can read a file
-//! that has changed in the cache. See `journal/cache-corruption.md`.
+//! A search does not verify an index that is not copied into memory, and scrubbing bounds how long it can read one that
+//! has changed. Of a copied file, the scrubber reads the disk's version, which replaces the copy when memory is short.
+//! See `journal/cache-corruption.md`.
 
+use std::io::ErrorKind;
 use std::sync::Weak;
 use std::time::Duration;
 
+use bytes::Bytes;
 use freshdex_core::Result;
 use freshdex_runtime::Pool;
 use freshdex_shard::FileReference;
@@ -49,8 +52,18 @@ async fn scrub_file(
         let storage = storage.clone();
         let name = file.name.clone();
         let extend_checksum = move || {
-            let content = storage.upgrade()?.shard.find_queried_file(&name)?;
-            Some(content.extend_checksum(checksum, range))
+            let storage = storage.upgrade()?;
+            let content = storage.shard.find_queried_file(&name)?;
+            if !content.copy_state.is_copied() {
+                return Some(content.extend_checksum(checksum, range));
+            }
+            let bytes = match storage.files.cache.read_range(&name, range) {
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => Bytes::new(),
+                result => result.ok()?,
+            };
+            let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
+            hasher.update(&bytes);
+            Some(hasher.finalize())
         };
         let _guard = host.scrub_lock.lock().await;
         match host.runtime.run_job(Pool::Flush, extend_checksum).await {
@@ -59,5 +72,16 @@ async fn scrub_file(
         }
         host.runtime.sleep(delay.max(MIN_STEP_DELAY)).await;
     }
-    file.verify_checksum(file.size_bytes, checksum)
+    let result = file.verify_checksum(file.size_bytes, checksum);
+    // Pinned snapshots keep the file after the replica has been opened again.
+    if let Err(error) = &result
+        && let Some(storage) = storage.upgrade()
+        && storage
+            .shard
+            .find_queried_file(&file.name)
+            .is_none_or(|content| !content.copy_state.is_copied())
+    {
+        storage.shard.corruption.record_corruption(error.clone());
+    }
+    result
 }
