@@ -37,6 +37,10 @@ pub(crate) struct LeaseRecord {
     pub is_released: bool,
     /// The node count that defines a quorum. It includes nodes that were recently lost.
     pub cluster_size: usize,
+    /// The names of the nodes that have left, each with the milliseconds for which it still holds the cluster version.
+    /// `None` while they are unknown, because an earlier release has written a record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub departures: Option<BTreeMap<String, u64>>,
     pub state: StateReference,
 }
 
@@ -116,6 +120,12 @@ pub(super) struct StoredState {
     draining: BTreeSet<NodeId>,
     merges_paused: bool,
     placements: BTreeMap<IndexId, BTreeMap<ShardId, StoredPlacement>>,
+}
+
+impl StoredState {
+    pub(super) fn into_member_names(self) -> impl Iterator<Item = String> {
+        self.members.into_iter().map(|member| member.name)
+    }
 }
 
 impl Record for StoredState {
@@ -364,6 +374,7 @@ impl LeaseRecordV1 {
             clock_limit_micros: self.clock_limit_micros,
             is_released: self.is_released,
             cluster_size: 1,
+            departures: None,
             state: StateReference {
                 incarnation: 0,
                 cluster_version: 2,

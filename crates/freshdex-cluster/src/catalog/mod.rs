@@ -11,7 +11,7 @@ pub(crate) use self::format::{LeaseRecord, StateReference, StoredNode};
 pub use self::identity::ClusterIdentity;
 pub(crate) use self::persistence::{
     DurableState, LEASE_PATH, LoadError, NamedState, check_cluster_version, collect_state_objects,
-    get_cluster_directory, load_state, replace_record,
+    get_cluster_directory, list_stored_member_names, load_state, replace_record,
 };
 pub(crate) use self::progress::{IndexPublication, Watermark};
 pub(crate) use self::split::{Split, SplitPhase};

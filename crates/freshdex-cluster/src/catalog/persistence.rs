@@ -6,6 +6,7 @@
 //! 3. Apart from the record, every path that a cluster writes or deletes contains its incarnation or an index id
 //!    derived from it. A node that outlives its cluster therefore cannot harm another one in the same prefix.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use freshdex_runtime::Runtime;
 use freshdex_wal::envelope::Record;
 use freshdex_wal::store::PutOutcome;
 use freshdex_wal::{Store, Versioned};
+use futures::StreamExt;
 
 use super::format::{
     LeaseRecord, LeaseRecordV1, ObjectId, StateReference, StoredCatalog, StoredState,
@@ -385,6 +387,24 @@ pub(crate) async fn collect_state_objects(
         });
     write_objects(store, &current.state, state_path, catalog_path).await;
     store.delete_objects(&garbage_paths).await;
+}
+
+/// Returns the names of the members of every state that has not been deleted.
+pub(crate) async fn list_stored_member_names(store: &Store, incarnation: u32) -> BTreeSet<String> {
+    const CONCURRENT_READ_COUNT: usize = 4;
+    let objects = store
+        .list_objects(&get_cluster_directory(incarnation, STATES_DIRECTORY))
+        .await;
+    let mut reads = futures::stream::iter(objects)
+        .map(|(path, _)| async move { store.get_record::<StoredState>(&path).await })
+        .buffered(CONCURRENT_READ_COUNT);
+    let mut names = BTreeSet::new();
+    while let Some(result) = reads.next().await {
+        if let Ok(Some(state)) = result {
+            names.extend(state.value.into_member_names());
+        }
+    }
+    names
 }
 
 fn parse_sequence(path: &str) -> Option<u64> {

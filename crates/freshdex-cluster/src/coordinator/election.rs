@@ -402,6 +402,8 @@ impl Candidate {
             clock_limit_micros: start_micros + MIN_CLOCK_LEAD.as_micros() as u64,
             is_released: false,
             cluster_size,
+            departures: previous_record
+                .map_or(Some(BTreeMap::new()), |record| record.departures.clone()),
             state: previous_record.map_or_else(
                 || StateReference::for_new_cluster(&context.runtime),
                 |record| record.state,

@@ -23,7 +23,7 @@ const RESTART_TIMEOUT: Duration = TIMINGS.restart_timeout;
 const ELECTION_GRACE_PERIOD: Duration = Duration::from_millis(80);
 
 /// Lost nodes count toward the cluster size for this long, so that successive losses do not make a minority a quorum.
-const CLUSTER_SIZE_RETENTION: Duration = Duration::from_secs(600);
+pub(super) const CLUSTER_SIZE_RETENTION: Duration = Duration::from_secs(600);
 
 pub(super) struct Membership {
     /// The node count that defines a quorum.

@@ -6,6 +6,7 @@ mod candidacy;
 mod catalog_changes;
 mod collector;
 mod confirmation;
+mod departures;
 mod election;
 mod health;
 pub(crate) mod heartbeat;
@@ -21,6 +22,7 @@ mod publisher;
 mod registry;
 mod renewal;
 mod replica_limit;
+mod resignation;
 mod results;
 mod schedule;
 mod split;
@@ -36,7 +38,7 @@ use std::time::Duration;
 
 use freshdex_core::Timestamp;
 use freshdex_core::service::IndexId;
-use freshdex_runtime::{TaskHandle, Time};
+use freshdex_runtime::Time;
 
 use self::administration::DeferredReply;
 use self::collector::Collector;
@@ -45,7 +47,6 @@ pub(crate) use self::election::Candidate;
 use self::election::Election;
 use self::health::{HealthModel, Severity};
 pub(crate) use self::host::{CoordinatorEvent, CoordinatorHost};
-use self::lease::is_quorum;
 use self::losses::Losses;
 use self::membership::Membership;
 use self::message::ViewRequest;
@@ -146,7 +147,14 @@ impl Coordinator {
         }
         Self {
             collector: Collector::new(context.now, &durable),
-            renewal: LeaseRenewal::new(host.clone(), context, durable, send_time, supporters),
+            renewal: LeaseRenewal::new(
+                host.clone(),
+                context,
+                durable,
+                send_time,
+                supporters,
+                membership.get_losses(),
+            ),
             host,
             term_start,
             resignation_allowed_time: context.now
@@ -183,67 +191,6 @@ impl Coordinator {
             split_timers: SplitTimers::new(),
             state,
         }
-    }
-
-    fn has_quorum(&self, context: &Context) -> bool {
-        is_quorum(
-            self.renewal.list_supporters(context),
-            &self.state,
-            self.membership.get_cluster_size(),
-            self.membership.accepts_tie(context.now),
-        )
-    }
-
-    /// Returns whether a member reports, does not drain, and has a severity below `severity_limit`.
-    fn has_successor(&self, now: Time, severity_limit: Severity) -> bool {
-        self.state.members.keys().any(|node_id| {
-            self.membership.is_reporting(now, *node_id)
-                && !self.state.draining.contains(node_id)
-                && self.health.get_summary().get_severity(*node_id) < severity_limit
-        })
-    }
-
-    /// Returns whether this node may describe the cluster.
-    fn is_authoritative(&self, context: &Context) -> bool {
-        context.lease_now < self.renewal.get_lease_end(context) && self.has_quorum(context)
-    }
-
-    fn find_resignation_reason(&self, context: &Context) -> Option<&'static str> {
-        let state = &context.state;
-        // Shards move first: a new coordinator serves no read timestamp while a shard is between owners.
-        if state.draining.contains(&context.node_id)
-            && context.now >= self.drain_resignation_time
-            && self.has_successor(context.now, Severity::WithoutStore)
-            && !state
-                .list_placements()
-                .any(|(_, placement)| placement.has_replica(context.node_id))
-        {
-            return Some("the node has drained");
-        }
-        // An unhealthy node does not wait for that, because its takeovers and all searches are slow until it resigns.
-        // Its successor continues from the published diagnoses.
-        if context.now >= self.resignation_allowed_time
-            && self
-                .publisher
-                .get_published_health()
-                .is_unhealthy(context.node_id)
-            && self.has_successor(context.now, Severity::Degraded)
-        {
-            return Some("the node is unhealthy");
-        }
-        self.renewal
-            .find_resignation_reason(context, self.has_quorum(context))
-    }
-
-    fn release_lease(self, context: &Context) -> TaskHandle {
-        // A successor repeats the pending changes sooner than an unhealthy node would store them.
-        let state = if self.health.get_summary().is_unhealthy(context.node_id) {
-            ClusterState::clone(&self.renewal.get_durable().state)
-        } else {
-            self.state
-        };
-        self.renewal
-            .release_lease(state, self.membership.get_cluster_size())
     }
 
     /// Lets a process that is not a member join before the first placement, so that it keeps its predecessor's shards.
@@ -436,7 +383,9 @@ impl Coordinator {
         if membership.get_cluster_size() > previous_cluster_size {
             self.renewal.restart_quorum_timeout(now);
         }
-        membership.raise_cluster_version(now, &mut self.state);
+        if !self.renewal.has_departures() {
+            membership.raise_cluster_version(now, &mut self.state);
+        }
         let members = || self.state.members.keys().copied();
         let input = PlacementInput {
             recent_loss_count: membership

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use freshdex_runtime::{Executor, TaskHandle, Time};
 
+use super::departures::Departures;
 use super::lease::{LEASE_DURATION, LeaseHolder, LeaseParameters, create_unique_time};
+use super::losses::Losses;
 use super::message::{Grant, LeaseHeartbeat};
 use super::store_task::StoreTask;
 use super::{CoordinationMessage, CoordinatorHost};
@@ -32,6 +34,7 @@ pub(super) struct LeaseRenewal {
     host: Arc<CoordinatorHost>,
     holder: LeaseHolder,
     durable: DurableState,
+    departures: Departures,
     /// A state's objects are uploaded beside the renewals, so that they do not delay one.
     upload: Option<StoreTask<NamedState>>,
     uploaded: Option<NamedState>,
@@ -63,9 +66,11 @@ impl LeaseRenewal {
         durable: DurableState,
         claim_send_time: Time,
         supporters: Vec<NodeId>,
+        losses: &Losses,
     ) -> Self {
         let record = &durable.record.value;
         Self {
+            departures: Departures::new(&host, context, record, losses),
             host,
             holder: LeaseHolder::new(context.node_id, record.into(), claim_send_time),
             upload: None,
@@ -86,6 +91,12 @@ impl LeaseRenewal {
 
     pub(super) fn get_durable(&self) -> &DurableState {
         &self.durable
+    }
+
+    /// Returns whether a node that has left may still return.
+    pub(super) fn has_departures(&self) -> bool {
+        let departures = self.durable.record.value.departures.as_ref();
+        departures.is_none_or(|names| !names.is_empty())
     }
 
     /// Returns a time of the lease clock.
@@ -276,6 +287,9 @@ impl LeaseRenewal {
             grace_ms: parameters.grace.as_millis() as u64,
             clock_limit_micros: clock_limit_micros.max(previous.value.clock_limit_micros),
             cluster_size,
+            departures: self
+                .departures
+                .record_change(context.now, &self.durable.state, &state),
             state: reference,
             ..previous.value.clone()
         };
@@ -298,6 +312,7 @@ impl LeaseRenewal {
         let Self {
             host,
             mut durable,
+            mut departures,
             write,
             ..
         } = self;
@@ -313,6 +328,11 @@ impl LeaseRenewal {
             let mut record = LeaseRecord {
                 version: previous.value.version + 1,
                 is_released: true,
+                departures: departures.record_change(
+                    host.runtime.get_time(),
+                    &durable.state,
+                    &state,
+                ),
                 cluster_size,
                 ..previous.value.clone()
             };

@@ -1,8 +1,10 @@
 //! A rolling upgrade to the next cluster version, under load.
 
 use anyhow::{Context, Result, ensure};
+use freshdex_wal::envelope::{Format, HEADER_BYTES};
 use tokio::time::{sleep, timeout};
 
+use crate::cluster_state::{LEASE_PATH, decode_object};
 use crate::{Fixture, SECOND, Topology, run_directed};
 
 const TOPOLOGY: Topology = Topology {
@@ -63,6 +65,60 @@ fn rolling_upgrade_fails_no_request_and_can_be_reverted_until_the_last_node() {
             .await?
             .context("node 0 was killed")?;
         ensure!(error.message.contains("cluster version"), "{error}");
+        Ok(())
+    });
+}
+
+/// Seed 1 has the lease record of a release that lists no departures. In seed 2, the node never returns.
+#[test]
+fn cluster_version_waits_for_a_node_that_left_before_a_full_stop() {
+    run_directed(3, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let get_version_after = async |delay| {
+            sleep(delay).await;
+            anyhow::Ok(cluster.wait_until_green().await?.cluster_version)
+        };
+        let old_version = get_version_after(SECOND).await?;
+        for machine in [2, 1, 0] {
+            fixture.stop_node(machine, 10 * SECOND).await?;
+            sleep(2 * SECOND).await;
+        }
+        let mut record = decode_object(&cluster.store.list_objects()[LEASE_PATH]);
+        let fields = record.as_object_mut().context("the record is an object")?;
+        match fixture.seed {
+            1 => drop(fields.remove("departures")),
+            2 => drop(fields.insert("departures".into(), serde_json::json!({"2": 30_000}))),
+            _ => {}
+        }
+        let format = Format {
+            magic: *b"FDXC",
+            version: 2,
+        };
+        let content = [&[0; HEADER_BYTES], record.to_string().as_bytes()].concat();
+        cluster
+            .store
+            .replace_object(LEASE_PATH, format.finish_object(content));
+        for _ in 0..2 {
+            for machine in [0, 1] {
+                cluster.kill_node(machine);
+                cluster.set_upgraded(machine, true);
+                cluster.start_node(machine);
+            }
+            ensure!(
+                get_version_after(10 * SECOND).await? == old_version,
+                "the version rose without node 2"
+            );
+        }
+        let mut delay = 30 * SECOND;
+        cluster.set_upgraded(2, true);
+        if fixture.seed < 2 {
+            cluster.start_node(2);
+            delay = 2 * SECOND;
+        }
+        ensure!(
+            get_version_after(delay).await? == old_version + 1,
+            "the version did not rise within {delay:?}"
+        );
         Ok(())
     });
 }

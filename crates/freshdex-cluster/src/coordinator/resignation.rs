@@ -1,0 +1,72 @@
+//! When a coordinator has a quorum, and when and how it gives up its lease.
+
+use freshdex_runtime::{TaskHandle, Time};
+
+use super::Coordinator;
+use super::health::Severity;
+use super::lease::is_quorum;
+use crate::catalog::ClusterState;
+use crate::rpc::Context;
+
+impl Coordinator {
+    pub(super) fn has_quorum(&self, context: &Context) -> bool {
+        is_quorum(
+            self.renewal.list_supporters(context),
+            &self.state,
+            self.membership.get_cluster_size(),
+            self.membership.accepts_tie(context.now),
+        )
+    }
+
+    /// Returns whether a member reports, does not drain, and has a severity below `severity_limit`.
+    fn has_successor(&self, now: Time, severity_limit: Severity) -> bool {
+        self.state.members.keys().any(|node_id| {
+            self.membership.is_reporting(now, *node_id)
+                && !self.state.draining.contains(node_id)
+                && self.health.get_summary().get_severity(*node_id) < severity_limit
+        })
+    }
+
+    /// Returns whether this node may describe the cluster.
+    pub(super) fn is_authoritative(&self, context: &Context) -> bool {
+        context.lease_now < self.renewal.get_lease_end(context) && self.has_quorum(context)
+    }
+
+    pub(super) fn find_resignation_reason(&self, context: &Context) -> Option<&'static str> {
+        let state = &context.state;
+        // Shards move first: a new coordinator serves no read timestamp while a shard is between owners.
+        if state.draining.contains(&context.node_id)
+            && context.now >= self.drain_resignation_time
+            && self.has_successor(context.now, Severity::WithoutStore)
+            && !state
+                .list_placements()
+                .any(|(_, placement)| placement.has_replica(context.node_id))
+        {
+            return Some("the node has drained");
+        }
+        // An unhealthy node does not wait for that, because its takeovers and all searches are slow until it resigns.
+        // Its successor continues from the published diagnoses.
+        if context.now >= self.resignation_allowed_time
+            && self
+                .publisher
+                .get_published_health()
+                .is_unhealthy(context.node_id)
+            && self.has_successor(context.now, Severity::Degraded)
+        {
+            return Some("the node is unhealthy");
+        }
+        self.renewal
+            .find_resignation_reason(context, self.has_quorum(context))
+    }
+
+    pub(super) fn release_lease(self, context: &Context) -> TaskHandle {
+        // A successor repeats the pending changes sooner than an unhealthy node would store them.
+        let state = if self.health.get_summary().is_unhealthy(context.node_id) {
+            ClusterState::clone(&self.renewal.get_durable().state)
+        } else {
+            self.state
+        };
+        self.renewal
+            .release_lease(state, self.membership.get_cluster_size())
+    }
+}
