@@ -238,11 +238,15 @@ impl ShardParticipant {
         let is_named = |participant: &Participant| {
             (participant.shard_id, participant.epoch) == (self.key.shard_id, self.epoch)
         };
+        // The clients of a gateway that was removed after it sent the prepare have probably written newer values elsewhere.
+        let max_age = context
+            .get_membership_duration(batch.id.gateway)
+            .clamp(TIMINGS.member_timeout, MAX_PREPARE_AGE);
         if self.watermark.is_none()
             || self.has_final_freeze
             || !batch.participants.iter().any(is_named)
             || self.refusals.contains_key(&batch.id)
-            || prepare_timestamp.duration_since(not_before) > MAX_PREPARE_AGE
+            || prepare_timestamp.duration_since(not_before) > max_age
         {
             return false;
         }

@@ -29,6 +29,14 @@ const OBSERVER_COUNT: usize = 3;
 /// Passes a module's events to the control loop, from any thread.
 pub(crate) type EventSink<T> = Box<dyn Fn(T) + Send + Sync>;
 
+/// The start of a process's current membership, as this node has seen it.
+#[derive(Clone, Copy)]
+struct Join {
+    /// Of the last state without the process.
+    absence_revision: u64,
+    time: Time,
+}
+
 pub(crate) struct Context {
     pub endpoint: Arc<Endpoint>,
     pub config: Arc<NodeConfig>,
@@ -39,8 +47,7 @@ pub(crate) struct Context {
     /// The same moment on the lease clock.
     pub lease_now: Time,
     pub state: Arc<ClusterState>,
-    /// For each member, the revision of the last state without it.
-    absence_revisions: BTreeMap<NodeId, u64>,
+    joins: BTreeMap<NodeId, Join>,
     pub publications: BTreeMap<IndexId, IndexPublication>,
     /// As last published by a coordinator.
     pub unhealthy_nodes: BTreeSet<NodeId>,
@@ -77,7 +84,7 @@ impl Context {
             config,
             metrics,
             state: Arc::default(),
-            absence_revisions: BTreeMap::new(),
+            joins: BTreeMap::new(),
             publications: BTreeMap::new(),
             unhealthy_nodes: BTreeSet::new(),
             local_messages: VecDeque::new(),
@@ -255,23 +262,31 @@ impl Context {
             .network
             .set_members(&state.members.values().collect::<Vec<_>>());
         self.endpoint.state.store(state.clone());
-        self.absence_revisions
+        self.joins
             .retain(|node_id, _| state.members.contains_key(node_id));
-        let joined_ids = state
-            .members
-            .keys()
-            .filter(|node_id| !self.state.members.contains_key(node_id));
-        self.absence_revisions
-            .extend(joined_ids.map(|node_id| (*node_id, self.state.revision)));
+        let join = Join {
+            absence_revision: self.state.revision,
+            time: self.now,
+        };
+        for node_id in state.members.keys() {
+            self.joins.entry(*node_id).or_insert(join);
+        }
         self.state = state;
     }
 
+    /// Returns how long the process has been a member without a break, or zero if it is none.
+    pub(crate) fn get_membership_duration(&self, node_id: NodeId) -> Duration {
+        self.joins
+            .get(&node_id)
+            .map_or(Duration::ZERO, |join| self.get_elapsed(join.time))
+    }
+
     pub(crate) fn list_members(&self) -> MemberList {
-        let absences = self.absence_revisions.iter();
+        let joins = self.joins.iter();
         MemberList {
             revision: self.state.revision,
-            absence_revisions: absences
-                .map(|(node_id, revision)| (node_id.0, *revision))
+            absence_revisions: joins
+                .map(|(node_id, join)| (node_id.0, join.absence_revision))
                 .collect(),
         }
     }

@@ -260,3 +260,29 @@ fn write_that_was_received_before_a_pause_is_refused_however_late_it_is_submitte
         Ok(())
     });
 }
+
+#[test]
+fn abandoned_write_whose_prepare_was_held_by_a_partition_is_not_applied() {
+    run_directed(8, TOPOLOGY, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        let gateway = fixture.choose_other_node();
+        let mut others = cluster.list_machines();
+        others.retain(|machine| *machine != gateway.process.machine);
+        cluster.network.add_partition(
+            &[gateway.process.machine],
+            &others,
+            LinkFault::Hold,
+            4 * SECOND,
+        );
+        let origin = WriteOrigin::default();
+        let write = send_delete(&gateway, fixture.workload.index.clone(), origin.clone());
+        sleep(2 * SECOND).await;
+        origin.is_disconnected.store(true, Relaxed);
+        let kind = write.await;
+        ensure!(
+            kind == Some(ErrorKind::Unavailable),
+            "the write ended with {kind:?}"
+        );
+        Ok(())
+    });
+}
