@@ -1,6 +1,6 @@
 //! Validates a JSON document or patch against a schema and encodes its members, in one pass.
 //!
-//! Invariant: [`extract_field_values`] accepts every member that [`read_versioned_document`] encodes.
+//! Invariant: [`crate::value::extract_field_values`] accepts every member that [`read_versioned_document`] encodes.
 //! A dotted key that addresses a mapped object (`"size.width"`) is stored in its nested form. Each field therefore
 //! has one location in the source, and a patch in either spelling replaces the old value.
 
@@ -15,7 +15,8 @@ use crate::json::{
 use crate::mapping::METADATA_FIELDS;
 use crate::operation::{MemberName, MembersEncoder, SemanticsVersion, SourceValue};
 use crate::schema::{FieldKind, MemberId};
-use crate::value::{create_dotted_key_error, extract_field_values};
+use crate::value::{create_dotted_key_error, extract_charged_values};
+use crate::value_budget::ValueBudget;
 use crate::{Error, ErrorKind, Result, Schema};
 
 /// The longest JSON text of one document or patch.
@@ -134,6 +135,7 @@ fn read_members(
             result => result,
         };
     let mut seen_members: SmallVec<[u64; 16]> = smallvec![0; schema.members.len().div_ceil(64)];
+    let mut budget = ValueBudget::new(semantics);
     let mut unmapped_names = SmallVec::<[Cow<'_, str>; 8]>::new();
     reader.read_object(|reader, name| {
         let Some(member_id) = schema.find_member(&name) else {
@@ -153,8 +155,14 @@ fn read_members(
         }
         *word |= bit;
         let push_value = |value: SourceValue<'_>| {
-            let has_unmapped_part =
-                extract_field_values(schema, member_id, value, semantics, |_, _| {})?;
+            let has_unmapped_part = extract_charged_values(
+                schema,
+                member_id,
+                value,
+                semantics,
+                &mut budget,
+                |_, _| {},
+            )?;
             if has_unmapped_part {
                 check_unmapped_values(&name, value)?;
             }

@@ -30,6 +30,7 @@ pub mod service;
 pub mod source_filter;
 pub mod timestamp;
 pub mod value;
+pub mod value_budget;
 
 pub use entry::{EntryId, RowId, Version};
 pub use error::{Error, ErrorKind, Result};

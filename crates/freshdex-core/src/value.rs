@@ -13,6 +13,7 @@ use crate::json::{JsonValue, decode_text, write_float, write_integer, write_stri
 use crate::number::{Decimal, parse_integer_through_float, round_half_up, truncate_float};
 use crate::operation::{SemanticsVersion, SourceValue};
 use crate::schema::{Field, FieldInput, FieldKind, MemberId, VectorSpace};
+use crate::value_budget::ValueBudget;
 use crate::{Error, ErrorKind, FieldId, Result, Schema};
 
 /// The longest indexed `keyword` value, as in Lucene.
@@ -69,6 +70,20 @@ pub fn extract_field_values<'a>(
     member_id: MemberId,
     value: SourceValue<'a>,
     semantics: SemanticsVersion,
+    sink: impl FnMut(FieldId, FieldValue<'a>),
+) -> Result<bool> {
+    let mut budget = ValueBudget::UNLIMITED;
+    extract_charged_values(schema, member_id, value, semantics, &mut budget, sink)
+}
+
+/// Like [`extract_field_values`], but fails before the values exceed `budget`.
+#[inline]
+pub fn extract_charged_values<'a>(
+    schema: &Schema,
+    member_id: MemberId,
+    value: SourceValue<'a>,
+    semantics: SemanticsVersion,
+    budget: &mut ValueBudget,
     mut sink: impl FnMut(FieldId, FieldValue<'a>),
 ) -> Result<bool> {
     let Some(member) = schema.members.get(usize::from(member_id)) else {
@@ -85,9 +100,17 @@ pub fn extract_field_values<'a>(
             0,
             &JsonValue::parse_text(json)?,
             semantics,
-            &mut sink,
+            &mut ValueSink {
+                budget,
+                push_value: &mut sink,
+            },
         );
     }
+    let size_bytes = match value {
+        SourceValue::String(text) => text.len(),
+        _ => 0,
+    };
+    budget.charge_value(size_bytes, member.inputs.len())?;
     for input in &member.inputs {
         if !input.path.is_empty() {
             return Err(create_object_error(&member.name));
@@ -146,7 +169,12 @@ pub fn extract_fitting_values(
         }
         visit_leaves(&root, &input.path, &mut |leaf| {
             let depth = input.path.len();
-            extract_json_values(schema, "", &[input], depth, leaf, semantics, &mut sink).ok();
+            let mut budget = ValueBudget::UNLIMITED;
+            let sink = &mut ValueSink {
+                budget: &mut budget,
+                push_value: &mut sink,
+            };
+            extract_json_values(schema, "", &[input], depth, leaf, semantics, sink).ok();
         });
     }
     Ok(values)
@@ -185,6 +213,11 @@ fn visit_leaves<'a>(value: &JsonValue<'a>, path: &[String], visit: &mut dyn FnMu
     }
 }
 
+struct ValueSink<'s, 'a> {
+    budget: &'s mut ValueBudget,
+    push_value: &'s mut dyn FnMut(FieldId, FieldValue<'a>),
+}
+
 /// Extracts from `value`, which is at the first `depth` keys of the path of each of `inputs`.
 fn extract_json_values<'a>(
     schema: &Schema,
@@ -193,7 +226,7 @@ fn extract_json_values<'a>(
     depth: usize,
     value: &JsonValue<'a>,
     semantics: SemanticsVersion,
-    sink: &mut dyn FnMut(FieldId, FieldValue<'a>),
+    sink: &mut ValueSink<'_, 'a>,
 ) -> Result<bool> {
     let Some(first_input) = inputs.first() else {
         return Ok(true);
@@ -202,8 +235,11 @@ fn extract_json_values<'a>(
     let text = match value {
         JsonValue::Null => {
             for input in inputs.iter().filter(|input| input.path.len() == depth) {
-                if let Some(value) = coerce_null_value(schema.get_field(input.field_id))? {
-                    sink(input.field_id, value);
+                let field = schema.get_field(input.field_id);
+                sink.budget
+                    .charge_value(field.null_value.as_ref().map_or(0, String::len), 1)?;
+                if let Some(value) = coerce_null_value(field)? {
+                    (sink.push_value)(input.field_id, value);
                 }
             }
             return Ok(false);
@@ -250,6 +286,7 @@ fn extract_json_values<'a>(
         JsonValue::Number(text) => Cow::Borrowed(*text),
         JsonValue::String(text) => text.clone(),
     };
+    sink.budget.charge_value(text.len(), inputs.len())?;
     for input in inputs {
         let field = schema.get_field(input.field_id);
         let field_value = match (value, field.kind) {
@@ -259,7 +296,7 @@ fn extract_json_values<'a>(
             _ => coerce_string(field, text.clone(), semantics)?,
         };
         if let Some(field_value) = field_value {
-            sink(input.field_id, field_value);
+            (sink.push_value)(input.field_id, field_value);
         }
     }
     Ok(false)

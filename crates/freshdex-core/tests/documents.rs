@@ -398,3 +398,26 @@ fn null_is_indexed_as_null_value_and_binary_is_only_stored() {
         "found [none]",
     );
 }
+
+#[test]
+fn document_whose_fields_multiply_its_size_is_refused() {
+    let names: Vec<_> = (0..100).map(|index| format!("copy{index}")).collect();
+    let mut properties: serde_json::Value = names
+        .iter()
+        .map(|name| (name, serde_json::json!({"type": "text"})))
+        .collect();
+    properties["copied"] = serde_json::json!({"type": "text", "copy_to": names});
+    properties["other"] = properties["copied"].clone();
+    properties["nullable"] =
+        serde_json::json!({"type": "keyword", "null_value": "n".repeat(30_000)});
+    let schema = parse_schema("false", &properties.to_string()).unwrap();
+    let text = "t".repeat(400_000);
+    assert!(encode_members(&schema, &format!(r#"{{"copied":"{text}"}}"#)).is_ok());
+    for document in [
+        format!(r#"{{"copied":[{}1]}}"#, "1,".repeat(100_000)),
+        format!(r#"{{"copied":"{text}","other":"{text}"}}"#),
+        format!(r#"{{"nullable":[{}null]}}"#, "null,".repeat(3000)),
+    ] {
+        assert_error(encode_members(&schema, &document).map(drop), "[copy_to]");
+    }
+}
