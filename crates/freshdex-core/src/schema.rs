@@ -320,6 +320,7 @@ pub enum FieldKind {
     Double,
     /// Indexed as the integer `round(value * scaling_factor)`.
     ScaledFloat {
+        #[serde(deserialize_with = "deserialize_exact_float")]
         scaling_factor: f64,
     },
     Boolean,
@@ -349,6 +350,15 @@ pub enum VectorSpace {
     L2,
     Cosine,
     InnerProduct,
+}
+
+/// `serde_json` can round a number of 17 digits to a neighbor of the nearest `f64`.
+fn deserialize_exact_float<'de, D: Deserializer<'de>>(deserializer: D) -> Result<f64, D::Error> {
+    if !deserializer.is_human_readable() {
+        return f64::deserialize(deserializer);
+    }
+    let number = Box::<serde_json::value::RawValue>::deserialize(deserializer)?;
+    number.get().parse().map_err(serde::de::Error::custom)
 }
 
 #[cfg(test)]

@@ -182,3 +182,75 @@ fn template_stores_the_field_types_that_cannot_be_searched() {
     );
     assert!(templates.list_matching("shop").is_empty());
 }
+
+fn detect_mapping(mappings: Value, value: Value) -> Value {
+    let definition = create_definition(json!({"mappings": mappings}));
+    let new_fields = detect_fields(&definition, json!({"field": value}));
+    serde_json::from_str(&new_fields.last().unwrap().mapping_json).unwrap()
+}
+
+#[test]
+fn text_with_surrounding_white_space_is_no_date() {
+    for text in ["42 ", "\t42", " 2026", "2026-01-02 "] {
+        assert_eq!(
+            detect_mapping(json!({}), json!(text))["type"],
+            "text",
+            "{text}"
+        );
+    }
+}
+
+#[test]
+fn date_template_keeps_its_own_format() {
+    let mapping = json!({"type": "date", "format": "yyyy/MM/dd"});
+    let mappings = json!({"dynamic_templates": [{"dates": {"match": "*", "mapping": mapping}}]});
+    assert_eq!(detect_mapping(mappings, json!("2026/01/02")), mapping);
+}
+
+#[test]
+fn new_integer_field_does_not_truncate_a_fraction_of_its_own_document() {
+    let mut schema = create_definition(json!({})).schema;
+    let document = JsonValue::parse_text(r#"{"offers":[{"price":10},{"price":9.99}]}"#).unwrap();
+    let error = schema
+        .add_fields_of(&document, &mut Vec::new())
+        .unwrap_err();
+    assert!(error.message.contains("different types"), "{error}");
+    assert_eq!(
+        detect_mapping(json!({}), json!([{"price": 10}, {"price": 9}]))["type"],
+        "long"
+    );
+}
+
+#[test]
+fn stored_definition_keeps_every_bit_of_a_scaling_factor() {
+    for divisor in 1..200 {
+        let mapping =
+            json!({"type": "scaled_float", "scaling_factor": 1000.0 / f64::from(divisor)});
+        let definition = create_definition(json!({"mappings": {"properties": {"price": mapping}}}));
+        let stored: IndexDefinition =
+            serde_json::from_str(&serde_json::to_string(&definition).unwrap()).unwrap();
+        assert_eq!(stored.schema.fields, definition.schema.fields);
+    }
+}
+
+#[test]
+fn strict_object_without_fields_of_format_version_1_still_takes_any_member() {
+    let properties = json!({"attributes": {"type": "object"}, "size": {"properties": {"width": {"type": "long"}}}});
+    let mut definition =
+        create_definition(json!({"mappings": {"dynamic": "strict", "properties": properties}}));
+    definition.schema.objects.clear();
+    let upgraded: IndexDefinition = serde_json::from_value(json!(definition)).unwrap();
+    let restored = parse_index_definition(
+        "shop",
+        format!(r#"{{"mappings":{}}}"#, upgraded.mappings_json).as_bytes(),
+    );
+    for mut schema in [upgraded.schema, restored.unwrap().schema] {
+        let mut is_accepted = |json| {
+            schema
+                .add_fields_of(&JsonValue::parse_text(json).unwrap(), &mut Vec::new())
+                .is_ok()
+        };
+        assert!(is_accepted(r#"{"attributes":{"color":"red"}}"#));
+        assert!(!is_accepted(r#"{"size":{"color":"red"}}"#));
+    }
+}

@@ -157,7 +157,9 @@ impl DynamicRules {
         })?;
         let default_type = JsonValue::String(detected_type.get_field_type().into());
         let field_type = mapping.get_or_insert_member("type", default_type);
-        if let (Some("date"), Some(format)) = (field_type.get_scalar_text(), date_format) {
+        if let (Some("date"), Some(format)) = (field_type.get_scalar_text(), date_format)
+            && mapping.find_member("format").is_none()
+        {
             mapping.get_or_insert_member("format", JsonValue::String(format.into()));
             let print_format = format.split("||").next().unwrap_or_default();
             mapping.get_or_insert_member("print_format", JsonValue::String(print_format.into()));
@@ -175,8 +177,12 @@ impl DynamicRules {
         Ok(is_vector.then_some(json))
     }
 
+    pub(super) fn is_fraction(&self, value: &JsonValue<'_>) -> bool {
+        self.detect_type(value).0 == DetectedType::Double
+    }
+
     fn detect_type(&self, value: &JsonValue<'_>) -> Detection<'_> {
-        let is_number = |text: &str| text.parse::<f64>().is_ok_and(f64::is_finite);
+        let is_number = |text: &str| text.trim_ascii().parse::<f64>().is_ok_and(f64::is_finite);
         let detected_type = match value {
             JsonValue::Boolean(_) => DetectedType::Boolean,
             JsonValue::Number(text) if text.contains(['.', 'e', 'E']) => DetectedType::Double,
@@ -184,7 +190,9 @@ impl DynamicRules {
             JsonValue::String(text) if is_number(text) && self.detects_numbers => text
                 .parse::<i64>()
                 .map_or(DetectedType::Double, |_| DetectedType::Long),
-            JsonValue::String(text) if is_number(text) || self.ignores_dates => {
+            JsonValue::String(text)
+                if is_number(text) || self.ignores_dates || text.trim() != text =>
+            {
                 DetectedType::String
             }
             JsonValue::String(text) => return self.detect_date(text),

@@ -1,6 +1,7 @@
 //! Finds the values of a document that its schema does not map, and applies `dynamic` to them.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +9,7 @@ use super::join_path;
 use super::properties::SchemaBuilder;
 use crate::json::JsonValue;
 use crate::operation::SourceValue;
-use crate::schema::Dynamic;
+use crate::schema::{Dynamic, FieldKind};
 use crate::value::{create_object_error, create_strict_error};
 use crate::{Error, ErrorKind, Result, Schema};
 
@@ -20,6 +21,20 @@ pub struct NewField {
 }
 
 impl Schema {
+    pub fn may_add_fields(&self) -> bool {
+        let modes = self.objects.values().filter_map(|object| object.dynamic);
+        (modes.chain([self.get_root_dynamic()]))
+            .any(|mode| matches!(mode, Dynamic::True | Dynamic::StrictAllowTemplates))
+    }
+
+    /// Returns whether a change has set `dynamic` for an object, whose rows may then have values that it would map.
+    pub fn has_changed_dynamic(&self) -> bool {
+        (self.changes.iter().flat_map(|change| &change.objects)).any(|(path, previous)| {
+            previous.and_then(|object| object.dynamic)
+                != self.objects.get(path).and_then(|object| object.dynamic)
+        })
+    }
+
     /// Maps the new fields of `document` as part of the current change, and appends them to `new_fields`.
     pub fn add_fields_of(
         &mut self,
@@ -29,6 +44,7 @@ impl Schema {
         let mut visitor = Visitor {
             schema: Cow::Owned(std::mem::take(self)),
             new_fields: Some(new_fields),
+            first_integers: BTreeMap::new(),
         };
         let result = visitor.visit_object("", visitor.schema.get_root_dynamic(), document);
         *self = visitor.schema.into_owned();
@@ -76,6 +92,7 @@ impl Schema {
         let mut visitor = Visitor {
             schema: Cow::Borrowed(self),
             new_fields: None,
+            first_integers: BTreeMap::new(),
         };
         visitor.visit_member("", self.get_root_dynamic(), name, &value)
     }
@@ -85,6 +102,8 @@ struct Visitor<'a> {
     schema: Cow<'a, Schema>,
     /// `None` if the first new field is an error.
     new_fields: Option<&'a mut Vec<NewField>>,
+    /// The JSON text of the value that has mapped each new integer field, by path.
+    first_integers: BTreeMap<String, String>,
 }
 
 impl Visitor<'_> {
@@ -122,6 +141,9 @@ impl Visitor<'_> {
             };
         }
         let path = join_path(parent_path, name);
+        if self.first_integers.contains_key(&path) {
+            self.check_later_values(&path, dynamic, value)?;
+        }
         if dynamic != Dynamic::False
             && !self.schema.objects.contains_key(&path)
             && self.schema.find_field(&path).is_none()
@@ -184,7 +206,40 @@ impl Visitor<'_> {
         };
         self.schema.to_mut().add_new_field(&field)?;
         new_fields.push(field);
+        if let Some(field_id) = self.schema.find_field(path)
+            && matches!(
+                self.schema.get_field(field_id).kind,
+                FieldKind::Integer | FieldKind::Long
+            )
+        {
+            self.first_integers
+                .insert(path.to_owned(), first_value.to_string());
+        }
         Ok(true)
+    }
+
+    /// Fails if a later object of an array has a fraction that would have given the new field `path` another type.
+    fn check_later_values(
+        &mut self,
+        path: &str,
+        dynamic: Dynamic,
+        value: &JsonValue<'_>,
+    ) -> Result<()> {
+        let rules = &self.schema.dynamic_rules;
+        let mut values = Vec::new();
+        collect_values(value, &mut values);
+        if let Some(fraction) = values.into_iter().find(|value| rules.is_fraction(value))
+            && let Some(json) = self.first_integers.remove(path)
+        {
+            let needs_template = dynamic == Dynamic::StrictAllowTemplates;
+            rules.choose_common_mapping(
+                path,
+                &JsonValue::parse_text(&json)?,
+                &[fraction],
+                needs_template,
+            )?;
+        }
+        Ok(())
     }
 }
 

@@ -20,9 +20,35 @@ pub(crate) fn complete_definition(definition: &mut IndexDefinition) -> Result<()
     };
     schema.objects.insert(String::new(), root);
     restore_children(schema, "", &mappings)?;
+    if root.dynamic == Some(Dynamic::Strict) {
+        relax_empty_objects(schema, &mut mappings);
+    }
     definition.mappings_json = mappings.to_string();
     schema.limits.field_count = schema.limits.field_count.max(schema.count_mappings());
     Ok(())
+}
+
+/// In that version, `dynamic: strict` did not apply within a top-level object without fields.
+fn relax_empty_objects(schema: &mut Schema, mappings: &mut JsonValue<'_>) {
+    let Some(properties) = mappings.find_member_mut("properties") else {
+        return;
+    };
+    for member in schema
+        .members
+        .iter()
+        .filter(|member| member.inputs.is_empty())
+    {
+        if let Some(object) = schema
+            .objects
+            .get_mut(&member.name)
+            .filter(|object| object.is_enabled)
+            && let Some(mapping) = properties.find_member_mut(&member.name)
+        {
+            object.dynamic = Some(Dynamic::False);
+            *mapping.get_or_insert_member("dynamic", JsonValue::Null) =
+                JsonValue::String("false".into());
+        }
+    }
 }
 
 fn restore_children(schema: &mut Schema, parent_path: &str, parent: &JsonValue<'_>) -> Result<()> {
