@@ -14,6 +14,7 @@ DETECTED_VALUES: list[Json] = [
     *["2026/01/02", "2026/01/02 03:04:05", "2026-13-01", "1234-5678", "2026-1-2"],
     *[[None, 1, 2.5], [[1.5], 2], ["a", 1], [1, "a"], [{"a": 1}, {"b": "x"}], [{"a": 1}, 2], 2**63],
     *[{"a": {"b": None}}, {"a.b": 1, "a": {"c": True}}],
+    *["42 ", " 1.5", "2026-01-02 ", [{"a": 10}, {"a": 9.99}]],
 ]
 
 
@@ -43,6 +44,10 @@ def list_detection_requests() -> Iterator[Request]:
     yield index_rows("first-value", [{"a": 1}, {"a": "x", "b": 1}, {"b": "x", "a": "2"}, {"a": {"c": 1}}, {"d.e": 1}])
     yield Request("POST", "/first-value/_update/0?refresh=true", {"doc": {"patched": 1.5, "d": {"f": "x"}}})
     yield Request("POST", "/first-value/_update/9?refresh=true", {"doc": {"a": 1}, "upsert": {"upserted": True}})
+    yield Request("POST", "/first-value/_update/11", {"doc": {"unwritten": 1}})
+    yield Request("POST", "/first-value/_update/12?refresh=true", {"doc": {"unwritten": 1}, "upsert": {"a": 1}})
+    script = "if (ctx._source.a > 1) ctx._source.unwritten = 1; ctx._source.rate = ctx._source.a == 1 ? 0.25 : 0"
+    yield Request("POST", "/first-value/_update/12?refresh=true", {"script": script, "upsert": {"rate": 0, "z": 1}})
     yield Request("PUT", "/first-value/_doc/10", {"d": 1})
     yield Request("GET", "/first-value/_mapping")
     yield search_rows("first-value", {"match": {"d.f": "x"}})
@@ -77,6 +82,7 @@ def list_unmapped_searches() -> Iterator[Request]:
 def list_dynamic_template_requests() -> Iterator[Request]:
     templates = {
         "counts": {"match": "*_count", "unmatch": "raw_*", "mapping": {"type": "integer"}},
+        "dates": {"match": "*_date", "mapping": {"type": "date", "format": "yyyy/MM/dd"}},
         "codes": {"match_pattern": "regex", "match": r"code\d+", "mapping": KEYWORD},
         "names": {"path_match": "name.*", "path_unmatch": "*.middle", "mapping": TEXT | {"copy_to": ["full_name"]}},
         "fractions": {"match_mapping_type": "double", "mapping": {"type": "{dynamic_type}", "index": False}},
@@ -93,6 +99,8 @@ def list_dynamic_template_requests() -> Iterator[Request]:
     yield Request("GET", "/templated/_mapping?filter_path=*.mappings.properties")
     for name, text in [("full_name", "ada"), ("full_name", "king"), ("color.color_text", "red"), ("code12", "5")]:
         yield search_rows("templated", {"match": {name: text}})
+    yield index_rows("templated", [{"ship_date": "2026/01/02"}], first_key=100)
+    yield search_rows("templated", {"range": {"ship_date": {"gt": "2026/01/01"}}})
 
 
 def list_mapping_updates() -> Iterator[Request]:

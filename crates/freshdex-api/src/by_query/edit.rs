@@ -8,11 +8,11 @@ use freshdex_core::json::decode_text;
 use freshdex_core::operation::SemanticsVersion;
 use freshdex_core::search::{Document, Hit};
 use freshdex_core::{Error, Version};
-use freshdex_script::{Interpreter, RowMetadata};
+use freshdex_script::{Effect, Interpreter, RowMetadata};
 
 use super::ChangeByQuery;
 use crate::error::ApiError;
-use crate::write::{Action, ActionMetadata};
+use crate::write::{Action, ActionMetadata, validate_document};
 
 /// A batch ends with the row at which its scripts have done this much work.
 const MAX_WORK_BYTES: usize = 8 << 20;
@@ -22,9 +22,21 @@ pub(super) struct Edit {
     sequence_number: Version,
     action: Action,
     pub body: String,
+    /// The row after a patch, if it may have values that `dynamic` now maps.
+    pub unmapped_source: Option<String>,
 }
 
 impl Edit {
+    fn new(document: &Document, action: Action, body: String) -> Self {
+        Self {
+            key: document.key.clone(),
+            sequence_number: document.sequence_number,
+            action,
+            body,
+            unmapped_source: None,
+        }
+    }
+
     pub fn create_metadata(&self) -> ActionMetadata<'_> {
         ActionMetadata::new(self.action, Some(self.key.as_str().into()))
             .with_sequence_number(self.sequence_number)
@@ -52,33 +64,43 @@ pub(super) fn create_edits(
         let write = match &mut interpreter {
             _ if work_bytes >= MAX_WORK_BYTES => return Ok((edits, index)),
             Some(interpreter) => run_script(change, interpreter, document)?,
-            None if change.is_delete => Some((Action::Delete, String::new())),
-            None => Some(create_patch("{}")),
+            None if change.is_delete => Some(Edit::new(document, Action::Delete, String::new())),
+            None => Some(create_patch(change, document, None)?),
         };
         work_bytes += interpreter.as_ref().map_or(0, Interpreter::get_work_bytes);
-        edits.extend(write.map(|(action, body)| Edit {
-            key: document.key.clone(),
-            sequence_number: document.sequence_number,
-            action,
-            body,
-        }));
+        edits.extend(write);
     }
     Ok((edits, hits.len()))
 }
 
 /// The patch is forced, so that the row enters the indexes of fields that were added after its last write.
-fn create_patch(members_json: &str) -> (Action, String) {
-    (
-        Action::Update,
-        [r#"{"detect_noop":false,"doc":"#, members_json, "}"].concat(),
-    )
+fn create_patch(
+    change: &ChangeByQuery,
+    document: &Document,
+    effect: Option<&Effect<'_>>,
+) -> Result<Edit, Error> {
+    let members_json = effect.map_or(Ok("{}"), |effect| decode_text(&effect.members_json))?;
+    let body = [r#"{"detect_noop":false,"doc":"#, members_json, "}"].concat();
+    let mut edit = Edit::new(document, Action::Update, body);
+    let schema = &change.index.definition.schema;
+    let source_json = decode_text(&document.source_json)?;
+    if change.reads_whole_source
+        && schema.may_add_fields()
+        && validate_document(schema, SemanticsVersion::CURRENT, source_json).is_err()
+    {
+        edit.unmapped_source = Some(match effect {
+            Some(effect) => decode_text(&effect.create_source(source_json)?)?.to_owned(),
+            None => source_json.to_owned(),
+        });
+    }
+    Ok(edit)
 }
 
 fn run_script<'a>(
     change: &ChangeByQuery,
     interpreter: &mut Interpreter<'a>,
     document: &'a Document,
-) -> Result<Option<(Action, String)>, ApiError> {
+) -> Result<Option<Edit>, ApiError> {
     let source_json = match decode_text(&document.source_json)? {
         "" => "{}",
         json => json,
@@ -91,9 +113,10 @@ fn run_script<'a>(
         .map_err(|error| ApiError::from_script_error("runtime", &error))?;
     match effect.operation {
         "noop" => Ok(None),
-        "delete" => Ok(Some((Action::Delete, String::new()))),
-        "index" if effect.is_patch() => Ok(Some(create_patch(decode_text(&effect.members_json)?))),
-        "index" if change.reads_whole_source => Ok(Some((
+        "delete" => Ok(Some(Edit::new(document, Action::Delete, String::new()))),
+        "index" if effect.is_patch() => Ok(Some(create_patch(change, document, Some(&effect))?)),
+        "index" if change.reads_whole_source => Ok(Some(Edit::new(
+            document,
             Action::Index,
             decode_text(&effect.create_source(source_json)?)?.to_owned(),
         ))),

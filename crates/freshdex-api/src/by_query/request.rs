@@ -19,7 +19,7 @@ pub struct ChangeByQuery {
     pub index: Index,
     pub(super) is_delete: bool,
     pub(super) script: Option<InlineScript>,
-    /// Whether the script gets whole sources, and not only the members that it names.
+    /// Whether whole sources are read, and not only the members that the script names.
     pub(super) reads_whole_source: bool,
     /// `conflicts=proceed`
     pub(super) proceeds_on_conflict: bool,
@@ -81,6 +81,9 @@ impl ChangeByQuery {
             .filter(|sort| **sort != JsonValue::Null);
         search.is_unordered |= sort.is_none_or(|sort| sort.list_elements().is_empty());
         let member_names = match &change.script {
+            // A row may have values that precede `dynamic: true`. A restored index has no history that would tell.
+            None if !is_delete && schema.may_add_fields() => None,
+            Some(_) if schema.may_add_fields() && schema.has_changed_dynamic() => None,
             Some(script) => script.script.list_patched_members(schema),
             None => Some(Vec::new()),
         };

@@ -95,7 +95,9 @@ fn is_refusal(error: &ApiError) -> bool {
 fn measure_edits(edits: &[Arc<Edit>]) -> usize {
     edits
         .iter()
-        .map(|edit| edit.key.len() + edit.body.len())
+        .map(|edit| {
+            edit.key.len() + edit.body.len() + edit.unmapped_source.as_ref().map_or(0, String::len)
+        })
         .sum()
 }
 
@@ -230,7 +232,7 @@ impl Runner<'_> {
                 .await?;
             let change = self.change.clone();
             // The cost of a script is not known in advance.
-            let cost_bytes = if change.script.is_some() {
+            let cost_bytes = if change.script.is_some() || change.reads_whole_source {
                 usize::MAX
             } else {
                 0
@@ -361,6 +363,9 @@ impl Runner<'_> {
             let encode = move || {
                 for edit in edits {
                     batch.push_item(&edit.create_metadata(), Ok(&edit.body))?;
+                    if let Some(source_json) = &edit.unmapped_source {
+                        batch.add_stored_fields(source_json)?;
+                    }
                 }
                 Ok(batch)
             };

@@ -11,6 +11,7 @@ mod lookup;
 mod scroll;
 mod search;
 mod statistics;
+mod stored_rows;
 mod tasks;
 mod templates;
 mod waits;

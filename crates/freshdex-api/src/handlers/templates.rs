@@ -79,9 +79,7 @@ pub async fn get_templates(
 }
 
 fn describe_template(template: &IndexTemplate) -> Result<Value> {
-    let parse_json = |json| {
-        serde_json::from_str::<Value>(json).map_err(|error| Error::internal(error.to_string()))
-    };
+    let parse_json = |json| JsonValue::parse_text(json).map(convert_value);
     let mut body = parse_json(&template.index_json)?;
     if let Some(settings) = JsonValue::parse_text(&template.index_json)?.find_member("settings") {
         body["settings"] = nest_settings(settings)?;
@@ -102,6 +100,21 @@ fn describe_template(template: &IndexTemplate) -> Result<Value> {
         members.retain(|_, value| !value.is_null());
     }
     Ok(body)
+}
+
+/// A number beyond the range of `f64` becomes a string.
+fn convert_value(value: JsonValue<'_>) -> Value {
+    match value {
+        JsonValue::Null => Value::Null,
+        JsonValue::Boolean(boolean) => boolean.into(),
+        JsonValue::Number(text) => text.parse().unwrap_or_else(|_| text.into()),
+        JsonValue::String(text) => text.into(),
+        JsonValue::Array(elements) => elements.into_iter().map(convert_value).collect(),
+        JsonValue::Object(members) => members
+            .into_iter()
+            .map(|(key, value)| (key, convert_value(value)))
+            .collect(),
+    }
 }
 
 /// Returns `settings` as OpenSearch shows them: strings in nested objects below `index`.

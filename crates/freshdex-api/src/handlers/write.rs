@@ -16,6 +16,7 @@ use http::StatusCode;
 
 use super::active_shards::{ActiveShards, wait_for_each_shard};
 use super::lookup::confirm_error;
+use super::stored_rows::read_stored_rows;
 use super::templates::create_from_templates;
 use super::{IndexLookup, Request};
 use crate::dispatch::Api;
@@ -124,7 +125,12 @@ async fn parse_bulk(
     loop {
         // The first step ends at the first action line.
         let is_short_step = indexes.is_empty() && body.starts_with(b"{");
-        let size_bytes = if is_short_step { 0 } else { body.len() };
+        let size_bytes = match is_short_step {
+            true => 0,
+            // The cost of a script is not known in advance.
+            false if bulk.has_stored_rows() => usize::MAX,
+            false => body.len(),
+        };
         let step_body = body.clone();
         let step_name = default_name.clone();
         let parse = move || Ok((bulk.parse_items(&step_body, step_name.as_deref())?, bulk));
@@ -201,12 +207,15 @@ pub async fn write_document(
     let name = request.route.index_name.as_deref().unwrap_or_default();
     let requires_alias = request.parameters.get_flag("require_alias")?;
     let mut lookup = IndexLookup::default();
+    let mut stored_rows = None;
     loop {
         let index = lookup.resolve_index(api, Some(name), Access::Write).await;
         if let Ok(index) = &index {
             api.service.check_write_admission(index, body_bytes)?;
         }
         let mut batch = Batch::new(create_target(api, name, &index), body_bytes, 1);
+        let cost_bytes = stored_rows.as_ref().map_or(body_bytes, |_| usize::MAX);
+        batch.new_fields.use_stored_rows(stored_rows);
         if let Err(error) = metadata.check_alias(requires_alias, name, batch.get_index_name()) {
             metadata.set_error(error);
         }
@@ -215,11 +224,16 @@ pub async fn write_document(
             batch.push_item(&metadata, decode_text(&body))?;
             Ok((batch, metadata))
         };
-        (batch, metadata) = api.body_reader.run_sized_work(body_bytes, parse).await?;
+        (batch, metadata) = api.body_reader.run_sized_work(cost_bytes, parse).await?;
         let result = commit_batch(request, lookup, index, &mut batch, body_bytes).await;
-        if !is_outdated(&result) || !lookup.start_repetition() {
+        let has_changed_row = batch.has_changed_row(&result);
+        if !(is_outdated(&result) || has_changed_row) || !lookup.start_repetition() {
             return batch.write_single_response(&result, format);
         }
+        stored_rows = batch
+            .new_fields
+            .get_stored_rows()
+            .filter(|_| !has_changed_row);
         metadata.error = None;
     }
 }
@@ -238,7 +252,7 @@ fn create_target(api: &Api, name: &str, index: &Result<Index, ApiError>) -> Targ
 }
 
 /// Returns the index that `batch` can be committed to. If its index or one of its fields is missing, that is created
-/// instead, which makes the batch outdated.
+/// instead, which makes the batch outdated. So does reading the rows that decide which fields its updates add.
 ///
 /// A cached definition is confirmed before it makes an item invalid or decides the type of a field.
 async fn prepare_index(
@@ -248,6 +262,14 @@ async fn prepare_index(
     batch: &mut Batch,
 ) -> Result<Index, ApiError> {
     let documents = std::mem::take(&mut batch.new_fields.documents);
+    if let (Ok(index), Some(request)) = (&index, batch.new_fields.take_row_request()) {
+        let stored_rows = match Box::pin(read_stored_rows(api, index, request)).await {
+            Ok(stored_rows) => stored_rows,
+            Err(error) => return Err(confirm_error(api, index, error.into()).await),
+        };
+        batch.new_fields.use_stored_rows(Some(stored_rows));
+        return Err(Error::outdated_definition(&index.definition.name).into());
+    }
     let name = batch.get_index_name();
     match index {
         Ok(index) => {

@@ -18,8 +18,9 @@ use freshdex_core::operation::{
 use freshdex_core::service::ShardOperations;
 use freshdex_core::{Error, IndexDefinition, Schema, ShardId};
 
+use super::dry_run::ItemRequest;
 use super::new_fields::NewFields;
-use super::update::encode_update;
+use super::update::{UpdateForm, encode_update};
 use super::{Action, ActionMetadata};
 use crate::error::ApiError;
 use crate::limits::MAX_KEY_BYTES;
@@ -36,6 +37,7 @@ pub(super) struct Item {
     /// The end of this item's key in [`Batch::keys`].
     pub key_end: u32,
     pub shard_id: ShardId,
+    pub form: UpdateForm,
     /// Why the item has no operation.
     pub error: Option<Box<ApiError>>,
 }
@@ -160,23 +162,25 @@ impl Batch {
                 return Err(ApiError::failed_validation("[_id] is missing"));
             }
         }
-        let (shard_id, error) = match self.push_operation(metadata, condition, key_start, source) {
-            Ok(shard_id) => (shard_id, None),
-            Err(SourceError::Request(error)) if self.may_refuse_request => return Err(error),
-            Err(SourceError::Item(error) | SourceError::Request(error)) => {
-                (0, Some(Box::new(error)))
-            }
-        };
+        let (shard_id, form, error) =
+            match self.push_operation(metadata, condition, key_start, source) {
+                Ok((shard_id, form)) => (shard_id, form, None),
+                Err(SourceError::Request(error)) if self.may_refuse_request => return Err(error),
+                Err(SourceError::Item(error) | SourceError::Request(error)) => {
+                    (0, UpdateForm::Mapped, Some(Box::new(error)))
+                }
+            };
         self.items.push(Item {
             action: metadata.action,
             key_end: self.keys.len() as u32,
             shard_id,
+            form,
             error,
         });
         Ok(())
     }
 
-    /// Encodes the item whose key is the end of `keys` from `key_start`, and returns its shard.
+    /// Encodes the item whose key is the end of `keys` from `key_start`, and returns its shard and its form.
     #[inline]
     fn push_operation(
         &mut self,
@@ -184,7 +188,7 @@ impl Batch {
         condition: Condition,
         key_start: usize,
         source: Result<&str, Error>,
-    ) -> Result<ShardId, SourceError> {
+    ) -> Result<(ShardId, UpdateForm), SourceError> {
         let (definition, semantics) = match (&self.target, &metadata.error) {
             (_, Some(error)) => return Err(SourceError::Item(ApiError::clone(error))),
             (Target::Unresolved { error, .. }, None) => {
@@ -213,22 +217,32 @@ impl Batch {
             buffer.encoded.reserve_exact(self.buffer_capacity_bytes);
         }
         let operation_offset = buffer.encoded.len();
-        let encode = |schema: &Schema| {
-            encode_item(
-                &mut buffer.encoded,
-                schema,
-                semantics,
-                metadata,
-                condition,
-                key,
-                source,
-            )
+        let item = ItemRequest {
+            index: self.items.len(),
+            action: metadata.action,
+            key,
+            condition,
+            source,
+            semantics,
         };
-        self.new_fields
-            .encode_item(&definition.schema, metadata.action, source, encode)?;
+        let encode =
+            |schema: &Schema, form| encode_item(&mut buffer.encoded, schema, metadata, item, form);
+        let form = self
+            .new_fields
+            .encode_item(&definition.schema, item, encode)?;
         set_semantics_version(&mut buffer.encoded, operation_offset, semantics);
         buffer.operation_count += 1;
-        Ok(shard_id)
+        Ok((shard_id, form))
+    }
+
+    /// Adds the fields of a stored row whose values precede `dynamic: true`.
+    pub(crate) fn add_stored_fields(&mut self, source_json: &str) -> Result<(), Error> {
+        match &self.target {
+            Target::Index(definition, _) => self
+                .new_fields
+                .add_stored_fields(&definition.schema, source_json),
+            Target::Unresolved { .. } => Ok(()),
+        }
     }
 
     /// Removes and returns the operations of the valid items, for the shards that have any.
@@ -262,15 +276,20 @@ fn check_update_syntax(
     condition: Condition,
     source: &str,
 ) -> Result<(), SourceError> {
-    let (schema, semantics) = (&EMPTY_DEFINITION.schema, SemanticsVersion::CURRENT);
+    let item = ItemRequest {
+        index: 0,
+        action: Action::Update,
+        key: "key",
+        condition,
+        source,
+        semantics: SemanticsVersion::CURRENT,
+    };
     match encode_update(
         &mut Vec::new(),
-        schema,
-        semantics,
+        &EMPTY_DEFINITION.schema,
         metadata,
-        condition,
-        "key",
-        source,
+        item,
+        UpdateForm::Mapped,
     ) {
         Err(SourceError::Item(_)) => Ok(()),
         result => result,
@@ -281,18 +300,21 @@ fn check_update_syntax(
 fn encode_item(
     output: &mut Vec<u8>,
     schema: &Schema,
-    semantics: SemanticsVersion,
     metadata: &ActionMetadata<'_>,
-    condition: Condition,
-    key: &str,
-    source: &str,
+    item: ItemRequest<'_>,
+    form: UpdateForm,
 ) -> Result<(), SourceError> {
+    let ItemRequest {
+        key,
+        condition,
+        source,
+        semantics,
+        ..
+    } = item;
     let kind = match metadata.action {
         Action::Index => OperationKind::Index,
         Action::Create => OperationKind::Create,
-        Action::Update => {
-            return encode_update(output, schema, semantics, metadata, condition, key, source);
-        }
+        Action::Update => return encode_update(output, schema, metadata, item, form),
         Action::Delete => OperationKind::Delete,
     };
     encode_operation(output, kind, condition, key, |encoder| {

@@ -8,7 +8,7 @@ use freshdex_core::json::decode_text;
 use freshdex_core::operation::SemanticsVersion;
 use freshdex_core::{Error, IndexDefinition};
 
-use super::{Action, ActionMetadata, Batch, Target};
+use super::{Action, ActionMetadata, Batch, StoredRows, Target};
 use crate::error::ApiError;
 use crate::limits::{
     MAX_ACTION_LINE_BYTES, MAX_BULK_INDEX_COUNT, MAX_BULK_ITEM_COUNT, MAX_NAME_BYTES, check_limit,
@@ -35,6 +35,8 @@ pub struct Bulk {
     batch_indexes: BTreeMap<String, usize>,
     /// The number of first batches that [`Self::restart_parse`] has kept. They have their items already.
     kept_batch_count: usize,
+    /// The rows that were read for the batches that [`Self::restart_parse`] has dropped, by index name.
+    stored_rows: BTreeMap<String, Arc<StoredRows>>,
     item_count: usize,
     position: LinePosition,
 }
@@ -60,6 +62,10 @@ impl Bulk {
         self.item_count
     }
 
+    pub fn has_stored_rows(&self) -> bool {
+        !self.stored_rows.is_empty()
+    }
+
     /// Adds the batch for the `index_name` that [`Self::parse_items`] returned. Returns false if that is another name of an
     /// index that has one.
     pub fn add_target(&mut self, index_name: String, target: Target, body_bytes: usize) -> bool {
@@ -82,6 +88,8 @@ impl Bulk {
             (expected_bytes / TYPICAL_ITEM_BYTES + 1).min(MAX_BULK_ITEM_COUNT);
         let mut batch = Batch::new(target, expected_bytes, expected_item_count);
         batch.may_refuse_request = self.kept_batch_count == 0;
+        let stored_rows = self.stored_rows.get(batch.get_index_name());
+        batch.new_fields.use_stored_rows(stored_rows.cloned());
         self.batch_indexes.insert(index_name, self.batches.len());
         self.batches.push(batch);
         true
@@ -106,6 +114,9 @@ impl Bulk {
                     self.batch_indexes.insert(name.clone(), self.batches.len());
                 }
                 self.batches.push(batch);
+            } else if let Some(stored_rows) = batch.new_fields.get_stored_rows() {
+                self.stored_rows
+                    .insert(batch.get_index_name().to_owned(), stored_rows);
             }
         }
         self.kept_batch_count = self.batches.len();

@@ -104,7 +104,7 @@ impl Batch {
             .map(|results| results.iter())
             .collect();
         let mut key_start = 0;
-        self.items.iter().map(move |item| {
+        self.items.iter().enumerate().map(move |(index, item)| {
             let action = item.action;
             let key = &self.keys[key_start..item.key_end as usize];
             key_start = item.key_end as usize;
@@ -117,6 +117,9 @@ impl Batch {
             }
             let position = self.shard_positions[item.shard_id as usize] as usize;
             let result = match shard_results.get_mut(position).and_then(Iterator::next) {
+                Some(result) if item.form.is_outdated(result) => {
+                    Err(self.create_changed_row_error(index, key))
+                }
                 Some(result) => classify_result(action, key, result),
                 None => Err(Error::internal(format!(
                     "shard {} returned too few results",
@@ -130,6 +133,30 @@ impl Batch {
                 result: result.map_err(Cow::Owned),
             }
         })
+    }
+
+    /// Returns a 429, unless a repetition of the item would reorder it with a later one.
+    #[cold]
+    fn create_changed_row_error(&self, item_index: usize, key: &str) -> ApiError {
+        let reason = format!(
+            "[{key}]: the document has changed concurrently, and the update now adds a field; repeat it"
+        );
+        match &self.new_fields.dry_run {
+            Some(dry_run) if dry_run.is_last_item(key, item_index) => {
+                Error::overloaded(reason).into()
+            }
+            _ => ApiError::new(
+                StatusCode::CONFLICT,
+                "version_conflict_engine_exception",
+                reason,
+            ),
+        }
+    }
+
+    /// Returns whether the only item has failed because its row changed after it was read.
+    pub(crate) fn has_changed_row(&self, result: &BatchResult) -> bool {
+        let first_result = result.iter().flatten().flatten().next();
+        first_result.is_some_and(|result| self.items[0].form.is_outdated(result))
     }
 
     /// Returns the status of each applied item, and the error of each other.
@@ -286,7 +313,7 @@ fn write_success(
     }
 }
 
-fn create_item_error(action: Action, key: &str, result: &OperationResult) -> ApiError {
+pub(super) fn create_item_error(action: Action, key: &str, result: &OperationResult) -> ApiError {
     match result.detail.as_deref() {
         Some(ResultDetail::ScriptError(error)) => {
             return ApiError::from_script_error("runtime", error).into_update_error();

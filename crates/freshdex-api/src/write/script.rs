@@ -5,7 +5,6 @@ use std::sync::{Arc, LazyLock};
 use freshdex_core::Schema;
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::create_unsupported_error;
-use freshdex_core::schema::Dynamic;
 use freshdex_script::{Script, ScriptCall};
 use quick_cache::sync::Cache;
 
@@ -52,9 +51,7 @@ impl InlineScript {
 
     /// Returns a JSON object with the members that the script may add to a dynamic mapping.
     pub fn predict_new_members(&self, schema: &Schema) -> Option<String> {
-        let adds_fields = |mode| matches!(mode, Dynamic::True | Dynamic::StrictAllowTemplates);
-        let modes = schema.objects.values().filter_map(|object| object.dynamic);
-        if !modes.chain([schema.get_root_dynamic()]).any(adds_fields) {
+        if !schema.may_add_fields() {
             return None;
         }
         self.script.predict_members(schema, &self.params_json)

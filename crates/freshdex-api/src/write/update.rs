@@ -1,19 +1,20 @@
 //! Encodes the body of an update: a patch or a script, with an optional document for a missing row.
 
-use freshdex_core::document::{check_document_size, read_versioned_document};
+use freshdex_core::document::{check_document_size, encode_document, read_versioned_document};
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::operation::{
-    Condition, Extension, MembersEncoder, OperationKind, SemanticsVersion, encode_operation,
-    force_operation, set_operation_kind,
+    Condition, Extension, MembersEncoder, OperationKind, OperationResult, OperationStatus,
+    ResultDetail, SemanticsVersion, encode_operation, force_operation, set_operation_kind,
 };
 use freshdex_core::search::SourceFilter;
-use freshdex_core::{Error, Schema};
+use freshdex_core::{Error, ErrorKind, Schema};
 use freshdex_script::ScriptCall;
 use serde::de::IgnoredAny;
 
 use super::ActionMetadata;
 use super::batch::SourceError;
+use super::dry_run::ItemRequest;
 use super::script::InlineScript;
 use crate::error::ApiError;
 use crate::limits::check_limit;
@@ -23,9 +24,42 @@ use crate::search::apply_source_option;
 const MAX_WILDCARD_PATTERN_COUNT: usize = 64;
 const MAX_WILDCARD_PATTERN_BYTES: usize = 4096;
 
+/// How an update is logged. No form stores an unmapped value under `dynamic: true`.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum UpdateForm {
+    /// Each value that the update may write is mapped, as far as its script can be predicted.
+    #[default]
+    Mapped,
+    /// Only apply checks the result of the script.
+    Whole,
+    /// Fails if the row is missing.
+    WithoutUpsert,
+    /// Fails if the row exists.
+    WithoutPatch,
+}
+
+impl UpdateForm {
+    /// Returns whether the update has failed because its row was not the one that this form was chosen for.
+    #[inline]
+    pub fn is_outdated(self, result: &OperationResult) -> bool {
+        match (self, result.status, result.detail.as_deref()) {
+            (Self::Mapped, ..) => false,
+            (Self::WithoutUpsert, OperationStatus::DocumentMissing, _) => true,
+            (Self::WithoutPatch, OperationStatus::VersionConflict, _) => {
+                result.sequence_number != 0
+            }
+            (_, _, Some(ResultDetail::InvalidDocument(error))) => {
+                error.kind == ErrorKind::UnmappedField
+            }
+            _ => false,
+        }
+    }
+}
+
 /// The members of an update body other than its patch.
 #[derive(Default)]
 struct UpdateOptions<'a> {
+    form: UpdateForm,
     has_patch: bool,
     /// `doc_as_upsert`
     is_patch_upserted: bool,
@@ -42,14 +76,20 @@ struct UpdateOptions<'a> {
 pub(super) fn encode_update(
     output: &mut Vec<u8>,
     schema: &Schema,
-    semantics: SemanticsVersion,
     metadata: &ActionMetadata<'_>,
-    condition: Condition,
-    key: &str,
-    source: &str,
+    item: ItemRequest<'_>,
+    form: UpdateForm,
 ) -> Result<(), SourceError> {
+    let ItemRequest {
+        key,
+        condition,
+        source,
+        semantics,
+        ..
+    } = item;
     let operation_offset = output.len();
     let mut options = UpdateOptions {
+        form,
         source_filter: metadata.source_filter.clone(),
         ..UpdateOptions::default()
     };
@@ -60,22 +100,32 @@ pub(super) fn encode_update(
         if let Some(filter) = &options.source_filter {
             check_wildcard_patterns(filter).map_err(|error| SourceError::Item(error.into()))?;
         }
-        if let Some(reader) = options
-            .upsert_reader
-            .as_mut()
-            .filter(|_| !options.is_patch_upserted)
-        {
-            encoder.start_upsert_document();
-            read_versioned_document(schema, semantics, reader, encoder)
-                .map_err(SourceError::from_invalid_document)?;
-        }
+        options
+            .encode_upsert(schema, semantics, encoder)
+            .map_err(SourceError::from_invalid_document)?;
         if let Some(value) = &options.script {
-            script = encode_script(schema, semantics, value, options.is_upsert_scripted)?;
+            script = encode_script(schema, semantics, value, &options)?;
         }
         Ok::<(), SourceError>(())
     })?;
-    if options.is_upsert() {
-        set_operation_kind(output, operation_offset, OperationKind::Upsert);
+    let has_upsert_document = options.upsert_reader.is_some();
+    match (form, options.is_upsert()) {
+        (UpdateForm::WithoutPatch, _) if has_upsert_document => {
+            set_operation_kind(output, operation_offset, OperationKind::Create)
+        }
+        (UpdateForm::WithoutPatch, _) => {
+            output.truncate(operation_offset);
+            // No row has this sequence number.
+            return encode_operation(
+                output,
+                OperationKind::Update,
+                Condition::IfSequenceNumber(0),
+                key,
+                |_| Ok(()),
+            );
+        }
+        (_, true) => set_operation_kind(output, operation_offset, OperationKind::Upsert),
+        (_, false) => {}
     }
     if options.is_forced {
         force_operation(output, operation_offset);
@@ -112,31 +162,64 @@ fn encode_script(
     schema: &Schema,
     semantics: SemanticsVersion,
     value: &JsonValue<'_>,
-    runs_on_upsert: bool,
+    options: &UpdateOptions<'_>,
 ) -> Result<Vec<u8>, SourceError> {
     let script = InlineScript::parse_value(value)
         .map_err(|error| SourceError::Item(error.into_update_error()))?;
     // Any other problem of the predicted members may belong to a branch that does not run.
-    if let Some(json) = script.predict_new_members(schema)
-        && let Err(error) = read_versioned_document(
-            schema,
-            semantics,
-            &mut JsonReader::new(&json),
-            &mut MembersEncoder::new(&mut Vec::new()),
-        )
-        && let error = ApiError::from_invalid_document(error)
-        && error.is_unmapped_field()
+    if options.form == UpdateForm::Mapped
+        && let Some(json) = script.predict_new_members(schema)
+        && let Err(error) = validate_document(schema, semantics, &json)
+        && error.kind == ErrorKind::UnmappedField
     {
-        return Err(SourceError::Item(error));
+        return Err(SourceError::from_invalid_document(error));
     }
     let call = ScriptCall {
-        runs_on_upsert,
+        runs_on_upsert: options.is_upsert_scripted,
         ..script.create_call()
     };
     Ok(call.encode_call())
 }
 
+pub fn validate_document(
+    schema: &Schema,
+    semantics: SemanticsVersion,
+    json: &str,
+) -> Result<(), Error> {
+    read_versioned_document(
+        schema,
+        semantics,
+        &mut JsonReader::new(json),
+        &mut MembersEncoder::new(&mut Vec::new()),
+    )
+}
+
 impl<'a> UpdateOptions<'a> {
+    #[inline]
+    fn encode_upsert(
+        &mut self,
+        schema: &Schema,
+        semantics: SemanticsVersion,
+        encoder: &mut MembersEncoder<'_>,
+    ) -> Result<(), Error> {
+        if self.is_patch_upserted || self.form == UpdateForm::WithoutUpsert {
+            self.upsert_reader = None;
+        }
+        let Some(reader) = &mut self.upsert_reader else {
+            return Ok(());
+        };
+        if self.form != UpdateForm::WithoutPatch {
+            encoder.start_upsert_document();
+        }
+        if self.form == UpdateForm::Whole && self.is_upsert_scripted && self.script.is_some() {
+            // The document is only the input of the script.
+            let start = reader.clone();
+            JsonValue::read_value(reader)?;
+            return encode_document(schema, reader.get_text_since(&start).as_bytes(), encoder);
+        }
+        read_versioned_document(schema, semantics, reader, encoder)
+    }
+
     fn is_upsert(&self) -> bool {
         self.is_patch_upserted || self.upsert_reader.is_some()
     }
@@ -161,6 +244,11 @@ impl<'a> UpdateOptions<'a> {
         reader.read_object::<SourceError>(|reader, name| {
             if name == "doc" && !self.has_patch {
                 self.has_patch = true;
+                if self.form == UpdateForm::WithoutPatch {
+                    return JsonValue::read_value(reader)
+                        .map(drop)
+                        .map_err(classify_error);
+                }
                 return read_versioned_document(schema, semantics, reader, encoder)
                     .map_err(classify_error);
             }

@@ -9,6 +9,7 @@ mod get;
 mod harness;
 mod migration;
 mod mock_service;
+mod new_fields;
 mod options;
 mod outdated_definition;
 mod protocol;

@@ -1,0 +1,62 @@
+//! Updates with unmapped values whose row changes between the gateway's read and the commit.
+
+use freshdex_core::operation::OperationStatus;
+use serde_json::{Value, json};
+
+use crate::harness::TestServer;
+
+const PATCH_WITH_NEW_FIELD: &str = r#"{"doc":{"added":1},"upsert":{}}"#;
+
+async fn start_server() -> TestServer {
+    let server = TestServer::start().await;
+    server
+        .send_request("PUT /dynamic", "")
+        .await
+        .expect_json(200);
+    // The mock reads every key other than `missing` as an existing row.
+    server.lock_state().statuses = [
+        ("missing", OperationStatus::VersionConflict),
+        ("old", OperationStatus::DocumentMissing),
+    ]
+    .into();
+    server
+}
+
+#[tokio::test]
+async fn bulk_item_of_a_changed_row_writes_no_unmapped_value_and_can_be_repeated() {
+    let server = start_server().await;
+    let format_item = |key, body| format!("{{\"update\":{{\"_id\":\"{key}\"}}}}\n{body}\n");
+    let bulk = format_item("missing", PATCH_WITH_NEW_FIELD)
+        + &format_item("old", r#"{"doc":{},"upsert":{"added":1}}"#).repeat(2);
+    let response = server
+        .send_request("POST /dynamic/_bulk", bulk)
+        .await
+        .expect_json(200);
+    let statuses: Value = (0..3)
+        .map(|index| response["items"][index]["update"]["status"].clone())
+        .collect();
+    assert_eq!(statuses, json!([429, 409, 429]));
+    assert_eq!(
+        server.lock_state().batches,
+        [[
+            "missing Create None ()",
+            "old Update None ()",
+            "old Update None ()"
+        ]]
+    );
+}
+
+#[tokio::test]
+async fn single_update_of_a_changed_row_is_repeated() {
+    let server = start_server().await;
+    server.lock_state().call_hook = Some(Box::new(|state| {
+        if !state.batches.is_empty() {
+            state.statuses.clear();
+        }
+    }));
+    server
+        .send_request("POST /dynamic/_update/missing", PATCH_WITH_NEW_FIELD)
+        .await
+        .expect_json(200);
+    assert_eq!(server.lock_state().batches.len(), 2);
+}

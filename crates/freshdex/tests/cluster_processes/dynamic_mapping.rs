@@ -1,0 +1,159 @@
+//! Which values decide the type of a new field. The expected types are those of OpenSearch 3.5.
+
+use anyhow::Result;
+use freshdex_check::client::Client;
+use freshdex_check::cluster::Cluster;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::fixture::create_options;
+
+async fn get_field_type(client: &Client, index_name: &str, field_name: &str) -> Result<Value> {
+    let mut response = client.get_json(&format!("/{index_name}/_mapping")).await?;
+    Ok(response[index_name]["mappings"]["properties"][field_name]["type"].take())
+}
+
+#[tokio::test]
+async fn only_a_written_value_maps_a_field() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let update = |key: &str, body: Value| format!("{}\n{body}\n", json!({"update": {"_id": key}}));
+    let script = |text: &str| update("old", json!({"script": text.replace('$', "ctx._source")}));
+    let patch_or_insert =
+        |key| update(key, json!({"doc": {"price": 5}, "upsert": {"price": 9.99}}));
+    let delete = "{\"delete\":{\"_id\":\"old\"}}\n";
+    let conflict = "{\"update\":{\"_id\":\"old\",\"if_seq_no\":99,\"if_primary_term\":1}}\n{\"doc\":{\"price\":5}}\n";
+    let cases = [
+        (
+            update("new", json!({"doc": {"price": 5}})),
+            json!([[404], null]),
+        ),
+        (conflict.to_owned(), json!([[409], null])),
+        (
+            update("old", json!({"doc": {"stock": 2}, "upsert": {"price": 5}})),
+            json!([[200], null]),
+        ),
+        (
+            update(
+                "new",
+                json!({"doc": {"price": 5}, "upsert": {"stock": 2}, "_source": true}),
+            ),
+            json!([[201], null]),
+        ),
+        (patch_or_insert("new"), json!([[201], "float"])),
+        (patch_or_insert("old"), json!([[200], "long"])),
+        (
+            delete.to_owned() + &patch_or_insert("old"),
+            json!([[200, 201], "float"]),
+        ),
+        (
+            update("new", json!({"doc": {"price": 9.99}, "upsert": {}})).repeat(2),
+            json!([[201, 200], "float"]),
+        ),
+        (
+            update(
+                "new",
+                json!({"script": "ctx._source.price = 9.99", "scripted_upsert": true, "upsert": {"price": 0}}),
+            ),
+            json!([[201], "float"]),
+        ),
+        (
+            update(
+                "old",
+                json!({"script": "ctx._source.price = 9.99", "upsert": {"price": 0}}),
+            ),
+            json!([[200], "float"]),
+        ),
+        (
+            script("$.price = $.stock > 5 ? 0.25 : 0"),
+            json!([[200], "float"]),
+        ),
+        (script("if ($.stock < 5) $.price = 0"), json!([[200], null])),
+        (script("$.price = 0; ctx.op = 'noop'"), json!([[200], null])),
+        (script("$.price = 0; $.absent++"), json!([[400], null])),
+        (
+            script("$.stock = 1") + &script("if ($.stock < 5) $.price = 0.5"),
+            json!([[200, 200], "float"]),
+        ),
+    ];
+    for (index, (body, expected)) in cases.into_iter().enumerate() {
+        let name = format!("shop-{index}");
+        let settings = json!({"settings": {"number_of_shards": 1}});
+        client
+            .send_request(Method::PUT, &format!("/{name}"), settings)
+            .await?;
+        client
+            .post_json(&format!("/{name}/_doc/old"), json!({"stock": 10}))
+            .await?;
+        let response = client.post_json(&format!("/{name}/_bulk"), &body).await?;
+        let items = response["items"].as_array().unwrap().iter();
+        let statuses: Value = items
+            .flat_map(|item| item.as_object().unwrap().values())
+            .map(|item| item["status"].clone())
+            .collect();
+        assert_eq!(
+            json!([statuses, get_field_type(client, &name, "price").await?]),
+            expected,
+            "{body}{response}"
+        );
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn update_by_query_maps_the_values_that_precede_dynamic_true() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    for (name, body) in [
+        ("plain", json!({})),
+        ("scripted", json!({"script": "ctx._source.stock = 1"})),
+    ] {
+        let mappings =
+            json!({"mappings": {"dynamic": false, "properties": {"stock": {"type": "long"}}}});
+        client
+            .send_request(Method::PUT, &format!("/{name}"), mappings)
+            .await?;
+        let source = json!({"mixed": [1, {}], "color": "red", "size.width": 2.5});
+        client.post_json(&format!("/{name}/_doc/1"), source).await?;
+        client
+            .send_request(
+                Method::PUT,
+                &format!("/{name}/_mapping"),
+                json!({"dynamic": true}),
+            )
+            .await?;
+        let response = client
+            .post_json(&format!("/{name}/_update_by_query"), body)
+            .await?;
+        assert_eq!(response["updated"], 1, "{response}");
+        for query in [
+            json!({"match": {"color": "red"}}),
+            json!({"term": {"size.width": 2.5}}),
+        ] {
+            let response = client
+                .post_json(&format!("/{name}/_count"), json!({"query": query}))
+                .await?;
+            assert_eq!(response["count"], 1, "{name} {query}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn template_with_a_number_beyond_f64_can_be_listed() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    let body = r#"{"index_patterns":["logs-*"],"mappings":{"_meta":{"large":1e999,"small":1.5}}}"#;
+    client
+        .send_request(Method::PUT, "/_template/logs", body)
+        .await?;
+    let response = client.get_json("/_template").await?;
+    assert_eq!(
+        response["logs"]["mappings"]["_meta"],
+        json!({"large": "1e999", "small": 1.5})
+    );
+    Ok(())
+}
