@@ -5,7 +5,7 @@
 //! A prefetch that misses the TLB waits for its page walk, so only those of one tight loop overlap.
 
 use bumpalo::Bump;
-use freshdex_core::operation::{MemberDecoder, MemberName, SourceValue};
+use freshdex_core::operation::{MemberDecoder, MemberName, SemanticsVersion, SourceValue};
 use freshdex_core::schema::MemberId;
 use freshdex_core::search::SourceFilter;
 use freshdex_core::source_filter::MemberSelection;
@@ -353,12 +353,14 @@ impl<'a> RowReader<'a> {
         {
             members.push(match pair {
                 EitherOrBoth::Left(member) => member,
-                EitherOrBoth::Right((name, node)) => {
-                    (name, node.resolve_value(|| Ok(None), arena)?)
-                }
-                EitherOrBoth::Both((name, base), (_, node)) => {
-                    (name, node.resolve_value(|| Ok(Some(base)), arena)?)
-                }
+                EitherOrBoth::Right((name, node)) => (
+                    name,
+                    node.resolve_value(|| Ok(None), SemanticsVersion::CURRENT, arena)?,
+                ),
+                EitherOrBoth::Both((name, base), (_, node)) => (
+                    name,
+                    node.resolve_value(|| Ok(Some(base)), SemanticsVersion::CURRENT, arena)?,
+                ),
             });
         }
         Ok(())

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 
 use bumpalo::Bump;
 use freshdex_core::json::{JsonReader, JsonValue, write_string};
-use freshdex_core::operation::{MemberDecoder, MemberName, MembersEncoder, SourceValue};
+use freshdex_core::operation::{
+    MemberDecoder, MemberName, MembersEncoder, SemanticsVersion, SourceValue,
+};
 use freshdex_core::value::{is_object, write_source_json};
 use freshdex_core::{Error, Result};
 use serde::{Deserialize, Serialize};
@@ -25,26 +27,34 @@ pub enum Node<'a> {
 }
 
 impl<'a> Node<'a> {
-    pub fn parse_value(value: SourceValue<'a>, arena: &'a Bump) -> Result<Self> {
-        Ok(match value {
+    /// Before [`SemanticsVersion::V3`], half of a surrogate pair within an object becomes U+FFFD.
+    pub fn parse_value(
+        value: SourceValue<'a>,
+        semantics: SemanticsVersion,
+        arena: &'a Bump,
+    ) -> Result<Self> {
+        match value {
             SourceValue::Json(json) if is_object(value) => {
-                Self::from_json(JsonValue::parse_text(json)?, arena)
+                Self::read_value(&mut JsonReader::new(json), semantics, arena)
             }
-            _ => Self::Leaf(value),
-        })
+            _ => Ok(Self::Leaf(value)),
+        }
     }
 
-    fn from_json(value: JsonValue<'a>, arena: &'a Bump) -> Self {
-        match value {
-            JsonValue::Object(members) => {
-                let convert_member = |(key, value)| (key, Self::from_json(value, arena));
-                Self::Object(members.into_iter().map(convert_member).collect())
-            }
-            JsonValue::String(Cow::Borrowed(text)) => Self::Leaf(SourceValue::String(text)),
-            JsonValue::String(text) => Self::Leaf(SourceValue::String(arena.alloc_str(&text))),
-            JsonValue::Number(text) => Self::Leaf(SourceValue::Json(text)),
-            _ => Self::Leaf(SourceValue::Json(arena.alloc_str(&value.to_string()))),
+    /// Reads a stored or logged value, whose depth and keys have been checked.
+    fn read_value(
+        reader: &mut JsonReader<'a>,
+        semantics: SemanticsVersion,
+        arena: &'a Bump,
+    ) -> Result<Self> {
+        if reader.peek_byte() != Some(b'{') {
+            return read_leaf(reader, semantics, arena).map(Self::Leaf);
         }
+        let mut members = Vec::new();
+        reader.read_object(|reader, key| {
+            Self::read_value(reader, semantics, arena).map(|node| members.push((key, node)))
+        })?;
+        Ok(Self::Object(members.into_iter().collect()))
     }
 
     /// Returns the members of an object, whether it is partial or not.
@@ -87,14 +97,19 @@ impl<'a> Node<'a> {
     pub fn merge_change(&mut self, change: Self) {
         match (self, change) {
             (Self::Object(members) | Self::Partial(members), Self::Partial(changes)) => {
-                for (key, change) in changes {
-                    match members.get_mut(&key) {
-                        Some(node) => node.merge_change(change),
-                        None => drop(members.insert(key, change)),
-                    }
-                }
+                merge_members(members, changes, Self::merge_change)
             }
             (node, change) => *node = change,
+        }
+    }
+
+    /// Merges the objects of `patch` recursively, and replaces any other value.
+    pub fn merge_patch(&mut self, patch: Self) {
+        match (self, patch) {
+            (Self::Object(members), Self::Object(patches)) => {
+                merge_members(members, patches, Self::merge_patch)
+            }
+            (node, patch) => *node = patch,
         }
     }
 
@@ -102,6 +117,7 @@ impl<'a> Node<'a> {
     pub fn resolve_value(
         &self,
         read_base: impl FnOnce() -> Result<Option<SourceValue<'a>>>,
+        semantics: SemanticsVersion,
         arena: &'a Bump,
     ) -> Result<SourceValue<'a>> {
         if !matches!(self, Self::Partial(_)) {
@@ -110,7 +126,7 @@ impl<'a> Node<'a> {
         let base = read_base()?.filter(|base| is_object(*base));
         let base =
             base.ok_or_else(|| Error::internal("a delta changes an object that its row lacks"))?;
-        let mut node = Self::parse_value(base, arena)?;
+        let mut node = Self::parse_value(base, semantics, arena)?;
         node.merge_change(self.clone());
         Ok(node.to_value(arena))
     }
@@ -144,7 +160,7 @@ impl<'a> Node<'a> {
 
     fn read_change(reader: &mut JsonReader<'a>, arena: &'a Bump) -> Result<Self> {
         if reader.consume_byte(b'[') {
-            let node = Self::from_json(JsonValue::read_value(reader)?, arena);
+            let node = Self::read_value(reader, SemanticsVersion::CURRENT, arena)?;
             return match reader.consume_byte(b']') {
                 true => Ok(node),
                 false => Err(reader.create_error("']'").into()),
@@ -175,10 +191,42 @@ impl<'a> Node<'a> {
             .strip_prefix('[')
             .and_then(|json| json.strip_suffix(']'))
         {
-            Some(json) => Self::parse_value(SourceValue::Json(json), arena),
+            Some(json) => {
+                Self::parse_value(SourceValue::Json(json), SemanticsVersion::CURRENT, arena)
+            }
             None => Self::read_change(&mut JsonReader::new(json), arena),
         }
     }
+}
+
+fn merge_members<'a>(
+    members: &mut NodeMembers<'a>,
+    changes: NodeMembers<'a>,
+    merge_node: fn(&mut Node<'a>, Node<'a>),
+) {
+    for (key, change) in changes {
+        match members.get_mut(&key) {
+            Some(node) => merge_node(node, change),
+            None => drop(members.insert(key, change)),
+        }
+    }
+}
+
+fn read_leaf<'a>(
+    reader: &mut JsonReader<'a>,
+    semantics: SemanticsVersion,
+    arena: &'a Bump,
+) -> Result<SourceValue<'a>> {
+    let start = reader.clone();
+    Ok(match JsonValue::read_value(reader)? {
+        _ if semantics >= SemanticsVersion::V3 && reader.has_unpaired_surrogate_since(&start) => {
+            SourceValue::Json(reader.get_text_since(&start))
+        }
+        JsonValue::String(Cow::Borrowed(text)) => SourceValue::String(text),
+        JsonValue::String(text) => SourceValue::String(arena.alloc_str(&text)),
+        JsonValue::Number(text) => SourceValue::Json(text),
+        value => SourceValue::Json(arena.alloc_str(&value.to_string())),
+    })
 }
 
 fn write_object<'a>(

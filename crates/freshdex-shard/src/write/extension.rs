@@ -188,14 +188,7 @@ impl<'a> CurrentRow<'a, '_> {
     }
 
     fn read_stored_member(&mut self, name: MemberName<'a>) -> Result<Option<SourceValue<'a>>> {
-        match self.delta.members.get(&name) {
-            Some(node) => {
-                let arena = self.stored.arena;
-                node.resolve_value(|| self.stored.read_member(name), arena)
-                    .map(Some)
-            }
-            None => self.stored.read_member(name),
-        }
+        self.stored.read_merged_member(&self.delta, name)
     }
 
     fn read_source(&mut self, filter: &SourceFilter) -> Result<String> {

@@ -67,6 +67,8 @@ struct Difference {
     reformatted_bytes: isize,
     /// False if the patch at most respells values.
     changes_value: bool,
+    /// The length of the old values that were parsed for a comparison.
+    parsed_bytes: usize,
 }
 
 impl Difference {
@@ -98,6 +100,10 @@ impl Difference {
                 if new_value == old_value {
                     return Ok(None);
                 }
+                if let (SourceValue::Json(old_json), SourceValue::Json(_)) = (old_value, new_value)
+                {
+                    self.parsed_bytes += old_json.len();
+                }
                 self.changes_value = self.changes_value || !is_same_value(old_value, new_value)?;
                 Node::Leaf(new_value)
             }
@@ -127,7 +133,7 @@ impl<'a> StoredMember<'a> {
         arena: &'a Bump,
     ) -> Result<Self> {
         row.record_parse(value);
-        let node = Node::parse_value(value, arena)?;
+        let node = Node::parse_value(value, row.context.semantics, arena)?;
         let reformatted_bytes = match node {
             Node::Leaf(_) => 0,
             _ => measure_value(node.to_value(arena)) as isize - measure_value(value) as isize,
@@ -211,6 +217,7 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
             }
             changes.push((name, change));
         }
+        self.row.parsed_bytes += difference.parsed_bytes;
         if detects_noop && !difference.changes_value {
             return Ok(Outcome::Noop);
         }

@@ -5,7 +5,7 @@
 
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
 use freshdex_core::operation::{MemberDecoder, MemberName, MembersEncoder, SourceValue};
-use freshdex_core::value::{FieldValue, is_object, merge_source_values};
+use freshdex_core::value::{FieldValue, is_object};
 use freshdex_core::{Result, RowId};
 use smallvec::SmallVec;
 
@@ -220,8 +220,7 @@ fn merge_object<'a>(
     let Some(old_value) = row.read_member(name)? else {
         return Ok(patch);
     };
-    let merged_json = merge_source_values(old_value, patch)?;
-    Ok(merged_json.map_or(patch, |json| SourceValue::Json(row.arena.alloc_str(&json))))
+    row.merge_values(old_value, patch)
 }
 
 /// Returns whether the row already has the value of each of `members`.

@@ -3,6 +3,7 @@
 use bumpalo::Bump;
 use freshdex_core::operation::{MemberDecoder, MemberName, SourceValue};
 use freshdex_core::schema::MemberId;
+use freshdex_core::value::{is_object, merge_source_values};
 use freshdex_core::{EntryId, Result, RowId};
 use smallvec::SmallVec;
 
@@ -16,6 +17,7 @@ use crate::stored::{Delta, Node};
 const PARSED_BYTES_PER_WRITTEN_BYTE: usize = 4;
 /// Decoding this many bytes of a large group counts like writing one.
 const DECODED_BYTES_PER_WRITTEN_BYTE: usize = 16;
+const MEMBER_OVERHEAD_BYTES: usize = 32;
 
 /// The payload of a group and its members, in the order of their names.
 #[derive(Clone, Copy, Default)]
@@ -131,6 +133,16 @@ impl<'a, 'view> StoredRow<'a, 'view> {
         }
     }
 
+    /// Counts a member that is processed as a whole like a parsed one.
+    pub fn record_copy(&mut self, value: SourceValue<'_>) {
+        self.parsed_bytes += MEMBER_OVERHEAD_BYTES
+            + match value {
+                SourceValue::Integer(_) => 0,
+                SourceValue::String(text) | SourceValue::Json(text) => text.len(),
+                SourceValue::Vector(bytes) => bytes.len(),
+            };
+    }
+
     /// Returns the size of the groups that were used, whether they were cached or not.
     pub fn count_decoded_bytes(&self) -> usize {
         let decoded_groups = self
@@ -158,7 +170,25 @@ impl<'a, 'view> StoredRow<'a, 'view> {
     }
 
     pub fn parse_value(&self, value: SourceValue<'a>) -> Result<Node<'a>> {
-        Node::parse_value(value, self.arena)
+        Node::parse_value(value, self.context.semantics, self.arena)
+    }
+
+    /// Returns the value of a member that has `old_value` after `patch`.
+    pub fn merge_values(
+        &self,
+        old_value: SourceValue<'a>,
+        patch: SourceValue<'a>,
+    ) -> Result<SourceValue<'a>> {
+        // The faster merge loses half of a surrogate pair.
+        let has_escape = |value| matches!(value, SourceValue::Json(json) if json.contains(r"\u"));
+        if is_object(old_value) && is_object(patch) && (has_escape(old_value) || has_escape(patch))
+        {
+            let mut node = self.parse_value(old_value)?;
+            node.merge_patch(self.parse_value(patch)?);
+            return Ok(node.to_value(self.arena));
+        }
+        let merged_json = merge_source_values(old_value, patch)?;
+        Ok(merged_json.map_or(patch, |json| SourceValue::Json(self.arena.alloc_str(&json))))
     }
 
     /// Returns the value of the member `name`, which has `node` in the delta.
@@ -168,12 +198,13 @@ impl<'a, 'view> StoredRow<'a, 'view> {
         node: &Node<'a>,
     ) -> Result<SourceValue<'a>> {
         let arena = self.arena;
+        let semantics = self.context.semantics;
         let read_base = || {
             Ok(self
                 .read_member(name)?
                 .inspect(|&base| self.record_parse(base)))
         };
-        node.resolve_value(read_base, arena)
+        node.resolve_value(read_base, semantics, arena)
     }
 
     /// Returns the value of a member with the changes of `delta`.

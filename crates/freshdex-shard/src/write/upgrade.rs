@@ -12,7 +12,7 @@ use freshdex_core::json::{JsonValue, decode_text, write_string};
 use freshdex_core::operation::{MemberDecoder, MemberName, SemanticsVersion, SourceValue};
 use freshdex_core::schema::MemberId;
 use freshdex_core::schema_history::SchemaVersion;
-use freshdex_core::value::{is_object, merge_source_values, write_source_json};
+use freshdex_core::value::{is_object, write_source_json};
 use freshdex_core::{IndexDefinition, Result, Schema, Version};
 
 use super::ShardWriter;
@@ -198,9 +198,7 @@ impl<'a> StoredRow<'a, '_> {
         let Some(old_value) = members.insert(name, patch) else {
             return Ok(true);
         };
-        if let Some(json) = merge_source_values(old_value, patch)? {
-            members.insert(name, SourceValue::Json(self.arena.alloc_str(&json)));
-        }
+        members.insert(name, self.merge_values(old_value, patch)?);
         Ok(!is_same_value(old_value, members[&name])?)
     }
 }
@@ -227,7 +225,7 @@ impl<'a> RowChange<'a> {
     ) -> Result<Outcome> {
         let mut members = row.read_current_members()?;
         self.reread_bytes = row.count_decoded_bytes();
-        row.parsed_bytes += self.reread_bytes;
+        members.values().for_each(|&value| row.record_copy(value));
         let mut has_changed = !detects_noop;
         let patch = row.rename_members(patch)?;
         if self.semantics >= SemanticsVersion::V3 {

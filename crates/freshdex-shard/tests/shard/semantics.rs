@@ -1,9 +1,10 @@
 //! The results that semantics version 3 corrects. Operations of version 2 keep theirs.
 
-use freshdex_core::operation::Condition;
-use freshdex_core::operation::OperationKind::{Create, Delete, Index, Update};
+use freshdex_core::document::encode_document;
+use freshdex_core::operation::OperationKind::{Create, Delete, Index, Update, Upsert};
 use freshdex_core::operation::OperationStatus::{self, Overloaded};
 use freshdex_core::operation::SemanticsVersion::{V2, V3};
+use freshdex_core::operation::{Condition, ResultDetail, encode_operation};
 use itertools::Itertools;
 use serde_json::{Value, json};
 
@@ -193,4 +194,40 @@ fn patch_rewrites_no_large_group_after_an_unrelated_field_was_added() {
     );
     let statistics = shard.shard.get_statistics(shard.get_timestamp());
     assert!(statistics.active_memtable_bytes < 2 << 20);
+}
+
+#[test]
+fn patch_keeps_half_of_a_surrogate_pair_in_the_other_members_of_an_object() {
+    const CUT_MEMBERS: &str = r#""cut":"a\ud83d","list":[{"cut":"\uDE00"}]"#;
+    for (padding_bytes, adds_field) in [0, 3000].into_iter().cartesian_product([false, true]) {
+        let versions = create_versions(&[json!({}), json!({"page.views": {"type": "long"}})]);
+        let definition = &versions[usize::from(adds_field)];
+        let mut shard = TestShard::with_definition(definition.clone());
+        // `serde_json` cannot represent these strings.
+        let padding = " ".repeat(padding_bytes);
+        for json in [
+            format!(r#"{{"page":{{{CUT_MEMBERS},"padding":"{padding}"}}}}"#),
+            format!(r#"{{"page":{{"patched":{{{CUT_MEMBERS}}}}}}}"#),
+        ] {
+            let mut encoded = Vec::new();
+            encode_operation(&mut encoded, Upsert, Condition::None, "key", |members| {
+                encode_document(&versions[0].schema, json.as_bytes(), members)
+            })
+            .unwrap();
+            let timestamp = shard.advance_clock();
+            shard.writer.apply_batch(timestamp, &encoded).unwrap();
+        }
+        for views in 0..2 {
+            let patch = Write {
+                returns_source: true,
+                ..Write::new(Update, "key", json!({"page": {"views": views}}))
+            };
+            let results = apply_with(&mut shard, definition, &[patch]);
+            let Some(ResultDetail::Source(json)) = results[0].detail.as_deref() else {
+                panic!("{results:?} has no source")
+            };
+            assert_eq!(json.matches(CUT_MEMBERS).count(), 2, "{json}");
+            shard.apply_due_steps();
+        }
+    }
 }
