@@ -32,8 +32,15 @@ pub struct OutputFile {
 
 impl OutputFile {
     pub fn create(path: &Path) -> Result<Self> {
+        // This fails for a cycle of links.
+        let is_replacement = path
+            .try_exists()
+            .with_context(|| format!("cannot write {}", path.display()))?;
+        if let Ok(target) = path.read_link() {
+            return Self::create(&path.with_file_name(target));
+        }
         ensure!(
-            !path.exists() || path.is_file(),
+            !is_replacement || path.is_file(),
             "{} exists and is not a regular file",
             path.display()
         );
@@ -43,7 +50,11 @@ impl OutputFile {
             .unwrap_or(Path::new("."));
         let temporary_file = tempfile::Builder::new()
             .prefix(".freshdex-export-")
-            .permissions(Permissions::from_mode(0o666))
+            .permissions(Permissions::from_mode(if is_replacement {
+                0o600
+            } else {
+                0o666
+            }))
             .tempfile_in(directory)
             .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(Self {
@@ -89,6 +100,11 @@ impl OutputFile {
 
     /// Makes the file durable under the output path.
     pub fn commit_file(self) -> Result<()> {
+        if let Ok(metadata) = self.path.metadata() {
+            self.temporary_file
+                .as_file()
+                .set_permissions(metadata.permissions())?;
+        }
         self.temporary_file.as_file().sync_all()?;
         self.temporary_file
             .persist(&self.path)
@@ -132,5 +148,28 @@ impl ExportWriter {
             reader.consume(reader.buffer().len());
         }
         Ok((size_bytes > 0).then_some(DeleteSection { offset, size_bytes }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replaced_file_keeps_its_mode_and_its_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let [link, target] = ["link", "target"].map(|name| directory.path().join(name));
+        std::os::unix::fs::symlink("target", &link).unwrap();
+        OutputFile::create(&link).unwrap().commit_file().unwrap();
+        assert!(link.is_symlink() && target.is_file());
+
+        std::fs::write(&target, "old").unwrap();
+        std::fs::set_permissions(&target, Permissions::from_mode(0o600)).unwrap();
+        OutputFile::create(&link).unwrap().commit_file().unwrap();
+        let metadata = target.metadata().unwrap();
+        assert_eq!(
+            (metadata.len(), metadata.permissions().mode() & 0o777),
+            (0, 0o600)
+        );
     }
 }

@@ -15,12 +15,12 @@ use freshdex_core::json::write_string;
 use indicatif::ProgressBar;
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
-use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::input::{Chunk, InputFile, Rows};
 use super::outdated_rows::is_outdated_row;
 use super::row::{Row, decode_chunk};
-use crate::client::Client;
+use crate::client::{Client, Response};
 use crate::progress::format_row_rate;
 
 /// A request takes the waiting rows of its partition until it has this size or this many rows.
@@ -190,6 +190,9 @@ pub struct BulkSender {
     pub client: Client,
     pub schema: Arc<Schema>,
     pub bulk_path: String,
+    /// Limits the concurrent requests to `connection_limit`.
+    pub connections: Semaphore,
+    pub connection_limit: AtomicU64,
     pub progress_bar: ProgressBar,
     pub max_error_count: u64,
     pub error_count: AtomicU64,
@@ -281,12 +284,38 @@ impl BulkSender {
         Ok(())
     }
 
+    /// Each 408 removes a connection, so that the other bodies cross a slow link within the node's timeout.
+    async fn post_body(&self, body: Bytes) -> Result<Response> {
+        let mut backoff = None;
+        loop {
+            let permit = self.connections.acquire().await?;
+            let response = self
+                .client
+                .send_request(Method::POST, &self.bulk_path, body.clone())
+                .await?;
+            if response.status != StatusCode::REQUEST_TIMEOUT {
+                return Ok(response);
+            }
+            let lower_limit = |limit: u64| (limit > 1).then(|| limit - 1);
+            if self
+                .connection_limit
+                .fetch_update(Relaxed, Relaxed, lower_limit)
+                .is_ok()
+            {
+                permit.forget();
+            } else if !backoff
+                .get_or_insert_with(|| self.client.create_backoff())
+                .wait_for_retry()
+                .await
+            {
+                return Ok(response);
+            }
+        }
+    }
+
     /// Returns no items if all have succeeded.
     async fn fetch_outcomes(&self, body: Bytes, row_count: usize) -> Result<Vec<BulkItem>> {
-        let response = self
-            .client
-            .send_request(Method::POST, &self.bulk_path, body)
-            .await?;
+        let response = self.post_body(body).await?;
         let body = response.check_status()?.body;
         // The flag precedes the items, so the response to a request without errors needs no parse.
         if memchr::memmem::find(&body[..body.len().min(64)], br#""errors":false"#).is_some() {

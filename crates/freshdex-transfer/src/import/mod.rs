@@ -159,6 +159,8 @@ pub async fn run_import(args: ImportArgs) -> Result<()> {
     let sender = Arc::new(BulkSender {
         schema: Arc::new(fetch_schema(&client, &args.connection.index).await?),
         client,
+        connections: Semaphore::new(args.connections.into()),
+        connection_limit: u64::from(args.connections).into(),
         bulk_path: format!("/{}/_bulk", args.connection.index),
         progress_bar: create_progress_bar(
             "importing",

@@ -121,8 +121,11 @@ fn list_first_names(file: &std::sync::Arc<InputFile>) -> Result<Vec<String>> {
         if let Some(members) =
             split_lines(&lines).find_map(|(_, line)| parse_members(decode_text(line).ok()?).ok())
         {
+            let source_members =
+                find_member(&members, SOURCE_COLUMN).and_then(|json| parse_members(json).ok());
             return Ok(members
                 .into_iter()
+                .chain(source_members.unwrap_or_default())
                 .map(|(name, _)| name.into_owned())
                 .collect());
         }
@@ -381,15 +384,34 @@ fn parse_key<'a>(id_field: &str, json: &'a str) -> Result<Cow<'a, str>> {
     match JsonValue::parse_text(json)? {
         JsonValue::String(key) => Ok(key),
         // Data frame libraries turn a column of integers into floats, and 7.0 names the same row as 7.
-        JsonValue::Number(text) => Ok(match text.split_once('.') {
-            Some((integer, fraction)) if fraction.bytes().all(|digit| digit == b'0') => {
-                integer.into()
-            }
-            _ => text.into(),
-        }),
+        JsonValue::Number(text) => Ok(normalize_integer(text).map_or(text.into(), Cow::Owned)),
         JsonValue::Null => Err(anyhow!("id field [{id_field}] is missing or null")),
         _ => Err(anyhow!(
             "id field [{id_field}] must be a string or a number, found [{json:.100}]"
         )),
     }
+}
+
+/// Returns the plain digits of a JSON number that is an integer in another notation, such as `7.0` or `1.2E7`.
+fn normalize_integer(text: &str) -> Option<String> {
+    if !text.contains(['.', 'e', 'E', '-']) {
+        return None;
+    }
+    let (sign, magnitude) = text.split_at(usize::from(text.starts_with('-')));
+    let (mantissa, exponent) = magnitude.split_once(['e', 'E']).unwrap_or((magnitude, "0"));
+    let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let digits = format!("{integer}{fraction}");
+    let digits = digits.trim_end_matches('0');
+    if digits.is_empty() {
+        return Some("0".to_owned());
+    }
+    let integer_length = integer.len().checked_add_signed(exponent.parse().ok()?)?;
+    let zero_count = integer_length
+        .checked_sub(digits.len())
+        .filter(|&count| count < MAX_KEY_BYTES)?;
+    Some(format!(
+        "{sign}{}{}",
+        digits.trim_start_matches('0'),
+        "0".repeat(zero_count)
+    ))
 }

@@ -68,6 +68,7 @@ pub async fn propose_index(
         progress_bar.inc(observation.input_bytes);
     }
     progress_bar.finish_and_clear();
+    shape.complete_empty_fields();
     ensure!(
         shape.has_fields(),
         "the input has no fields to propose a mapping from; pass --mapping"

@@ -543,8 +543,8 @@ fn exported_page_restores_the_text_of_every_member() {
     );
 }
 
-#[tokio::test]
-async fn only_the_items_that_got_429_are_sent_again() {
+/// Imports three rows into a server that gives `bulk_responses` in turn, and returns the last request body.
+async fn import_into_mock(bulk_responses: [(u16, Value); 2]) -> Vec<u8> {
     use clap::{Args, FromArgMatches};
     use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -561,17 +561,10 @@ async fn only_the_items_that_got_429_are_sent_again() {
     ];
     let matches =
         ImportArgs::augment_args(clap::Command::new("import")).get_matches_from(arguments);
-    let created = json!({"index": {"status": 201}});
-    let refused = json!({"index": {"status": 429, "error": {"reason": "overloaded"}}});
-    let responses = [
-        json!({}),
-        json!({"shop": {"mappings": {}}}),
-        json!({"errors": true, "items": [created, refused, created]}),
-        json!({"errors": false}),
-    ];
+    let index_responses = [(200, json!({})), (200, json!({"shop": {"mappings": {}}}))];
     let serve_requests = async {
         let mut body = Vec::new();
-        for response in responses {
+        for (status, response) in index_responses.into_iter().chain(bulk_responses) {
             let mut stream = BufReader::new(listener.accept().await?.0);
             let mut head = String::new();
             while stream.read_line(&mut head).await? > 2 {}
@@ -580,13 +573,28 @@ async fn only_the_items_that_got_429_are_sent_again() {
                 .find_map(|line| line.strip_prefix("content-length: "));
             body = vec![0; length.unwrap_or("0").parse()?];
             stream.read_exact(&mut body).await?;
-            let response = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{response}");
+            let response = format!("HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{response}");
             stream.write_all(response.as_bytes()).await?;
         }
         Ok(body)
     };
     let import = run_import(ImportArgs::from_arg_matches(&matches).unwrap());
     let ((), last_body) = tokio::try_join!(import, serve_requests).unwrap();
+    last_body
+}
+
+#[tokio::test]
+async fn request_that_got_408_is_sent_again() {
+    let last_body = import_into_mock([(408, json!({})), (200, json!({"errors": false}))]).await;
+    assert_eq!(String::from_utf8(last_body).unwrap().lines().count(), 6);
+}
+
+#[tokio::test]
+async fn only_the_items_that_got_429_are_sent_again() {
+    let created = json!({"index": {"status": 201}});
+    let refused = json!({"index": {"status": 429, "error": {"reason": "overloaded"}}});
+    let items = json!({"errors": true, "items": [created, refused, created]});
+    let last_body = import_into_mock([(200, items), (200, json!({"errors": false}))]).await;
     assert_eq!(last_body, b"{\"index\":{}}\n{\"a\":2}\n");
 }
 

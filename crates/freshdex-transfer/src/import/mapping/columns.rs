@@ -62,8 +62,15 @@ impl Shape {
 
     fn observe_leaf(&mut self, array: &dyn Array, leaf_type: LeafType) -> Result<bool> {
         let encoder = JsonEncoder::with_leaf_types(array, &mut [leaf_type.clone()].iter())?;
+        let mut json = Vec::new();
+        let has_value = (0..array.len()).any(|index| {
+            json.clear();
+            encoder.write_value(&mut json, index);
+            json != b"null"
+        });
         let (kinds, needs_values) = match (array.data_type(), leaf_type) {
             (_, LeafType::Json) => (0, true),
+            (DataType::Utf8, _) if !has_value => (DECLARED_STRING, true),
             (DataType::Utf8, _) => {
                 self.kinds |= DECLARED_STRING;
                 for text in array.as_string::<i32>().iter().flatten() {
@@ -84,9 +91,12 @@ impl Shape {
             (data_type, _) if data_type.is_numeric() => (FRACTION, false),
             _ => (OPAQUE, false),
         };
+        if !has_value {
+            self.empty_column_kinds |= kinds;
+            return Ok(true);
+        }
         self.kinds |= kinds;
         if needs_values {
-            let mut json = Vec::new();
             for index in 0..array.len() {
                 json.clear();
                 encoder.write_value(&mut json, index);

@@ -18,11 +18,18 @@ use super::row::Row;
 
 const MAX_FIELD_COUNT: usize = DEFAULT_FIELD_LIMIT as usize;
 
+/// The levels of a field in a mapping.
+const MAX_PATH_LENGTH: usize = 20;
+
 /// Shorter arrays of numbers are values of a numeric field, such as sizes or coordinates.
 const MIN_VECTOR_DIMENSION: usize = 8;
 
 /// Arrays of different lengths are probably damaged vectors if the longest has this length.
 const MIN_EMBEDDING_DIMENSION: usize = 32;
+
+fn is_mappable_name(name: &str) -> bool {
+    !name.split('.').any(str::is_empty) && name.split('.').count() <= MAX_PATH_LENGTH
+}
 
 /// The value of `--field-type`.
 #[derive(Clone)]
@@ -47,6 +54,8 @@ impl FromStr for FieldType {
 #[derive(Default)]
 pub struct Shape {
     kinds: Kinds,
+    /// The kinds of the Parquet columns that have no value. Writers choose their types arbitrarily.
+    empty_column_kinds: Kinds,
     /// The shortest and the longest array that is not empty; a value outside of an array counts as length 1.
     length_range: Option<(usize, usize)>,
     /// The start of the first string that is not a number, a boolean or an ISO 8601 date.
@@ -83,8 +92,7 @@ impl Shape {
     /// Different ids are different rows, so an id such as `"1.10"` is a string.
     pub fn mark_id_field(&mut self, name: &str) {
         if let Some(member) = self
-            .members
-            .get_mut(name)
+            .find_member(name)
             .filter(|member| member.kinds & PADDED_FRACTION != 0)
         {
             member.kinds |= DECLARED_STRING;
@@ -92,14 +100,9 @@ impl Shape {
     }
 
     pub fn set_field_type(&mut self, FieldType { path, type_name }: &FieldType) -> Result<()> {
-        let member = match self.members.get_index_of(path) {
-            Some(index) => Some(&mut self.members[index]),
-            None => path
-                .split('.')
-                .try_fold(self, |shape, name| shape.members.get_mut(name)),
-        };
-        let member =
-            member.with_context(|| format!("--field-type: the input has no field [{path}]"))?;
+        let member = self
+            .find_member(path)
+            .with_context(|| format!("--field-type: the input has no field [{path}]"))?;
         *member = Self {
             type_name: Some(type_name.clone()),
             ..Self::default()
@@ -166,7 +169,30 @@ impl Shape {
         };
     }
 
+    /// Gives each field without any value the type of its columns.
+    pub fn complete_empty_fields(&mut self) {
+        if self.kinds & !NESTED_ARRAY == 0 {
+            self.kinds |= self.empty_column_kinds;
+        }
+        self.members
+            .values_mut()
+            .for_each(Self::complete_empty_fields);
+    }
+
+    fn find_member(&mut self, path: &str) -> Option<&mut Shape> {
+        path.split('.')
+            .try_fold(self, |shape, name| shape.members.get_mut(name))
+    }
+
+    /// A dotted name is a path, as it is in a mapping.
     fn get_member(&mut self, name: &str) -> &mut Shape {
+        if let Some((parent_name, remainder)) = name.split_once('.')
+            && is_mappable_name(name)
+        {
+            let parent = self.get_member(parent_name);
+            parent.kinds |= OBJECT;
+            return parent.get_member(remainder);
+        }
         let index = self.members.get_index_of(name);
         let index = index.unwrap_or_else(|| {
             self.members
@@ -196,6 +222,7 @@ impl Shape {
 
     fn merge_unchecked(&mut self, later: Shape) {
         self.kinds |= later.kinds;
+        self.empty_column_kinds |= later.empty_column_kinds;
         self.decimal_counts |= later.decimal_counts;
         self.first_padded_fraction = self
             .first_padded_fraction
@@ -313,7 +340,7 @@ impl Shape {
         let members = self
             .members
             .iter()
-            .filter(|(name, _)| !name.split('.').any(str::is_empty));
+            .filter(|(name, _)| is_mappable_name(name));
         members.filter_map(move |(name, member)| {
             let mut quoted_name = Vec::new();
             write_string(&mut quoted_name, name);

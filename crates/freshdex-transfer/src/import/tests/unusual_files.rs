@@ -154,3 +154,72 @@ fn file_of_a_table_with_a_transaction_log_is_refused() {
         assert!(message.contains("[_delta_log]"), "{message}");
     }
 }
+
+#[test]
+fn integer_id_is_the_same_in_every_notation() {
+    for (number, expected) in [
+        ("1.2345678E7", "12345678"),
+        ("1e+05", "100000"),
+        ("-0.0", "0"),
+        ("-0.70e1", "-7"),
+        ("700e-2", "7"),
+        ("18446744073709551617.0", "18446744073709551617"),
+        ("1.50", "1.50"),
+        ("1e-7", "1e-7"),
+        ("1e999999999", "1e999999999"),
+    ] {
+        let rows = decode_content(format!(r#"{{"id":{number}}}"#).as_bytes()).unwrap();
+        assert_eq!(rows[0].0, expected);
+    }
+}
+
+#[test]
+fn id_within_a_source_object_is_found() {
+    assert_eq!(
+        decode_content(br#"{"_source":{"id":1}}"#).unwrap()[0].0,
+        "1"
+    );
+}
+
+#[tokio::test]
+async fn dotted_and_nested_names_are_one_field() {
+    let properties = propose_properties(b"{\"size.width\":1}\n{\"size\":{\"width\":1.5}}").await;
+    assert_eq!(
+        properties,
+        json!({"size": {"properties": {"width": {"type": "double"}}}})
+    );
+}
+
+#[tokio::test]
+async fn column_without_values_decides_only_a_field_without_values() {
+    let integers: ArrayRef = Arc::new(Int64Array::from(vec![1]));
+    let nulls: ArrayRef = Arc::new(StringArray::new_null(1));
+    let nans: ArrayRef = Arc::new(Float64Array::from(vec![f64::NAN]));
+    let files = [
+        vec![
+            ("price", &integers),
+            ("stock", &integers),
+            ("size.width", &integers),
+        ],
+        vec![
+            ("price", &nulls),
+            ("stock", &nans),
+            ("size", &nans),
+            ("rating", &nans),
+        ],
+    ];
+    let (_temporary_files, sources): (Vec<_>, Vec<_>) = (files.into_iter())
+        .map(|columns| {
+            let columns = columns
+                .into_iter()
+                .map(|(name, array)| (name, array.clone()));
+            let batch = RecordBatch::try_from_iter(columns).unwrap();
+            open_content(&write_parquet(&batch, Compression::SNAPPY)).unwrap()
+        })
+        .unzip();
+    let body: Value =
+        serde_json::from_str(&propose_index(&sources, &[], 0).await.unwrap()).unwrap();
+    let long = json!({"type": "long"});
+    let expected = json!({"price": long, "stock": long, "size": {"properties": {"width": long}}, "rating": {"type": "double"}});
+    assert_eq!(body["mappings"]["properties"], expected);
+}
