@@ -36,7 +36,7 @@ pub enum System {
 pub struct BenchArgs {
     /// Node URL; repeat it or separate URLs with commas to spread the requests over several nodes
     #[arg(long = "url", env = "FRESHDEX_URL", value_name = "URL", num_args = 1.., value_delimiter = ',')]
-    #[arg(default_value = "http://127.0.0.1:9200")]
+    #[arg(default_value = "http://127.0.0.1:9200", hide_env_values = true)]
     pub urls: Vec<String>,
     /// API key, sent as a Bearer token
     #[arg(long, env = "FRESHDEX_API_KEY", hide_env_values = true)]

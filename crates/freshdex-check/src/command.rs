@@ -37,7 +37,7 @@ enum Scenario {
 pub struct CheckArgs {
     /// Node of a running cluster, in which no faults are injected; repeat it or separate URLs with commas [default:
     /// start a local cluster]
-    #[arg(long, env = "FRESHDEX_URL", num_args = 1.., value_delimiter = ',')]
+    #[arg(long, env = "FRESHDEX_URL", num_args = 1.., value_delimiter = ',', hide_env_values = true)]
     url: Vec<String>,
     /// API key with the admin role, sent as a Bearer token
     #[arg(long, env = "FRESHDEX_API_KEY", hide_env_values = true)]

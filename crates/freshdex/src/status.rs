@@ -13,9 +13,10 @@ const NUMBER_COLUMNS: [&str; 6] = ["EPOCH", "ROWS", "MEMTABLE", "RUNS", "BASE", 
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
-    /// URL of any node
+    /// URL of any node; of several, separated by commas, the first is asked
     #[arg(long, env = "FRESHDEX_URL", default_value = "http://127.0.0.1:9200")]
-    url: String,
+    #[arg(value_delimiter = ',', hide_env_values = true)]
+    url: Vec<String>,
 
     /// API key, sent as a Bearer token
     #[arg(long, env = "FRESHDEX_API_KEY", hide_env_values = true)]
@@ -27,7 +28,7 @@ pub struct StatusArgs {
 }
 
 pub async fn run(args: StatusArgs) -> anyhow::Result<()> {
-    let status = NodeClient::new(&args.url, args.api_key, args.ca_cert.as_deref())?
+    let status = NodeClient::new(&args.url[0], args.api_key, args.ca_cert.as_deref())?
         .get_cluster_status()
         .await?;
     Ok(std::io::stdout().write_all(format_status(&status).as_bytes())?)

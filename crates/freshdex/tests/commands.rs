@@ -238,3 +238,16 @@ fn demo_reports_checked_answers_and_deletes_its_cluster() {
     );
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
 }
+
+#[test]
+fn help_shows_no_key_from_the_url_variable() {
+    for name in ["status", "bench", "check", "import", "export"] {
+        let mut command = create_command(&[name, "--help"]);
+        command.env("FRESHDEX_URL", "http://user:hidden-0123456789@127.0.0.1:1");
+        let text = String::from_utf8(command.output().unwrap().stdout).unwrap();
+        assert!(
+            text.contains("FRESHDEX_URL") && !text.contains("hidden-0123456789"),
+            "{name}"
+        );
+    }
+}
