@@ -23,6 +23,7 @@ use crate::catalog::NodeId;
 
 /// The size of a huge page. Linux caches an aligned write of this size in one folio, and maps that with one TLB entry.
 const WRITE_BUFFER_BYTES: usize = 2 << 20;
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 const MAX_PREDECESSOR_COUNT: usize = 64;
 const TEMPORARY_PREFIX: &str = ".partial-";
 
@@ -144,10 +145,19 @@ impl DiskCache {
 
     /// Records `node_id` as the holder of the lock, and returns the latest processes that held it before.
     ///
-    /// Each line names the directory's inode, so that a copy of a running node's cache has no predecessors.
+    /// The lock proves that a process has ended only if that one locked the same file in the same running kernel. Each
+    /// line therefore names the boot, the device and the inode: the processes of a cloned disk may still be running.
     pub fn register_process(&self, node_id: NodeId) -> io::Result<Vec<NodeId>> {
         let path = self.root.with_extension("processes");
-        let prefix = format!("{} ", self.root.metadata()?.ino());
+        let boot_id = fs::read_to_string(BOOT_ID_PATH).unwrap_or_default();
+        if boot_id.is_empty() {
+            tracing::warn!(
+                "cannot read {BOOT_ID_PATH}; a restart of all nodes waits for --store-grace"
+            );
+            return Ok(Vec::new());
+        }
+        let locked = self._lock.metadata()?;
+        let prefix = format!("{} {} {} ", boot_id.trim(), locked.dev(), locked.ino());
         let text = fs::read_to_string(&path).unwrap_or_default();
         let parse_line = |line: &str| line.strip_prefix(&prefix)?.parse().ok().map(NodeId);
         let predecessor_ids: Vec<_> = text
@@ -565,6 +575,22 @@ mod tests {
         let name = "cluster-0000000000000001.processes";
         fs::copy(original.path().join(name), copy.path().join(name)).unwrap();
         assert_eq!(start_process(copy.path(), 4), []);
+    }
+
+    /// A clone of a disk keeps the inode number, and differs in the device number or in the kernel that mounts it.
+    #[test]
+    fn process_inherits_no_id_from_a_cloned_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = DiskCache::open(directory.path(), 1, None).unwrap();
+        let path = cache.root.with_extension("processes");
+        let boot_id = fs::read_to_string(BOOT_ID_PATH).unwrap();
+        let device = format!(" {} ", cache.root.metadata().unwrap().dev());
+        for (own_value, original_value) in [(boot_id.trim(), "another-boot"), (&device, " 0 ")] {
+            cache.register_process(NodeId(1)).unwrap();
+            let text = fs::read_to_string(&path).unwrap();
+            fs::write(&path, text.replace(own_value, original_value)).unwrap();
+            assert_eq!(cache.register_process(NodeId(2)).unwrap(), []);
+        }
     }
 
     #[test]
