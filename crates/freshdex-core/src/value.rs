@@ -152,6 +152,19 @@ pub fn extract_fitting_values(
     value: SourceValue<'_>,
     semantics: SemanticsVersion,
 ) -> Result<Vec<(FieldId, FieldValue<'static>)>> {
+    let mut budget = ValueBudget::UNLIMITED;
+    extract_charged_fitting_values(schema, member_id, value, semantics, &mut budget)
+}
+
+/// Like [`extract_fitting_values`], but ends early if the values exceed `budget`.
+#[cold]
+pub fn extract_charged_fitting_values(
+    schema: &Schema,
+    member_id: MemberId,
+    value: SourceValue<'_>,
+    semantics: SemanticsVersion,
+    budget: &mut ValueBudget,
+) -> Result<Vec<(FieldId, FieldValue<'static>)>> {
     let mut json = Vec::new();
     write_source_json(&mut json, value);
     let root = JsonValue::parse_text(decode_text(&json)?)?;
@@ -169,13 +182,15 @@ pub fn extract_fitting_values(
         }
         visit_leaves(&root, &input.path, &mut |leaf| {
             let depth = input.path.len();
-            let mut budget = ValueBudget::UNLIMITED;
             let sink = &mut ValueSink {
-                budget: &mut budget,
+                budget,
                 push_value: &mut sink,
             };
             extract_json_values(schema, "", &[input], depth, leaf, semantics, sink).ok();
         });
+        if budget.is_exceeded() {
+            break;
+        }
     }
     Ok(values)
 }

@@ -137,7 +137,7 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
             }
             match (result, &entry.definition) {
                 (Ok(Some(document)), Some(definition)) if filters_locally => {
-                    let source = JsonValue::parse_text(decode_text(&document.source_json)?)?;
+                    let source = JsonValue::parse_source(decode_text(&document.source_json)?)?;
                     output.push_source(&filter_source(
                         &source,
                         entry.filter.as_ref().unwrap_or(&url_filter),

@@ -237,7 +237,7 @@ impl FieldSelection {
         schema: &Schema,
         document: &Document,
     ) -> Result<()> {
-        let source = JsonValue::parse_text(decode_text(&document.source_json)?)?;
+        let source = JsonValue::parse_source(decode_text(&document.source_json)?)?;
         output.push_source(&filter_source(&source, &self.source_filter)?);
         let values = self.extract_values(schema, &source);
         if let Some(highlighter) = &self.highlighter {

@@ -235,7 +235,9 @@ impl LinePosition {
     #[inline]
     fn read_source<'a>(&mut self, body: &'a [u8]) -> Result<&'a str, Error> {
         let start = *self;
-        let source = self.read_line(body).map(decode_text);
+        let source = self
+            .read_line(body)
+            .map(|line| decode_text(line.trim_ascii_end()));
         let follows_blank_line = self.line_number > start.line_number + 1;
         match source {
             Some(Ok(text)) if follows_blank_line && is_action_line(text) => *self = start,

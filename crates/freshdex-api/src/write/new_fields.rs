@@ -206,7 +206,7 @@ fn add_all_fields(
     item: ItemRequest<'_>,
     new_fields: &mut Vec<NewField>,
 ) -> Result<()> {
-    let body = JsonValue::parse_text(item.source)?;
+    let body = JsonValue::parse_source(item.source)?;
     if item.action != Action::Update {
         return schema.add_fields_of(&body, new_fields);
     }

@@ -31,6 +31,11 @@ impl<'a> JsonValue<'a> {
         Self::parse_with_limit::<MAX_NESTING_DEPTH>(text)
     }
 
+    /// Like [`Self::parse_text`], for a document or an update body. The nesting limit applies to each member of the document.
+    pub fn parse_source(text: &'a str) -> Result<Self> {
+        Self::parse_with_limit::<{ MAX_NESTING_DEPTH + 2 }>(text)
+    }
+
     /// Like [`Self::parse_text`], with the lower nesting limit of searches and index definitions.
     pub fn parse_request(text: &'a str) -> Result<Self> {
         Self::parse_with_limit::<MAX_REQUEST_DEPTH>(text)

@@ -40,6 +40,14 @@ impl Amplification {
         }
     }
 
+    /// Counts the field values of a whole document, as far as they exceed twice the allowance of a patch.
+    #[inline]
+    pub fn record_document(&self, encoded_bytes: usize, value_bytes: usize) {
+        if value_bytes as u64 > 2 * FREE_FACTOR * encoded_bytes as u64 + FREE_BYTES_PER_PATCH {
+            self.record_patch(2 * encoded_bytes, value_bytes);
+        }
+    }
+
     pub fn needs_freeze(&self) -> bool {
         self.get_excess_bytes() >= MAX_EXCESS_BYTES / 2
     }

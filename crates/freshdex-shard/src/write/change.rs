@@ -9,7 +9,8 @@ use freshdex_core::operation::{
     MemberDecoder, MemberName, MembersEncoder, SemanticsVersion, SourceValue,
 };
 use freshdex_core::schema::MemberId;
-use freshdex_core::value::{FieldValue, extract_field_values, extract_fitting_values};
+use freshdex_core::value::{FieldValue, extract_charged_fitting_values, extract_charged_values};
+use freshdex_core::value_budget::ValueBudget;
 use freshdex_core::{FieldId, Result, RowId};
 use itertools::{EitherOrBoth, Itertools};
 use smallvec::SmallVec;
@@ -56,6 +57,8 @@ pub struct RowChange<'a> {
     pub needs_repair: bool,
     /// Whether a member has a value that its fields refuse in a new document, such as a dotted key.
     has_invalid_value: bool,
+    /// If it is exceeded, `values` is incomplete and the change must be dropped.
+    pub value_budget: ValueBudget,
 }
 
 impl<'a> RowChange<'a> {
@@ -74,6 +77,7 @@ impl<'a> RowChange<'a> {
             has_all_unmapped: false,
             needs_repair: false,
             has_invalid_value: false,
+            value_budget: ValueBudget::UNLIMITED,
         }
     }
 
@@ -265,7 +269,7 @@ impl<'a> RowChange<'a> {
         let schema = &row.context.definition.schema;
         let layout = row.context.layout;
         let member = layout.get_member(member_id);
-        if member.fields.is_empty() {
+        if member.fields.is_empty() || self.value_budget.is_exceeded() {
             return Ok(false);
         }
         let first_index = self.values.len();
@@ -274,12 +278,18 @@ impl<'a> RowChange<'a> {
                 self.values.push((field_id, field_value));
             }
         };
+        let old_budget = self.value_budget;
+        let budget = &mut self.value_budget;
         // An earlier schema, another semantics version or a restore may have accepted a value that does not fit.
-        if extract_field_values(schema, member_id, value, self.semantics, sink).is_err() {
+        if extract_charged_values(schema, member_id, value, self.semantics, budget, sink).is_err()
+            && !budget.is_exceeded()
+        {
+            *budget = old_budget;
             self.has_invalid_value = true;
             self.values.truncate(first_index);
             let values =
-                extract_fitting_values(schema, member_id, value, self.semantics)?.into_iter();
+                extract_charged_fitting_values(schema, member_id, value, self.semantics, budget)?
+                    .into_iter();
             self.values
                 .extend(values.filter(|(field_id, _)| layout.has_target(*field_id)));
         }

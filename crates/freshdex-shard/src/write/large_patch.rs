@@ -12,6 +12,7 @@ use freshdex_core::Result;
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
 use freshdex_core::operation::{MemberName, SemanticsVersion, SourceValue};
 use freshdex_core::schema::MemberId;
+use freshdex_core::value_budget::ValueBudget;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
@@ -301,6 +302,9 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
                 self.change.add_values(self.row, member_id, value)?;
             }
         }
+        if self.change.value_budget.is_exceeded() {
+            return Ok(());
+        }
         self.change.finish_values(self.row)?;
 
         let get_group = |name: &MemberName| layout.get_group(*name);
@@ -388,6 +392,7 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
     fn rewrite_group(&mut self, group: FamilyId, names: &[MemberName<'a>]) -> Result<()> {
         let field_count = self.change.fields.len();
         let value_count = self.change.values.len();
+        let value_budget = std::mem::replace(&mut self.change.value_budget, ValueBudget::UNLIMITED);
         let mut updates = SmallVec::<[_; 4]>::new();
         for &name in names {
             let Some(node) = self.delta.members.remove(&name) else {
@@ -415,6 +420,7 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
         self.change.add_group(self.row, group, &updates, false)?;
         self.change.fields.truncate(field_count);
         self.change.values.truncate(value_count);
+        self.change.value_budget = value_budget;
         Ok(())
     }
 }

@@ -4,6 +4,8 @@
 //! reader can tell, because a batch becomes visible as a whole. A bulk therefore tokenizes and indexes a large row
 //! once, and parses it at most twice. Only an `if_seq_no` that the batch itself may assign starts a new evaluation.
 
+use std::collections::BTreeSet;
+
 use freshdex_core::operation::{
     Condition, Operation, OperationDecoder, OperationKind, SemanticsVersion,
 };
@@ -34,6 +36,8 @@ pub struct Lookahead<'a> {
     /// The key hash and the index of each operation, in ascending order.
     key_order: Vec<(u64, usize)>,
     group_cache: GroupCache,
+    /// The keys whose patches are evaluated one by one.
+    separated_keys: BTreeSet<&'a str>,
 }
 
 impl<'a> Lookahead<'a> {
@@ -43,6 +47,7 @@ impl<'a> Lookahead<'a> {
             operations: Vec::new(),
             key_order: Vec::new(),
             group_cache: GroupCache::default(),
+            separated_keys: BTreeSet::new(),
         }
     }
 
@@ -90,7 +95,10 @@ impl<'a> Lookahead<'a> {
             let (operation, finding) = &mut self.operations[index];
             // A script, and a result with the source, need the row as it is after exactly the earlier operations.
             let has_extension = operation.extension.or(first.operation.extension).is_some();
-            if operation.key != first.operation.key || has_extension {
+            if operation.key != first.operation.key
+                || has_extension
+                || self.separated_keys.contains(operation.key)
+            {
                 break;
             }
             is_undecidable = has_changed
@@ -137,6 +145,25 @@ impl<'a> Lookahead<'a> {
             change.reread_bytes = stored_row.count_decoded_bytes();
         }
         Ok(first_outcome)
+    }
+
+    /// Drops the findings about the patches of the same row after `first`, because their combined change is refused.
+    /// Returns whether there were any.
+    #[cold]
+    pub fn separate_patches(&mut self, first: &BatchItem<'_, '_>) -> bool {
+        let start = self
+            .key_order
+            .partition_point(|&item| item <= (first.key_hash, first.index));
+        let mut has_findings = false;
+        for &(_, index) in &self.key_order[start..] {
+            let (operation, finding) = &mut self.operations[index];
+            if operation.key != first.operation.key || finding.take().is_none() {
+                break;
+            }
+            self.separated_keys.insert(operation.key);
+            has_findings = true;
+        }
+        has_findings
     }
 
     fn decode_operations(&mut self) -> Result<()> {

@@ -1,9 +1,10 @@
 //! Applies one operation: decides it, chooses its evaluator and changes its row.
 
 use freshdex_core::operation::{
-    Operation, OperationKind, OperationResult, OperationStatus, SemanticsVersion,
+    Operation, OperationKind, OperationResult, OperationStatus, ResultDetail, SemanticsVersion,
 };
 use freshdex_core::schema::DeleteRetention;
+use freshdex_core::value_budget::{MAX_FIELD_VALUE_BYTES, ValueBudget, create_limit_error};
 use freshdex_core::{EntryId, Result, Timestamp, Version};
 
 use super::change::{Outcome, RowChange};
@@ -88,6 +89,10 @@ impl ShardWriter {
         if !is_patch && row_version <= self.schema.unindexed_through {
             change.add_changed_fields(&row);
         }
+        // A gateway has checked a whole document, unless it is restored.
+        if is_patch && existing_row_id.is_some() {
+            change.value_budget = ValueBudget::new(operation.semantics);
+        }
         let outcome = match (finding, existing_row_id) {
             (Some(Finding::Evaluated(outcome)), _) => outcome,
             _ if is_delete => change.evaluate_replacement(&mut row, &[])?,
@@ -140,6 +145,10 @@ impl ShardWriter {
             true => row.count_read_cost(),
             false => 0,
         };
+        if change.value_budget.is_exceeded() {
+            drop((change, row));
+            return self.refuse_values(batch, item, key_state);
+        }
         if outcome != Outcome::Changed && read_cost_bytes > 0 {
             (self.shard.amplification)
                 .record_patch(operation.members.get_encoded_bytes(), read_cost_bytes);
@@ -183,12 +192,40 @@ impl ShardWriter {
                 operation.members.get_encoded_bytes(),
                 written_bytes + change.reread_bytes + read_cost_bytes,
             );
+        } else if operation.semantics >= SemanticsVersion::V3 {
+            self.shard.amplification.record_document(
+                operation.members.get_encoded_bytes(),
+                change.value_budget.get_used_bytes(),
+            );
         }
         Ok(OperationResult {
             status,
             document_version,
             sequence_number: entry.version,
             detail: None,
+        })
+    }
+
+    /// Fails a patch whose field values exceed their limit, unless that may be due to the patches after it.
+    #[cold]
+    fn refuse_values(
+        &mut self,
+        batch: &mut Batch<'_>,
+        item: &BatchItem<'_, '_>,
+        key_state: KeyState,
+    ) -> Result<OperationResult> {
+        if batch.lookahead.separate_patches(item) {
+            return self.apply_operation(batch, item);
+        }
+        self.shard.amplification.record_patch(
+            item.operation.members.get_encoded_bytes(),
+            MAX_FIELD_VALUE_BYTES,
+        );
+        Ok(OperationResult {
+            detail: Some(Box::new(
+                ResultDetail::InvalidDocument(create_limit_error()),
+            )),
+            ..key_state.create_result(OperationStatus::Failed)
         })
     }
 

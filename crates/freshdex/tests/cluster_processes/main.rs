@@ -5,6 +5,7 @@
 mod answers;
 mod cluster_state;
 mod damaged_store;
+mod document_limits;
 mod dynamic_mapping;
 mod faults;
 mod fixture;
