@@ -5,9 +5,10 @@
 
 use std::borrow::Cow;
 use std::cell::Cell;
+use std::collections::{BTreeMap, VecDeque};
 
 use bumpalo::Bump;
-use freshdex_core::json::{JsonValue, MAX_NESTING_DEPTH, write_integer, write_string};
+use freshdex_core::json::{JsonReader, JsonValue, MAX_NESTING_DEPTH, write_integer, write_string};
 use freshdex_core::operation::{SemanticsVersion, SourceValue};
 use freshdex_core::value::write_source_json;
 
@@ -42,6 +43,26 @@ pub struct Heap<'a> {
     /// Whether the run has needed all members of [`Value::Source`] at once.
     pub needs_whole_source: Cell<bool>,
     semantics: SemanticsVersion,
+    /// The JSON text of each imported string in which U+FFFD may stand for half of a surrogate pair, by its address.
+    original_texts: BTreeMap<usize, &'a str>,
+    /// Those texts of the value that is being imported, in their order.
+    pending_texts: VecDeque<&'a str>,
+}
+
+/// Returns the text of each key and string of `json` that has U+FFFD once it is unescaped.
+fn list_replaced_strings(mut json: &str) -> VecDeque<&str> {
+    let mut texts = VecDeque::new();
+    while let Some(offset) = json.find('"') {
+        let start = JsonReader::new(&json[offset..]);
+        let mut reader = start.clone();
+        let Ok(string) = reader.read_string() else {
+            break;
+        };
+        let text = reader.get_text_since(&start);
+        texts.extend(string.contains(char::REPLACEMENT_CHARACTER).then_some(text));
+        json = &json[offset + text.len()..];
+    }
+    texts
 }
 
 impl<'a> Heap<'a> {
@@ -53,6 +74,8 @@ impl<'a> Heap<'a> {
             work_bytes: Cell::new(0),
             needs_whole_source: Cell::new(false),
             semantics,
+            original_texts: BTreeMap::new(),
+            pending_texts: VecDeque::new(),
         }
     }
 
@@ -126,6 +149,10 @@ impl<'a> Heap<'a> {
         self.count_work(json.len())?;
         let tree =
             JsonValue::parse_text(json).map_err(|error| create_argument_error(error.message))?;
+        self.pending_texts = match self.has_version_3() && json.contains("\\u") {
+            true => list_replaced_strings(json),
+            false => VecDeque::new(),
+        };
         self.import_tree(tree, origin)
     }
 
@@ -154,10 +181,28 @@ impl<'a> Heap<'a> {
         })
     }
 
-    fn import_text(&self, text: Cow<'a, str>) -> &'a str {
-        match text {
+    fn import_text(&mut self, text: Cow<'a, str>) -> &'a str {
+        let text = match text {
             Cow::Borrowed(text) => text,
             Cow::Owned(text) => self.arena.alloc_str(&text),
+        };
+        if let Some(json) = self
+            .pending_texts
+            .pop_front_if(|_| text.contains(char::REPLACEMENT_CHARACTER))
+        {
+            self.original_texts.insert(text.as_ptr().addr(), json);
+        }
+        text
+    }
+
+    fn write_text(&self, output: &mut Vec<u8>, text: &str) {
+        match self
+            .original_texts
+            .get(&text.as_ptr().addr())
+            .filter(|_| !text.is_empty())
+        {
+            Some(json) => output.extend_from_slice(json.as_bytes()),
+            None => write_string(output, text),
         }
     }
 
@@ -214,7 +259,7 @@ impl<'a> Heap<'a> {
         for (index, (key, value)) in entries.enumerate() {
             self.count_work(key.len())?;
             output.extend((index > 0).then_some(b','));
-            write_string(output, key);
+            self.write_text(output, key);
             output.push(b':');
             self.write_json(output, value, depth)?;
         }
@@ -256,7 +301,7 @@ impl<'a> Heap<'a> {
         let text = value.format_scalar()?;
         self.count_work(text.len())?;
         if matches!(value, Value::String(_)) || matches!(&*text, "NaN" | "Infinity" | "-Infinity") {
-            write_string(output, &text);
+            self.write_text(output, &text);
         } else {
             output.extend_from_slice(text.as_bytes());
         }

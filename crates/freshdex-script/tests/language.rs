@@ -199,3 +199,17 @@ fn getter_shortcut_is_not_read_as_a_key() {
     let text = "ctx._source.empty = 1; ctx._source.r = ctx._source['empty']";
     assert_eq!(run_script(text).unwrap()["r"], 1);
 }
+
+#[test]
+fn copied_string_keeps_half_of_a_surrogate_pair() {
+    let source_json = r#"{"m":{"a":"cut\ud83d","b\udc00":["\"","cut�","cut\ud83e"],"n":1}}"#;
+    let script = Script::compile_text("ctx._source.m.n = params.text").unwrap();
+    let (arena, schema) = (Bump::new(), Schema::default());
+    let call = script.create_call(r#"{"text":"\ud800"}"#, 0);
+    let mut interpreter = Interpreter::new(call, &schema, SemanticsVersion::CURRENT, &arena);
+    let effect = interpreter.run_on_source(ROW, source_json).unwrap();
+    assert_eq!(
+        String::from_utf8(effect.members_json).unwrap(),
+        source_json.replace(":1", r#":"\ud800""#)
+    );
+}

@@ -157,3 +157,33 @@ async fn template_with_a_number_beyond_f64_can_be_listed() -> Result<()> {
     );
     Ok(())
 }
+
+#[tokio::test]
+#[should_panic(
+    expected = "known issue: an update that an earlier item makes conflict maps its fields"
+)]
+async fn known_issue_conflict_within_a_bulk_maps_fields() {
+    let (_directory, options) = create_options(1, &[]).unwrap();
+    let cluster = Cluster::start(options).await.unwrap();
+    let client = &cluster.get_clients()[0];
+    client.send_request(Method::PUT, "/shop", "").await.unwrap();
+    let lines = [
+        json!({"index": {"_id": 1}}),
+        json!({}),
+        json!({"update": {"_id": 1, "if_seq_no": 99, "if_primary_term": 1}}),
+        json!({"doc": {"price": 5}}),
+    ];
+    let response = client
+        .post_json(
+            "/shop/_bulk",
+            lines.map(|line| format!("{line}\n")).concat(),
+        )
+        .await
+        .unwrap();
+    assert_eq!(response["items"][1]["update"]["status"], 409);
+    let field_type = get_field_type(client, "shop", "price").await.unwrap();
+    assert!(
+        field_type.is_null(),
+        "known issue: an update that an earlier item makes conflict maps its fields"
+    );
+}
