@@ -18,6 +18,8 @@ const SEAL_BYTES: usize = HEADER_BYTES + 24;
 
 /// A writer of version 1 closed a segment only when all but this many earlier ones were durable.
 const VERSION_1_MAX_UNFINISHED_COUNT: u64 = 63;
+/// A claimant of version 1 wrote seals up to this many sequences after the first gap.
+const VERSION_1_MAX_SEAL_DISTANCE: u64 = 127;
 
 /// Returns whether a WAL object of this size is a seal. Every other segment is larger.
 pub fn is_seal_size(size_bytes: u64) -> bool {
@@ -113,6 +115,9 @@ pub(crate) fn decode_segment(path: &str, position: LogPosition, object: &Bytes) 
     }
     let create_truncation_error = || Error::internal(format!("WAL segment {path} is truncated"));
     let durable_end = match Format::read_version(object) {
+        1 if body.is_empty() => position
+            .sequence
+            .saturating_sub(VERSION_1_MAX_SEAL_DISTANCE),
         1 => position
             .sequence
             .saturating_sub(VERSION_1_MAX_UNFINISHED_COUNT),

@@ -247,3 +247,27 @@ async fn replay_reads_one_object_per_empty_epoch() {
     replay_log(&store, 142).await;
     assert_eq!(store.get_counters().get_requests.load(Relaxed), 140);
 }
+
+#[tokio::test(start_paused = true)]
+async fn version_1_seal_proves_only_the_segments_before_its_window() {
+    let format = Format {
+        magic: *b"FDXW",
+        version: 1,
+    };
+    for (last_sequence, is_loss) in [(127u64, false), (128, true)] {
+        let store = create_store();
+        for sequence in [0, last_sequence] {
+            let parts = [
+                &[0; HEADER_BYTES][..],
+                &1u64.to_le_bytes(),
+                &sequence.to_le_bytes(),
+            ];
+            let path = LogPosition { epoch: 1, sequence }.to_path("wal");
+            store
+                .put_object(&path, format.finish_object(parts.concat()))
+                .await;
+        }
+        let log = read_log(&store, "wal", LogPosition::START, 2).await;
+        assert_eq!(log.is_err(), is_loss, "{last_sequence}");
+    }
+}

@@ -20,7 +20,7 @@ use super::storage::manifest::{Manifest, ManifestObject};
 use crate::catalog::{IndexState, ShardKey};
 use crate::commit::log_bounds::LogBounds;
 use crate::commit::record::decode_log;
-use crate::commit::{BatchId, Participant};
+use crate::commit::{BatchId, Participant, Payload};
 
 /// Segments of version 1 have no bounds, so the committed batches in this many serve instead.
 const VERSION_1_SEGMENT_COUNT: usize = 256;
@@ -50,6 +50,8 @@ pub(crate) struct LogRequirements {
     bounds: LogBounds,
     /// Every log holds the outcome of each of its prepares up to here, because a flush waits for that.
     flushed_through: Timestamp,
+    /// A log has operations of a client.
+    has_operations: bool,
     /// The commit timestamps and participants of the last batches. Only logs of version 1 depend on them.
     committed_batches: BTreeMap<BatchId, (Timestamp, Arc<[Participant]>)>,
 }
@@ -63,6 +65,7 @@ impl LogRequirements {
             .map(|key| Self::read_shard(store, index, key));
         let mut requirements = Self::default();
         for shard in join_all(reads).await.into_iter().flatten() {
+            requirements.has_operations |= shard.has_operations;
             requirements.bounds.merge_bounds(&shard.bounds);
             requirements.flushed_through = requirements.flushed_through.max(shard.flushed_through);
             requirements
@@ -82,6 +85,8 @@ impl LogRequirements {
         };
         let records = read_last_records(store, &directory, manifest.replay_point, segment_count);
         let log = decode_log(&records.await?)?;
+        let has_operations = (log.prepares.iter())
+            .any(|prepare| matches!(prepare.batch.payload, Payload::Operations(_)));
         let committed_batches = log.prepares.into_iter().filter_map(|prepare| {
             let batch = prepare.batch;
             // A batch with one participant is committed only if its segment is durable.
@@ -91,15 +96,16 @@ impl LogRequirements {
         Ok(Self {
             committed_batches: committed_batches.collect(),
             bounds: log.bounds,
+            has_operations,
             flushed_through: Some(manifest.table.get_flushed_timestamp())
                 .filter(|timestamp| *timestamp > manifest.get_inherited_timestamp())
                 .unwrap_or_default(),
         })
     }
 
-    /// An index commits or flushes a batch only after each of its shards has had an owner.
+    /// An index takes a write or flushes a batch only after each of its shards has had an owner.
     pub(crate) fn requires_manifests(&self) -> bool {
-        self.flushed_through > Timestamp::ZERO || !self.bounds.is_empty()
+        self.flushed_through > Timestamp::ZERO || !self.bounds.is_empty() || self.has_operations
     }
 
     /// Returns the committed batches that a replica at `position` has yet to read from its log.

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use freshdex_check::client::Client;
 use freshdex_check::cluster::{CacheFault, Cluster};
 use freshdex_check::wait_until;
+use freshdex_wal::envelope::{Format, HEADER_BYTES};
 use rand::prelude::*;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -155,6 +156,7 @@ async fn objects_that_were_lost_before_the_upgrade_are_named() -> Result<()> {
     for (lost_prefix, expected_path) in [
         ("indexes/0/0/wal/0000000001/000000000050", None),
         ("indexes/0/1/wal/0000000001/000000000050", None),
+        ("indexes/0/1/", Some("indexes/0/1/manifest")),
         ("indexes/", Some("indexes/0/0/manifest")),
     ] {
         let mut objects = read_objects("version-1-killed")?;
@@ -175,6 +177,52 @@ async fn objects_that_were_lost_before_the_upgrade_are_named() -> Result<()> {
             Ok(())
         })
         .await?;
+    }
+    Ok(())
+}
+
+fn encode_version_1_record(magic: &[u8; 4], record: &Value) -> Vec<u8> {
+    let format = Format {
+        magic: *magic,
+        version: 1,
+    };
+    format
+        .finish_object([&[0; HEADER_BYTES], record.to_string().as_bytes()].concat())
+        .into()
+}
+
+#[tokio::test]
+async fn index_whose_creation_was_interrupted_before_the_upgrade_opens() -> Result<()> {
+    for has_first_manifest in [true, false] {
+        let mut objects = read_objects("version-1-killed")?;
+        objects.retain(|path, _| path.starts_with("cluster/"));
+        if has_first_manifest {
+            let table = json!({"format_version": 1, "flushed": {"timestamp": 0, "version": 0}, "families": {}});
+            let manifest = json!({"revision": 1, "epoch": 1, "replay_point": {"epoch": 1, "sequence": 0}, "table": table});
+            objects.insert(
+                "indexes/0/0/manifest".into(),
+                encode_version_1_record(b"FDXM", &manifest),
+            );
+        } else {
+            // A restart has just assigned the shards again.
+            let mut record: Value =
+                serde_json::from_slice(&objects["cluster/state"][HEADER_BYTES..])?;
+            let start_micros = record["clock_limit_micros"]
+                .as_u64()
+                .context("no clock limit")?
+                - 1_500_000;
+            for shard_id in 0..2 {
+                let placement = &mut record["state"]["indexes"]["0"]["shards"][shard_id];
+                placement["epoch"] = json!(2);
+                placement["start_micros"] = json!(start_micros);
+            }
+            objects.insert(
+                "cluster/state".into(),
+                encode_version_1_record(b"FDXC", &record),
+            );
+        }
+        let (_directory, cluster) = start_cluster(objects, 1, &[]).await?;
+        cluster.wait_until_green(TIMEOUT).await?;
     }
     Ok(())
 }
