@@ -23,6 +23,9 @@ use crate::rpc::Context;
 /// More results, or ones with a document, are worth a packet of their own. They would delay the coordinator's other messages.
 const MAX_RELAYED_RESULT_COUNT: usize = 512;
 
+/// The shortest default purge interval.
+const MAX_UNLIMITED_FREEZE_INTERVAL: Duration = Duration::from_mins(5);
+
 pub(super) struct Owner {
     pub participant: ShardParticipant,
     pub stream: StreamSender,
@@ -66,7 +69,18 @@ impl Owner {
         if self.freeze_deadline.is_none() {
             let percent = 75 + context.runtime.generate_random() % 26;
             self.freeze_deadline =
-                Some(context.now + context.config.freeze_interval * percent as u32 / 100);
+                Some(context.now + self.get_freeze_interval(context) * percent as u32 / 100);
+        }
+    }
+
+    /// A purge removes only the entries that a flushed change has replaced, so a flush must not be due later than it.
+    fn get_freeze_interval(&self, context: &Context) -> Duration {
+        let interval = context.config.freeze_interval;
+        match self.events.host.find_storage(self.events.key) {
+            Ok(storage) if interval > MAX_UNLIMITED_FREEZE_INTERVAL => {
+                (storage.shard.get_purge_interval()).clamp(MAX_UNLIMITED_FREEZE_INTERVAL, interval)
+            }
+            _ => interval,
         }
     }
 

@@ -152,3 +152,19 @@ fn forced_purge_removes_dead_values_before_the_purge_interval() {
         })
     });
 }
+
+#[test]
+fn long_flush_interval_does_not_delay_the_purge() {
+    assert_seeds_pass(2, |seed| {
+        run_simulation(seed, async |random| {
+            let config = NodeConfig {
+                freeze_interval: 3600 * SECOND,
+                ..create_node_config()
+            };
+            let cluster = Cluster::start(random, config, 2);
+            create_dead_values(&cluster).await?;
+            sleep(330 * SECOND).await;
+            check_absence(&cluster, "secret")
+        })
+    });
+}
