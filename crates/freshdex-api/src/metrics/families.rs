@@ -52,7 +52,9 @@ pub fn find_labeled_family(counter_name: &str) -> Option<(&'static LabeledFamily
 /// Returns the help text of a family. `name` lacks `freshdex_` and `_total`.
 pub fn get_help(name: &str) -> &str {
     match name {
-        "anonymous_bytes" => "Resident memory that is not backed by files.",
+        "anonymous_bytes" => {
+            "Resident memory that is not backed by files, except for the copies of table files."
+        }
         "base_merges" => "Merges into the base.",
         "batches_aborted" => "Batches that this gateway had to form again.",
         "batches_committed" => "Batches that this gateway acknowledged.",
@@ -91,6 +93,9 @@ pub fn get_help(name: &str) -> &str {
         "resident_bytes" => "Resident memory, with mapped cache files.",
         "running_flushes" => "Flushes that are being written or uploaded.",
         "resident_file_bytes" => "Bytes of table files that the node keeps in memory.",
+        "copied_file_bytes" => {
+            "Bytes of resident table files that are verified copies in anonymous memory."
+        }
         "locked_file_bytes" => "Bytes of resident table files that the kernel cannot evict.",
         "paged_file_bytes" => "Bytes of table files that are read from the disk on demand.",
         "paged_index_bytes" => "Bytes of indexes that do not fit in memory.",

@@ -70,13 +70,17 @@ impl<'a> Report<'a> {
                 .unwrap_or(0)
                 * 1024
         };
+        let copied_bytes = node
+            .gauges
+            .get("copied_file_bytes")
+            .map_or(0, |bytes| *bytes as u64);
         let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
         Self {
             metrics,
             node,
             process_cpu_seconds: cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9,
             resident_bytes: find_bytes("VmRSS:"),
-            anonymous_bytes: find_bytes("RssAnon:"),
+            anonymous_bytes: find_bytes("RssAnon:").saturating_sub(copied_bytes),
         }
     }
 

@@ -459,6 +459,7 @@ impl Service for Gateway {
                 self.metrics.running_merges.get_count() as f64,
             ),
             ("resident_file_bytes", paging.resident_bytes as f64),
+            ("copied_file_bytes", paging.copied_bytes as f64),
             ("locked_file_bytes", paging.locked_bytes as f64),
             ("paged_file_bytes", paging.paged_bytes as f64),
             ("paged_index_bytes", paging.paged_index_bytes as f64),

@@ -80,6 +80,8 @@ pub struct PageCacheStatistics {
     pub resident_bytes: u64,
     /// The part of `resident_bytes` that the kernel cannot evict.
     pub locked_bytes: u64,
+    /// The part of `resident_bytes` that is copied into anonymous memory.
+    pub copied_bytes: u64,
     pub paged_bytes: u64,
     /// The part of `paged_bytes` that belongs to indexes.
     pub paged_index_bytes: u64,
@@ -263,7 +265,8 @@ impl PageCache {
             }
             true
         });
-        statistics.resident_bytes += copied_sizes.values().sum::<u64>();
+        statistics.copied_bytes = copied_sizes.values().sum();
+        statistics.resident_bytes += statistics.copied_bytes;
         state.statistics = statistics;
         self.first_paged_priority
             .store(first_paged_priority, Relaxed);

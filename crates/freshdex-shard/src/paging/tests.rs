@@ -55,6 +55,7 @@ fn regions_leave_memory_by_priority_and_age_and_return_after_a_delay() {
     let expected = PageCacheStatistics {
         resident_bytes: MIB as u64,
         locked_bytes: 0,
+        copied_bytes: 0,
         paged_bytes: 4 * MIB as u64,
         paged_index_bytes: MIB as u64,
     };
