@@ -68,6 +68,8 @@ pub struct ShardInspection {
     intact_files: Vec<FileReference>,
     /// Each names an object that is missing or corrupt.
     pub problems: Vec<Error>,
+    /// The index was deleted or split during the inspection, so its objects may be absent.
+    pub is_index_removed: bool,
 }
 
 impl IndexInspector {
@@ -109,7 +111,20 @@ impl IndexInspector {
                 break;
             }
         }
+        if !inspection.problems.is_empty() && self.is_index_removed().await {
+            return ShardInspection {
+                is_index_removed: true,
+                ..ShardInspection::default()
+            };
+        }
         inspection
+    }
+
+    /// The coordinator deletes the objects of an index only after the stored state has stopped showing it.
+    async fn is_index_removed(&self) -> bool {
+        let is_other_index = |other: &Self| other.state.index.id != self.state.index.id;
+        let catalog = inspect_catalog(&self.store).await;
+        catalog.is_ok_and(|catalog| catalog.indexes.iter().all(is_other_index))
     }
 
     async fn describe_log(
@@ -208,6 +223,9 @@ impl fmt::Display for ShardInspection {
             for ancestor in ancestors {
                 writeln!(formatter, "split from {}", ancestor.key.to_directory())?;
             }
+        }
+        if self.is_index_removed {
+            writeln!(formatter, "the index has been deleted or split meanwhile")?;
         }
         for line in &self.log_lines {
             writeln!(formatter, "{line}")?;

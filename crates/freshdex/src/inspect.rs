@@ -1,5 +1,6 @@
 //! `freshdex inspect`: prints what a cluster's store holds and lacks. It only reads.
 
+use std::collections::VecDeque;
 use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
@@ -73,7 +74,8 @@ async fn print_store(args: &InspectArgs, store: &Store) -> anyhow::Result<()> {
         ensure!(!catalog.indexes.is_empty(), "no such index [{name}]");
     }
     let mut problem_count = 0;
-    for inspector in &catalog.indexes {
+    let mut inspectors = VecDeque::from(catalog.indexes);
+    while let Some(inspector) = inspectors.pop_front() {
         let index = inspector.get_index();
         let shard_count = index.definition.get_shard_count();
         writeln!(
@@ -91,6 +93,13 @@ async fn print_store(args: &InspectArgs, store: &Store) -> anyhow::Result<()> {
                 writeln!(output, "    {line}")?;
             }
             problem_count += inspection.problems.len();
+            if inspection.is_index_removed {
+                let current_indexes = inspect_catalog(store).await?.indexes.into_iter();
+                inspectors.extend(current_indexes.filter(|successor| {
+                    successor.get_index().definition.name == index.definition.name
+                }));
+                break;
+            }
         }
     }
     ensure!(problem_count == 0, "problems found: {problem_count}");

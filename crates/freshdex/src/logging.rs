@@ -58,7 +58,7 @@ pub fn initialize_logging(args: &LogArgs) -> anyhow::Result<()> {
         .with_context(|| format!("--log-level {level:?} is not a valid filter"))?;
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
-        .with_writer(std::io::stderr)
+        .with_writer(|| crate::log_queue::LogWriter)
         // Reporting a failed write on standard error would panic, and a full disk would abort the node.
         .log_internal_errors(false);
     match args.log_format {

@@ -5,6 +5,7 @@ mod client;
 mod demo;
 mod dev;
 mod inspect;
+mod log_queue;
 mod logging;
 mod node;
 mod process;
@@ -60,16 +61,21 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    match run_command(Cli::parse()) {
+    let code = match run_command(Cli::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            log_queue::write_log(format!("error: {error:#}\n").as_bytes());
             ExitCode::FAILURE
         }
-    }
+    };
+    process::prepare_exit();
+    code
 }
 
 fn run_command(cli: Cli) -> anyhow::Result<()> {
+    if matches!(cli.command, Command::Node(_) | Command::Store(_)) {
+        log_queue::start_log_queue()?;
+    }
     freshdex_runtime::abort_on_panic();
     logging::initialize_logging(&cli.logging)?;
     process::raise_open_file_limit();

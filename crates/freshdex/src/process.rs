@@ -1,6 +1,7 @@
 //! Resource limits, signals and the lifetime of this process.
 
 use std::io;
+use std::sync::OnceLock;
 
 use futures::{Stream, stream};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -41,8 +42,28 @@ pub fn grow_descriptor_table() {
 pub fn exit_when_stdin_closes() {
     std::thread::spawn(|| {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
-        std::process::exit(1);
+        exit_process(1);
     });
+}
+
+static EXIT_HOOK: OnceLock<Box<dyn Fn() + Send + Sync>> = OnceLock::new();
+
+/// Sets the function that [`prepare_exit`] calls. A process has at most one.
+pub fn set_exit_hook(hook: impl Fn() + Send + Sync + 'static) {
+    EXIT_HOOK.get_or_init(|| Box::new(hook));
+}
+
+/// Must precede every exit that is no crash.
+pub fn prepare_exit() {
+    crate::log_queue::flush_log();
+    if let Some(hook) = EXIT_HOOK.get() {
+        hook();
+    }
+}
+
+pub fn exit_process(code: i32) -> ! {
+    prepare_exit();
+    std::process::exit(code)
 }
 
 /// Installs handlers for SIGINT and SIGTERM now, and returns a future that completes when either arrives.

@@ -16,8 +16,9 @@ use freshdex_wal::envelope::Record;
 use futures::future::join_all;
 
 use super::CoordinatorHost;
+use super::health::sensor::{PROBE_CONTENT, get_probe_path};
 use super::store_task::StoreTask;
-use crate::catalog::{NodeDescriptor, NodeId, StoredNode, get_cluster_directory};
+use crate::catalog::{LEASE_PATH, NodeDescriptor, NodeId, StoredNode, get_cluster_directory};
 use crate::rpc::Context;
 
 /// The coordinator deletes registrations, so a node repeats its own until it is a member.
@@ -88,7 +89,8 @@ impl Registry {
         }
     }
 
-    /// Writes this node's registration, and then returns `result`.
+    /// Writes this node's registration, and then returns `result`. That also shows that the endpoint of the lease
+    /// accepts its PUTs: if only the others do, no successor could do better than the holder.
     pub(super) fn write_registration<T: Send + 'static>(
         &self,
         context: &Context,
@@ -96,8 +98,15 @@ impl Registry {
     ) -> StoreTask<T> {
         let path = get_path(context, context.node_id);
         let content = StoredNode::from(&*context.endpoint.member).encode_record();
+        let probe_path = get_probe_path(context);
         StoreTask::spawn(&self.host, |host| async move {
-            host.control_store.put_object(&path, content).await;
+            let write_probe = async {
+                if let Some(endpoint) = host.control_store.find_separate_endpoint(LEASE_PATH, &path)
+                {
+                    endpoint.put_object(&probe_path, PROBE_CONTENT.into()).await;
+                }
+            };
+            futures::join!(host.control_store.put_object(&path, content), write_probe);
             result
         })
     }

@@ -171,6 +171,12 @@ impl Node {
         }
     }
 
+    /// Returns a function to call right before the process exits, which can be after the node has been dropped.
+    pub fn create_exit_hook(&self) -> impl Fn() + Send + Sync + use<> {
+        let replicas = self.replicas.clone();
+        move || replicas.record_exit()
+    }
+
     /// Returns once the node has stopped by itself, because it can never be a member of the store's cluster.
     pub async fn wait_for_failure(&self) -> Error {
         let failure = self.failure.clone().await;

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use freshdex_core::{Error, Result, Timestamp};
 use freshdex_runtime::Pool;
@@ -26,13 +26,20 @@ const QUARANTINED_BATCH: usize = 2;
 /// The index of the checksum of the release that wrote the other words. Another release tries again.
 const RELEASE_CHECKSUM: usize = 3;
 
-pub(super) struct ApplyMarker(Arc<dyn PersistentWords>);
+pub(super) struct ApplyMarker {
+    words: Arc<dyn PersistentWords>,
+    /// The process is exiting, so the batch that this interrupts has not failed.
+    is_exiting: AtomicBool,
+}
 
 impl ApplyMarker {
     /// Call it once per process and shard, because it takes a running batch for a crash.
     fn load(words: Arc<dyn PersistentWords>, release: &str) -> Self {
-        let marker = Self(words);
-        let words = marker.0.get_words();
+        let marker = Self {
+            words,
+            is_exiting: AtomicBool::new(false),
+        };
+        let words = marker.words.get_words();
         let release_checksum = crc32fast::hash(release.as_bytes()).into();
         if words[RELEASE_CHECKSUM].load(SeqCst) != release_checksum {
             words.iter().for_each(|word| word.store(0, SeqCst));
@@ -43,16 +50,21 @@ impl ApplyMarker {
     }
 
     fn record_unfinished_batch(&self) {
-        let words = self.0.get_words();
+        let words = self.words.get_words();
         let batch = words[RUNNING_BATCH].swap(0, SeqCst);
         if batch != 0 && words[FAILED_BATCH].swap(batch, SeqCst) == batch {
             words[QUARANTINED_BATCH].store(batch, SeqCst);
         }
     }
 
+    fn record_exit(&self) {
+        self.is_exiting.store(true, SeqCst);
+        self.words.get_words()[RUNNING_BATCH].store(0, SeqCst);
+    }
+
     /// Two words must agree, so that a damaged cache file quarantines nothing.
     fn get_quarantined_batch(&self) -> Option<u64> {
-        let words = self.0.get_words();
+        let words = self.words.get_words();
         let batch = words[QUARANTINED_BATCH].load(SeqCst);
         (batch != 0 && batch == words[FAILED_BATCH].load(SeqCst)).then_some(batch)
     }
@@ -65,10 +77,13 @@ impl ApplyMarker {
         retry_lock: &Mutex<()>,
         apply_batch: impl FnOnce() -> Result<T>,
     ) -> Result<T> {
-        let words = self.0.get_words();
+        let words = self.words.get_words();
         let is_retry = words[FAILED_BATCH].load(SeqCst) == timestamp.0;
         let _guard = is_retry.then(|| retry_lock.lock());
         words[RUNNING_BATCH].store(timestamp.0, SeqCst);
+        if self.is_exiting.load(SeqCst) {
+            self.record_exit();
+        }
         let output = apply_batch().inspect_err(|_| self.record_unfinished_batch())?;
         words[RUNNING_BATCH].store(0, SeqCst);
         if is_retry {
@@ -83,6 +98,11 @@ pub(super) fn get_marker_name(key: ShardKey) -> String {
 }
 
 impl ReplicaHost {
+    /// Keeps the next process from taking the batches that are running for the cause of a crash.
+    pub(crate) fn record_exit(&self) {
+        (self.apply_markers.lock().values()).for_each(|marker| marker.record_exit());
+    }
+
     /// Fails if this node has quarantined a replica of the shard's index.
     pub(super) async fn check_quarantine(
         self: &Arc<Self>,
@@ -209,7 +229,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         for bit_index in 0..256 {
             let marker = restart_process(directory.path(), &bit_index.to_string());
-            marker.0.get_words()[bit_index / 64].fetch_xor(1 << (bit_index % 64), SeqCst);
+            marker.words.get_words()[bit_index / 64].fetch_xor(1 << (bit_index % 64), SeqCst);
             let marker = restart_process(directory.path(), &bit_index.to_string());
             assert_eq!(marker.get_quarantined_batch(), None);
         }

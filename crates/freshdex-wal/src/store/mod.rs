@@ -148,6 +148,12 @@ impl Store {
             .collect()
     }
 
+    /// Returns the endpoint that holds `path`, unless that holds `other_path` too.
+    pub fn find_separate_endpoint(&self, path: &str, other_path: &str) -> Option<Self> {
+        let index = self.route_path(path);
+        (index != self.route_path(other_path)).then(|| self.split_endpoints().swap_remove(index))
+    }
+
     pub fn get_counters(&self) -> &StoreCounters {
         &self.counters
     }

@@ -16,7 +16,9 @@ use freshdex_runtime::{Executor, Threads};
 use freshdex_wal::Store;
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::process::{listen_for_reload_signals, listen_for_stop_signal};
+use crate::process::{
+    exit_process, listen_for_reload_signals, listen_for_stop_signal, set_exit_hook,
+};
 use crate::store_client::{ClientFactory, StoreOptions};
 
 const LISTEN_BACKLOG: u32 = 8192;
@@ -252,6 +254,7 @@ async fn run_node(
         cache: Arc::new(cache),
     };
     let node = Node::start(config, resources);
+    set_exit_hook(node.create_exit_hook());
     control.spawn(network.accept_connections(peer_listener, node.clone()));
 
     let handover = async {
@@ -259,7 +262,7 @@ async fn run_node(
         if let Ok(second_signal) = listen_for_stop_signal() {
             tokio::spawn(async {
                 second_signal.await;
-                std::process::exit(1)
+                exit_process(1)
             });
         }
         match tokio::time::timeout(args.drain_timeout, node.drain_node()).await {

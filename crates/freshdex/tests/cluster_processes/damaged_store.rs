@@ -1,6 +1,7 @@
 //! Lost objects, wrong 404s and altered bytes cost time, and never a row.
 
 mod altered_cache;
+mod operator_faults;
 
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -12,12 +13,15 @@ use bytes::Bytes;
 use freshdex_check::client::Client;
 use freshdex_check::cluster::{ACCESS_KEY_ID, BUCKET, CacheFault, Cluster, Process, STORE_PREFIX};
 use freshdex_check::wait_until;
+use freshdex_runtime::{Runtime, SimulatedEnvironment};
+use freshdex_wal::Store;
 use http::request::Parts;
 use http::{Method, Request, Response};
 use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
+use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
@@ -358,5 +362,28 @@ async fn patch_does_not_copy_a_bit_that_flips_in_the_cache() -> Result<()> {
     }
     let log = std::fs::read_to_string(cluster.get_log_path("node-0"))?;
     assert!(log.contains("is missing or corrupt in the local files"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn inspection_reports_no_loss_in_an_index_that_was_deleted_meanwhile() -> Result<()> {
+    let (_directory, options) = create_options(1, &[])?;
+    let cluster = Cluster::start(options).await?;
+    let client = &cluster.get_clients()[0];
+    create_index(client).await?;
+    write_rounds(client).await?;
+    let endpoint = PrefixStore::new(connect_to_store(&cluster, 0)?, STORE_PREFIX);
+    let runtime = Runtime::new(SimulatedEnvironment::new(1, 1.0));
+    let store = Store::new(vec![Arc::new(endpoint)], runtime, Arc::default());
+    let catalog = freshdex_cluster::inspect_catalog(&store).await?;
+
+    client.send_request(Method::DELETE, "/items", "").await?;
+    wait_until(TIMEOUT, async || {
+        ensure!(store.list_objects("indexes").await.is_empty());
+        Ok(())
+    })
+    .await?;
+    let inspection = catalog.indexes[0].inspect_shard(0, true).await;
+    assert!(inspection.problems.is_empty(), "{inspection}");
     Ok(())
 }

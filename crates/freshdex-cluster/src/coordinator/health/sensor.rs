@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
 use freshdex_runtime::Time;
 use freshdex_wal::store::PutLatency;
 use futures::future::join_all;
@@ -22,6 +21,13 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Processes share this many probe objects, so none needs to be deleted.
 const PROBE_OBJECT_COUNT: u64 = 256;
+
+pub(in crate::coordinator) const PROBE_CONTENT: &str = "probe";
+
+pub(in crate::coordinator) fn get_probe_path(context: &Context) -> String {
+    let directory = get_cluster_directory(context.state.incarnation, "probes");
+    format!("{directory}/{:02x}", context.node_id.0 % PROBE_OBJECT_COUNT)
+}
 
 /// A cache with less free space is full, whether or not a write has failed yet.
 const MIN_FREE_CACHE_BYTES: u64 = 1 << 20;
@@ -83,13 +89,12 @@ impl HealthSensor {
             return;
         }
         self.next_probe_time = context.now + PROBE_INTERVAL;
-        let directory = get_cluster_directory(context.state.incarnation, "probes");
-        let path = format!("{directory}/{:02x}", context.node_id.0 % PROBE_OBJECT_COUNT);
+        let path = get_probe_path(context);
         self.probe = Some(StoreTask::spawn(host, |host| async move {
             let endpoints = host.control_store.split_endpoints();
             let puts = endpoints
                 .iter()
-                .map(|store| store.put_object(&path, Bytes::from_static(b"probe")));
+                .map(|store| store.put_object(&path, PROBE_CONTENT.into()));
             join_all(puts).await;
         }));
     }

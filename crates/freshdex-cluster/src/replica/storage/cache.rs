@@ -205,6 +205,8 @@ impl Cache for DiskCache {
 
     fn open_words(&self, name: &str) -> io::Result<Arc<dyn PersistentWords>> {
         const ZEROS: [u8; 32] = [0; size_of::<[AtomicU64; 4]>()];
+        // Somebody may have emptied the cache directory.
+        fs::create_dir_all(&self.root)?;
         let mut file = File::options()
             .read(true)
             .write(true)
@@ -266,8 +268,14 @@ impl Cache for DiskCache {
     }
 }
 
+/// An absent directory is created when it is needed, in the file system of its nearest ancestor.
 fn read_free_bytes(path: &Path) -> u64 {
-    rustix::fs::statvfs(path).map_or(0, |file_system| file_system.f_bavail * file_system.f_frsize)
+    let path = Path::new(".").join(path);
+    let mut results = path.ancestors().map(rustix::fs::statvfs);
+    let result = results.find(|result| !matches!(result, Err(rustix::io::Errno::NOENT)));
+    result
+        .and_then(Result::ok)
+        .map_or(0, |file_system| file_system.f_bavail * file_system.f_frsize)
 }
 
 struct DiskDirectory {
