@@ -20,7 +20,7 @@ use freshdex_wal::{Epoch, LogPosition, SegmentUpload, Urgency, WalWriter};
 use super::history::History;
 use super::log_bounds::LogBounds;
 use super::record::{LogRecord, ReplayedLog, ReplayedPrepare};
-use super::resolution::{ORPHAN_TIMEOUT, ResolutionTimer};
+use super::resolution::{ORPHAN_TIMEOUT, ResolutionTimer, estimate_transfer_duration};
 use super::steady_clock::SteadyClock;
 use super::tally::{StatusRequestSet, Tally};
 use super::votes::{EarlyVotes, VoteSet};
@@ -544,6 +544,9 @@ impl ShardParticipant {
         let mut status_requests = StatusRequestSet::default();
         for &prepare_timestamp in &self.undecided {
             let prepare = &self.pending[&prepare_timestamp];
+            let payload_bytes = prepare.payload.as_ref().map_or(0, Payload::get_size_bytes);
+            let timeout = timeout
+                + estimate_transfer_duration(payload_bytes * prepare.tally.participants.len());
             let is_overdue = are_requests_due && prepare.get_age(context) >= timeout;
             if !is_overdue && !prepare.is_orphaned(context) {
                 continue;

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use freshdex_runtime::Time;
 
+use crate::timings::TIMINGS;
+
 /// The time between two checks for overdue batches, and between two requests about a batch without a gateway.
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(400);
@@ -19,6 +21,18 @@ pub(super) const ORPHAN_TIMEOUT: Duration = Duration::from_millis(300);
 const MIN_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_TIMEOUT: Duration = Duration::from_millis(2000);
 const TIMEOUT_PER_LATENCY: u32 = 3;
+
+/// The prepares of a batch above this size may arrive as far apart as their transfer takes at this rate.
+const MAX_SMALL_BATCH_BYTES: usize = 2 << 20;
+const MIN_TRANSFER_BYTES_PER_SECOND: f64 = 1e6;
+
+/// Returns what the timeout of a batch of `size_bytes` adds for its transfer. A request aborts a prepare that is still
+/// in transit.
+pub(super) fn estimate_transfer_duration(size_bytes: usize) -> Duration {
+    let seconds =
+        size_bytes.saturating_sub(MAX_SMALL_BATCH_BYTES) as f64 / MIN_TRANSFER_BYTES_PER_SECOND;
+    Duration::from_secs_f64(seconds).min(TIMINGS.max_prepare_age)
+}
 
 /// The mean latency follows about this many of the latest batches.
 const LATENCY_SAMPLE_COUNT: u32 = 64;

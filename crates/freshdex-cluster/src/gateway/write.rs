@@ -203,7 +203,7 @@ impl WriteDispatcher {
                 }
                 Some(Outcome::Aborted) => {
                     context.metrics.add_count(Counter::BatchesAborted, 1);
-                    index.requeue_batch(batch_id.sequence, self.pause_refusal_time);
+                    index.requeue_batch(context, batch_id.sequence, self.pause_refusal_time);
                     let first_abort_time = *index.first_abort_time.get_or_insert(context.now);
                     let delay = context.get_elapsed(first_abort_time) / 2;
                     index.next_dispatch_time =
@@ -400,7 +400,7 @@ impl IndexDispatcher {
         self.batches.insert(sequence, batch);
     }
 
-    fn requeue_batch(&mut self, sequence: u64, pause_refusal_time: Time) {
+    fn requeue_batch(&mut self, context: &Context, sequence: u64, pause_refusal_time: Time) {
         let Some(batch) = self.batches.remove(&sequence) else {
             return;
         };
@@ -408,6 +408,11 @@ impl IndexDispatcher {
         for request in batch.requests {
             if request.get_receipt_time() < pause_refusal_time {
                 request.fail_request(create_pause_error());
+            } else if context.get_elapsed(request.arrival_time) > context.config.write_timeout {
+                request.fail_request(Error::unavailable(format!(
+                    "every attempt of the write was aborted for {:?}",
+                    context.config.write_timeout
+                )));
             } else {
                 let position = self
                     .queue
