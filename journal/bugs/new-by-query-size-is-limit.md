@@ -8,7 +8,8 @@ Found by a clients tester. The Java client always sends `"size": 1000`, so its u
 **Fix.** `size` means `scroll_size`, and two different `max_docs` are a 400.
 
 The tester also saw OpenSearch change no row where the first `max_docs` rows of the only page were noops. Freshdex continues until it has
-changed `max_docs` rows, as its documentation says. That was kept.
+changed `max_docs` rows, as its documentation says. That was kept: OpenSearch 3.5 merely drops the rest of a page, and with
+`scroll_size=10` it gives the same 20 noops and 10 deletions.
 
 **Tests.** `size_sets_the_batch_size_and_max_docs_alone_sets_the_limit`, and cases of the differential test.
 

@@ -1,11 +1,16 @@
 //! Reads of one timestamp over any length of time: points in time, scrolls and changes by query.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 
 use crate::Result;
 use crate::search::{Hit, SearchRequest, SearchResponse};
+
+/// How long a read waits for the return of a node that holds a part of its snapshot. A paused node is removed from the
+/// cluster like a stopped one, but keeps its memory.
+pub const HOLDER_RETURN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The snapshots of all shards of an index at one timestamp. Dropping it releases them.
 ///

@@ -1,8 +1,9 @@
 //! The requests that run in the process that holds a context.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use freshdex_core::pinned_index::HOLDER_RETURN_TIMEOUT;
 use freshdex_core::service::ProcessId;
 use freshdex_core::{Error, ErrorKind};
 use futures::future::join_all;
@@ -16,6 +17,8 @@ use super::{ContextId, PageRequest};
 use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::response::{JSON_CONTENT_TYPE, Response, create_json_response, create_response};
+
+const MEMBERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// An id of `None` selects all. The calls that close or list contexts answer with a JSON array.
 #[derive(Clone, Serialize, Deserialize)]
@@ -52,14 +55,19 @@ pub async fn call_process(
     if process_id == api.service.get_process_id() {
         return serve_call(api, call).await;
     }
-    check_membership(api, process_id).await?;
+    let timeout = match call {
+        Call::ReadScroll(_) | Call::SearchPointInTime { .. } => HOLDER_RETURN_TIMEOUT,
+        _ => Duration::ZERO,
+    };
+    let deadline = Instant::now() + timeout;
+    check_membership(api, process_id, deadline).await?;
     let encoded_call = postcard::to_stdvec(&call).map_err(create_encoding_error)?;
     let reply = api
         .service
         .call_process(process_id, encoded_call.into())
         .await;
     if reply.is_err() {
-        check_membership(api, process_id).await?;
+        check_membership(api, process_id, deadline).await?;
     }
     let reply = reply?;
     let (status, body): (u16, &[u8]) =
@@ -72,9 +80,18 @@ pub async fn call_process(
     ))
 }
 
+/// Waits until `deadline` for an absent process.
+///
 /// This node's list may be outdated, so only the coordinator's shows that a process has left.
-async fn check_membership(api: &Api, process_id: ProcessId) -> Result<(), Error> {
+async fn check_membership(
+    api: &Api,
+    process_id: ProcessId,
+    deadline: Instant,
+) -> Result<(), Error> {
     let service = &api.service;
+    while !service.list_process_ids().contains(&process_id) && Instant::now() < deadline {
+        tokio::time::sleep(MEMBERSHIP_POLL_INTERVAL).await;
+    }
     if service.list_process_ids().contains(&process_id)
         || service
             .fetch_members()
@@ -112,7 +129,7 @@ pub async fn call_all_processes(
     let mut elements = Vec::new();
     for result in join_all(calls).await {
         let response = match result {
-            // The contexts and the tasks of a process end when it leaves the cluster.
+            // The tasks of a process end when it leaves the cluster, and its other contexts expire.
             Err(error) if error.status == StatusCode::NOT_FOUND => continue,
             result => result?,
         };

@@ -24,8 +24,9 @@ impl Gateway {
 
     pub(crate) async fn fetch_export_page(&self, cursor: ExportCursor) -> Result<ExportPage> {
         let node_id = NodeId(cursor.node_id);
+        let start_time = self.runtime.get_time();
         let attempt = || async {
-            self.check_pin_node(node_id)?;
+            self.check_pin_node(node_id, start_time)?;
             self.call_pin_node(node_id, ExportRequest::ReadPage(cursor))
                 .await
         };

@@ -5,18 +5,18 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::export::ExportShard;
-use freshdex_core::pinned_index::{PinnedIndex, Scroll};
+use freshdex_core::pinned_index::{HOLDER_RETURN_TIMEOUT, PinnedIndex, Scroll};
 use freshdex_core::search::{SearchRequest, SearchResponse};
 use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind, Result};
-use freshdex_runtime::{Executor, TaskHandle};
+use freshdex_runtime::{Executor, TaskHandle, Time};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 
 use super::Gateway;
 use super::scatter::ReadPlan;
 use super::scroll::ShardScroll;
-use crate::catalog::NodeId;
+use crate::catalog::{NodeDescriptor, NodeId};
 use crate::coordinator::view::View;
 use crate::replica::export::{ExportReply, ExportRequest};
 use crate::replica::pins::{IDLE_TIMEOUT, PinId};
@@ -26,6 +26,8 @@ pub(super) struct PinnedShards {
     pub gateway: Arc<Gateway>,
     pub plan: ReadPlan,
     pub pin_id: PinId,
+    /// The nodes of `plan`.
+    holders: Vec<NodeDescriptor>,
     /// `None` for an export, whose pins outlive this value.
     pub renewal_task: Option<TaskHandle>,
 }
@@ -54,8 +56,14 @@ impl Gateway {
             .plan_read(&view, index, shard_ids, self.runtime.get_time())?
             .with_pin(pin_id);
         let renewal = self.clone().renew_pins(plan.list_node_ids(), pin_id);
+        let find_member = |node_id| self.endpoint.state.load().members.get(&node_id).cloned();
         let pinned = PinnedShards {
             gateway: self.clone(),
+            holders: plan
+                .list_node_ids()
+                .into_iter()
+                .filter_map(find_member)
+                .collect(),
             plan,
             pin_id,
             renewal_task: Some(self.runtime.spawn(Executor::Transfer, renewal)),
@@ -109,11 +117,15 @@ impl Gateway {
             .await
     }
 
-    /// A snapshot exists on one node only.
-    pub(super) fn check_pin_node(&self, node_id: NodeId) -> Result<()> {
+    /// A snapshot exists on one node only. `start_time` is that of the first attempt to read it.
+    pub(super) fn check_pin_node(&self, node_id: NodeId, start_time: Time) -> Result<()> {
         if !self.endpoint.state.load().members.contains_key(&node_id) {
+            let kind = match self.runtime.get_elapsed(start_time) < HOLDER_RETURN_TIMEOUT {
+                true => ErrorKind::Unavailable,
+                false => ErrorKind::SnapshotLost,
+            };
             return Err(Error::new(
-                ErrorKind::SnapshotLost,
+                kind,
                 "a node that held the snapshot has left the cluster",
             ));
         }
@@ -122,14 +134,36 @@ impl Gateway {
 }
 
 impl PinnedShards {
-    /// Repeats `read` while its nodes are unreachable and still members.
+    /// A holder whose name another process has taken does not return.
+    fn check_restarts(&self) -> Result<()> {
+        let members = &self.gateway.endpoint.state.load().members;
+        for holder in self
+            .holders
+            .iter()
+            .filter(|holder| !members.contains_key(&holder.id))
+        {
+            if members.values().any(|member| member.name == holder.name) {
+                let message = format!(
+                    "node [{}], which held the snapshot, has restarted",
+                    holder.name
+                );
+                return Err(Error::new(ErrorKind::SnapshotLost, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats `read` while its nodes are unreachable and may return.
     pub async fn retry_read<T, F: Future<Output = Result<T>>>(
         &self,
         read: impl Fn() -> F,
     ) -> Result<T> {
+        let start_time = self.gateway.runtime.get_time();
         let attempt = || async {
+            self.check_restarts()?;
             for assignment in &self.plan.assignments {
-                self.gateway.check_pin_node(assignment.node_id)?;
+                self.gateway
+                    .check_pin_node(assignment.node_id, start_time)?;
             }
             read().await
         };

@@ -6,8 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Context, Result, ensure};
 use freshdex_core::ErrorKind;
 use freshdex_core::catalog::Access;
-use freshdex_core::mapping::SettingsUpdate;
+use freshdex_core::mapping::{SettingsUpdate, parse_index_definition};
 use freshdex_core::operation::{Condition, OperationKind, encode_operation};
+use freshdex_core::query::Query;
+use freshdex_core::search::SearchRequest;
 use freshdex_core::service::{Index, ShardOperations, WriteOrigin};
 use freshdex_simulation::catalog_changes::write_rows;
 use freshdex_simulation::cluster::NodeHandle;
@@ -16,7 +18,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::catalog_versions::{ALIAS, TOPOLOGY, create_indexes, find_coordinator, move_alias};
-use crate::{SECOND, Topology, run_directed};
+use crate::{Fixture, SECOND, Topology, run_directed};
 
 /// Returns those of `keys` that the index has.
 async fn find_keys(
@@ -285,4 +287,121 @@ fn abandoned_write_whose_prepare_was_held_by_a_partition_is_not_applied() {
         );
         Ok(())
     });
+}
+
+/// Writes 24 MB to four shards. One owner's part takes `transfer_duration` to arrive. Returns the number of aborts.
+async fn write_over_slow_link(
+    fixture: &Fixture,
+    transfer_duration: std::time::Duration,
+) -> Result<u64> {
+    let cluster = &fixture.workload.cluster;
+    let creation = fixture.owner.call_node(|node| async move {
+        let body = br#"{"settings":{"number_of_shards":4,"number_of_replicas":0},"mappings":{"dynamic":false}}"#;
+        node.create_index(parse_index_definition("large", body)?).await
+    });
+    let index = creation.await.context("the node is running")??;
+    let gateway_machine = fixture.owner.process.machine;
+    let shards = cluster.wait_until_green().await?.shards;
+    let owners = shards
+        .iter()
+        .filter(|shard| shard.index == "large")
+        .filter_map(|shard| shard.owner.as_ref()?.parse().ok());
+    let slow_machine = { owners }
+        .find(|machine| *machine != gateway_machine)
+        .context("another node has a shard")?;
+    let old_count = fixture.sum_counters("batches_aborted").await;
+    for message_type in ["Prepare", "StatusRequests"] {
+        cluster.network.add_selective_fault(
+            &[gateway_machine],
+            &[slow_machine],
+            Some(message_type),
+            LinkFault::Hold,
+            transfer_duration,
+        );
+    }
+    let write = fixture.owner.call_node(|node| async move {
+        let keys = Vec::from_iter((0..120).map(|number| number.to_string()));
+        let keys = Vec::from_iter(keys.iter().map(String::as_str));
+        let source = json!({"data": "x".repeat(200_000)});
+        write_rows(&node, &index, OperationKind::Index, &keys, &source).await
+    });
+    write.await.context("the node is running")??;
+    Ok(fixture.sum_counters("batches_aborted").await - old_count)
+}
+
+#[test]
+fn large_batch_commits_although_its_prepares_arrive_seconds_apart() {
+    run_directed(1, TOPOLOGY, async |fixture| {
+        let abort_count = write_over_slow_link(fixture, 3 * SECOND).await?;
+        ensure!(abort_count == 0, "the batch was aborted");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a prepare that needs over 5 s is aborted")]
+fn known_issue_batch_whose_transfer_exceeds_the_prepare_age_limit_is_aborted() {
+    let abort_count = std::sync::atomic::AtomicU64::new(0);
+    run_directed(1, TOPOLOGY, async |fixture| {
+        abort_count.store(write_over_slow_link(fixture, 6 * SECOND).await?, Relaxed);
+        Ok(())
+    });
+    assert!(
+        abort_count.into_inner() == 0,
+        "known issue: a prepare that needs over 5 s is aborted"
+    );
+}
+
+#[test]
+fn snapshot_outlasts_a_pause_for_which_its_node_is_removed() {
+    run_directed(4, TOPOLOGY, async |fixture| {
+        let index = fixture.workload.index.clone();
+        let export = fixture
+            .owner
+            .call_node(|node| async move { node.get_service().open_export(&index).await });
+        let cursor = export.await.context("the node is running")??.shards[0].first_cursor;
+        fixture.owner.process.pause_process(3 * SECOND);
+        let read = fixture
+            .choose_other_node()
+            .call_node(move |node| async move { node.read_export_page(cursor).await });
+        read.await.context("the node is running")??;
+        Ok(())
+    });
+}
+
+#[test]
+fn snapshot_is_reported_as_lost_once_its_node_has_stopped() {
+    run_directed(
+        4,
+        Topology {
+            standby_count: 0,
+            ..TOPOLOGY
+        },
+        async |fixture| {
+            let (cluster, index) = (&fixture.workload.cluster, fixture.workload.index.clone());
+            let gateway = fixture.choose_other_node();
+            let pin =
+                gateway.call_node(|node| async move { node.get_service().pin_index(&index).await });
+            let pinned = pin.await.context("the node is running")??;
+            cluster.kill_node(fixture.owner.process.machine);
+            let is_restarted = fixture.seed % 2 == 0;
+            if is_restarted {
+                cluster.start_node(fixture.owner.process.machine);
+            }
+            let search = gateway.call_node(|_| async move {
+                pinned.search(SearchRequest::new(Query::MatchAll, 1)).await
+            });
+            let error = search
+                .await
+                .context("the node is running")?
+                .err()
+                .context("wrong answer: the search succeeded")?;
+            ensure!(
+                error.kind == ErrorKind::SnapshotLost
+                    && error.message.contains("restarted") == is_restarted,
+                "{error:?}"
+            );
+            Ok(())
+        },
+    );
 }

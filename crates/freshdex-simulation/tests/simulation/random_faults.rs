@@ -22,7 +22,8 @@ fn choose_seed_count() -> u64 {
 #[test]
 fn sales_and_scrolls_hold_under_random_faults() {
     let totals = Mutex::new(BTreeMap::<String, u64>::new());
-    assert_seeds_pass((choose_seed_count() / 20).max(32), |seed| {
+    // Few seeds stop a node for good while it holds a scroll.
+    assert_seeds_pass((choose_seed_count() / 20).max(128), |seed| {
         for (name, count) in run_stock_seed(seed)?.counters {
             *totals.lock().entry(name).or_default() += count;
         }
