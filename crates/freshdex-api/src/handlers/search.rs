@@ -266,10 +266,24 @@ type Header = Result<SearchHeader, ApiError>;
 /// Returns the header and the body of each search. A blank line is an empty header if a search follows directly.
 fn split_searches(body: &Bytes) -> Result<Vec<(Header, Bytes)>, ApiError> {
     let is_blank = |line: &[u8]| decode_text(line).is_ok_and(|text| text.trim_ascii().is_empty());
-    let mut lines = body.split(|&byte| byte == b'\n').peekable();
+    let mut lines = body
+        .trim_ascii_end()
+        .split(|&byte| byte == b'\n')
+        .peekable();
+    // `{}` is a header or a search. If the lines alternate as OpenSearch requires, their positions decide.
+    let are_lines_paired = lines.clone().count().is_multiple_of(2)
+        && lines
+            .clone()
+            .take(2 * MAX_MULTI_SEARCH_COUNT)
+            .enumerate()
+            .all(|(position, line)| match position % 2 {
+                0 => is_blank(line) || parse_header(line).is_ok(),
+                _ => !is_blank(line),
+            });
     let mut searches = Vec::new();
     while let Some(header) = lines.next() {
-        if is_blank(header)
+        if !are_lines_paired
+            && is_blank(header)
             && lines
                 .peek()
                 .is_none_or(|line| is_blank(line) || parse_header(line).is_ok())

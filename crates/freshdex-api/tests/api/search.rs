@@ -333,3 +333,24 @@ async fn multi_search_reports_errors_per_entry() {
             .assert_error(400, cause);
     }
 }
+
+#[tokio::test]
+async fn multi_search_keeps_an_empty_search_after_a_blank_header() {
+    let server = TestServer::start().await;
+    for (body, expected_limits) in [
+        ("{}\n{\"size\":1}\n\n{}\n\n{\"size\":3}\n", &[1, 10, 3][..]),
+        ("\n{}\n{}\n{\"size\":2}\n\n", &[10, 2]),
+        ("\n{}\n{\"size\":1}\n\n{}\n{\"size\":2}\n", &[1, 2]),
+    ] {
+        server
+            .send_request("POST /shop/_msearch", body)
+            .await
+            .expect_json(200);
+        let searches = std::mem::take(&mut server.lock_state().searches);
+        assert_eq!(
+            Vec::from_iter(searches.iter().map(|search| search.limit)),
+            expected_limits,
+            "{body}"
+        );
+    }
+}
