@@ -1,6 +1,10 @@
 //! `_stats`: the row counts and the stored sizes of indexes.
 
+use std::time::Duration;
+
 use freshdex_core::mapping::create_unsupported_error;
+use freshdex_core::query::Query;
+use freshdex_core::search::SearchRequest;
 use freshdex_core::service::{ClusterStatus, Index, Service, ShardStatus};
 use futures::future::join_all;
 use serde_json::{Value, json};
@@ -10,6 +14,8 @@ use super::cluster::fetch_status_as_member;
 use crate::error::ApiError;
 use crate::response::{Response, create_json_response};
 
+/// Limits the wait for the children of a split, so that a red index still has statistics.
+const CHILD_START_TIMEOUT: Duration = Duration::from_secs(3);
 const METRICS: [&str; 2] = ["docs", "store"];
 
 /// Returns the shards of `index`, with the current sizes of those whose owner answers.
@@ -22,6 +28,21 @@ pub(super) async fn read_shards(
         .shards
         .iter()
         .filter(|shard| shard.index == index.definition.name);
+    // The index may have been split between the two lookups.
+    let has_listed_shards =
+        |index: &Index| shards.clone().count() == index.definition.get_shard_count() as usize;
+    let index = match has_listed_shards(index) {
+        true => Some(index.clone()),
+        false => service.find_index(&index.definition.name).await.ok(),
+    };
+    let Some(index) = &index.filter(has_listed_shards) else {
+        return shards.cloned().collect();
+    };
+    // A child lacks its parent's last rows until it serves queries.
+    if !index.definition.ancestor_ids.is_empty() {
+        let search = service.search(index, SearchRequest::new(Query::MatchNone, 0));
+        _ = tokio::time::timeout(CHILD_START_TIMEOUT, search).await;
+    }
     join_all(shards.cloned().map(|mut shard| async move {
         let tiers = service.read_shard_tiers(index, shard.shard).await;
         shard.tiers = tiers.unwrap_or(shard.tiers);

@@ -31,7 +31,11 @@ pub struct State {
     pub call_hook: Option<CallHook>,
     pub templates: Arc<Templates>,
     pub pinned_index: Option<Arc<dyn PinnedIndex>>,
+    /// What the owner of each shard answers.
+    pub shard_tiers: Option<TierStatistics>,
     pub write_origins: Vec<WriteOrigin>,
+    /// The operations of the first shard of each write, refused ones included.
+    pub write_attempts: Vec<bytes::Bytes>,
     /// What the cached lookup returns instead of the current index.
     pub outdated_index: Option<Index>,
     /// The index whose writes fail the admission check.
@@ -308,6 +312,10 @@ impl Service for MockService {
         origin: WriteOrigin,
     ) -> Result<Vec<Vec<OperationResult>>> {
         self.state.lock().write_origins.push(origin);
+        self.state
+            .lock()
+            .write_attempts
+            .push(shards[0].encoded.clone());
         self.write_batch(index, shards).await
     }
 
@@ -436,6 +444,14 @@ impl Service for MockService {
             merges_paused: false,
             shards,
         })
+    }
+
+    async fn read_shard_tiers(
+        &self,
+        _: &Index,
+        _: freshdex_core::ShardId,
+    ) -> Option<TierStatistics> {
+        self.state.lock().shard_tiers
     }
 
     fn get_node_statistics(&self) -> NodeStatistics {
