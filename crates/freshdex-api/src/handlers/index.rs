@@ -1,6 +1,6 @@
 //! Creates, describes, maintains and deletes indexes.
 
-use freshdex_core::catalog::{AliasAction, AliasOperation, CatalogChange};
+use freshdex_core::catalog::{AliasAction, AliasOperation, CatalogChange, check_replica_limit};
 use freshdex_core::json::decode_text;
 use freshdex_core::mapping::{
     DEFAULT_FIELD_LIMIT, DEFAULT_RESULT_WINDOW, SettingsError, SettingsUpdate,
@@ -226,10 +226,24 @@ pub async fn update_settings(request: &mut Request<'_>) -> Result<Response, ApiE
     }
     let update = SettingsUpdate::parse_body(&request.body).map_err(convert_settings_error)?;
     let indexes = request.list_indexes().await?;
-    for index in &indexes {
-        update
-            .apply_update(&index.definition)
-            .map_err(convert_settings_error)?;
+    let updated = indexes
+        .iter()
+        .map(|index| update.apply_update(&index.definition));
+    let updated = updated
+        .collect::<Result<Vec<_>, _>>()
+        .map_err(convert_settings_error)?;
+    // The coordinator checks one index at a time, which is too late for those before it.
+    if indexes.len() > 1 {
+        let service = &request.api.service;
+        let all_indexes = service.list_indexes().await?;
+        check_replica_limit(
+            service.list_process_ids().len(),
+            all_indexes.iter().map(|index| &*index.definition),
+            indexes
+                .iter()
+                .map(|index| Some(&*index.definition))
+                .zip(&updated),
+        )?;
     }
     for (position, index) in indexes.iter().enumerate() {
         let name = &index.definition.name;

@@ -2,6 +2,7 @@
 
 mod aliases;
 mod patterns;
+mod replica_limit;
 mod templates;
 
 use serde::{Deserialize, Serialize};
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::aliases::parse_aliases;
 pub use self::aliases::{Access, Alias, AliasAction, AliasOperation, AliasTable, resolve_name};
 pub use self::patterns::{is_selected, list_required_patterns};
+pub use self::replica_limit::check_replica_limit;
 pub use self::templates::{IndexTemplate, TemplateKind, Templates};
 use crate::mapping::NewField;
 
