@@ -8,6 +8,7 @@ mod export;
 mod get;
 mod index;
 mod lookup;
+mod resend;
 mod scroll;
 mod search;
 mod statistics;

@@ -10,12 +10,13 @@ use bytes::Bytes;
 use freshdex_core::Error;
 use freshdex_core::catalog::Access;
 use freshdex_core::json::decode_text;
-use freshdex_core::service::{Index, WriteOrigin};
+use freshdex_core::service::{Index, IndexId, ShardOperations, WriteOrigin};
 use futures::future::join_all;
 use http::StatusCode;
 
 use super::active_shards::{ActiveShards, wait_for_each_shard};
 use super::lookup::confirm_error;
+use super::resend::ParsedBody;
 use super::stored_rows::read_stored_rows;
 use super::templates::create_from_templates;
 use super::{IndexLookup, Request};
@@ -68,7 +69,9 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
     let mut results = Vec::new();
     loop {
         let indexes;
-        (bulk, indexes) = parse_bulk(request, lookup, bulk, &body).await?;
+        let mut names = Vec::new();
+        (bulk, indexes) = parse_bulk(request, lookup, bulk, &body, &mut names).await?;
+        let parsed_body = ParsedBody::from_large_body(&body, names);
         let item_count = bulk.get_item_count();
         let batches = &mut bulk.batches[results.len()..];
         let preparations = (batches.iter_mut().zip(indexes))
@@ -83,7 +86,7 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
         }
         let commits = batches.iter_mut().zip(indexes).map(async |(batch, index)| {
             let batch_bytes = body.len() * batch.get_item_count() / item_count;
-            send_batch(request, &index?, batch, batch_bytes).await
+            send_batch(request, &index?, batch, batch_bytes, parsed_body.as_ref()).await
         });
         results.extend(join_all(commits).await);
         if !results.iter().any(is_outdated) || !lookup.start_repetition() {
@@ -109,12 +112,13 @@ fn is_outdated<T>(result: &Result<T, ApiError>) -> bool {
     result.as_ref().is_err_and(ApiError::is_outdated_definition)
 }
 
-/// Parses `body` into `bulk`. Returns that, and the index of each added batch.
+/// Parses `body` into `bulk`. Returns that, and the index of each added batch. Adds the resolved names to `names`.
 async fn parse_bulk(
     request: &Request<'_>,
     lookup: IndexLookup,
     mut bulk: Bulk,
     body: &Bytes,
+    names: &mut Vec<(String, IndexId)>,
 ) -> Result<(Bulk, Vec<Result<Index, ApiError>>), ApiError> {
     let api = request.api;
     let default_name: Option<Arc<str>> = request.route.index_name.as_deref().map(Arc::from);
@@ -158,6 +162,7 @@ async fn parse_bulk(
         {
             return Err(error.clone());
         }
+        names.extend(index.iter().map(|index| (name.clone(), index.id)));
         let target = create_target(api, &name, &index);
         if bulk.add_target(name, target, body.len()) {
             indexes.push(index);
@@ -303,7 +308,7 @@ pub async fn commit_batch(
     body_bytes: usize,
 ) -> BatchResult {
     let index = prepare_index(request.api, lookup, index, batch).await?;
-    send_batch(request, &index, batch, body_bytes).await
+    send_batch(request, &index, batch, body_bytes, None).await
 }
 
 /// `index` is the result of [`prepare_index`].
@@ -312,8 +317,8 @@ async fn send_batch(
     index: &Index,
     batch: &mut Batch,
     body_bytes: usize,
+    parsed_body: Option<&ParsedBody>,
 ) -> BatchResult {
-    let api = request.api;
     let shards = batch.take_operations();
     let operation_count = shards
         .iter()
@@ -333,17 +338,52 @@ async fn send_batch(
             .await?
         }
     }
+    let results = match parsed_body {
+        None => send_operations(request, index, shards).await?,
+        Some(body) => Box::pin(send_until_current(request, index.clone(), shards, body)).await?,
+    };
+    request
+        .api
+        .metrics
+        .record_batch(operation_count, body_bytes as u64);
+    Ok(results)
+}
+
+async fn send_until_current(
+    request: &Request<'_>,
+    mut index: Index,
+    shards: Vec<ShardOperations>,
+    body: &ParsedBody,
+) -> BatchResult {
+    let mut lookup = IndexLookup::default();
+    loop {
+        let result = send_operations(request, &index, shards.clone()).await;
+        if !is_outdated(&result) || !lookup.start_repetition() {
+            return result;
+        }
+        match body.find_equivalent_index(request.api, &index).await {
+            Some(current) => index = current,
+            None => return result,
+        }
+    }
+}
+
+async fn send_operations(
+    request: &Request<'_>,
+    index: &Index,
+    shards: Vec<ShardOperations>,
+) -> BatchResult {
     let origin = WriteOrigin {
         request_age: request.start_time.elapsed(),
         is_disconnected: request.is_disconnected.clone(),
     };
-    let mut write = api.service.write_client_batch(index, shards, origin);
+    let mut write = request
+        .api
+        .service
+        .write_client_batch(index, shards, origin);
     match defer_completion(Pin::new(&mut write)).await {
-        Ok(results) => {
-            api.metrics.record_batch(operation_count, body_bytes as u64);
-            Ok(results)
-        }
-        Err(error) => Err(confirm_error(api, index, error.into()).await),
+        Ok(results) => Ok(results),
+        Err(error) => Err(confirm_error(request.api, index, error.into()).await),
     }
 }
 

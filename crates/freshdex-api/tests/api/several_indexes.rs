@@ -185,6 +185,55 @@ async fn update_that_is_found_malformed_after_a_commit_fails_alone() {
     );
 }
 
+/// Maps a `long` in `shop-1`.
+fn add_field(state: &mut State, name: &str) {
+    let definition = &mut state.indexes.get_mut("shop-1").unwrap().definition;
+    let mappings = json!({"properties": {name: {"type": "long"}}}).to_string();
+    let mut merged = definition.merge_mappings(&mappings).unwrap();
+    merged.version += 1;
+    *definition = merged.into();
+}
+
+#[tokio::test]
+async fn large_bulk_is_parsed_again_only_if_a_change_concerns_it() {
+    let server = start_server().await;
+    let changes: [fn(&mut State); 5] = [
+        |state| add_field(state, "other"),
+        |state| add_field(state, "box.other"),
+        |state| add_field(state, "size"),
+        |state| move_alias(state, "shop-2"),
+        |state| {
+            let definition = &mut state.indexes.get_mut("shop-1").unwrap().definition;
+            *definition = definition
+                .merge_mappings(r#"{"dynamic":false}"#)
+                .unwrap()
+                .into();
+        },
+    ];
+    let bulk =
+        "{\"index\":{}}\n{\"price\":1,\"\\u0073ize\":null}\n".to_owned() + &" ".repeat(1 << 20);
+    for (position, change) in changes.into_iter().enumerate() {
+        reset_catalog(&mut server.lock_state());
+        let pause = server.service.pause_lock.write().await;
+        server.lock_state().write_attempts.clear();
+        let (response, ()) = tokio::join!(server.send_request("POST /live/_bulk", &bulk), async {
+            while server.lock_state().write_attempts.is_empty() {
+                server.service.write_started.notified().await;
+            }
+            change(&mut server.lock_state());
+            drop(pause);
+        });
+        assert_eq!(response.expect_json(200)["errors"], false);
+        // Each parse generates another key.
+        let attempts = &server.lock_state().write_attempts;
+        assert_eq!(
+            attempts[0] == attempts[1],
+            position < 2,
+            "change {position}"
+        );
+    }
+}
+
 #[tokio::test]
 async fn only_a_delete_with_an_external_version_creates_a_templated_index() {
     let server = start_server().await;
@@ -308,4 +357,16 @@ async fn change_of_several_indexes_is_not_refused_after_it_has_changed_one() {
             assert!(expected.contains(&status), "{request_line}: {status}");
         }
     }
+}
+
+#[tokio::test]
+async fn settings_that_exceed_the_replica_limit_together_change_no_index() {
+    let server = start_server().await;
+    let old_indexes = server.lock_state().indexes.clone();
+    let body = r#"{"number_of_shards":512}"#;
+    server
+        .send_request("PUT /shop-*/_settings", body)
+        .await
+        .assert_error(400, "[1022]");
+    assert!(server.lock_state().indexes == old_indexes);
 }

@@ -1,0 +1,15 @@
+# A large bulk never committed while another client added fields
+
+Found by the catalog tester: beside six new fields per second, a bulk of 46 MiB was parsed for 31 s and got 503.
+
+**Cause.** Every change of the definition made the bulk start again, and its parse took longer than the interval between changes.
+
+**Fix.** A bulk of 1 MiB or more lists its keys once. It sends the same operations with a later definition if its names still mean that
+index, and the schema has only gained paths that those keys cannot form. The reproduction then took 2.8 s on a debug build.
+
+Letting owners accept an older definition was rejected: a row could then miss a field whose mapping was acknowledged.
+
+**Test.** `large_bulk_is_parsed_again_only_if_a_change_concerns_it`.
+
+**Cost.** One more pass over a large bulk that meets a change. A bulk with a malformed line or over 65,536 distinct keys is still parsed
+again, and a batch must still reach its owners between two changes.
