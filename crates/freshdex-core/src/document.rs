@@ -5,7 +5,7 @@
 //! has one location in the source, and a patch in either spelling replaces the old value.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::{SmallVec, smallvec};
 
@@ -38,7 +38,7 @@ pub fn encode_document(
         SemanticsVersion::CURRENT,
         &mut reader,
         encoder,
-        true,
+        Purpose::UnindexedFields,
     )?;
     Ok(reader.expect_end()?)
 }
@@ -65,7 +65,26 @@ pub fn read_versioned_document(
     reader: &mut JsonReader<'_>,
     encoder: &mut MembersEncoder<'_>,
 ) -> Result<()> {
-    read_object(schema, semantics, reader, encoder, false)
+    read_object(schema, semantics, reader, encoder, Purpose::Document)
+}
+
+/// Like [`read_versioned_document`], for the first members of an update. It records the
+/// [`crate::operation::Operation::implied_objects`].
+pub fn read_patch(
+    schema: &Schema,
+    semantics: SemanticsVersion,
+    reader: &mut JsonReader<'_>,
+    encoder: &mut MembersEncoder<'_>,
+) -> Result<()> {
+    read_object(schema, semantics, reader, encoder, Purpose::Patch)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Purpose {
+    Document,
+    Patch,
+    /// A document whose new fields are only stored.
+    UnindexedFields,
 }
 
 #[inline]
@@ -74,8 +93,9 @@ fn read_object(
     semantics: SemanticsVersion,
     reader: &mut JsonReader<'_>,
     encoder: &mut MembersEncoder<'_>,
-    stores_new_fields: bool,
+    purpose: Purpose,
 ) -> Result<()> {
+    let stores_new_fields = purpose == Purpose::UnindexedFields;
     let start = reader.clone();
     encoder
         .push_atomically(|encoder| {
@@ -88,8 +108,15 @@ fn read_object(
             }
             *reader = start;
             let mut document = JsonValue::read_value(reader)?;
-            if !expand_mapped_keys(schema, &mut document)? {
+            let mut implied_objects = Vec::new();
+            if !expand_mapped_keys(schema, &mut document, &mut implied_objects)? {
                 return Err(error);
+            }
+            if purpose == Purpose::Patch && semantics >= SemanticsVersion::V3 {
+                let paths = implied_objects
+                    .into_iter()
+                    .map(|path| JsonValue::String(path.into()));
+                encoder.push_implied_objects(&JsonValue::Array(paths.collect()).to_string());
             }
             read_members(
                 schema,
@@ -102,7 +129,11 @@ fn read_object(
 }
 
 /// Applies [`expand_dotted_keys`] to `document` with the paths of all objects of `schema`.
-fn expand_mapped_keys(schema: &Schema, document: &mut JsonValue<'_>) -> Result<bool> {
+fn expand_mapped_keys(
+    schema: &Schema,
+    document: &mut JsonValue<'_>,
+    implied_objects: &mut Vec<String>,
+) -> Result<bool> {
     let paths: Vec<Vec<&str>> = (schema.members.iter())
         .flat_map(|member| {
             member
@@ -119,7 +150,7 @@ fn expand_mapped_keys(schema: &Schema, document: &mut JsonValue<'_>) -> Result<b
         })
         .collect();
     let paths: Vec<_> = paths.iter().map(Vec::as_slice).collect();
-    expand_dotted_keys(document, &paths)
+    expand_dotted_keys(document, &paths, implied_objects)
 }
 
 fn read_members(
@@ -192,7 +223,8 @@ pub fn encode_unchecked_document(
     let mut document = JsonValue::parse_text(json)?;
     let has_dotted_key = (document.expect_object("document")?).any(|(key, _)| key.contains('.'));
     // A document whose dotted keys conflict with its other members keeps them.
-    let is_expanded = has_dotted_key && expand_mapped_keys(schema, &mut document) == Ok(true);
+    let is_expanded =
+        has_dotted_key && expand_mapped_keys(schema, &mut document, &mut Vec::new()) == Ok(true);
     let expanded_json = is_expanded.then(|| document.to_string());
     JsonReader::new(expanded_json.as_deref().unwrap_or(json)).read_object(|reader, name| {
         check_member_name(&name)?;
@@ -290,13 +322,18 @@ fn read_vector(
 }
 
 /// Nests the dotted keys of `value` that start with a mapped object, and returns whether there was one.
-/// `paths` lead from `value` to its mapped leaves.
-fn expand_dotted_keys(value: &mut JsonValue<'_>, paths: &[&[&str]]) -> Result<bool> {
+/// `paths` lead from `value` to its mapped leaves. `implied_objects` receives the paths from `value` to the objects
+/// that only dotted keys name, outside of arrays.
+fn expand_dotted_keys(
+    value: &mut JsonValue<'_>,
+    paths: &[&[&str]],
+    implied_objects: &mut Vec<String>,
+) -> Result<bool> {
     let members = match value {
         JsonValue::Object(members) if !paths.is_empty() => members,
         JsonValue::Array(elements) => {
             return elements.iter_mut().try_fold(false, |found, element| {
-                Ok(found | expand_dotted_keys(element, paths)?)
+                Ok(found | expand_dotted_keys(element, paths, &mut Vec::new())?)
             });
         }
         _ => return Ok(false),
@@ -311,6 +348,7 @@ fn expand_dotted_keys(value: &mut JsonValue<'_>, paths: &[&[&str]]) -> Result<bo
     let mut has_dotted_key = false;
     let mut expanded = JsonMembers::new();
     let mut object_indexes = BTreeMap::<String, usize>::new();
+    let mut explicit_keys = BTreeSet::new();
     for (mut key, mut value) in members.drain(..) {
         if let Some((parent, child)) = key
             .split_once('.')
@@ -319,6 +357,8 @@ fn expand_dotted_keys(value: &mut JsonValue<'_>, paths: &[&[&str]]) -> Result<bo
             value = JsonValue::Object(vec![(child.to_owned().into(), value)]);
             key = parent.to_owned().into();
             has_dotted_key = true;
+        } else {
+            explicit_keys.insert(key.clone());
         }
         let index = *object_indexes
             .entry(key.to_string())
@@ -332,7 +372,10 @@ fn expand_dotted_keys(value: &mut JsonValue<'_>, paths: &[&[&str]]) -> Result<bo
         }
     }
     for (key, value) in &mut expanded {
-        has_dotted_key |= expand_dotted_keys(value, &list_children(key))?;
+        let mut children = Vec::new();
+        has_dotted_key |= expand_dotted_keys(value, &list_children(key), &mut children)?;
+        implied_objects.extend(children.iter().map(|child| format!("{key}.{child}")));
+        implied_objects.extend((!explicit_keys.contains(key)).then(|| key.to_string()));
     }
     *members = expanded;
     Ok(has_dotted_key)

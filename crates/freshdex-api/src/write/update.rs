@@ -1,6 +1,8 @@
 //! Encodes the body of an update: a patch or a script, with an optional document for a missing row.
 
-use freshdex_core::document::{check_document_size, encode_document, read_versioned_document};
+use freshdex_core::document::{
+    check_document_size, encode_document, read_patch, read_versioned_document,
+};
 use freshdex_core::json::{JsonReader, JsonValue};
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::operation::{
@@ -249,8 +251,7 @@ impl<'a> UpdateOptions<'a> {
                         .map(drop)
                         .map_err(classify_error);
                 }
-                return read_versioned_document(schema, semantics, reader, encoder)
-                    .map_err(classify_error);
+                return read_patch(schema, semantics, reader, encoder).map_err(classify_error);
             }
             let value_reader = reader.clone();
             let value = JsonValue::read_value(reader).map_err(classify_error)?;

@@ -104,6 +104,9 @@ pub struct Operation<'a> {
     pub key: &'a str,
     /// The document or patch. Each name occurs at most once.
     pub members: MemberDecoder<'a>,
+    /// A JSON array with the paths of the objects that a patch has only because its dotted keys were nested. Such an
+    /// object applies to each object of a stored array, instead of replacing the array.
+    pub implied_objects: Option<&'a str>,
     /// An encoded [`Extension`].
     pub extension: Option<&'a [u8]>,
 }
@@ -113,6 +116,8 @@ const TAG_STRING: u8 = 1;
 const TAG_VECTOR: u8 = 2;
 const TAG_JSON: u8 = 3;
 const TAG_UPSERT_DOCUMENT: u8 = 4;
+/// Precedes [`Operation::implied_objects`], in place of the first member's id and tag.
+const IMPLIED_OBJECTS_MARKER: [u8; 3] = [0, 0, 5];
 
 /// Appends one operation to `output`. If `encode_members` fails, `output` is left unchanged.
 pub fn encode_operation<E>(
@@ -216,6 +221,12 @@ impl<'a> MembersEncoder<'a> {
         push_members(self).inspect_err(|_| self.output.truncate(length))
     }
 
+    /// Writes [`Operation::implied_objects`], before the first member of a patch.
+    pub fn push_implied_objects(&mut self, json: &str) {
+        self.output.extend_from_slice(&IMPLIED_OBJECTS_MARKER);
+        write_bytes(self.output, json.as_bytes());
+    }
+
     /// Ends the patch of an [`OperationKind::Upsert`]; later members form the document for a missing row.
     pub fn start_upsert_document(&mut self) {
         self.output.extend_from_slice(&[0, 0, TAG_UPSERT_DOCUMENT]);
@@ -274,13 +285,21 @@ impl<'a> OperationDecoder<'a> {
             3 => Condition::ExternalOrEqual(read_operand()?),
             _ => return None,
         };
+        let key = self.0.read_string()?;
+        let mut members = Reader(self.0.read_bytes()?);
+        let mut implied_objects = None;
+        if let Some(remainder) = members.0.strip_prefix(&IMPLIED_OBJECTS_MARKER) {
+            members.0 = remainder;
+            implied_objects = Some(members.read_string()?);
+        }
         Some(Operation {
             semantics,
             kind,
             is_forced: header & FORCED_FLAG != 0,
             condition,
-            key: self.0.read_string()?,
-            members: MemberDecoder::new(self.0.read_bytes()?),
+            key,
+            members: MemberDecoder(members),
+            implied_objects,
             extension: match condition_tag & EXTENSION_FLAG {
                 0 => None,
                 _ => Some(self.0.read_bytes()?),

@@ -42,7 +42,7 @@ impl<'a> Node<'a> {
     }
 
     /// Reads a stored or logged value, whose depth and keys have been checked.
-    fn read_value(
+    pub fn read_value(
         reader: &mut JsonReader<'a>,
         semantics: SemanticsVersion,
         arena: &'a Bump,

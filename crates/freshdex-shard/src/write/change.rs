@@ -34,6 +34,8 @@ pub enum Outcome {
     Changed,
     Noop,
     TooLarge,
+    /// A dotted key of the patch may meet a stored array, which only [`RowChange::evaluate_upgrade`] handles.
+    MeetsArray,
 }
 
 /// Everything that one change of a row writes, except its key and versions.

@@ -2,14 +2,12 @@
 //!
 //! A dotted key moves into its object unless that would displace a value, because the row does not record which
 //! spelling is newer. A key that stays is indexed, and a patch of its field removes it.
-//!
-//! [`SemanticsVersion::V3`]: freshdex_core::operation::SemanticsVersion::V3
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use freshdex_core::json::JsonValue;
-use freshdex_core::operation::{MemberName, SourceValue};
+use freshdex_core::operation::{MemberName, SemanticsVersion, SourceValue};
 use freshdex_core::schema::MemberId;
 use freshdex_core::value::is_object;
 use freshdex_core::{Result, Schema};
@@ -153,6 +151,9 @@ impl<'a> StoredRow<'a, '_> {
 
     /// Nests the dotted keys of `members` that displace no value.
     pub fn nest_dotted_keys(&self, members: &mut MemberMap<'a>) -> Result<()> {
+        if self.context.semantics < SemanticsVersion::V3 {
+            return Ok(());
+        }
         self.edit_dotted_keys(members, |_, objects, root| Ok(objects.nest_keys(root)))
             .map(drop)
     }

@@ -10,13 +10,15 @@ use std::collections::btree_map::Entry;
 use bumpalo::Bump;
 use freshdex_core::Result;
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
-use freshdex_core::operation::{MemberName, SemanticsVersion, SourceValue};
+use freshdex_core::operation::{MemberName, Operation, SemanticsVersion, SourceValue};
 use freshdex_core::schema::MemberId;
 use freshdex_core::value_budget::ValueBudget;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
+use super::array_patch::is_array;
 use super::change::{Outcome, RowChange};
+use super::condition::detects_noop;
 use super::group_cache::{CacheLookup, GroupCache};
 use super::source::{
     classify_size, is_same_value, measure_key, measure_member_name, measure_source, measure_value,
@@ -68,6 +70,8 @@ struct Difference {
     reformatted_bytes: isize,
     /// False if the patch at most respells values.
     changes_value: bool,
+    /// Whether the patch replaces an array by an object.
+    replaces_array: bool,
     /// The length of the old values that were parsed for a comparison.
     parsed_bytes: usize,
 }
@@ -78,6 +82,7 @@ impl Difference {
         &mut self,
         patch: Node<'a>,
         current: Layers<'_, '_>,
+        semantics: SemanticsVersion,
         arena: &'a Bump,
     ) -> Result<Option<Node<'a>>> {
         let patch = match (patch, current.top) {
@@ -89,7 +94,7 @@ impl Difference {
                         self.added_bytes += measure_key(&key);
                     }
                     changes.extend(
-                        self.compare_node(patch, child, arena)?
+                        self.compare_node(patch, child, semantics, arena)?
                             .map(|change| (key, change)),
                     );
                 }
@@ -105,10 +110,12 @@ impl Difference {
                 {
                     self.parsed_bytes += old_json.len();
                 }
-                self.changes_value = self.changes_value || !is_same_value(old_value, new_value)?;
+                self.changes_value =
+                    self.changes_value || !is_same_value(old_value, new_value, semantics)?;
                 Node::Leaf(new_value)
             }
-            (patch, _) => {
+            (patch, top) => {
+                self.replaces_array |= matches!(top, Some(&Node::Leaf(value)) if is_array(value));
                 self.changes_value = true;
                 patch
             }
@@ -180,7 +187,7 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
         &mut self,
         cache: &mut GroupCache,
         members: &[SourceMember<'a>],
-        detects_noop: bool,
+        operation: &Operation<'_>,
     ) -> Result<Outcome> {
         let mut difference = Difference::default();
         let mut changes = Vec::new();
@@ -205,7 +212,9 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
                 },
             };
             let current = Layers::new(delta_node, stored.map(|stored| &stored.node));
-            let Some(change) = difference.compare_node(patch, current, self.row.arena)? else {
+            let Some(change) =
+                difference.compare_node(patch, current, operation.semantics, self.row.arena)?
+            else {
                 continue;
             };
             match (delta_node, stored) {
@@ -219,7 +228,10 @@ impl<'a, 'row, 'view> LargeRow<'a, 'row, 'view> {
             changes.push((name, change));
         }
         self.row.parsed_bytes += difference.parsed_bytes;
-        if detects_noop && !difference.changes_value {
+        if difference.replaces_array && operation.implied_objects.is_some() {
+            return Ok(Outcome::MeetsArray);
+        }
+        if detects_noop(operation) && !difference.changes_value {
             return Ok(Outcome::Noop);
         }
         if !self.update_size(&difference)? {

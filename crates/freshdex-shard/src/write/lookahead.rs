@@ -13,7 +13,7 @@ use freshdex_core::{Result, Version};
 
 use super::MAX_VERSIONS_PER_OPERATION;
 use super::change::{Outcome, RowChange};
-use super::condition::{KeyState, decide_change, detects_noop};
+use super::condition::{KeyState, decide_change};
 use super::group_cache::GroupCache;
 use super::large_patch::LargeRow;
 use super::stored_row::StoredRow;
@@ -81,8 +81,10 @@ impl<'a> Lookahead<'a> {
         cache.current_index = first.index;
         cache.last_index = self.key_order[end - 1].1;
         let mut row = LargeRow::open(stored_row, change)?;
-        let first_outcome =
-            row.evaluate_patch(cache, first.members, detects_noop(first.operation))?;
+        let first_outcome = row.evaluate_patch(cache, first.members, first.operation)?;
+        if first_outcome == Outcome::MeetsArray {
+            return Ok(first_outcome);
+        }
         let has_changed = first_outcome == Outcome::Changed;
         let version_count = MAX_VERSIONS_PER_OPERATION * self.operations.len() as u64;
         let unassigned_versions = sequence_number..sequence_number + version_count;
@@ -128,7 +130,10 @@ impl<'a> Lookahead<'a> {
             }
             members.clear();
             decode_members(operation.members.clone(), layout, &mut members)?;
-            let outcome = row.evaluate_patch(cache, &members, detects_noop(operation))?;
+            let outcome = row.evaluate_patch(cache, &members, operation)?;
+            if outcome == Outcome::MeetsArray {
+                break;
+            }
             if outcome == Outcome::Changed {
                 if !has_changed {
                     *finding = Some(Finding::FirstChange);

@@ -4,6 +4,7 @@
 //! flushed, merged or released. Every replica therefore computes the same ones.
 
 mod amplification;
+mod array_patch;
 mod change;
 mod cleanup;
 mod condition;

@@ -113,8 +113,7 @@ impl ShardWriter {
                 }
             }
             _ if batch.is_outdated || self.schema.is_row_outdated(&mut row, row_version)? => {
-                let outcome =
-                    change.evaluate_upgrade(&mut row, item.members, detects_noop(operation))?;
+                let outcome = change.evaluate_upgrade(&mut row, item.members, operation)?;
                 if outcome != Outcome::Changed {
                     self.shard
                         .amplification
@@ -130,7 +129,7 @@ impl ShardWriter {
                 change.evaluate_patch(&mut row, row_id, item.members, detects_noop(operation))?
             }
             _ if row.keeps_dotted_keys()? => {
-                change.evaluate_upgrade(&mut row, item.members, detects_noop(operation))?
+                change.evaluate_upgrade(&mut row, item.members, operation)?
             }
             (_, Some(_)) => batch.lookahead.evaluate_patches(
                 &mut row,
@@ -140,6 +139,10 @@ impl ShardWriter {
                 document_version,
                 self.version + 1,
             )?,
+        };
+        let outcome = match outcome {
+            Outcome::MeetsArray => change.evaluate_upgrade(&mut row, item.members, operation)?,
+            _ => outcome,
         };
         let read_cost_bytes = match operation.semantics >= SemanticsVersion::V3 {
             true => row.count_read_cost(),
@@ -155,6 +158,7 @@ impl ShardWriter {
         }
         match outcome {
             Outcome::Changed => {}
+            Outcome::MeetsArray => unreachable!("a rewrite of the row patches its arrays"),
             Outcome::Noop => return Ok(key_state.create_result(OperationStatus::Noop)),
             Outcome::TooLarge => return Ok(key_state.create_result(OperationStatus::RowTooLarge)),
         }

@@ -36,10 +36,29 @@ pub fn is_small_patch(
     else {
         return Ok(false);
     };
-    match row.has_entry(layout.delta_family) {
-        true => avoids_large_members(row, patch.members, free_bytes),
-        false => Ok(is_measured || row.is_small()?),
+    let is_small = match row.has_entry(layout.delta_family) {
+        true => avoids_large_members(row, patch.members, free_bytes)?,
+        false => is_measured || row.is_small()?,
+    };
+    Ok(is_small
+        && (patch.operation.implied_objects.is_none() || !may_meet_array(row, patch.members)?))
+}
+
+/// Returns false if no object of `members` can meet a stored array with an object.
+fn may_meet_array(row: &StoredRow<'_, '_>, members: &[SourceMember<'_>]) -> Result<bool> {
+    for &(name, _) in members.iter().filter(|member| is_object(member.1)) {
+        for member in MemberDecoder::new(row.read_payload(row.context.layout.get_group(name))?) {
+            if let (stored_name, SourceValue::Json(json)) = member?
+                && stored_name == name
+                && json
+                    .split_once('[')
+                    .is_some_and(|(_, rest)| rest.contains('{'))
+            {
+                return Ok(true);
+            }
+        }
     }
+    Ok(false)
 }
 
 fn avoids_large_members(
@@ -227,7 +246,7 @@ fn merge_object<'a>(
 fn has_members(row: &mut StoredRow<'_, '_>, members: &[SourceMember<'_>]) -> Result<bool> {
     for &(name, value) in members {
         match row.read_member(name)? {
-            Some(old_value) if is_same_value(old_value, value)? => {}
+            Some(old_value) if is_same_value(old_value, value, row.context.semantics)? => {}
             _ => return Ok(false),
         }
     }

@@ -1,8 +1,8 @@
 //! The size and the equality of source values.
 
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
-use freshdex_core::json::JsonValue;
-use freshdex_core::operation::{MemberName, SourceValue};
+use freshdex_core::json::{JsonReader, JsonValue};
+use freshdex_core::operation::{MemberName, SemanticsVersion, SourceValue};
 use freshdex_core::value::write_source_json;
 use freshdex_core::{Result, Schema};
 use itertools::Itertools;
@@ -58,12 +58,24 @@ pub fn classify_size(layout: &Layout, source_bytes: usize) -> SourceSize {
 /// Compares as OpenSearch's `detect_noop` does: white space, key order and the spelling of a fraction do not matter,
 /// but `20`, `20.0` and `"20"` all differ.
 #[inline]
-pub fn is_same_value(left: SourceValue<'_>, right: SourceValue<'_>) -> Result<bool> {
+pub fn is_same_value(
+    left: SourceValue<'_>,
+    right: SourceValue<'_>,
+    semantics: SemanticsVersion,
+) -> Result<bool> {
     match (left, right) {
-        (SourceValue::Json(left), SourceValue::Json(right)) if left != right => Ok(is_same_json(
-            &JsonValue::parse_text(left)?,
-            &JsonValue::parse_text(right)?,
-        )),
+        (SourceValue::Json(left), SourceValue::Json(right)) if left != right => {
+            let mut is_lossy = false;
+            let mut parse_json = |json| {
+                let mut reader = JsonReader::new(json);
+                let value = JsonValue::read_value(&mut reader);
+                is_lossy |= reader.has_unpaired_surrogate_since(&JsonReader::new(json));
+                value
+            };
+            let is_same = is_same_json(&parse_json(left)?, &parse_json(right)?);
+            // All halves of surrogate pairs parse to one character.
+            Ok(is_same && (!is_lossy || semantics < SemanticsVersion::V3))
+        }
         _ => Ok(left == right),
     }
 }

@@ -9,14 +9,18 @@ use std::sync::Arc;
 
 use freshdex_core::document::MAX_DOCUMENT_BYTES;
 use freshdex_core::json::{JsonValue, decode_text, write_string};
-use freshdex_core::operation::{MemberDecoder, MemberName, SemanticsVersion, SourceValue};
+use freshdex_core::operation::{
+    MemberDecoder, MemberName, Operation, SemanticsVersion, SourceValue,
+};
 use freshdex_core::schema::MemberId;
 use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::value::{is_object, write_source_json};
 use freshdex_core::{IndexDefinition, Result, Schema, Version};
 
 use super::ShardWriter;
+use super::array_patch::patch_arrays;
 use super::change::{Outcome, RowChange};
+use super::condition::detects_noop;
 use super::source::{is_same_value, measure_source};
 use super::stored_row::StoredRow;
 use crate::layout::UNMAPPED_FAMILY;
@@ -136,7 +140,9 @@ impl<'a> StoredRow<'a, '_> {
     pub fn read_current_members(&mut self) -> Result<MemberMap<'a>> {
         let payload = self.read_payload(self.context.layout.delta_family)?;
         let members = self.read_merged_members(&Delta::decode_payload(payload, self.arena)?)?;
-        self.rename_members(&members)
+        let mut members = self.rename_members(&members)?;
+        self.nest_dotted_keys(&mut members)?;
+        Ok(members)
     }
 
     /// Before [`SemanticsVersion::V3`], a dotted key replaces the value in its object. It keeps its name if that member
@@ -157,7 +163,6 @@ impl<'a> StoredRow<'a, '_> {
         }
         if self.context.semantics >= SemanticsVersion::V3 {
             renamed.extend(dotted_members.into_iter().map(|(.., member)| member));
-            self.nest_dotted_keys(&mut renamed)?;
             return Ok(renamed);
         }
         for (parent, child, (name, value)) in dotted_members {
@@ -199,7 +204,11 @@ impl<'a> StoredRow<'a, '_> {
             return Ok(true);
         };
         members.insert(name, self.merge_values(old_value, patch)?);
-        Ok(!is_same_value(old_value, members[&name])?)
+        Ok(!is_same_value(
+            old_value,
+            members[&name],
+            self.context.semantics,
+        )?)
     }
 }
 
@@ -211,7 +220,9 @@ impl<'a> RowChange<'a> {
         row: &mut StoredRow<'a, '_>,
         document: &[SourceMember<'a>],
     ) -> Result<Outcome> {
-        let members = sort_members(row, &row.rename_members(document)?);
+        let mut members = row.rename_members(document)?;
+        row.nest_dotted_keys(&mut members)?;
+        let members = sort_members(row, &members);
         self.evaluate_replacement(row, &members)
     }
 
@@ -221,15 +232,20 @@ impl<'a> RowChange<'a> {
         &mut self,
         row: &mut StoredRow<'a, '_>,
         patch: &[SourceMember<'a>],
-        detects_noop: bool,
+        operation: &Operation<'_>,
     ) -> Result<Outcome> {
         let mut members = row.read_current_members()?;
         self.reread_bytes = row.count_decoded_bytes();
         members.values().for_each(|&value| row.record_copy(value));
-        let mut has_changed = !detects_noop;
-        let patch = row.rename_members(patch)?;
+        let mut has_changed = !detects_noop(operation);
+        let mut patch = row.rename_members(patch)?;
         if self.semantics >= SemanticsVersion::V3 {
             has_changed |= row.remove_patched_keys(&mut members, &patch)?;
+        }
+        if let Some(implied_objects) = operation.implied_objects
+            && !patch_arrays(row, &members, &mut patch, implied_objects)?
+        {
+            return Ok(Outcome::TooLarge);
         }
         for member in patch {
             has_changed |= row.merge_member(&mut members, member)?;
@@ -237,6 +253,7 @@ impl<'a> RowChange<'a> {
         if !has_changed {
             return Ok(Outcome::Noop);
         }
+        row.nest_dotted_keys(&mut members)?;
         let schema = &row.context.definition.schema;
         let members = sort_members(row, &members);
         let source_bytes = measure_source(schema, &members);

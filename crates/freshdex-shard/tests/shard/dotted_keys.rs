@@ -1,13 +1,17 @@
-//! Rows that were written with dotted keys before their objects were mapped.
+//! Dotted keys in patches, and in rows that were written before their objects were mapped.
 
 use std::collections::BTreeMap;
 
+use freshdex_core::document::read_patch;
+use freshdex_core::json::JsonReader;
 use freshdex_core::operation::OperationKind::{Index, Update, Upsert};
+use freshdex_core::operation::OperationStatus::{self, Noop, RowTooLarge, Updated};
+use freshdex_core::operation::{Condition, SemanticsVersion, encode_operation};
 use rand::prelude::*;
 use serde_json::{Value, json};
 
 use crate::harness::{Row, TestShard, Write, read_rows};
-use crate::indexes::verify_rows_with_schemas;
+use crate::indexes::{verify_indexes, verify_rows_with_schemas};
 use crate::schema_growth::{apply_with, create_versions, list_values};
 
 const LEAF_PATHS: [&str; 5] = [
@@ -151,4 +155,102 @@ fn both_spellings_stay_and_match_until_their_field_is_patched() {
         shard.get_source("key"),
         Some(json!({"size": {"width": 30}, "stock": 3}))
     );
+}
+
+/// Returns the status of each of `patches`, which form one batch.
+fn apply_patches(shard: &mut TestShard, patches: &[Value]) -> Vec<OperationStatus> {
+    let mut encoded = Vec::new();
+    for json in patches.iter().map(Value::to_string) {
+        encode_operation(&mut encoded, Update, Condition::None, "key", |members| {
+            read_patch(
+                &shard.definition.schema,
+                SemanticsVersion::V3,
+                &mut JsonReader::new(&json),
+                members,
+            )
+        })
+        .unwrap();
+    }
+    let timestamp = shard.advance_clock();
+    let results = shard.writer.apply_batch(timestamp, &encoded).unwrap();
+    results.iter().map(|result| result.status).collect()
+}
+
+fn create_shard_with_row(source: Value) -> TestShard {
+    let long = json!({"type": "long"});
+    let versions = create_versions(&[json!({"offers.price": long, "shop.offers.price": long})]);
+    let mut shard = TestShard::with_definition(versions[0].clone());
+    shard.apply_writes(&[Write::new(Index, "key", source)]);
+    shard
+}
+
+#[test]
+fn dotted_key_sets_its_field_in_each_object_of_an_array() {
+    let offers = json!([{"seller": "a", "price": 1}, null, [{"seller": "b"}]]);
+    let patched = json!([{"seller": "a", "price": 2}, null, [{"seller": "b", "price": 2}]]);
+    for (patch, expected_offers, expected_shop) in [
+        (
+            json!({"offers.price": 2}),
+            &patched,
+            json!([{"offers": offers}]),
+        ),
+        (
+            json!({"shop.offers.price": 2}),
+            &offers,
+            json!([{"offers": patched}]),
+        ),
+        (
+            json!({"shop.offers": {"price": 2}}),
+            &offers,
+            json!([{"offers": {"price": 2}}]),
+        ),
+        (
+            json!({"offers.price": 2, "shop": {"id": 1}}),
+            &patched,
+            json!({"id": 1}),
+        ),
+    ] {
+        for padding in ["", &" ".repeat(3000)] {
+            let mut shard = create_shard_with_row(
+                json!({"offers": offers, "shop": [{"offers": offers}], "padding": padding}),
+            );
+            let statuses = apply_patches(
+                &mut shard,
+                &[
+                    json!({"stock": 1}),
+                    patch.clone(),
+                    patch.clone(),
+                    json!({"stock": 2}),
+                ],
+            );
+            assert_eq!(statuses, [Updated, Updated, Noop, Updated]);
+            let expected = json!({"offers": expected_offers, "shop": expected_shop, "padding": padding, "stock": 2});
+            assert_eq!(shard.get_source("key"), Some(expected), "{patch}");
+            verify_indexes(&shard.get_snapshot(), &read_rows(&shard.get_snapshot()));
+        }
+    }
+}
+
+#[test]
+fn dotted_key_whose_copies_exceed_the_document_limit_is_refused() {
+    let mut shard = create_shard_with_row(json!({"offers": vec![json!({}); 100]}));
+    let patch = json!({"offers.note": "x".repeat(1 << 20)});
+    assert_eq!(apply_patches(&mut shard, &[patch]), [RowTooLarge]);
+}
+
+#[test]
+fn dotted_key_that_was_encoded_before_its_mapping_keeps_an_array() {
+    let versions = create_versions(&[json!({}), json!({"offers.price": {"type": "long"}})]);
+    let mut shard = TestShard::with_definition(versions[1].clone());
+    apply_with(
+        &mut shard,
+        &versions[1],
+        &[Write::new(Index, "key", json!({"offers": [{"price": 1}]}))],
+    );
+    apply_with(
+        &mut shard,
+        &versions[0],
+        &[Write::new(Update, "key", json!({"offers.price": 2}))],
+    );
+    assert_eq!(list_values(&shard, "offers.price"), [1, 2]);
 }

@@ -1,5 +1,6 @@
 //! The results that semantics version 3 corrects. Operations of version 2 keep theirs.
 
+use freshdex_core::Schema;
 use freshdex_core::document::encode_document;
 use freshdex_core::operation::OperationKind::{Create, Delete, Index, Update, Upsert};
 use freshdex_core::operation::OperationStatus::{self, Overloaded};
@@ -196,6 +197,32 @@ fn patch_rewrites_no_large_group_after_an_unrelated_field_was_added() {
     assert!(statistics.active_memtable_bytes < 2 << 20);
 }
 
+/// Applies JSON text that `serde_json` cannot represent.
+fn upsert_json(shard: &mut TestShard, schema: &Schema, json: &str) -> OperationStatus {
+    let mut encoded = Vec::new();
+    encode_operation(&mut encoded, Upsert, Condition::None, "key", |members| {
+        encode_document(schema, json.as_bytes(), members)
+    })
+    .unwrap();
+    let timestamp = shard.advance_clock();
+    shard.writer.apply_batch(timestamp, &encoded).unwrap()[0].status
+}
+
+#[test]
+fn patch_to_another_half_of_a_surrogate_pair_is_not_a_noop() {
+    let mut shard = TestShard::new();
+    let statuses = [
+        r#"{"cut":"\ud83d"}"#,
+        r#"{"cut":"\ud83e"}"#,
+        r#"{"cut":"\ud83e"}"#,
+    ]
+    .map(|json| upsert_json(&mut shard, &Schema::default(), json));
+    assert_eq!(
+        statuses[1..],
+        [OperationStatus::Updated, OperationStatus::Noop]
+    );
+}
+
 #[test]
 fn patch_keeps_half_of_a_surrogate_pair_in_the_other_members_of_an_object() {
     const CUT_MEMBERS: &str = r#""cut":"a\ud83d","list":[{"cut":"\uDE00"}]"#;
@@ -203,19 +230,12 @@ fn patch_keeps_half_of_a_surrogate_pair_in_the_other_members_of_an_object() {
         let versions = create_versions(&[json!({}), json!({"page.views": {"type": "long"}})]);
         let definition = &versions[usize::from(adds_field)];
         let mut shard = TestShard::with_definition(definition.clone());
-        // `serde_json` cannot represent these strings.
         let padding = " ".repeat(padding_bytes);
         for json in [
             format!(r#"{{"page":{{{CUT_MEMBERS},"padding":"{padding}"}}}}"#),
             format!(r#"{{"page":{{"patched":{{{CUT_MEMBERS}}}}}}}"#),
         ] {
-            let mut encoded = Vec::new();
-            encode_operation(&mut encoded, Upsert, Condition::None, "key", |members| {
-                encode_document(&versions[0].schema, json.as_bytes(), members)
-            })
-            .unwrap();
-            let timestamp = shard.advance_clock();
-            shard.writer.apply_batch(timestamp, &encoded).unwrap();
+            upsert_json(&mut shard, &versions[0].schema, &json);
         }
         for views in 0..2 {
             let patch = Write {
@@ -230,4 +250,22 @@ fn patch_keeps_half_of_a_surrogate_pair_in_the_other_members_of_an_object() {
             shard.apply_due_steps();
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: half of a surrogate pair became U+FFFD")]
+fn known_issue_dotted_key_alters_half_of_a_surrogate_pair() {
+    let mut shard = TestShard::new();
+    let schema = &shard.definition.clone().schema;
+    upsert_json(
+        &mut shard,
+        schema,
+        r#"{"details.color":"red","cut":"\ud83d"}"#,
+    );
+    let status = upsert_json(&mut shard, schema, r#"{"cut":"\ufffd"}"#);
+    assert_ne!(
+        status,
+        OperationStatus::Noop,
+        "known issue: half of a surrogate pair became U+FFFD"
+    );
 }

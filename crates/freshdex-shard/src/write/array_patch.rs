@@ -1,0 +1,125 @@
+//! Applies the dotted keys of a patch to each object of a stored array.
+//!
+//! The gateway logs `"offers.price"` as an `offers` object, which would replace an array like one that the client wrote.
+
+use bumpalo::Bump;
+use freshdex_core::Result;
+use freshdex_core::document::MAX_DOCUMENT_BYTES;
+use freshdex_core::json::{JsonReader, JsonValue, decode_text};
+use freshdex_core::operation::{MemberName, SemanticsVersion, SourceValue};
+use freshdex_core::value::write_source_json;
+
+use super::stored_row::StoredRow;
+use super::upgrade::MemberMap;
+use crate::stored::Node;
+
+/// An array within a patched array is written twice, so this exceeds the limit of the resulting row.
+const MAX_WRITTEN_BYTES: usize = 4 * MAX_DOCUMENT_BYTES;
+
+pub fn is_array(value: SourceValue<'_>) -> bool {
+    matches!(value, SourceValue::Json(json) if json.starts_with('['))
+}
+
+/// Replaces each of the `implied_objects` of `patch` that meets an array in `members` by the patched array.
+/// Returns false if the row would be too large.
+#[cold]
+pub fn patch_arrays<'a>(
+    row: &mut StoredRow<'a, '_>,
+    members: &MemberMap<'a>,
+    patch: &mut MemberMap<'a>,
+    implied_objects: &str,
+) -> Result<bool> {
+    let paths = JsonValue::parse_text(implied_objects)?;
+    let mut patcher = ArrayPatcher {
+        arena: row.arena,
+        implied_paths: Vec::from_iter(
+            paths
+                .list_elements()
+                .iter()
+                .filter_map(JsonValue::get_scalar_text),
+        ),
+        written_bytes: 0,
+    };
+    for (name, value) in patch {
+        if let (&MemberName::Mapped(member_id), Some(&stored)) = (name, members.get(name)) {
+            let path = &row.context.definition.schema.members[usize::from(member_id)].name;
+            let mut node = row.parse_value(*value)?;
+            patcher.rewrite_patch(&mut node, &row.parse_value(stored)?, path)?;
+            *value = node.to_value(row.arena);
+        }
+    }
+    row.parsed_bytes += patcher.written_bytes;
+    Ok(patcher.written_bytes <= MAX_WRITTEN_BYTES)
+}
+
+struct ArrayPatcher<'a, 'paths> {
+    arena: &'a Bump,
+    implied_paths: Vec<&'paths str>,
+    written_bytes: usize,
+}
+
+impl<'a> ArrayPatcher<'a, '_> {
+    /// `patch` and `stored` are the values at `path`.
+    fn rewrite_patch(&mut self, patch: &mut Node<'a>, stored: &Node<'a>, path: &str) -> Result<()> {
+        match (&mut *patch, stored) {
+            (Node::Object(patches), Node::Object(members)) => {
+                for (key, patch) in patches {
+                    if let (Node::Object(_), Some(stored)) = (&patch, members.get(key)) {
+                        let path = format!("{path}.{key}");
+                        if self
+                            .implied_paths
+                            .iter()
+                            .any(|other| other.starts_with(&path))
+                        {
+                            self.rewrite_patch(patch, stored, &path)?;
+                        }
+                    }
+                }
+            }
+            (Node::Object(_), &Node::Leaf(value @ SourceValue::Json(json)))
+                if is_array(value) && self.implied_paths.contains(&path) =>
+            {
+                let mut output = Vec::new();
+                if self.write_patched_value(&mut output, &mut JsonReader::new(json), patch, path)? {
+                    *patch = Node::Leaf(SourceValue::Json(
+                        self.arena.alloc_str(decode_text(&output)?),
+                    ));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Copies the next value of `reader`, with `patch` merged into its objects. Returns whether it has one.
+    fn write_patched_value(
+        &mut self,
+        output: &mut Vec<u8>,
+        reader: &mut JsonReader<'a>,
+        patch: &Node<'a>,
+        path: &str,
+    ) -> Result<bool> {
+        let start_offset = output.len();
+        if reader.peek_byte() == Some(b'[') {
+            let mut has_object = false;
+            output.push(b'[');
+            reader.read_array(|reader| {
+                output.extend((output.len() > start_offset + 1).then_some(b','));
+                (self.write_patched_value(output, reader, patch, path))
+                    .map(|is_found| has_object |= is_found)
+            })?;
+            output.push(b']');
+            return Ok(has_object);
+        }
+        let mut node = Node::read_value(reader, SemanticsVersion::V3, self.arena)?;
+        let is_object = matches!(node, Node::Object(_));
+        if is_object && self.written_bytes <= MAX_WRITTEN_BYTES {
+            let mut patch = patch.clone();
+            self.rewrite_patch(&mut patch, &node, path)?;
+            node.merge_patch(patch);
+        }
+        write_source_json(output, node.to_value(self.arena));
+        self.written_bytes += output.len() - start_offset;
+        Ok(is_object)
+    }
+}
