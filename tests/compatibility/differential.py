@@ -21,6 +21,7 @@ from connector_cases import list_connector_cases
 from documents import KEYS, MAPPING
 from edge_cases import INDEX_NAME, list_edge_cases
 from long_requests import Dialogue, create_load_request, list_dialogues, list_long_requests
+from query_cases import list_query_cases
 from reads import ReadGenerator
 from scripted_updates import ScriptGenerator
 from servers import REPOSITORY_ROOT, Connection, Json, Node, Request, Response, run_freshdex, run_opensearch
@@ -118,7 +119,7 @@ def run_tests(options: argparse.Namespace, freshdex_nodes: list[Node], opensearc
     with ThreadPoolExecutor(len(INDEX_SETTINGS)) as pool:
         tests = list(pool.map(run_test, INDEX_SETTINGS))
     tests.append(IndexTest(INDEX_NAME, options.seed, freshdex_nodes, opensearch_node))
-    for request in [*list_edge_cases(), *list_catalog_cases(), *list_connector_cases()]:
+    for request in [*list_edge_cases(), *list_catalog_cases(), *list_connector_cases(), *list_query_cases()]:
         tests[-1].compare_request(request)
     tests.append(IndexTest("scripts", options.seed, freshdex_nodes, opensearch_node))
     for request in ScriptGenerator(tests[-1].random).list_requests(options.requests // 10):

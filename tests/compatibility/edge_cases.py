@@ -45,9 +45,11 @@ def list_load_requests() -> Iterator[Request]:
 def list_searches(name: str, values: list[Json]) -> Iterator[Json]:
     yield {"size": 0, "aggs": {"terms": {"terms": {"field": name}}, "max": {"max": {"field": name}}}}
     for value in (value for value in values if value is not None):
-        ranges = {"range": {"field": name, "ranges": [{"to": value}, {"from": value}]}}
-        # Difference "Edges of buckets".
-        if name not in ("integer", "long") and value != "16777217.000000001":
+        # Difference "Edges of buckets": OpenSearch omits the highest `integer` from an open range.
+        upper_edge = {"to": 2**31 - 1} if name == "integer" else {}
+        ranges = {"range": {"field": name, "ranges": [{"to": value}, {"from": value} | upper_edge]}}
+        # The same difference: it rounds an edge to a double, and truncates a fractional edge of an integer.
+        if name != "long" and value not in ("16777217.000000001", "7.9"):
             yield {"size": 0, "aggs": {"ranges": ranges}}
         yield {"size": 0, "query": {"term": {name: value}}}
         for operator in ["gt", "gte", "lt", "lte"]:

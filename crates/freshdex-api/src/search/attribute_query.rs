@@ -13,8 +13,8 @@ use freshdex_core::{Error, FieldId, Result};
 
 use super::operand::{Operand, OperandParser};
 use super::query::{
-    Options, QueryParser, apply_boost, expect_pattern, expect_single_member, is_searchable,
-    match_any, parse_boost,
+    Options, QueryParser, apply_boost, check_field_name, expect_pattern, expect_single_member,
+    is_searchable, match_any, parse_boost,
 };
 use crate::limits::{MAX_TERM_COUNT, check_limit};
 use crate::metrics::RequestClass;
@@ -66,6 +66,7 @@ fn parse_keys(values: &[JsonValue<'_>]) -> Result<Query> {
 impl QueryParser<'_> {
     pub(super) fn parse_term(&mut self, body: &JsonValue<'_>) -> Result<Query> {
         let (name, body) = expect_single_member(body, "term")?;
+        check_field_name(name, "term")?;
         let (mut options, value) = Options::with_main_value("term", "value", body)?;
         options.take_default("case_insensitive", "false")?;
         options.finish_query(self.create_term_query(name, value)?)
@@ -111,6 +112,7 @@ impl QueryParser<'_> {
         let (Some((name, values)), None) = (fields.next(), fields.next()) else {
             return Err(body.create_type_error("terms", "an object with exactly one field"));
         };
+        check_field_name(name, "terms")?;
         let values = values.expect_array(name)?;
         let boost = body.find_member("boost").filter(|_| name != "boost");
         let factor = boost.map_or(Ok(1.0), parse_boost)?;
@@ -141,6 +143,7 @@ impl QueryParser<'_> {
 
     pub(super) fn parse_range(&mut self, body: &JsonValue<'_>) -> Result<Query> {
         let (name, body) = expect_single_member(body, "range")?;
+        check_field_name(name, "range")?;
         let (field_id, field) = self.find_searchable_field(name)?;
         if !field.is_attribute() {
             return Err(create_field_type_error(field));
@@ -164,12 +167,28 @@ impl QueryParser<'_> {
                 let legacy_flag = options.take_optional(legacy_flag_key);
                 let is_legacy_inclusive =
                     legacy_flag.map_or(Ok(true), |flag| flag.expect_boolean(legacy_flag_key))?;
+                // As in OpenSearch, the flag overrides an operator that precedes it.
+                let find_position = |key| {
+                    body.expect_object(name)
+                        .ok()?
+                        .position(|member| member.0 == key)
+                };
+                let is_inclusive = |key| match legacy_flag {
+                    Some(_) if find_position(legacy_flag_key) > find_position(key) => {
+                        is_legacy_inclusive
+                    }
+                    _ => key == inclusive_key,
+                };
                 match [inclusive_key, exclusive_key, legacy_key]
                     .map(|key| options.take_optional(key))
                 {
                     [None, None, None] => Ok(Some(Bound::Unbounded)),
-                    [Some(value), None, None] => parse_bound(value, is_lower, true),
-                    [None, Some(value), None] => parse_bound(value, is_lower, false),
+                    [Some(value), None, None] => {
+                        parse_bound(value, is_lower, is_inclusive(inclusive_key))
+                    }
+                    [None, Some(value), None] => {
+                        parse_bound(value, is_lower, is_inclusive(exclusive_key))
+                    }
                     [None, None, Some(value)] => parse_bound(value, is_lower, is_legacy_inclusive),
                     _ => Err(Error::invalid_request(format!(
                         "[range] of field [{name}] accepts only one of [{inclusive_key}, {exclusive_key}, {legacy_key}]"
@@ -193,6 +212,7 @@ impl QueryParser<'_> {
     /// `field` is a leaf, an object or a pattern.
     pub(super) fn parse_exists(&mut self, mut options: Options<'_, '_>) -> Result<Query> {
         let name = expect_pattern(options.take_required("field")?, "field")?;
+        check_field_name(name, "exists")?;
         if name == "_id" {
             return options.finish_query(Query::MatchAll);
         }
@@ -221,6 +241,7 @@ impl QueryParser<'_> {
 
     pub(super) fn parse_prefix(&mut self, body: &JsonValue<'_>) -> Result<Query> {
         let (name, body) = expect_single_member(body, "prefix")?;
+        check_field_name(name, "prefix")?;
         if name == "_id" {
             return Err(create_unsupported_error(name, "prefix"));
         }

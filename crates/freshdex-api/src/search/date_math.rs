@@ -1,4 +1,4 @@
-//! Date values of queries, with OpenSearch's date math in UTC: `now-7d/d`, `2026-01-31||+1M`.
+//! Date values of queries, with OpenSearch's date math: `now-7d/d`, `2026-01-31||+1M`.
 
 use freshdex_core::date::{
     DateFormat, NamedTimeZone, Rounding, convert_to_date_time, convert_to_millis,
@@ -13,6 +13,8 @@ use jiff::{Span, Timestamp};
 pub(super) struct DateParser<'a> {
     pub format: &'a DateFormat,
     pub clock: &'a RequestClock,
+    /// The zone of date math, and of a date without an offset. `None` is UTC.
+    pub time_zone: Option<&'a NamedTimeZone>,
 }
 
 /// The value of `now`, which is the same throughout a request.
@@ -26,35 +28,14 @@ impl RequestClock {
 }
 
 impl DateParser<'_> {
-    /// Like [`Self::parse_value`], but `now` and a date without an offset are in the local time of `time_zone`.
-    /// A number is a count of milliseconds in any format.
-    pub fn parse_in_time_zone(
-        self,
-        key: &str,
-        value: &JsonValue<'_>,
-        time_zone: &NamedTimeZone,
-    ) -> Result<i64> {
-        if let JsonValue::Number(_) = value {
-            return value.expect_integer(key, i64::MIN..=i64::MAX);
+    /// Returns the instant of the date `text`, which is `millis` if UTC is assumed.
+    fn apply_time_zone(self, text: &str, millis: Option<i64>) -> Option<i64> {
+        match self.time_zone {
+            Some(time_zone) if !self.format.has_offset(text) => {
+                time_zone.convert_local_millis(millis?).or(millis)
+            }
+            _ => millis,
         }
-        let now = self.clock.get_millis();
-        let clock = &RequestClock((now + time_zone.get_offset_millis(now)).into());
-        let millis = DateParser { clock, ..self }.parse_value(key, value, Rounding::Down)?;
-        let anchor = value
-            .expect_text(key)?
-            .split("||")
-            .next()
-            .unwrap_or_default();
-        let has_offset = anchor
-            .split_once(['T', ':'])
-            .is_some_and(|(_, time)| time.contains(['Z', '+', '-']));
-        let is_epoch_time = anchor
-            .parse()
-            .is_ok_and(|number| [millis, millis / 1000].contains(&number));
-        if has_offset || is_epoch_time {
-            return Ok(millis);
-        }
-        Ok(time_zone.convert_local_millis(millis).unwrap_or(millis))
     }
 
     /// Returns `value` in milliseconds since the Unix epoch.
@@ -66,14 +47,21 @@ impl DateParser<'_> {
     ) -> Result<i64> {
         let text = value.expect_text(field_name)?;
         let millis = if let JsonValue::Number(_) = value {
-            self.format.parse_number(text, rounding)
+            self.apply_time_zone(text, self.format.parse_number(text, rounding))
         } else if let Some(expression) = text.strip_prefix("now") {
-            evaluate_expression(self.clock.get_millis(), expression, rounding)
+            evaluate_expression(
+                self.clock.get_millis(),
+                expression,
+                rounding,
+                self.time_zone,
+            )
         } else if let Some((anchor, expression)) = text.split_once("||") {
-            (self.format.parse_text(anchor, Rounding::Down))
-                .and_then(|millis| evaluate_expression(millis, expression, rounding))
+            self.apply_time_zone(anchor, self.format.parse_text(anchor, Rounding::Down))
+                .and_then(|millis| {
+                    evaluate_expression(millis, expression, rounding, self.time_zone)
+                })
         } else {
-            self.format.parse_text(text, rounding)
+            self.apply_time_zone(text, self.format.parse_text(text, rounding))
         };
         millis.ok_or_else(|| {
             Error::invalid_request(format!(
@@ -84,9 +72,17 @@ impl DateParser<'_> {
     }
 }
 
-fn evaluate_expression(anchor_millis: i64, expression: &str, rounding: Rounding) -> Option<i64> {
-    let mut date_time = convert_to_date_time(anchor_millis)?;
+fn evaluate_expression(
+    anchor_millis: i64,
+    expression: &str,
+    rounding: Rounding,
+    time_zone: Option<&NamedTimeZone>,
+) -> Option<i64> {
+    let get_offset = |millis| time_zone.map_or(0, |zone| zone.get_offset_millis(millis));
+    let mut millis = anchor_millis;
     for step in expression.split_inclusive(char::is_alphabetic) {
+        let offset_millis = get_offset(millis);
+        let date_time = convert_to_date_time(millis + offset_millis)?;
         let (operator, operand) = step.split_at_checked(1)?;
         let (digits, unit) = operand.split_at_checked(operand.len().checked_sub(1)?)?;
         let count = if digits.is_empty() {
@@ -95,7 +91,7 @@ fn evaluate_expression(anchor_millis: i64, expression: &str, rounding: Rounding)
             i64::from(digits.parse::<u32>().ok()?)
         };
         let one_unit = create_span(unit)?;
-        date_time = match (operator, rounding) {
+        let date_time = match (operator, rounding) {
             ("+", _) => date_time
                 .checked_add(one_unit.checked_mul(count).ok()?)
                 .ok()?,
@@ -111,8 +107,17 @@ fn evaluate_expression(anchor_millis: i64, expression: &str, rounding: Rounding)
             }
             _ => return None,
         };
+        let local_millis = convert_to_millis(date_time);
+        millis = local_millis - offset_millis;
+        // Hours and shorter units are elapsed time. The others keep the local time when the offset changes.
+        if let Some(time_zone) = time_zone
+            && matches!(unit, "y" | "M" | "w" | "d")
+            && get_offset(millis) != offset_millis
+        {
+            millis = time_zone.convert_local_millis(local_millis)?;
+        }
     }
-    Some(convert_to_millis(date_time))
+    Some(millis)
 }
 
 fn create_span(unit: &str) -> Option<Span> {
@@ -164,7 +169,8 @@ mod tests {
             ("/2d", Rounding::Down, None),
             ("+1é", Rounding::Down, None),
         ] {
-            let actual = evaluate_expression(anchor_millis, expression, rounding).map(format_date);
+            let actual =
+                evaluate_expression(anchor_millis, expression, rounding, None).map(format_date);
             assert_eq!(actual.as_deref(), expected, "{expression}");
         }
     }

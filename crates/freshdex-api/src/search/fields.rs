@@ -35,11 +35,21 @@ enum Form {
     DocValues(Option<DateFormat>),
 }
 
+/// A metadata field that has doc values.
+#[derive(Clone, Debug)]
+enum MetadataField {
+    Key,
+    IndexName(String),
+    SequenceNumber,
+}
+
 /// The fields of a response.
 #[derive(Clone, Debug)]
 pub struct FieldSelection {
     /// A field that is only highlighted has no form.
     fields: BTreeMap<FieldId, Vec<Form>>,
+    /// By name, with the number of patterns that match it. Each of them repeats the value.
+    metadata_fields: Vec<(&'static str, MetadataField, usize)>,
     highlighter: Option<Highlighter>,
     /// The members that the fields take values from.
     member_ids: Vec<MemberId>,
@@ -137,12 +147,13 @@ impl FieldOptions {
         for field_id in self.highlighter.iter().flat_map(Highlighter::list_fields) {
             fields.entry(field_id).or_default();
         }
-        if fields.is_empty() {
+        let metadata_fields = self.match_metadata_fields(definition)?;
+        if fields.is_empty() && metadata_fields.is_empty() {
             return Ok(None);
         }
         let source_filter = filter.clone();
         let includes_all = !filter.is_disabled && filter.includes.is_empty();
-        filter.is_disabled = false;
+        filter.is_disabled &= fields.is_empty();
         let mut member_ids = Vec::new();
         for (member_id, member) in (0..).zip(&definition.schema.members) {
             if member
@@ -161,10 +172,49 @@ impl FieldOptions {
         }
         Ok(Some(Box::new(FieldSelection {
             fields,
+            metadata_fields,
             highlighter: self.highlighter.clone(),
             member_ids,
             source_filter,
         })))
+    }
+
+    /// A pattern that starts with a wildcard matches only mapped fields.
+    fn match_metadata_fields(
+        &self,
+        definition: &IndexDefinition,
+    ) -> Result<Vec<(&'static str, MetadataField, usize)>> {
+        let mut fields = Vec::new();
+        for name in [
+            "_id", "_index", "_seq_no", "_ignored", "_routing", "_source", "_version",
+        ] {
+            let mut patterns = (self.doc_value_patterns.iter())
+                .filter(|(pattern, _)| pattern.starts_with('_') && matches_wildcard(pattern, name));
+            let pattern_count = patterns.clone().count();
+            if pattern_count == 0 || definition.schema.find_field(name).is_some() {
+                continue;
+            }
+            let create_error = |problem| {
+                Error::invalid_request(format!("field [{name}] of [docvalue_fields] {problem}"))
+            };
+            let field = match name {
+                "_id" => MetadataField::Key,
+                "_index" => MetadataField::IndexName(definition.name.clone()),
+                "_seq_no" => MetadataField::SequenceNumber,
+                _ => return Err(create_error("has no doc_values")),
+            };
+            if patterns.any(|(_, form)| matches!(form, Form::DocValues(Some(_)))) {
+                return Err(create_error("does not support [format]"));
+            }
+            fields.push((name, field, pattern_count));
+        }
+        let value_count = fields.iter().map(|field| field.2).sum();
+        check_limit(
+            "fields in [docvalue_fields]",
+            value_count,
+            MAX_DOC_VALUE_FIELD_COUNT,
+        )?;
+        Ok(fields)
     }
 
     fn match_fields(&self, definition: &IndexDefinition) -> Result<BTreeMap<FieldId, Vec<Form>>> {
@@ -237,18 +287,23 @@ impl FieldSelection {
         schema: &Schema,
         document: &Document,
     ) -> Result<()> {
+        if self.fields.is_empty() {
+            output.push_source(&document.source_json);
+            self.write_field_values(output, schema, BTreeMap::new(), Some(document));
+            return Ok(());
+        }
         let source = JsonValue::parse_source(decode_text(&document.source_json)?)?;
         output.push_source(&filter_source(&source, &self.source_filter)?);
         let values = self.extract_values(schema, &source);
         if let Some(highlighter) = &self.highlighter {
             highlighter.write_highlight(output, schema, &values)?;
         }
-        self.write_field_values(output, schema, values);
+        self.write_field_values(output, schema, values, Some(document));
         Ok(())
     }
 
     pub fn write_fields(&self, output: &mut JsonBuffer, schema: &Schema, source: &JsonValue<'_>) {
-        self.write_field_values(output, schema, self.extract_values(schema, source));
+        self.write_field_values(output, schema, self.extract_values(schema, source), None);
     }
 
     fn write_field_values(
@@ -256,12 +311,16 @@ impl FieldSelection {
         output: &mut JsonBuffer,
         schema: &Schema,
         mut values: BTreeMap<FieldId, Vec<Scalar>>,
+        document: Option<&Document>,
     ) {
         values.retain(|field_id, _| !self.fields[field_id].is_empty());
-        if values.is_empty() {
+        if values.is_empty() && self.metadata_fields.is_empty() {
             return;
         }
         output.push_raw(r#","fields":{"#);
+        if let Some(document) = document {
+            self.write_metadata_fields(output, document);
+        }
         for (field_id, mut scalars) in values {
             let field = schema.get_field(field_id);
             output
@@ -274,6 +333,21 @@ impl FieldSelection {
             output.push_raw("]");
         }
         output.push_raw("}");
+    }
+
+    fn write_metadata_fields(&self, output: &mut JsonBuffer, document: &Document) {
+        for (name, field, pattern_count) in &self.metadata_fields {
+            output.push_separator().push_string(name).push_raw(":[");
+            for _ in 0..*pattern_count {
+                output.push_separator();
+                match field {
+                    MetadataField::Key => output.push_string(&document.key),
+                    MetadataField::IndexName(name) => output.push_string(name),
+                    MetadataField::SequenceNumber => output.push_integer(document.sequence_number),
+                };
+            }
+            output.push_raw("]");
+        }
     }
 
     fn extract_values(

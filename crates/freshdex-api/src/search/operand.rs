@@ -60,7 +60,11 @@ impl<'a> OperandParser<'a> {
         let format = field.get_date_format();
         Self {
             field,
-            dates: DateParser { format, clock },
+            dates: DateParser {
+                format,
+                clock,
+                time_zone: None,
+            },
         }
     }
 
@@ -95,6 +99,10 @@ impl<'a> OperandParser<'a> {
             },
             FieldKind::Text { .. } | FieldKind::Vector { .. } => {
                 return Err(create_field_type_error(field));
+            }
+            // Only in a document does the empty string mean false.
+            FieldKind::Boolean if text.trim_ascii().is_empty() => {
+                return Err(create_value_error(field, text));
             }
             _ => match coerce_text(field, text.into()) {
                 Ok(Some(FieldValue::Integer(integer))) => Operand::Integers {

@@ -203,6 +203,16 @@ pub(super) fn expect_single_member<'v, 'a>(
     }
 }
 
+/// Refuses an empty field name, which would otherwise count as an unmapped field.
+pub(super) fn check_field_name(name: &str, query_type: &str) -> Result<()> {
+    if name.is_empty() {
+        return Err(Error::invalid_request(format!(
+            "the field name of [{query_type}] must not be empty"
+        )));
+    }
+    Ok(())
+}
+
 /// Returns the text of a field pattern. Its length is bounded, because it is matched against every field.
 pub(super) fn expect_pattern<'v>(value: &'v JsonValue<'_>, parameter: &str) -> Result<&'v str> {
     let pattern = value.expect_text(parameter)?;
@@ -249,11 +259,10 @@ pub(super) fn parse_minimum_should_match(
 ) -> Result<u32> {
     let clause_count = clause_count as i64;
     let evaluate_rule = |rule: &str| {
-        let count = match rule.strip_suffix('%') {
-            Some(percent) => clause_count * i64::from(percent.parse::<i32>().ok()?) / 100,
-            None => i64::from(rule.parse::<i32>().ok()?),
-        };
-        Some(if rule.starts_with('-') {
+        let percent = rule.strip_suffix('%');
+        let number = i64::from(percent.unwrap_or(rule).parse::<i32>().ok()?);
+        let count = percent.map_or(number, |_| clause_count * number / 100);
+        Some(if number < 0 {
             clause_count + count
         } else {
             count

@@ -17,7 +17,7 @@ use super::function_score::apply_min_score;
 use super::highlight::Highlighter;
 use super::query::{QueryParser, expect_pattern};
 use super::sort::{parse_collapse, parse_search_after, parse_sort, parse_sort_parameter};
-use crate::limits::{MAX_PATTERN_COUNT, check_limit};
+use crate::limits::{MAX_PATTERN_COUNT, MAX_SORT_KEY_COUNT, check_limit};
 use crate::metrics::RequestClass;
 use crate::parameters::Parameters;
 
@@ -41,7 +41,7 @@ pub fn parse_search_body(schema: &Schema, body: &[u8]) -> Result<SearchRequest> 
     Ok(parse_search(schema, body, &Parameters::default())?.request)
 }
 
-/// Parses a `_search`. A URL parameter overrides the body.
+/// Parses a `_search`. A URL parameter overrides the body, except that `sort` extends it.
 pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Result<Search> {
     let body = parse_optional_object(body)?;
     let clock = &RequestClock::default();
@@ -87,9 +87,19 @@ pub fn parse_search(schema: &Schema, body: &[u8], parameters: &Parameters) -> Re
         )?);
     }
     search.request.query = apply_min_score(search.request.query, min_score);
+    if parameters
+        .list_values()
+        .any(|(key, _)| key.starts_with("_source"))
+    {
+        search.request.source_filter = SourceFilter::default();
+    }
     for (key, value) in parameters.list_values() {
         match key {
-            "sort" => search.request.sort = parse_sort_parameter(schema, value.expect_text(key)?)?,
+            "sort" => {
+                let sort = &mut search.request.sort;
+                sort.extend(parse_sort_parameter(schema, value.expect_text(key)?)?);
+                check_limit("sort keys", sort.len(), MAX_SORT_KEY_COUNT)?;
+            }
             "search_type" => search.request.statistics = parse_search_type(value)?,
             "stored_fields" | "docvalue_fields" => {
                 search.field_options.set_option(key, value, true)?

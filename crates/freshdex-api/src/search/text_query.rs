@@ -9,8 +9,8 @@ use freshdex_core::{Error, FieldId, Result};
 
 use super::fuzziness::Fuzziness;
 use super::query::{
-    Options, QueryParser, apply_boost, expect_pattern, expect_single_member, is_searchable,
-    parse_boost, parse_minimum_should_match, parse_tie_breaker,
+    Options, QueryParser, apply_boost, check_field_name, expect_pattern, expect_single_member,
+    is_searchable, parse_boost, parse_minimum_should_match, parse_tie_breaker,
 };
 use crate::limits::MAX_CLAUSE_COUNT;
 use crate::metrics::RequestClass;
@@ -119,6 +119,10 @@ impl QueryParser<'_> {
             "match_bool_prefix" => MatchKind::BoolPrefix,
             _ => MatchKind::Tokens,
         };
+        // OpenSearch reads an empty name in the other two kinds as an unmapped field.
+        if matches!(kind, MatchKind::Phrase | MatchKind::BoolPrefix) {
+            check_field_name(name, query_type)?;
+        }
         let match_options = MatchOptions::take_from(&mut options, text, kind)?;
         let query = self.create_match_query(name, &match_options)?;
         options.finish_query(query.unwrap_or(Query::MatchNone))
@@ -169,7 +173,9 @@ impl QueryParser<'_> {
                 .iter_mut()
                 .find(|(existing, _)| *existing == name)
             {
-                Some((_, existing_factor)) => *existing_factor *= factor,
+                Some((_, existing_factor)) => {
+                    *existing_factor = (*existing_factor * factor).min(f32::MAX)
+                }
                 None => factors_by_name.push((name, factor)),
             };
             if pattern.contains('*') {
@@ -220,7 +226,7 @@ impl QueryParser<'_> {
             let query = self.create_match_query(name, &match_options)?;
             has_searched_field |= query.is_some();
             let query = query.filter(|query| !matches!(query, Query::MatchNone));
-            queries.extend(query.map(|query| apply_boost(query, factor.min(f32::MAX))));
+            queries.extend(query.map(|query| apply_boost(query, factor)));
         }
         if !has_searched_field && !is_leniency_explicit {
             return Err(Error::invalid_request(format!(
@@ -267,6 +273,22 @@ impl QueryParser<'_> {
         let text = options.text.expect_text("query")?;
         let is_keyword = matches!(field.kind, FieldKind::Keyword { .. });
         let query = match (options.kind, options.fuzziness.is_enabled()) {
+            // The words of a search box, such as `False`, do not get the coercion of documents.
+            _ if options.is_lenient
+                && field.kind == FieldKind::Boolean
+                && !matches!(text, "true" | "false") =>
+            {
+                return Ok(None);
+            }
+            (MatchKind::PhrasePrefix, _) if self.schema.find_field(name).is_none() => {
+                Ok(Query::MatchNone)
+            }
+            (MatchKind::PhrasePrefix, _) => Err(Error::invalid_request(format!(
+                "a phrase prefix needs a text field, but [{name}] is none; for a keyword, use [prefix] or [bool_prefix]"
+            ))),
+            (MatchKind::BoolPrefix, false) if !is_keyword => {
+                self.create_term_query(name, options.text)
+            }
             (MatchKind::Tokens | MatchKind::Phrase, false) => {
                 self.create_term_query(name, options.text)
             }
@@ -279,7 +301,7 @@ impl QueryParser<'_> {
                 prefix: text.to_owned(),
             }),
             _ => Err(Error::invalid_request(format!(
-                "a prefix or [fuzziness] needs a text or keyword field, but [{name}] is none"
+                "[fuzziness] needs a text or keyword field, but [{name}] is none"
             ))),
         };
         match query {

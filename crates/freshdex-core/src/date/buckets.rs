@@ -53,16 +53,54 @@ impl TryFrom<String> for NamedTimeZone {
             "Z" | "UTC" => Ok(TimeZone::UTC),
             name => jiff::fmt::temporal::DateTimeParser::new().parse_time_zone(name),
         };
-        let rules = rules.map_err(|_| {
-            Error::invalid_request(format!(
-                "[time_zone] must be a name such as [Europe/Berlin] or an offset such as [+01:00], found [{name:.100}]"
-            ))
-        })?;
+        let rules = rules.map_err(|_| create_time_zone_error(&name))?;
         Ok(Self { name, rules })
     }
 }
 
+fn create_time_zone_error(name: &str) -> Error {
+    Error::invalid_request(format!(
+        "[time_zone] must be a name such as [Europe/Berlin] or an offset such as [+01:00], found [{name:.100}]"
+    ))
+}
+
+/// Converts an offset of Java, such as `+8`, `-0330` or `+05:30`, to the form `+08:00:00`.
+fn normalize_offset(text: &str) -> Option<String> {
+    let (sign, text) = text.split_at_checked(1)?;
+    let digits = match text.as_bytes() {
+        [_] => format!("0{text}"),
+        [_, _, b':', _, _] | [_, _, b':', _, _, b':', _, _] => {
+            text.replacen(':', "", text.len() / 3)
+        }
+        [_, _] | [_, _, _, _] | [_, _, _, _, _, _] => text.to_owned(),
+        _ => return None,
+    };
+    if !digits.bytes().all(|byte| byte.is_ascii_digit()) {
+        return None;
+    }
+    let digits = format!("{digits:0<6}");
+    let (hours, minutes, seconds) = (&digits[..2], &digits[2..4], &digits[4..]);
+    (digits.as_str() <= "180000" && minutes < "60" && seconds < "60")
+        .then(|| format!("{sign}{hours}:{minutes}:{seconds}"))
+}
+
 impl NamedTimeZone {
+    /// Parses the `time_zone` of a request, which is a zone id of Java.
+    ///
+    /// An offset loses its prefix, because the serialized name `GMT+8` is a POSIX rule, which means UTC-8.
+    pub fn parse_zone_id(zone_id: &str) -> Result<Self> {
+        let suffix = ["GMT", "UTC", "UT"]
+            .into_iter()
+            .find_map(|prefix| zone_id.strip_prefix(prefix));
+        let name = match suffix.unwrap_or(zone_id) {
+            _ if suffix == Some("") || zone_id == "Z" => Some("UTC".to_owned()),
+            offset if offset.starts_with(['+', '-']) => normalize_offset(offset),
+            _ => TimeZone::get(zone_id).ok().map(|_| zone_id.to_owned()),
+        };
+        name.ok_or_else(|| create_time_zone_error(zone_id))?
+            .try_into()
+    }
+
     /// Returns the local time minus UTC at the instant `millis`, or 0 outside of the years -9999 to 9999.
     pub fn get_offset_millis(&self, millis: i64) -> i64 {
         let offset = Timestamp::from_millisecond(millis)
@@ -172,6 +210,27 @@ mod tests {
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
+
+    #[test]
+    fn zone_id_keeps_its_offset_when_serialized() {
+        for (zone_id, expected_seconds) in [
+            ("GMT+8", 28_800),
+            ("UTC-03:30", -12_600),
+            ("UT+010203", 3723),
+            ("Etc/GMT+8", -28_800),
+        ] {
+            let name = String::from(NamedTimeZone::parse_zone_id(zone_id).unwrap());
+            let time_zone = NamedTimeZone::try_from(name).unwrap();
+            assert_eq!(
+                time_zone.get_offset_millis(0),
+                expected_seconds * 1000,
+                "{zone_id}"
+            );
+        }
+        for zone_id in ["CST-8", "GMT+é", "+0é0", "+:::::", "+18:01"] {
+            assert!(NamedTimeZone::parse_zone_id(zone_id).is_err(), "{zone_id}");
+        }
+    }
 
     #[test]
     fn buckets_partition_time_across_changes_of_the_offset() {

@@ -101,10 +101,13 @@ fn add_alternatives(name: &str, alternatives: &mut Vec<Alternative>) -> Result<(
         "year" => compile_pattern("yyyy")?,
         "year_month" => compile_pattern("yyyy-MM")?,
         "date" | "year_month_day" => compile_pattern("yyyy-MM-dd")?,
-        "basic_date" => compile_pattern("yyyyMMdd")?,
+        "basic_date" => {
+            let pattern = Pattern::compile_text("yyyyMMdd").expect("the pattern is supported");
+            Alternative::Pattern(pattern.with_implied_utc())
+        }
         "date_hour_minute_second" => compile_pattern("yyyy-MM-dd'T'HH:mm:ss")?,
-        "date_time_no_millis" => compile_pattern("yyyy-MM-dd'T'HH:mm:ssX")?,
-        "date_time" => compile_pattern("yyyy-MM-dd'T'HH:mm:ss.SSSX")?,
+        "date_time_no_millis" => compile_pattern("yyyy-MM-dd'T'HH:mm:ssXXX")?,
+        "date_time" => compile_pattern("yyyy-MM-dd'T'HH:mm:ss.SSSXXX")?,
         _ => compile_pattern(name)?,
     });
     match name {
@@ -203,6 +206,21 @@ impl DateFormat {
     pub fn parse_text(&self, text: &str, rounding: Rounding) -> Option<i64> {
         let text = text.trim_ascii();
         (self.alternatives.iter()).find_map(|alternative| alternative.parse_text(text, rounding))
+    }
+
+    /// Returns whether the date `text` has its own offset from UTC, which overrides the `time_zone` of a request.
+    /// As in OpenSearch, an epoch time has none.
+    pub fn has_offset(&self, text: &str) -> bool {
+        let text = text.trim_ascii();
+        let is_match =
+            |alternative: &&Alternative| alternative.parse_text(text, Rounding::Down).is_some();
+        match self.alternatives.iter().find(is_match) {
+            Some(Alternative::Pattern(pattern)) => pattern.has_offset(),
+            Some(Alternative::DefaultForms | Alternative::Iso) => text
+                .split_once(['T', 't', ' '])
+                .is_some_and(|(_, time)| time.contains(['Z', 'z', '+', '-'])),
+            Some(Alternative::Epoch { .. }) | None => false,
+        }
     }
 
     /// Parses the text of a JSON number.

@@ -14,7 +14,7 @@ use super::{MILLIS_PER_DAY, Rounding, convert_to_date_time, convert_to_millis};
 const MILLIS_PER_CYCLE: i64 = 146_097 * MILLIS_PER_DAY;
 
 pub(super) static ISO_PATTERN: LazyLock<Pattern> = LazyLock::new(|| {
-    Pattern::compile_text("yyyy-MM-dd'T'HH:mm:ss.SSSX").expect("the pattern is supported")
+    Pattern::compile_text("yyyy-MM-dd'T'HH:mm:ss.SSSXXX").expect("the pattern is supported")
 });
 
 /// A part of a date. Its discriminant is its index in an array of all parts.
@@ -42,7 +42,10 @@ enum Token {
         utc_text: &'static str,
         /// What is written between the hours and the minutes.
         separator: &'static str,
+        omits_zero_minutes: bool,
     },
+    /// Has no text. The date is in UTC, whatever the `time_zone` of a request.
+    ImpliedUtc,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -78,11 +81,13 @@ impl Pattern {
                 ('S', 1..=9) => Token::Fraction { digit_count: width },
                 ('X', 1..=3) => Token::Offset {
                     utc_text: "Z",
-                    separator: if width == 2 { "" } else { ":" },
+                    separator: if width == 3 { ":" } else { "" },
+                    omits_zero_minutes: width == 1,
                 },
                 ('Z', 1..=3) => Token::Offset {
                     utc_text: "+0000",
                     separator: "",
+                    omits_zero_minutes: false,
                 },
                 _ => return None,
             });
@@ -91,9 +96,23 @@ impl Pattern {
         (has_year && !is_quoted).then_some(Self(tokens))
     }
 
+    pub fn with_implied_utc(mut self) -> Self {
+        self.0.push(Token::ImpliedUtc);
+        self
+    }
+
+    pub fn has_offset(&self) -> bool {
+        (self.0.iter()).any(|token| matches!(token, Token::Offset { .. } | Token::ImpliedUtc))
+    }
+
     /// Returns whether a JSON integer can match, as `20260329` matches `yyyyMMdd`.
     pub fn has_only_digits(&self) -> bool {
-        (self.0.iter()).all(|token| matches!(token, Token::Number(..) | Token::Fraction { .. }))
+        (self.0.iter()).all(|token| {
+            matches!(
+                token,
+                Token::Number(..) | Token::Fraction { .. } | Token::ImpliedUtc
+            )
+        })
     }
 
     pub fn parse_text(&self, mut text: &str, rounding: Rounding) -> Option<i64> {
@@ -115,6 +134,7 @@ impl Pattern {
                     nanos *= 10_i32.pow(9 - digit_count);
                 }
                 Token::Offset { .. } => offset_minutes = take_offset_minutes(&mut text)?,
+                Token::ImpliedUtc => {}
             }
         }
         let [year, other_parts @ ..] = parts;
@@ -152,15 +172,18 @@ impl Pattern {
                     text.write_str(&format!("{:09}", date_time.subsec_nanosecond())[..*digit_count])
                 }
                 Token::Offset { utc_text, .. } if offset_millis == 0 => text.write_str(utc_text),
-                Token::Offset { separator, .. } => {
+                Token::ImpliedUtc => Ok(()),
+                Token::Offset {
+                    separator,
+                    omits_zero_minutes,
+                    ..
+                } => {
                     let sign = if offset_millis < 0 { '-' } else { '+' };
                     let minutes = offset_millis.abs() / 60_000;
-                    write!(
-                        text,
-                        "{sign}{:02}{separator}{:02}",
-                        minutes / 60,
-                        minutes % 60
-                    )
+                    match (minutes / 60, minutes % 60) {
+                        (hours, 0) if *omits_zero_minutes => write!(text, "{sign}{hours:02}"),
+                        (hours, minutes) => write!(text, "{sign}{hours:02}{separator}{minutes:02}"),
+                    }
                 }
             };
             result.expect("writing to memory cannot fail");

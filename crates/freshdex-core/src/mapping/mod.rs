@@ -181,7 +181,8 @@ pub fn parse_duration(parameter: &str, text: &str) -> Result<Duration> {
         "micros" => Some(Duration::from_micros(1)),
         "ms" => Some(Duration::from_millis(1)),
         "s" => Some(Duration::from_secs(1)),
-        "m" => Some(Duration::from_secs(60)),
+        // `M` would be a month.
+        "m" if unit == "m" => Some(Duration::from_secs(60)),
         "h" => Some(Duration::from_secs(3600)),
         "d" => Some(Duration::from_secs(86_400)),
         _ => None,

@@ -68,13 +68,18 @@ fn apply_dynamic_setting(
         "refresh_interval" => {
             let text = value.map(|value| value.expect_text(key)).transpose()?;
             if let Some(interval) = text.filter(|text| *text != "-1") {
-                parse_duration(key, interval)?;
+                parse_stored_duration(key, interval)?;
             }
             definition.refresh_interval = text.map(str::to_owned);
         }
         _ => return Ok(is_tuning_setting(key)),
     }
     Ok(true)
+}
+
+/// Also reads `M` as minutes, which stored templates and exports may contain.
+fn parse_stored_duration(key: &str, text: &str) -> Result<std::time::Duration> {
+    parse_duration(key, &text.to_ascii_lowercase())
 }
 
 fn is_tuning_setting(key: &str) -> bool {
@@ -91,7 +96,7 @@ pub(super) fn apply_initial_setting(
     match key {
         "sort.field" => add_sort_fields(&mut definition.schema, value),
         "gc_deletes" => {
-            definition.delete_retention = parse_duration(key, value.expect_text(key)?)?;
+            definition.delete_retention = parse_stored_duration(key, value.expect_text(key)?)?;
             definition.plain_delete_retention = definition.delete_retention;
             Ok(())
         }

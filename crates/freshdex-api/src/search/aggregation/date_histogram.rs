@@ -3,7 +3,7 @@
 use freshdex_core::aggregation::{
     AggregationKind, AggregationResult, DateHistogram, TermsOrder, ValueSource,
 };
-use freshdex_core::date::{DateBuckets, DateFormat, DateInterval, NamedTimeZone};
+use freshdex_core::date::{DateBuckets, DateFormat, DateInterval, NamedTimeZone, Rounding};
 use freshdex_core::json::JsonValue;
 use freshdex_core::mapping::parse_duration;
 use freshdex_core::schema::FieldKind;
@@ -38,7 +38,7 @@ pub(super) fn parse_date_histogram(
         .map_or(Ok("UTC"), |name| name.expect_text("time_zone"))?;
     let buckets = DateBuckets {
         interval: take_interval(options)?,
-        time_zone: NamedTimeZone::try_from(time_zone.to_owned())?,
+        time_zone: NamedTimeZone::parse_zone_id(time_zone)?,
         offset_millis: options
             .take_optional("offset")
             .map_or(Ok(0), parse_offset)?,
@@ -46,11 +46,18 @@ pub(super) fn parse_date_histogram(
     let dates = DateParser {
         format: &format,
         clock: parser.queries.clock,
+        time_zone: Some(&buckets.time_zone),
     };
     let take_date = |options: &mut Options<'_, '_>, key| {
         let value = options.take_optional(key);
         value
-            .map(|value| dates.parse_in_time_zone(key, value, &buckets.time_zone))
+            .map(|value| match value {
+                // A numeric bound is a count of milliseconds in any format.
+                JsonValue::Number(_) if key != "missing" => {
+                    value.expect_integer(key, i64::MIN..=i64::MAX)
+                }
+                _ => dates.parse_value(key, value, Rounding::Down),
+            })
             .transpose()
     };
     let missing = take_date(options, "missing")?.map(Scalar::Integer);

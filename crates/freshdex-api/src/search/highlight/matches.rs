@@ -1,6 +1,6 @@
 //! The words of a value that the clauses of a query match.
 
-use std::ops::Range;
+use std::ops::{Bound, Range, RangeBounds};
 
 use freshdex_core::FieldId;
 use freshdex_core::query::Query;
@@ -27,6 +27,13 @@ pub fn append_clauses(query: &Query, clauses: &mut Vec<Query>) {
                 values,
             });
         }
+        Query::Range { lower, upper, .. }
+            if get_string_bound(lower)
+                .and(get_string_bound(upper))
+                .is_some() =>
+        {
+            clauses.push(query.clone())
+        }
         Query::Match { .. }
         | Query::Phrase { .. }
         | Query::PhrasePrefix { .. }
@@ -46,9 +53,18 @@ pub fn get_string(value: &Scalar) -> Option<&str> {
     }
 }
 
+fn get_string_bound(bound: &Bound<Scalar>) -> Option<Bound<&str>> {
+    match bound {
+        Bound::Included(value) => get_string(value).map(Bound::Included),
+        Bound::Excluded(value) => get_string(value).map(Bound::Excluded),
+        Bound::Unbounded => Some(Bound::Unbounded),
+    }
+}
+
 pub fn searches_field(clause: &Query, expected_id: FieldId) -> bool {
     match clause {
         Query::Terms { field_id, .. }
+        | Query::Range { field_id, .. }
         | Query::Match { field_id, .. }
         | Query::Phrase { field_id, .. }
         | Query::PhrasePrefix { field_id, .. }
@@ -69,6 +85,12 @@ pub fn append_matches(clause: &Query, words: &[LocatedToken], ranges: &mut Vec<R
                 .binary_search_by_key(&Some(word.as_str()), get_string)
                 .is_ok()
         },
+        Query::Range { lower, upper, .. } => {
+            let bounds = get_string_bound(lower).zip(get_string_bound(upper));
+            &move |word| {
+                bounds.is_some_and(|bounds| RangeBounds::<str>::contains(&bounds, word.as_str()))
+            }
+        }
         Query::Match { tokens, .. } => &|word| tokens.contains(word),
         Query::Prefix { prefix, .. } => &move |word| word.starts_with(prefix),
         Query::CrossFields { token, .. } => &move |word| word == token,

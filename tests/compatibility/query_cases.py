@@ -1,0 +1,152 @@
+"""Fixed searches with unusual spellings: time zones, empty operands and names, and options that override each other."""
+
+import itertools
+from collections.abc import Iterator
+
+from servers import Json, Request
+
+INDEX_NAME = "spellings"
+PROPERTIES: Json = {
+    "title": {"type": "text"},
+    "brand": {"type": "keyword"},
+    "size": {"type": "integer"},
+    "weight": {"type": "double"},
+    "price": {"type": "scaled_float", "scaling_factor": 100},
+    "on_sale": {"type": "boolean"},
+    "sold": {"type": "date"},
+    "listed": {"type": "date", "format": "epoch_second"},
+}
+ROWS: list[Json] = [
+    dict(zip(PROPERTIES, values, strict=False))
+    for values in [
+        ("shoes", "acme", 42, 0.5, 10, True, "2026-01-02T20:00:00Z", 1767323045),
+        ("red shoes", "puma", 41, 1.5, 33.33, False, "2026-01-03T02:00:00Z"),
+        ("hat", ["", "zeta"], 7, 0.5),
+    ]
+]
+TIME_ZONES = [
+    *(prefix + offset for prefix in ["", "GMT", "UTC", "UT"] for offset in ["+8", "-05", "+0530", "-03:30", "+00:00"]),
+    *["GMT", "UT", "GMT0", "Etc/GMT+8", "EST5EDT", "CET", "+18:00", "+050000", "GMT-05:00:00"],
+    *["", "+19:00", "GMT+8:00", "+530", "+05:60", "+05:3000", "gmt+8", "CST-8", "<+08>-8", "UTC8", "GMTZ", "GMT+"],
+    "CET-1CEST,M3.5.0,M10.5.0/3",
+]
+# Each format with dates in it.
+DATES: dict[str, list[Json]] = {
+    "HH:mm dd-MM-yyyy": ["00:00 29-12-2025"],
+    "dd.MM.yyyy X": ["29.12.2025 Z", "29.12.2025 -08"],
+    "yyyy-MM-dd'T'HH:mm:ss": ["2025-12-29T00:00:00", "2026-03-07T23:30:00||+24h", "2026-03-07T23:30:00||+1d"],
+    "yyyy-MM-dd'T'HH:mm:ssXXX": ["2025-12-29T00:00:00+05:00||/M", "2026-03-08T04:30:00Z||+1d"],
+    "strict_date_optional_time||epoch_millis": [
+        "2025-12",
+        "2025-12-29T01:00-01:00",
+        "1766966400000||/M",
+        1766966400000,
+    ],
+    "epoch_second": ["1766966400", "1766966400.5", "1766966400||+1d"],
+    "basic_date": ["20251229"],
+    "yyyyMMdd": ["20251229"],
+    "date": ["2025-12-29", "2026-03-09||-1d/d"],
+    "year_month": ["2025-12"],
+    "date_hour_minute_second": ["2025-12-29T00:00:00"],
+}
+
+
+def create_date_histogram(field_name: str, **options: Json) -> Json:
+    histogram = {"field": field_name, "calendar_interval": "day"} | options
+    return {"size": 0, "aggs": {"days": {"date_histogram": histogram}}}
+
+
+def list_date_searches() -> Iterator[Json]:
+    for time_zone in TIME_ZONES:
+        yield create_date_histogram("sold", time_zone=time_zone)
+    for date_format, dates in DATES.items():
+        options = {"format": date_format, "time_zone": "America/New_York"}
+        for date in dates:
+            yield create_date_histogram("sold", extended_bounds={"min": date, "max": date}, **options)
+            yield create_date_histogram("sold", missing=date, min_doc_count=1, **options)
+    yield create_date_histogram("listed", missing=1767323045, min_doc_count=1)
+    yield create_date_histogram("listed", missing=1767323045, min_doc_count=1, format="epoch_millis")
+    yield create_date_histogram("sold", missing=20251229, min_doc_count=1, format="basic_date", time_zone="-05:00")
+    for duration in ["1M", "1m", "1H", "1D", "1MS"]:
+        yield create_date_histogram("sold", offset=duration)
+        yield {"aggs": {"times": {"date_histogram": {"field": "sold", "fixed_interval": duration, "min_doc_count": 1}}}}
+        yield {"query": {"function_score": {"gauss": {"sold": {"origin": "2026-01-03", "scale": duration}}}}}
+
+
+def list_empty_operand_queries() -> Iterator[Json]:
+    for name, text in itertools.product(PROPERTIES, ["", " "]):
+        yield {"term": {name: text}}
+        yield {"terms": {name: [text]}}
+        yield {"match": {name: text}}
+        yield {"match": {name: {"query": text, "lenient": True}}}
+        yield {"match": {name: {"query": text, "lenient": True, "zero_terms_query": "all"}}}
+        yield {"match_phrase": {name: text}}
+        yield {"match_bool_prefix": {name: text}}
+        if name != "title":
+            yield {"range": {name: {"gte": text}}}
+    for query_type in ["term", "prefix", "match", "match_phrase", "match_phrase_prefix", "match_bool_prefix"]:
+        yield from ({query_type: {name: "a"}} for name in ["", "unmapped"])
+    for name in ["", " "]:
+        yield from [{"exists": {"field": name}}, {"terms": {name: ["a"]}}, {"range": {name: {"gte": 1}}}]
+
+
+def list_multi_match_queries() -> Iterator[Json]:
+    types = ["best_fields", "most_fields", "cross_fields", "phrase", "phrase_prefix", "bool_prefix"]
+    for match_type, text in itertools.product(
+        types, ["", " ", "42", "false", "False", "false ", "pum", "puma", "2026-01-02"]
+    ):
+        yield {"multi_match": {"query": text, "type": match_type}}
+        yield {"multi_match": {"query": text, "type": match_type, "fields": ["*"]}}
+    yield {"multi_match": {"query": "", "zero_terms_query": "all"}}
+    yield {"multi_match": {"query": "42", "type": "bool_prefix", "fuzziness": 1}}
+    yield {"match_bool_prefix": {"size": "42"}}
+    yield {"match_phrase_prefix": {"brand": "pum"}}
+
+
+def list_option_queries() -> Iterator[Json]:
+    for flag_name, operators in [("include_lower", ["gt", "gte", "from"]), ("include_upper", ["lt", "lte", "to"])]:
+        for operator, flag in itertools.product(operators, [False, True]):
+            yield {"range": {"size": {operator: 41, flag_name: flag}}}
+            yield {"range": {"size": {flag_name: flag, operator: 41}}}
+    clauses = [{"term": {"size": 41}}, {"term": {"size": 42}}]
+    for minimum in ["-0%", "-0", "-1%", "0%", "1<-0%"]:
+        yield {"bool": {"should": clauses, "minimum_should_match": minimum}}
+
+
+def list_fetch_searches() -> Iterator[Json]:
+    for bounds in [{"gte": "puma"}, {"gt": "puma"}, {"gt": "a", "lt": "puma"}, {"gt": "a", "lte": "puma"}]:
+        yield {"query": {"range": {"brand": bounds}}, "highlight": {"fields": {"brand": {}}}}
+    for names in [["_id"], ["_id", "brand", "_id"], ["_index"], ["_version"], ["_i*d"], ["_routing"], ["_source"]]:
+        yield {"docvalue_fields": names}
+        yield {"docvalue_fields": names, "stored_fields": "_none_", "sort": "size"}
+    yield {"docvalue_fields": ["_id"], "collapse": {"field": "size"}}
+    yield {"docvalue_fields": ["_seq_no"]}
+    yield {"docvalue_fields": ["_primary_term"]}
+    yield {"docvalue_fields": [{"field": "_id", "format": "epoch_millis"}]}
+
+
+def list_parameter_requests() -> Iterator[Request]:
+    path = f"/{INDEX_NAME}/_search"
+    for parameters in ["sort=_id", "sort=size:desc,_id"]:
+        yield Request("POST", f"{path}?{parameters}", {"sort": ["weight"]})
+    sources: list[Json] = [False, ["size"], {"excludes": ["title"]}]
+    for parameters, source in itertools.product(
+        ["_source=title", "_source=true", "_source=false", "_source_includes=title", "_source_excludes=size"], sources
+    ):
+        yield Request("POST", f"{path}?{parameters}", {"_source": source})
+
+
+def list_query_cases() -> Iterator[Request]:
+    yield Request(
+        "PUT", f"/{INDEX_NAME}", {"settings": {"number_of_shards": 2}, "mappings": {"properties": PROPERTIES}}
+    )
+    lines = [line for key, row in enumerate(ROWS) for line in ({"index": {"_id": key}}, row)]
+    yield Request("POST", f"/{INDEX_NAME}/_bulk?refresh=true", lines)
+    queries = [*list_empty_operand_queries(), *list_multi_match_queries(), *list_option_queries()]
+    for search in [*list_date_searches(), *({"query": query} for query in queries), *list_fetch_searches()]:
+        yield Request("POST", f"/{INDEX_NAME}/_search", search)
+    yield from list_parameter_requests()
+    for query in [{"term": {"on_sale": ""}}, {"bool": {"must_not": {"exists": {"field": ""}}}}]:
+        yield Request("POST", f"/{INDEX_NAME}/_delete_by_query?refresh=true", {"query": query})
+    yield Request("GET", f"/{INDEX_NAME}/_count")
+    yield Request("DELETE", f"/{INDEX_NAME}")
