@@ -147,7 +147,7 @@ pub fn check_role(role: Role, required_role: Role) -> Result<(), ApiError> {
     Err(create_forbidden_error(reason.to_lowercase()))
 }
 
-fn create_forbidden_error(reason: String) -> ApiError {
+pub(crate) fn create_forbidden_error(reason: String) -> ApiError {
     ApiError::new(StatusCode::FORBIDDEN, "security_exception", reason)
 }
 

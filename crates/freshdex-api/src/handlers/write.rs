@@ -20,6 +20,7 @@ use super::resend::ParsedBody;
 use super::stored_rows::read_stored_rows;
 use super::templates::create_from_templates;
 use super::{IndexLookup, Request};
+use crate::access::Role;
 use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::response::{JSON_CONTENT_TYPE, Response, create_response};
@@ -124,6 +125,7 @@ async fn parse_bulk(
     let default_name: Option<Arc<str>> = request.route.index_name.as_deref().map(Arc::from);
     // A refusal of the whole request means that none of it is applied.
     let may_refuse_request = bulk.batches.is_empty();
+    bulk.allows_restore = request.role >= Role::Admin;
     bulk.requires_alias = request.parameters.get_flag("require_alias")?;
     let mut indexes = Vec::new();
     loop {

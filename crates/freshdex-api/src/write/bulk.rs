@@ -9,6 +9,7 @@ use freshdex_core::operation::SemanticsVersion;
 use freshdex_core::{Error, IndexDefinition};
 
 use super::{Action, ActionMetadata, Batch, StoredRows, Target};
+use crate::access::create_forbidden_error;
 use crate::error::ApiError;
 use crate::limits::{
     MAX_ACTION_LINE_BYTES, MAX_BULK_INDEX_COUNT, MAX_BULK_ITEM_COUNT, MAX_NAME_BYTES, check_limit,
@@ -29,6 +30,8 @@ pub struct Bulk {
     pub batches: Vec<Batch>,
     /// The URL's `require_alias`.
     pub requires_alias: bool,
+    /// Whether the client may use the parameters of a restore, which bypass the mapping and the size limit.
+    pub allows_restore: bool,
     /// The order of the items in the request.
     pub(super) runs: Vec<ItemRun>,
     /// The position in `batches` for each index name of the request.
@@ -190,6 +193,12 @@ impl Bulk {
                     metadata.check_alias(self.requires_alias, index_name, batch.get_index_name())
                 {
                     metadata.set_error(error);
+                }
+                if (metadata.is_unchecked || metadata.allows_oversized_source)
+                    && !self.allows_restore
+                {
+                    let reason = "restoring a row that precedes its mapping or exceeds the size limit needs role [admin]";
+                    metadata.error = Some(Box::new(create_forbidden_error(reason.to_owned())));
                 }
                 batch.push_item(&metadata, source)?;
             }

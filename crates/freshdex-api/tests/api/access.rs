@@ -263,3 +263,28 @@ async fn contexts_of_other_clients_need_the_admin_role_and_changes_by_query_the_
         }
     }
 }
+
+#[tokio::test]
+async fn restore_parameters_need_the_admin_role() {
+    let keys = ["write:write-0123456789ab", "admin:admin-0123456789ab"];
+    let server = TestServer::start_with(create_args(&keys)).await;
+    for name in ["restore_unchecked", "restore_oversized"] {
+        for (role, expected_status) in [("write", 403), ("admin", 200)] {
+            server.lock_state().batches.clear();
+            let body = format!("{{\"index\":{{\"_id\":\"1\",\"{name}\":true}}}}\n{{}}\n");
+            let authorization = format!("Bearer {role}-0123456789ab");
+            let response = server
+                .send_with_headers(
+                    "POST /shop/_bulk",
+                    &[("authorization", &authorization)],
+                    &body,
+                )
+                .await;
+            assert_eq!(
+                response.expect_json(200)["items"][0]["index"]["status"],
+                expected_status
+            );
+            assert_eq!(server.lock_state().batches.is_empty(), role == "write");
+        }
+    }
+}
