@@ -368,6 +368,9 @@ pub struct ShardStatus {
     #[serde(default)]
     pub unassigned_standby_count: usize,
     pub read_timestamp: Timestamp,
+    /// Whether `tiers` is zero because no owner has reported to this coordinator.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unknown_sizes: bool,
     #[serde(flatten)]
     pub tiers: TierStatistics,
 }

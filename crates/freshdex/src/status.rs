@@ -76,7 +76,15 @@ fn format_shard(shard: &ShardStatus) -> [String; TEXT_COLUMNS.len() + NUMBER_COL
         .iter()
         .map(|node_id| format!("{node_id} (recovering)"));
     let standbys: Vec<_> = shard.standbys.iter().cloned().chain(recovering).collect();
-    let format_size = |bytes: u64| format!("{:.1} MiB", bytes as f64 / f64::from(1 << 20));
+    let hide_unknown = |text: String| {
+        if shard.has_unknown_sizes {
+            "-".to_owned()
+        } else {
+            text
+        }
+    };
+    let format_size =
+        |bytes: u64| hide_unknown(format!("{:.1} MiB", bytes as f64 / f64::from(1 << 20)));
     [
         shard.index.clone(),
         shard.shard.to_string(),
@@ -88,11 +96,11 @@ fn format_shard(shard: &ShardStatus) -> [String; TEXT_COLUMNS.len() + NUMBER_COL
             standbys.join(", ")
         },
         shard.epoch.to_string(),
-        shard.tiers.row_count.to_string(),
+        hide_unknown(shard.tiers.row_count.to_string()),
         format_size(shard.tiers.memtable_bytes),
         format_size(shard.tiers.run_bytes),
         format_size(shard.tiers.base_bytes),
-        format!("{:.1} s", shard.tiers.merge_lag_seconds),
+        hide_unknown(format!("{:.1} s", shard.tiers.merge_lag_seconds)),
     ]
 }
 
@@ -121,6 +129,7 @@ mod tests {
             owner: Some("a".into()),
             standbys: vec![],
             recovering_standbys: vec!["b".into()],
+            has_unknown_sizes: false,
             unassigned_standby_count: 0,
             read_timestamp: Default::default(),
             tiers: TierStatistics {

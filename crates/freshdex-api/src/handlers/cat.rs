@@ -158,6 +158,7 @@ fn create_index_row(
         .map(|shard| shard.health)
         .min()
         .unwrap_or(Health::Red);
+    let [row_count, size] = format_totals(shards, size_unit);
     vec![
         json!(health).as_str().unwrap_or_default().to_owned(),
         "open".to_owned(),
@@ -165,13 +166,19 @@ fn create_index_row(
         index.get_original_id().to_string(),
         index.definition.get_shard_count().to_string(),
         index.definition.replica_count.unwrap_or(1).to_string(),
-        shards
-            .iter()
-            .map(|shard| shard.tiers.row_count)
-            .sum::<u64>()
-            .to_string(),
-        format_size(shards.iter().map(get_stored_bytes).sum(), size_unit),
+        row_count,
+        size,
     ]
+}
+
+/// Returns the row count and the stored size of `shards`, which are blank if any is unknown.
+fn format_totals(shards: &[ShardStatus], size_unit: Option<usize>) -> [String; 2] {
+    if shards.iter().any(|shard| shard.has_unknown_sizes) {
+        return Default::default();
+    }
+    let row_count: u64 = shards.iter().map(|shard| shard.tiers.row_count).sum();
+    let size_bytes = shards.iter().map(get_stored_bytes).sum();
+    [row_count.to_string(), format_size(size_bytes, size_unit)]
 }
 
 fn create_shard_rows(
@@ -194,8 +201,7 @@ fn create_shard_rows(
         .chain(standbys)
         .chain(recovering_standbys)
         .map(move |(role, state, node)| {
-            let row_count = shard.tiers.row_count.to_string();
-            let size = format_size(get_stored_bytes(shard), size_unit);
+            let [row_count, size] = format_totals(std::slice::from_ref(shard), size_unit);
             vec![
                 shard.index.clone(),
                 shard.shard.to_string(),

@@ -45,6 +45,7 @@ pub(super) async fn read_shards(
     }
     join_all(shards.cloned().map(|mut shard| async move {
         let tiers = service.read_shard_tiers(index, shard.shard).await;
+        shard.has_unknown_sizes &= tiers.is_none();
         shard.tiers = tiers.unwrap_or(shard.tiers);
         shard
     }))

@@ -417,6 +417,7 @@ impl Service for MockService {
             owner: Some(nodes[shard].clone()),
             standbys: vec![nodes[1 - shard].clone()],
             recovering_standbys: Vec::new(),
+            has_unknown_sizes: false,
             unassigned_standby_count: 0,
             read_timestamp: Timestamp::ZERO,
             tiers: TierStatistics {

@@ -241,6 +241,7 @@ impl Coordinator {
             owner: placement.owner.map(|owner| self.get_member_name(owner)),
             standbys: list_names(standbys),
             recovering_standbys: list_names(recovering_standbys),
+            has_unknown_sizes: progress.shards[key.shard_id as usize].tiers.is_none(),
             unassigned_standby_count: self
                 .count_desired_replicas(index)
                 .saturating_sub(1 + placement.standbys.len()),
