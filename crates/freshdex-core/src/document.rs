@@ -220,7 +220,7 @@ pub fn encode_unchecked_document(
     encoder: &mut MembersEncoder<'_>,
 ) -> Result<()> {
     // This refuses duplicate keys and trailing text.
-    let mut document = JsonValue::parse_text(json)?;
+    let mut document = JsonValue::parse_source(json)?;
     let has_dotted_key = (document.expect_object("document")?).any(|(key, _)| key.contains('.'));
     // A document whose dotted keys conflict with its other members keeps them.
     let is_expanded =

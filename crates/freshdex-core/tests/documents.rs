@@ -1,6 +1,6 @@
 //! Mappings, and the validation, coercion and merging of documents.
 
-use freshdex_core::document::encode_document;
+use freshdex_core::document::{encode_document, encode_unchecked_document};
 use freshdex_core::mapping::parse_index_definition;
 use freshdex_core::operation::{
     MemberDecoder, MemberName, MembersEncoder, SemanticsVersion, SourceValue,
@@ -420,4 +420,13 @@ fn document_whose_fields_multiply_its_size_is_refused() {
     ] {
         assert_error(encode_members(&schema, &document).map(drop), "[copy_to]");
     }
+}
+
+#[test]
+fn deepest_accepted_document_can_be_restored_unchecked() {
+    let schema = parse_schema("false", "{}").unwrap();
+    let document = format!(r#"{{"deep":{}{}}}"#, "[".repeat(1000), "]".repeat(1000));
+    let mut encoded = Vec::new();
+    encode_unchecked_document(&schema, &document, &mut MembersEncoder::new(&mut encoded)).unwrap();
+    assert_eq!(encoded, encode_members(&schema, &document).unwrap());
 }
