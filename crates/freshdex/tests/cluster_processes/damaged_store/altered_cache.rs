@@ -239,3 +239,17 @@ async fn known_issue_search_reads_altered_index_beyond_memory() {
         "known issue: a search reads an altered index that does not fit into memory"
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: reading a truncated file without a copy ends the node")]
+async fn known_issue_truncated_file_beyond_memory_ends_the_node() {
+    let fixture = Fixture::start(INSUFFICIENT_MEMORY).await.unwrap();
+    std::fs::write(&fixture.pack_path, "").unwrap();
+    drop(fixture.search_ids(create_text_request()).await);
+    let is_running = fixture.client.get_json("/").await.is_ok();
+    drop(fixture);
+    assert!(
+        is_running,
+        "known issue: reading a truncated file without a copy ends the node"
+    );
+}
