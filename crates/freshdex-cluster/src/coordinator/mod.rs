@@ -8,6 +8,7 @@ mod collector;
 mod confirmation;
 mod departures;
 mod election;
+mod exclusions;
 mod health;
 pub(crate) mod heartbeat;
 mod host;
@@ -45,6 +46,7 @@ use self::collector::Collector;
 use self::confirmation::Confirmation;
 pub(crate) use self::election::Candidate;
 use self::election::Election;
+use self::exclusions::Exclusions;
 use self::health::{HealthModel, Severity};
 pub(crate) use self::host::{CoordinatorEvent, CoordinatorHost};
 use self::losses::Losses;
@@ -86,6 +88,7 @@ pub(crate) struct Coordinator {
     drain_resignation_time: Time,
     membership: Membership,
     health: HealthModel,
+    exclusions: Exclusions,
     progress: BTreeMap<IndexId, IndexProgress>,
     routing: Arc<Routing>,
     has_new_reports: bool,
@@ -166,6 +169,7 @@ impl Coordinator {
             drain_resignation_time: context.now
                 + MIN_TERM_DURATION * u32::from(state.draining.contains(&context.node_id)),
             health: HealthModel::new(context.now, last_publication.health.clone()),
+            exclusions: Exclusions::default(),
             membership,
             progress: state
                 .indexes
@@ -368,11 +372,13 @@ impl Coordinator {
                 .list_replicas()
                 .filter(|replica| shard.states.get(replica) == Some(&ReplicaState::Failed))
                 .collect(),
+            ..ShardCondition::default()
         }
     }
 
     fn plan_placement(&mut self, context: &mut Context) {
         self.update_health(context);
+        self.update_exclusions(context.now);
         let health = self.health.get_summary();
         let now = context.now;
         let membership = &mut self.membership;
@@ -401,8 +407,11 @@ impl Coordinator {
             get_severity: &|node_id| health.get_severity(node_id),
             clock_micros: context.read_clock(),
             get_free_cache_bytes: &|node_id| membership.get_free_cache_bytes(node_id),
-            get_condition: &|key, placement| {
-                Self::get_shard_condition(&self.progress[&key.index_id], key, placement)
+            excluded_nodes: self.exclusions.collect_excluded_nodes(now),
+            get_condition: &|key, placement| ShardCondition {
+                is_owner_blocked: self.exclusions.is_owner_blocked(key),
+                excluded_nodes: self.exclusions.list_excluded_nodes(now, key),
+                ..Self::get_shard_condition(&self.progress[&key.index_id], key, placement)
             },
         };
         let are_all_serving = self.unsteady_index_ids.is_empty();

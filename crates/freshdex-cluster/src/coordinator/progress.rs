@@ -11,6 +11,7 @@ use freshdex_core::service::TierStatistics;
 use freshdex_runtime::Time;
 use freshdex_wal::Epoch;
 
+use super::exclusions::BlockedTakeovers;
 use super::health::HealthSummary;
 use crate::catalog::{IndexPublication, NodeId, Placement};
 use crate::replica::{OwnerReport, ReplicaReport, ReplicaState};
@@ -40,6 +41,7 @@ pub(super) struct ShardProgress {
     /// The last report preceded `opening_deadline`.
     pub is_newly_open: bool,
     pub failures: BTreeMap<NodeId, String>,
+    pub blocked_takeovers: BlockedTakeovers,
     /// The newest epoch whose owner accepts prepares.
     active_epoch: Epoch,
     settled_through: Timestamp,
@@ -76,6 +78,11 @@ impl ShardProgress {
             Some(failure) => self.failures.insert(from, failure.clone()),
             None => self.failures.remove(&from),
         };
+        if placement.owner == Some(from) {
+            let is_blocked = matches!(report.owner, Some(OwnerReport::Blocked { epoch }) if epoch == placement.epoch);
+            self.blocked_takeovers
+                .record_report(now, placement.epoch, is_blocked);
+        }
         match report.applied {
             None => drop(self.replicas.remove(&from)),
             Some(watermark) if watermark.epoch == placement.epoch => {
@@ -95,6 +102,7 @@ impl ShardProgress {
             && epoch == placement.epoch
         {
             self.active_epoch = epoch;
+            self.blocked_takeovers = BlockedTakeovers::default();
             self.settled_through = self.settled_through.max(settled_through);
             self.highest_prepare_timestamp = self
                 .highest_prepare_timestamp

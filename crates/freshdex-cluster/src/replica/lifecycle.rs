@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshdex_core::cluster_version::ClusterVersion;
 use freshdex_core::service::Index;
-use freshdex_core::{Error, Timestamp};
+use freshdex_core::{Error, ErrorKind, Timestamp};
 use freshdex_runtime::{Executor, TaskHandle, Time};
 use freshdex_wal::{Epoch, WalWriter};
 
@@ -41,7 +42,7 @@ pub(super) struct Replica {
     preloader: Option<Preloader>,
     role: Role,
     /// Why the replica last failed, until it has taken up its role.
-    failure: Option<String>,
+    failure: Option<Error>,
     /// The current role's address.
     events: EventSender,
 }
@@ -53,6 +54,7 @@ enum Role {
         retry_time: Time,
     },
     Opening {
+        start_time: Time,
         _task: TaskHandle,
     },
     Standby {
@@ -140,6 +142,7 @@ impl Replica {
                     ),
                 },
                 (None, None) => Role::Opening {
+                    start_time: context.now,
                     _task: runtime.spawn(Executor::Transfer, async move {
                         events.send_event(
                             open_standby(&events)
@@ -258,7 +261,7 @@ impl Replica {
                 if let Some(error) = &error {
                     tracing::error!(shard = ?self.events.key, %error, "background work is blocked; retrying");
                 }
-                self.failure = error.map(|error| error.message);
+                self.failure = error;
             }
             (
                 ReplicaEvent::Uploaded(_)
@@ -271,7 +274,7 @@ impl Replica {
 
     fn record_failure(&mut self, context: &mut Context, error: Error) {
         tracing::error!(shard = ?self.events.key, %error, "replica failed; retrying in {FAILURE_RETRY_DELAY:?}");
-        self.failure = Some(error.message);
+        self.failure = Some(error);
         self.set_role(context, |_, context| Role::Failed {
             retry_time: context.now + FAILURE_RETRY_DELAY,
         });
@@ -398,7 +401,36 @@ impl Replica {
         })
     }
 
+    fn find_stall(&self) -> Option<String> {
+        let start_time = match self.role {
+            Role::TakingOver { start_time, .. } => start_time,
+            Role::Opening { start_time, .. } if self.preloader.is_none() => start_time,
+            _ => return None,
+        };
+        let host = &self.events.host;
+        host.find_stall(start_time, self.engine.is_none())
+    }
+
+    /// Returns whether the replica has failed for a reason that another node may not have. A lost object is the same
+    /// for all of them, and so is a corrupt log, which is what fails the takeover of an open table.
+    fn has_local_failure(&self) -> bool {
+        self.failure.as_ref().is_some_and(|error| {
+            error.kind != ErrorKind::Unavailable
+                && (self.engine.is_none() || self.events.host.is_quarantined(self.events.key))
+        })
+    }
+
+    fn find_blocked_epoch(&self, is_stalled: bool) -> Option<Epoch> {
+        let state = &self.events.host.endpoint.state;
+        self.owned_epoch.filter(|epoch| {
+            *epoch > self.last_writer_epoch
+                && (is_stalled || self.has_local_failure())
+                && state.load().get_cluster_version() >= ClusterVersion::V3
+        })
+    }
+
     pub(super) fn create_report(&self, has_statistics: bool) -> ReplicaReport {
+        let stall = self.find_stall();
         let engine = self.engine.as_ref();
         let owner = match &self.role {
             Role::Owner(owner) => {
@@ -417,7 +449,9 @@ impl Replica {
                     })
             }
             Role::Stopped => self.owned_epoch.map(|epoch| OwnerReport::Stopped { epoch }),
-            _ => None,
+            _ => self
+                .find_blocked_epoch(stall.is_some())
+                .map(|epoch| OwnerReport::Blocked { epoch }),
         };
         let (applied, pressure) = engine.map_or((None, 0.0), |engine| {
             (engine.applied, engine.get_pressure())
@@ -435,10 +469,9 @@ impl Replica {
             applied,
             pressure,
             owner,
-            failure: self
-                .failure
-                .clone()
-                .or_else(|| Some(preload?.err()?.message)),
+            failure: (self.failure.clone().or_else(|| preload?.err()))
+                .map(|error| error.message)
+                .or(stall),
         }
     }
 

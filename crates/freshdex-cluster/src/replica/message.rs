@@ -89,4 +89,6 @@ pub(crate) enum OwnerReport {
     },
     /// The owner can no longer append to this epoch.
     Stopped { epoch: Epoch },
+    /// The takeover makes no progress, for a reason that another node may not have. From cluster version 3.
+    Blocked { epoch: Epoch },
 }

@@ -19,6 +19,7 @@ mod retained_snapshots;
 mod retention;
 mod schedule;
 mod split;
+mod stall;
 pub(crate) mod storage;
 mod stream;
 

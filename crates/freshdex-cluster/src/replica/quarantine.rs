@@ -98,6 +98,10 @@ pub(super) fn get_marker_name(key: ShardKey) -> String {
 }
 
 impl ReplicaHost {
+    pub(super) fn is_quarantined(&self, key: ShardKey) -> bool {
+        find_quarantined_shard(&self.apply_markers.lock(), key).is_some()
+    }
+
     /// Keeps the next process from taking the batches that are running for the cause of a crash.
     pub(crate) fn record_exit(&self) {
         (self.apply_markers.lock().values()).for_each(|marker| marker.record_exit());

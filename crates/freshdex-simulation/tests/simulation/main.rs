@@ -1,6 +1,7 @@
 //! Random and directed simulations. All times are virtual, so no test depends on the machine's speed.
 
 mod availability;
+mod blocked_owners;
 mod cache_cleanup;
 mod catalog_versions;
 mod clock_faults;

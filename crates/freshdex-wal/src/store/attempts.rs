@@ -101,6 +101,21 @@ impl Store {
         self.run_attempts(path, schedule, start_attempt).await
     }
 
+    /// Like [`Self::run_request`], for a request that [`Self::find_read_wait_start`] covers.
+    pub(super) async fn run_read<T, F: Future<Output = Result<T, AttemptError>>>(
+        &self,
+        path: &str,
+        schedule: AttemptSchedule,
+        start_attempt: impl Fn() -> F,
+    ) -> T {
+        let _permit = self.limits.acquire_permit(self.class).await;
+        let transfer_time = schedule.hedge_delay * u32::from(schedule.size_bytes > 0);
+        let _pending = self
+            .read_tracker
+            .start_put(self.runtime.get_time() + transfer_time);
+        self.run_attempts(path, schedule, start_attempt).await
+    }
+
     /// Starts attempts until one succeeds: after a backoff when one fails, after the hedge delay when none answers.
     pub(super) async fn run_attempts<T, F>(
         &self,

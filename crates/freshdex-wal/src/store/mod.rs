@@ -87,6 +87,8 @@ pub struct Store {
     counters: Arc<StoreCounters>,
     median_put_micros: Arc<AtomicU64>,
     put_tracker: Arc<PutTracker>,
+    /// Has only the start times of the pending GETs and LISTs.
+    read_tracker: Arc<PutTracker>,
     hedge_budget: Arc<HedgeBudget>,
     limits: Arc<RequestLimits>,
     class: RequestClass,
@@ -106,6 +108,7 @@ impl Store {
             counters,
             median_put_micros: Arc::new(AtomicU64::new(50_000)),
             put_tracker: Arc::default(),
+            read_tracker: Arc::default(),
             hedge_budget: Arc::new(HedgeBudget::new()),
             limits: Arc::new(RequestLimits::new()),
             class: RequestClass::General,
@@ -168,6 +171,11 @@ impl Store {
         self.put_tracker.get_latency(self.runtime.get_time())
     }
 
+    /// Returns since when the oldest GET or LIST of this store and its clones has been due, retries included.
+    pub fn find_read_wait_start(&self) -> Option<Time> {
+        self.read_tracker.find_oldest_start_time()
+    }
+
     fn track_put(&self, size_bytes: usize) -> PendingPut<'_> {
         let transfer_time = Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND);
         self.put_tracker
@@ -184,7 +192,7 @@ impl Store {
     pub async fn get_object(&self, path: &str, expected_bytes: usize) -> Option<Versioned<Bytes>> {
         let attempt = || self.send_get(path).err_into();
         let schedule = self.get_schedule(expected_bytes);
-        let object = self.run_request(path, schedule, attempt).await?;
+        let object = self.run_read(path, schedule, attempt).await?;
         self.hedge_budget.record_request(object.value.len());
         Some(object)
     }
@@ -396,7 +404,7 @@ impl Store {
         let list_endpoint = &list_endpoint;
         let requests = self.endpoints.iter().map(|endpoint| {
             let attempt = move || list_endpoint(endpoint).try_collect::<Vec<_>>().err_into();
-            self.run_request(directory, AttemptSchedule::LIST, attempt)
+            self.run_read(directory, AttemptSchedule::LIST, attempt)
         });
         let objects = join_all(requests).await.into_iter().flatten();
         objects
@@ -411,7 +419,7 @@ impl Store {
         for endpoint in self.endpoints.iter() {
             let attempt = || endpoint.list_with_delimiter(Some(&prefix)).err_into();
             let listed = self
-                .run_request(directory, AttemptSchedule::LIST, attempt)
+                .run_read(directory, AttemptSchedule::LIST, attempt)
                 .await;
             names.extend(
                 listed

@@ -53,6 +53,10 @@ impl PutTracker {
         }
     }
 
+    pub(super) fn find_oldest_start_time(&self) -> Option<Time> {
+        self.0.lock().start_times.values().min().copied()
+    }
+
     pub(super) fn get_latency(&self, now: Time) -> PutLatency {
         let state = self.0.lock();
         let list_latencies = |window| {

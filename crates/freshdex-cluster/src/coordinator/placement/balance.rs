@@ -25,6 +25,10 @@ struct StableShard {
 type StableShards = BTreeMap<ShardId, StableShard>;
 
 impl Planner<'_> {
+    fn is_move_target(&self, node_id: NodeId) -> bool {
+        self.input.usable_nodes.contains(&node_id) && !self.input.excluded_nodes.contains(&node_id)
+    }
+
     /// Returns the owner if it is active, and every replica serves, stays and is healthy.
     fn find_stable_owner(
         &self,
@@ -68,7 +72,7 @@ impl Planner<'_> {
     ) -> Option<Replacement<'a>> {
         let is_possible = shard.replicas.contains(&source)
             && !shard.replicas.contains(&target)
-            && self.input.usable_nodes.contains(&target)
+            && self.is_move_target(target)
             && (source != shard.owner || self.get_severity(target) == Severity::Healthy)
             && self.has_cache_space(&shard.condition, target);
         let replacement = is_possible.then_some(Replacement {
@@ -270,9 +274,10 @@ impl Planner<'_> {
         let Some(successor) = self.choose_successor(shape, condition, placement) else {
             return;
         };
-        if self
-            .owner_loads
-            .is_move_useful(shape.index_id, owner, successor)
+        if self.is_move_target(successor)
+            && self
+                .owner_loads
+                .is_move_useful(shape.index_id, owner, successor)
         {
             placement.assign_owner(successor, self.input.clock_micros);
         }
@@ -287,9 +292,8 @@ impl Planner<'_> {
         }
         let mut moves = Vec::new();
         for (shard_id, shard) in shards {
-            let is_target = |replica: &&NodeId| {
-                **replica != shard.owner && self.input.usable_nodes.contains(replica)
-            };
+            let is_target =
+                |replica: &&NodeId| **replica != shard.owner && self.is_move_target(**replica);
             moves.extend(shard.replicas.iter().filter(is_target).map(|&target| Move {
                 shard_id,
                 source: shard.owner,

@@ -4,6 +4,7 @@
 //! A replica moves by adding the new one first and removing the old one once the new one answers queries.
 
 mod balance;
+mod fallback;
 mod loads;
 mod overlaps;
 #[cfg(test)]
@@ -41,11 +42,17 @@ pub(super) struct ShardCondition {
     pub open_replicas: Vec<NodeId>,
     /// The replicas whose last attempt to open has failed.
     pub failed_replicas: Vec<NodeId>,
+    /// The owner cannot finish its takeover.
+    pub is_owner_blocked: bool,
+    /// The nodes that have lately failed to take the shard over, or to open it while its owner was blocked.
+    pub excluded_nodes: Vec<NodeId>,
 }
 
 pub(super) struct PlacementInput<'a> {
     /// The members that can be given shards, in ascending order.
     pub usable_nodes: Vec<NodeId>,
+    /// The nodes that are excluded for any shard. Balancing gives them no other one.
+    pub excluded_nodes: BTreeSet<NodeId>,
     /// A member owns a shard only while no replica with a lower severity is open.
     pub get_severity: &'a dyn Fn(NodeId) -> Severity,
     /// A member has not reported lately. It reports or is removed within two seconds, and no shard is copied meanwhile.
@@ -160,7 +167,8 @@ struct IndexShape {
 impl Planner<'_> {
     fn advance_indexes(&mut self, indexes: &mut [&mut IndexState]) {
         // Each step covers all shards before the next, so that new standbys are spread around known owners.
-        let repair_steps: [fn(&mut Self, &mut IndexState); 2] = [
+        let repair_steps: [fn(&mut Self, &mut IndexState); 3] = [
+            |planner, index| planner.update_shards(index, Self::add_fallback_standby),
             |planner, index| planner.update_shards(index, Self::replace_owner),
             |planner, index| planner.update_shards(index, Self::adjust_standbys),
         ];
@@ -257,7 +265,9 @@ impl Planner<'_> {
             .map_or(0, |bytes| *bytes as u64);
         let free_bytes = (self.input.get_free_cache_bytes)(node_id).saturating_sub(reserved_bytes);
         // An owner that cannot open the shard never reports its size, and only a standby can replace that owner.
-        let is_size_due = condition.has_been_active && condition.failed_replicas.is_empty();
+        let is_size_due = condition.has_been_active
+            && condition.failed_replicas.is_empty()
+            && !condition.is_owner_blocked;
         condition.size_bytes.map_or(!is_size_due, |size_bytes| {
             free_bytes >= size_bytes + MAX_MERGE_RESERVE_BYTES.min(size_bytes / 4)
         })
@@ -306,6 +316,7 @@ impl Planner<'_> {
             let is_open = condition.open_replicas.contains(&standby);
             let readiness = (
                 !is_open,
+                condition.excluded_nodes.contains(&standby),
                 self.get_severity(standby),
                 !is_serving,
                 self.is_departing(placement, standby),
@@ -332,9 +343,11 @@ impl Planner<'_> {
         }
         let ignores_space = placement.owner.is_none()
             && (self.input.recent_loss_count == 0 || condition.size_bytes.is_none());
-        let accepts_unhealthy = placement.list_replicas().all(|replica| {
-            self.draining.contains(&replica) || self.get_severity(replica) == Severity::WithoutStore
-        });
+        let accepts_unhealthy = condition.is_owner_blocked
+            || placement.list_replicas().all(|replica| {
+                self.draining.contains(&replica)
+                    || self.get_severity(replica) == Severity::WithoutStore
+            });
         let candidates = self.input.usable_nodes.iter().copied().filter(|&node_id| {
             !placement.has_replica(node_id)
                 && (accepts_unhealthy || !self.get_severity(node_id).is_unhealthy())
@@ -352,6 +365,7 @@ impl Planner<'_> {
                 self.overlaps
                     .sum_overlaps(shape.index_id, node_id, placement.list_replicas());
             (
+                condition.excluded_nodes.contains(&node_id),
                 !self.has_cache_space(condition, node_id),
                 self.get_severity(node_id).is_unhealthy(),
                 self.count_zone_peers(node_id, staying_replicas.iter().copied()),
@@ -393,7 +407,13 @@ impl Planner<'_> {
                     let is_healthier = self.get_severity(standby) < self.get_severity(owner)
                         && !self.is_departing(placement, standby)
                         && is_open;
-                    is_handover || is_readier || is_healthier
+                    if condition.excluded_nodes.contains(&standby) {
+                        return is_readier || (is_handover && self.draining.contains(&owner));
+                    }
+                    is_handover
+                        || is_readier
+                        || is_healthier
+                        || (condition.is_owner_blocked && is_open)
                 })
             }
             _ => successor.or_else(|| self.choose_new_node(shape, condition, placement)),

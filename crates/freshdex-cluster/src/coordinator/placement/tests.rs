@@ -50,7 +50,7 @@ fn converge_placement(
         size_bytes: Some(0),
         serving_replicas: placement.list_replicas().collect(),
         open_replicas: placement.list_replicas().collect(),
-        failed_replicas: Vec::new(),
+        ..Default::default()
     };
     let input = PlacementInput {
         usable_nodes: state
@@ -63,6 +63,7 @@ fn converge_placement(
         has_silent_member: false,
         recent_loss_count,
         clock_micros: 0,
+        excluded_nodes: BTreeSet::new(),
         get_free_cache_bytes: &|_| 0,
         get_condition: &get_condition,
     };
@@ -138,6 +139,7 @@ fn lost_standbys_are_rebuilt_only_where_they_fit() {
             has_silent_member: false,
             recent_loss_count: 0,
             clock_micros: 0,
+            excluded_nodes: BTreeSet::new(),
             get_free_cache_bytes: &|_| free_bytes,
             get_condition: &|_, _| ShardCondition {
                 size_bytes,
@@ -178,6 +180,7 @@ fn restart_waits_for_silent_standby_and_then_prefers_the_replica_that_opens_firs
             has_silent_member: usable_ids.len() < 3,
             recent_loss_count: 0,
             clock_micros: 0,
+            excluded_nodes: BTreeSet::new(),
             get_free_cache_bytes: &|_| 0,
             get_condition: &|_, _| ShardCondition {
                 has_been_active: true,

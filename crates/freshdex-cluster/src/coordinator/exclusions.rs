@@ -1,0 +1,137 @@
+//! Gives up on owners that cannot finish their takeover, and remembers which nodes have failed with which shard.
+//!
+//! A takeover has no deadline, because its duration depends on the shard's size. Its node reports it as blocked instead
+//! (`replica/stall.rs`). The cause may turn out to be common to all nodes, so each further owner is given more time, and
+//! one of them finishes however slow the store is.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use freshdex_runtime::Time;
+use freshdex_wal::Epoch;
+
+use super::Coordinator;
+use crate::catalog::{NodeId, ShardKey};
+
+/// The second blocked owner in a row keeps the shard for this long, the third for three times as long, and so on.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
+
+/// Doubles with each failure of the same node with the same shard, because every attempt pauses the index's writes.
+const EXCLUSION_PERIOD: Duration = Duration::from_secs(30);
+const MAX_BACKOFF_FACTOR: u32 = 32;
+
+/// An exclusion is forgotten after this many of its periods.
+const RETAINED_PERIOD_COUNT: u32 = 4;
+
+/// The blocked takeovers of one shard since it last had an active owner.
+#[derive(Default)]
+pub(super) struct BlockedTakeovers {
+    /// Of the last one.
+    epoch: Epoch,
+    /// `None` unless the last report of that epoch's owner was that it is blocked.
+    start_time: Option<Time>,
+    count: u32,
+}
+
+impl BlockedTakeovers {
+    pub(super) fn record_report(&mut self, now: Time, epoch: Epoch, is_blocked: bool) {
+        if is_blocked && std::mem::replace(&mut self.epoch, epoch) != epoch {
+            self.start_time = None;
+            self.count += 1;
+        }
+        self.start_time = is_blocked.then(|| self.start_time.unwrap_or(now));
+    }
+
+    fn is_overdue(&self, now: Time, epoch: Epoch) -> bool {
+        self.start_time.is_some_and(|start_time| {
+            let factor = 2_u32.saturating_pow(self.count - 1) - 1;
+            self.epoch == epoch && now >= start_time + GRACE_PERIOD * factor
+        })
+    }
+}
+
+struct Exclusion {
+    /// The shard's epoch at the last failure.
+    epoch: Epoch,
+    failure_time: Time,
+    period: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Exclusions {
+    by_shard: BTreeMap<ShardKey, BTreeMap<NodeId, Exclusion>>,
+    /// The shards whose owner is to be replaced.
+    blocked_shards: BTreeSet<ShardKey>,
+}
+
+impl Exclusions {
+    /// Returns whether this is the node's first failure in `epoch`.
+    fn exclude_node(&mut self, now: Time, key: ShardKey, epoch: Epoch, node_id: NodeId) -> bool {
+        let exclusions = self.by_shard.entry(key).or_default();
+        let previous = exclusions.get(&node_id);
+        let is_new = previous.is_none_or(|previous| previous.epoch != epoch);
+        let period = previous.map_or(EXCLUSION_PERIOD, |previous| {
+            previous.period * if is_new { 2 } else { 1 }
+        });
+        let exclusion = Exclusion {
+            epoch,
+            failure_time: now,
+            period: period.min(EXCLUSION_PERIOD * MAX_BACKOFF_FACTOR),
+        };
+        exclusions.insert(node_id, exclusion);
+        is_new
+    }
+
+    pub(super) fn is_owner_blocked(&self, key: ShardKey) -> bool {
+        self.blocked_shards.contains(&key)
+    }
+
+    pub(super) fn list_excluded_nodes(&self, now: Time, key: ShardKey) -> Vec<NodeId> {
+        (self.by_shard.get(&key).into_iter().flatten())
+            .filter(|(_, exclusion)| now < exclusion.failure_time + exclusion.period)
+            .map(|(node_id, _)| *node_id)
+            .collect()
+    }
+
+    /// Returns the nodes that are excluded for any shard.
+    pub(super) fn collect_excluded_nodes(&self, now: Time) -> BTreeSet<NodeId> {
+        let keys = self.by_shard.keys();
+        keys.flat_map(|key| self.list_excluded_nodes(now, *key))
+            .collect()
+    }
+
+    fn remove_expired_entries(&mut self, now: Time) {
+        self.by_shard.retain(|_, exclusions| {
+            exclusions.retain(|_, exclusion| {
+                now < exclusion.failure_time + exclusion.period * RETAINED_PERIOD_COUNT
+            });
+            !exclusions.is_empty()
+        });
+    }
+}
+
+impl Coordinator {
+    pub(super) fn update_exclusions(&mut self, now: Time) {
+        let exclusions = &mut self.exclusions;
+        exclusions.remove_expired_entries(now);
+        exclusions.blocked_shards.clear();
+        let find_index = |index_id| self.state.indexes.get(index_id);
+        let unsteady_indexes = self.unsteady_index_ids.iter().filter_map(find_index);
+        for (key, placement) in unsteady_indexes.flat_map(|index| index.list_placements()) {
+            let shard = &self.progress[&key.index_id].shards[key.shard_id as usize];
+            let is_overdue = shard.blocked_takeovers.is_overdue(now, placement.epoch);
+            let Some(owner) = placement.owner.filter(|_| is_overdue) else {
+                continue;
+            };
+            // Until the switch, the child of a split moves only with its parent.
+            let key = self.state.find_parent(key).unwrap_or(key);
+            exclusions.blocked_shards.insert(key);
+            for (&node_id, reason) in &shard.failures {
+                if exclusions.exclude_node(now, key, placement.epoch, node_id) && node_id == owner {
+                    let node = self.state.members.get(&owner).map(|member| &member.name);
+                    tracing::warn!(shard = ?key, node, reason, "takeover is blocked; trying another node");
+                }
+            }
+        }
+    }
+}

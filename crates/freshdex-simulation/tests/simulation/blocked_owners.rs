@@ -1,0 +1,166 @@
+//! An owner that cannot finish its takeover is replaced, unless no other node could finish it either.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use freshdex_core::service::{Health, ShardStatus};
+use freshdex_simulation::store::{Method, ObjectKind, StoreFault, StoreRequest};
+use tokio::time::sleep;
+
+use crate::{Fixture, SECOND, Topology, run_directed};
+
+const FAULT_DURATION: Duration = Duration::from_secs(40);
+
+const fn create_topology(node_count: usize, standby_count: u32) -> Topology {
+    Topology {
+        node_count,
+        shard_count: 1,
+        standby_count,
+    }
+}
+
+impl Fixture {
+    async fn fetch_shard_status(&self) -> Result<ShardStatus> {
+        let gateway = self.workload.cluster.choose_gateway().await;
+        let request = gateway.call_node(|node| async move { node.get_cluster_status().await });
+        let mut status = request.await.context("the gateway has stopped")??;
+        Ok(status.shards.remove(0))
+    }
+
+    async fn check_shard_is_writable(&self) -> Result<()> {
+        let shard = self.fetch_shard_status().await?;
+        ensure!(shard.health != Health::Red, "{shard:?}");
+        let gateway = self.workload.cluster.choose_gateway().await;
+        ensure!(self.workload.send_write(&gateway).await, "a write failed");
+        Ok(())
+    }
+
+    /// Kills the owner, and applies `fault` to the requests of its successor for which `is_affected` holds.
+    async fn fail_next_owner(&self, fault: StoreFault, is_affected: fn(&StoreRequest) -> bool) {
+        let cluster = &self.workload.cluster;
+        sleep(10 * SECOND).await;
+        cluster.kill_node(self.owner.process.machine);
+        let mut successor = None;
+        cluster.store.add_rule(FAULT_DURATION, move |request| {
+            if request.is_takeover_step() {
+                successor.get_or_insert(request.machine);
+            }
+            (successor == Some(request.machine) && is_affected(request)).then_some(fault)
+        });
+    }
+}
+
+fn is_log_read(request: &StoreRequest) -> bool {
+    request.is_takeover_step() && request.object_kind == ObjectKind::Segment
+}
+
+#[test]
+fn owner_that_cannot_read_its_log_is_replaced() {
+    for standby_count in 0..3 {
+        run_directed(4, create_topology(3, standby_count), async |fixture| {
+            let fault = [StoreFault::Fail, StoreFault::Discard][fixture.seed as usize % 2];
+            fixture.fail_next_owner(fault, is_log_read).await;
+            sleep(6 * SECOND).await;
+            fixture.check_shard_is_writable().await?;
+            sleep(FAULT_DURATION).await;
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn owner_that_cannot_download_its_files_is_replaced() {
+    run_directed(4, create_topology(3, 0), async |fixture| {
+        let is_download = |request: &StoreRequest| request.object_kind == ObjectKind::TableFile;
+        fixture.fail_next_owner(StoreFault::Fail, is_download).await;
+        sleep(16 * SECOND).await;
+        fixture.check_shard_is_writable().await?;
+        sleep(FAULT_DURATION).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn shard_of_unknown_size_reaches_the_only_node_with_cache_space() {
+    for standby_count in 0..2 {
+        run_directed(5, create_topology(5, standby_count), async |fixture| {
+            let cluster = &fixture.workload.cluster;
+            sleep(10 * SECOND).await;
+            cluster.kill_all_nodes();
+            for machine in cluster.list_machines() {
+                cluster.clear_cache(machine);
+                cluster.set_cache_full(machine, machine != fixture.seed as usize);
+                cluster.start_node(machine);
+            }
+            sleep(12 * SECOND).await;
+            fixture.check_shard_is_writable().await?;
+            for machine in cluster.list_machines() {
+                cluster.set_cache_full(machine, false);
+            }
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn first_owner_that_cannot_open_its_shard_is_replaced() {
+    run_directed(3, create_topology(3, 1), async |fixture| {
+        let machine = fixture.seed as usize;
+        let store = &fixture.workload.cluster.store;
+        sleep(10 * SECOND).await;
+        store.add_rule(FAULT_DURATION, move |request| {
+            let is_read = request.is_takeover_step() && request.method != Method::Put;
+            (request.machine == machine && is_read).then_some(StoreFault::Fail)
+        });
+        let creation = fixture.owner.call_node(|node| async move {
+            let mut definition = (*node.list_indexes().await?[0].definition).clone();
+            definition.name = "second".into();
+            definition.shard_count = Some(3);
+            node.create_index(definition).await?;
+            let status = node.get_cluster_status().await?;
+            ensure!(status.health != Health::Red, "{status:?}");
+            Ok(node.delete_index("second").await?)
+        });
+        creation.await.context("the node has stopped")??;
+        sleep(FAULT_DURATION).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn takeover_ends_although_log_reads_are_slow_on_every_node() {
+    run_directed(4, create_topology(6, 2), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        sleep(10 * SECOND).await;
+        cluster.store.add_rule(FAULT_DURATION, |request| {
+            is_log_read(request).then_some(StoreFault::DelayReply(4 * SECOND))
+        });
+        cluster.kill_node(fixture.owner.process.machine);
+        sleep(FAULT_DURATION - 5 * SECOND).await;
+        fixture.check_shard_is_writable().await?;
+        sleep(5 * SECOND).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn lost_table_file_causes_no_further_epoch_or_replica() {
+    run_directed(2, create_topology(4, 0), async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        sleep(10 * SECOND).await;
+        let epoch = fixture.fetch_shard_status().await?.epoch;
+        cluster.kill_node(fixture.owner.process.machine);
+        cluster.store.add_rule(FAULT_DURATION, |request| {
+            (request.object_kind == ObjectKind::TableFile).then_some(StoreFault::NotFound)
+        });
+        sleep(FAULT_DURATION - SECOND).await;
+        let shard = fixture.fetch_shard_status().await?;
+        ensure!(
+            shard.health == Health::Red
+                && shard.epoch == epoch + 1
+                && shard.recovering_standbys.is_empty(),
+            "{shard:?}"
+        );
+        cluster.wait_until_green().await.map(drop)
+    });
+}
