@@ -143,7 +143,7 @@ impl Environment for Process {
     fn get_time(&self) -> Time {
         if freshdex_runtime::is_panic_contained() && self.panics_in_next_query.swap(false, Relaxed)
         {
-            panic!("injected fault");
+            panic!("{}", crate::runner::INJECTED_PANIC_MESSAGE);
         }
         self.get_lease_time()
     }

@@ -18,6 +18,9 @@ use crate::watchdog::watch_run;
 /// A simulation that needs more virtual time is stuck.
 const VIRTUAL_TIME_LIMIT: Duration = Duration::from_secs(600);
 
+/// The only panic that does not fail a simulation.
+pub(crate) const INJECTED_PANIC_MESSAGE: &str = "injected fault";
+
 thread_local! {
     /// The seed and the start time of this thread's simulation.
     static CURRENT_RUN: Cell<Option<(u64, Instant)>> = const { Cell::new(None) };
@@ -28,9 +31,9 @@ thread_local! {
 fn install_panic_hook() {
     let default_hook = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
-        // A contained panic fails its query with an error that no fault explains.
+        // A contained panic counts too, because nobody sees the error of a losing hedge or an abandoned read.
         if let Some((seed, _)) = CURRENT_RUN.get()
-            && !freshdex_runtime::is_panic_contained()
+            && information.payload_as_str() != Some(INJECTED_PANIC_MESSAGE)
         {
             let message = information.to_string().replace('\n', " ");
             FIRST_PANIC.with_borrow_mut(|first| _ = first.get_or_insert(message));
@@ -104,4 +107,18 @@ pub fn run_in_parallel(
             });
         }
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn contained_panic_fails_the_simulation() {
+        let result = run_simulation(0, async |_| {
+            _ = freshdex_runtime::contain_panic(|| panic!("abandoned read"));
+            Ok(())
+        });
+        assert!(result.unwrap_err().to_string().contains("abandoned read"));
+    }
 }
