@@ -29,6 +29,14 @@ pub trait Network: Send + Sync + 'static {
     }
     /// Returns what was sent to each peer since the last call.
     fn take_segment_counts(&self) -> Vec<(NodeId, SegmentCounts)>;
+    /// Opens the missing connections to a peer, which may be unable to reach this node's address.
+    fn connect_lanes(&self, _peer_id: NodeId) {}
+    /// Sends a full-size packet to a peer, because a path with a wrong MTU still passes pings.
+    fn probe_path(&self, _peer_id: NodeId) {}
+    /// Returns whether a connection to a peer had stopped delivering at the last [`Self::take_segment_counts`].
+    fn is_path_stalled(&self, _peer_id: NodeId) -> bool {
+        false
+    }
 }
 
 /// The TCP segments with data that a node has sent to a peer.

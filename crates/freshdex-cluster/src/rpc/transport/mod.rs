@@ -11,6 +11,8 @@
 mod handshake;
 mod link;
 mod segments;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,7 +22,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use freshdex_runtime::Threads;
 use parking_lot::RwLock;
 use tokio::io::{AsyncReadExt, ReadHalf, WriteHalf};
@@ -31,8 +33,8 @@ use tokio::time::{sleep, timeout};
 
 use self::handshake::{Authenticator, PeerStream};
 use self::link::Link;
-use self::segments::SegmentMeter;
-use super::{Lane, Message, MessageReceiver, Network, SegmentCounts};
+use self::segments::{PROBE_BYTES, SegmentMeter};
+use super::{Body, Header, Lane, Message, MessageReceiver, Network, SegmentCounts};
 use crate::catalog::{ClusterIdentity, NodeDescriptor, NodeId};
 
 const RETAINED_BUFFER_BYTES: usize = 4 << 20;
@@ -142,6 +144,8 @@ impl TcpNetwork {
             let (from, stream) = timeout(CONNECT_TIMEOUT * 4, handshake).await??;
             let peer = Self::insert_peer(&mut self.peers.write(), &from);
             let (reader, writer) = split_stream(stream)?;
+            peer.segment_meter
+                .add_socket(&reader.socket, Lane::ALL[usize::from(link_index)]);
             self.get_link(&peer, link_index.into()).offer_stream(writer);
             let counters = &self.received[usize::from(link_index)];
             read_frames(reader, peer, self.node.clone(), counters).await
@@ -187,6 +191,8 @@ impl TcpNetwork {
                 let peer = peer
                     .upgrade()
                     .ok_or_else(|| io::Error::other("the peer has left"))?;
+                peer.segment_meter
+                    .add_socket(&reader.socket, Lane::ALL[link_index]);
                 let node = node.clone();
                 let counters = counters.clone();
                 tokio::spawn(async move {
@@ -244,6 +250,39 @@ impl Network for TcpNetwork {
         let take_counts = |peer: &Arc<Peer>| (peer.id, peer.segment_meter.take_counts());
         self.peers.read().values().map(take_counts).collect()
     }
+
+    fn connect_lanes(&self, peer_id: NodeId) {
+        let Some(peer) = self.peers.read().get(&peer_id).cloned() else {
+            return;
+        };
+        for lane in Lane::ALL {
+            if !peer.segment_meter.has_socket(lane) {
+                self.send_message(peer_id, create_padding_message(lane, &[]));
+            }
+        }
+    }
+
+    fn probe_path(&self, peer_id: NodeId) {
+        self.send_message(
+            peer_id,
+            create_padding_message(Lane::Write, &[0; PROBE_BYTES]),
+        );
+    }
+
+    fn is_path_stalled(&self, peer_id: NodeId) -> bool {
+        let peers = self.peers.read();
+        peers
+            .get(&peer_id)
+            .is_some_and(|peer| peer.segment_meter.is_stalled())
+    }
+}
+
+/// Nodes of every cluster version ignore the message, because no call has the id 0.
+fn create_padding_message(lane: Lane, padding: &'static [u8]) -> Message {
+    Message {
+        header: Header::Cancellation { call_id: 0, lane },
+        body: Body::Encoded(Bytes::from_static(padding)),
+    }
 }
 
 fn log_connection_error(address: &str, error: &io::Error) {
@@ -287,7 +326,6 @@ async fn read_frames(
     node: Arc<OnceLock<Weak<dyn MessageReceiver>>>,
     counters: &LaneCounters,
 ) -> io::Result<()> {
-    peer.segment_meter.add_socket(&reader.socket);
     let mut buffer = BytesMut::new();
     loop {
         let frame_bytes = buffer

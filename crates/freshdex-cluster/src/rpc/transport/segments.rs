@@ -1,40 +1,94 @@
 //! Reads the kernel's counts of sent and retransmitted TCP segments.
 
 use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use socket2::Socket;
 
-use crate::rpc::SegmentCounts;
+use crate::rpc::{Lane, SegmentCounts};
 
-/// The open connections to one peer, each with its totals at the last reading.
+/// More than an Ethernet frame holds.
+pub(super) const PROBE_BYTES: usize = 2048;
+
+/// A connection is stalled after this many retransmission timeouts in a row, which take at least 0.6 s.
+const STALL_TIMEOUT_COUNT: u8 = 2;
+
+/// The open connections to one peer.
 #[derive(Default)]
-pub(super) struct SegmentMeter(Mutex<Vec<(Weak<Socket>, SegmentCounts)>>);
+pub(super) struct SegmentMeter {
+    sockets: Mutex<Vec<MeteredSocket>>,
+    /// Outlasts a connection, because its replacement works until its first large packet.
+    is_stalled: AtomicBool,
+}
+
+struct MeteredSocket {
+    socket: Weak<Socket>,
+    lane: Lane,
+    /// At the last reading.
+    totals: SocketTotals,
+}
+
+#[derive(Clone, Copy, Default)]
+struct SocketTotals {
+    sent_count: i32,
+    lost_count: i32,
+    acknowledged_bytes: u64,
+    /// The retransmission timeouts since the last acknowledgement of new data.
+    timeout_count: u8,
+}
 
 impl SegmentMeter {
-    pub(super) fn add_socket(&self, socket: &Arc<Socket>) {
-        let mut sockets = self.0.lock();
-        sockets.retain(|(socket, _)| socket.strong_count() > 0);
-        sockets.push((Arc::downgrade(socket), SegmentCounts::default()));
+    pub(super) fn add_socket(&self, socket: &Arc<Socket>, lane: Lane) {
+        let mut sockets = self.sockets.lock();
+        sockets.retain(|metered| metered.socket.strong_count() > 0);
+        sockets.push(MeteredSocket {
+            socket: Arc::downgrade(socket),
+            lane,
+            totals: read_totals(socket).unwrap_or_default(),
+        });
+    }
+
+    pub(super) fn has_socket(&self, lane: Lane) -> bool {
+        let is_open =
+            |metered: &MeteredSocket| metered.lane == lane && metered.socket.strong_count() > 0;
+        self.sockets.lock().iter().any(is_open)
+    }
+
+    pub(super) fn is_stalled(&self) -> bool {
+        self.is_stalled.load(Relaxed)
     }
 
     /// Returns the counts since the last call.
     pub(super) fn take_counts(&self) -> SegmentCounts {
-        let take_difference = |(socket, known): &mut (Weak<Socket>, SegmentCounts)| {
-            let totals = read_totals(&*socket.upgrade()?)?;
-            let previous = std::mem::replace(known, totals);
+        let (mut has_timeouts, mut has_delivered) = (false, false);
+        let take_difference = |metered: &mut MeteredSocket| {
+            let totals = read_totals(&*metered.socket.upgrade()?)?;
+            let previous = std::mem::replace(&mut metered.totals, totals);
+            has_timeouts |= totals.timeout_count >= STALL_TIMEOUT_COUNT;
+            has_delivered |= metered.lane == Lane::Write
+                && totals.acknowledged_bytes >= previous.acknowledged_bytes + PROBE_BYTES as u64;
             Some(SegmentCounts {
                 sent_count: totals.sent_count.wrapping_sub(previous.sent_count),
                 lost_count: totals.lost_count.wrapping_sub(previous.lost_count),
             })
         };
-        self.0.lock().iter_mut().filter_map(take_difference).sum()
+        let counts = self
+            .sockets
+            .lock()
+            .iter_mut()
+            .filter_map(take_difference)
+            .sum();
+        if has_timeouts || has_delivered {
+            self.is_stalled.store(has_timeouts, Relaxed);
+        }
+        counts
     }
 }
 
 /// Returns totals that wrap around, or `None` on a kernel that does not count duplicates (before Linux 4.19).
-fn read_totals(socket: &Socket) -> Option<SegmentCounts> {
+fn read_totals(socket: &Socket) -> Option<SocketTotals> {
     // SAFETY: `tcp_info` consists of integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut size_bytes = size_of_val(&info) as libc::socklen_t;
@@ -50,7 +104,9 @@ fn read_totals(socket: &Socket) -> Option<SegmentCounts> {
     };
     let has_duplicate_count =
         size_bytes as usize > std::mem::offset_of!(libc::tcp_info, tcpi_dsack_dups);
-    (result == 0 && has_duplicate_count).then(|| SegmentCounts {
+    (result == 0 && has_duplicate_count).then(|| SocketTotals {
+        acknowledged_bytes: info.tcpi_bytes_acked,
+        timeout_count: info.tcpi_retransmits,
         sent_count: info.tcpi_data_segs_out.cast_signed(),
         lost_count: (info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups)).cast_signed(),
     })
@@ -72,7 +128,7 @@ mod tests {
         let sender = Arc::new(Socket::from(TcpStream::connect(listener.local_addr()?)?));
         let (mut receiver, _) = listener.accept()?;
         let meter = SegmentMeter::default();
-        meter.add_socket(&sender);
+        meter.add_socket(&sender, Lane::Write);
         assert_eq!(meter.take_counts(), SegmentCounts::default());
 
         let drop_packet = SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
