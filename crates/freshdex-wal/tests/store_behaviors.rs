@@ -183,3 +183,16 @@ async fn recovery_requests_are_bounded_and_delay_no_other_class() {
     futures::join!(put_objects(&recovery_store, 2000), measure_other_classes);
     assert_eq!(endpoint.max_put_count.load(Relaxed), 256 + 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_put_on_a_slow_link_counts_as_no_latency() {
+    let (store, endpoint) = create_store();
+    endpoint.paths_in_flight.lock().insert("key".into());
+    let transfer_time = Duration::from_secs(10);
+    for (size_bytes, is_overdue) in [(20 << 20, false), (512 << 10, true)] {
+        let mut put = Box::pin(store.put_object("key", vec![0; size_bytes].into()));
+        timeout(transfer_time, &mut put).await.unwrap_err();
+        let pending = store.get_put_latency().pending.unwrap();
+        assert_eq!(!pending.is_zero(), is_overdue, "{size_bytes} bytes");
+    }
+}

@@ -45,6 +45,11 @@ const MAX_DELETED_KEY_COUNT: usize = 1000;
 /// How long a copy of a duplicated PUT can count toward the request limit.
 const COPY_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// The duration of a larger PUT shows the bandwidth of a connection, which the other nodes' small PUTs are no reference
+/// for. Its further bytes count as latency only below this rate.
+const LARGE_PUT_BYTES: usize = 1 << 20;
+const LARGE_PUT_BYTES_PER_SECOND: f64 = 250e3;
+
 /// A value together with the store's version of the object that holds it.
 #[derive(Clone, Debug)]
 pub struct Versioned<T> {
@@ -177,7 +182,11 @@ impl Store {
     }
 
     fn track_put(&self, size_bytes: usize) -> PendingPut<'_> {
-        let transfer_time = Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND);
+        let excess_bytes = size_bytes.saturating_sub(LARGE_PUT_BYTES);
+        let transfer_time = Duration::from_secs_f64(
+            size_bytes as f64 / MIN_BYTES_PER_SECOND
+                + excess_bytes as f64 / LARGE_PUT_BYTES_PER_SECOND,
+        );
         self.put_tracker
             .start_put(self.runtime.get_time() + transfer_time)
     }

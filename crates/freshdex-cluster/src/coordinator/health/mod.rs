@@ -5,6 +5,7 @@
 //! See `journal/health-model.md`.
 
 mod packet_loss;
+mod put_history;
 pub(super) mod sensor;
 mod symptoms;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use std::time::Duration;
 use freshdex_runtime::Time;
 use serde::{Deserialize, Serialize};
 
+use self::put_history::PutHistory;
 use self::symptoms::PROBE_THRESHOLD;
 pub(crate) use self::symptoms::{HealthInput, Observation, Symptom};
 use crate::catalog::NodeId;
@@ -35,6 +37,9 @@ const STORE_RECOVERY_PERIOD: Duration = Duration::from_secs(6);
 const RECOVERY_PERIOD: Duration = TIMINGS.recovery_period;
 const HOLD_DOWN_PERIOD: Duration = Duration::from_secs(30);
 const MAX_BACKOFF_FACTOR: u32 = 32;
+
+/// The node's shards lack a standby until it recovers. That must take under a minute, also if an election restarts it.
+const MAX_RECOVERY_BACKOFF_FACTOR: u32 = 8;
 
 /// A shard goes to the open replica with the lowest severity.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -127,6 +132,7 @@ pub(super) struct HealthModel {
     suspicions: BTreeMap<NodeId, Suspicion>,
     last_diagnosis_time: Option<Time>,
     store_recovery_time: Time,
+    put_history: PutHistory,
 }
 
 impl HealthModel {
@@ -142,6 +148,7 @@ impl HealthModel {
             suspicions: BTreeMap::new(),
             last_diagnosis_time: None,
             store_recovery_time: Time::ZERO,
+            put_history: PutHistory::default(),
         }
     }
 
@@ -150,7 +157,10 @@ impl HealthModel {
     }
 
     pub(super) fn update_diagnoses(&mut self, now: Time, input: &HealthInput<'_>) {
-        let mut symptoms = input.find_symptoms(|node_id| self.summary.is_unhealthy(node_id));
+        self.put_history.record_observations(now, input);
+        let mut symptoms = input.find_symptoms(&self.put_history, |node_id| {
+            self.summary.is_unhealthy(node_id)
+        });
         if input.is_store_stalled() {
             self.store_recovery_time = now + STORE_RECOVERY_PERIOD;
         }
@@ -188,6 +198,7 @@ impl HealthModel {
         for (&node_id, node_symptoms) in &symptoms {
             self.record_symptoms(now, node_id, node_symptoms, &input.members);
         }
+        self.limit_unhealthy_nodes(now, &input.members);
         let mut observations = input.observations.values();
         self.summary.needs_store_probes =
             observations.any(|observation| observation.get_put_latency() > Some(PROBE_THRESHOLD));
@@ -199,7 +210,9 @@ impl HealthModel {
                 .saturating_pow(diagnosis.relapse_count)
                 .min(MAX_BACKOFF_FACTOR);
             let healthy_duration = now.saturating_sub(self.last_symptom_times[node_id]);
-            let max_severity = if healthy_duration < RECOVERY_PERIOD * backoff_factor {
+            let max_severity = if healthy_duration
+                < RECOVERY_PERIOD * backoff_factor.min(MAX_RECOVERY_BACKOFF_FACTOR)
+            {
                 Severity::Degraded
             } else {
                 Severity::HoldDown
@@ -210,6 +223,25 @@ impl HealthModel {
         });
         self.last_symptom_times
             .retain(|node_id, _| self.summary.diagnoses.contains_key(node_id));
+    }
+
+    /// A failure is diagnosed however many nodes are unhealthy. If most of them then are, those whose symptoms ended first
+    /// recover at once, so that a fault that passes from node to node leaves a load balancer its backends.
+    fn limit_unhealthy_nodes(&mut self, now: Time, members: &BTreeSet<NodeId>) {
+        let mut diagnoses: Vec<_> = (self.summary.diagnoses.iter_mut())
+            .filter(|(node_id, diagnosis)| {
+                members.contains(node_id) && diagnosis.severity.is_unhealthy()
+            })
+            .map(|(node_id, diagnosis)| (self.last_symptom_times[node_id], diagnosis))
+            .collect();
+        diagnoses.sort_by_key(|(symptom_time, _)| *symptom_time);
+        let excess_count = diagnoses.len().saturating_sub(members.len().div_ceil(2));
+        for (symptom_time, diagnosis) in diagnoses.into_iter().take(excess_count) {
+            if symptom_time < now {
+                diagnosis.severity = Severity::HoldDown;
+                diagnosis.refuses_writes = false;
+            }
+        }
     }
 
     fn record_symptoms(

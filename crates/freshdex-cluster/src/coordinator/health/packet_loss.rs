@@ -64,22 +64,23 @@ fn sum_recent_samples(now: Time, samples: &VecDeque<(Time, SegmentCounts)>) -> S
     total
 }
 
-/// Returns the loss ratio of a node's `paths` in one direction. The worst one is omitted, because its loss may be the peer's.
-pub(super) fn get_shared_loss_ratio(paths: impl Iterator<Item = SegmentCounts> + Clone) -> f32 {
+/// Returns the loss ratio of a node's `paths` in one direction. The loss of the worst one may be the peer's, so it counts
+/// only with the ratio of the second worst.
+pub(super) fn get_shared_loss_ratio(paths: impl Iterator<Item = SegmentCounts>) -> f32 {
     let get_ratio =
         |counts: &SegmentCounts| counts.lost_count as f32 / counts.sent_count.max(1) as f32;
-    let total: SegmentCounts = paths.clone().sum();
-    let worst = paths
-        .max_by(|left, right| get_ratio(left).total_cmp(&get_ratio(right)))
-        .unwrap_or_default();
-    let shared = SegmentCounts {
-        sent_count: total.sent_count - worst.sent_count,
-        lost_count: total.lost_count - worst.lost_count,
-    };
+    let mut paths: Vec<_> = paths.collect();
+    paths.sort_unstable_by(|left, right| get_ratio(left).total_cmp(&get_ratio(right)));
+    let worst = paths.pop().unwrap_or_default();
+    let shared: SegmentCounts = paths.iter().copied().sum();
     if shared.lost_count < MIN_LOST_COUNT {
         return 0.0;
     }
-    get_ratio(&shared)
+    let worst_sent_count = worst.sent_count.min(shared.sent_count) as f32;
+    let worst_lost_count =
+        (worst_sent_count * paths.last().map_or(0.0, get_ratio)).min(shared.lost_count as f32);
+    (shared.lost_count as f32 + worst_lost_count)
+        / (shared.sent_count.max(1) as f32 + worst_sent_count)
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! Measures this node's inputs to the health model.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,11 +12,20 @@ use futures::future::join_all;
 use super::packet_loss::{LossEstimator, get_shared_loss_ratio};
 use super::symptoms::PROBE_THRESHOLD;
 use super::{HealthSummary, Observation};
-use crate::catalog::get_cluster_directory;
+use crate::catalog::{NodeId, get_cluster_directory};
 use crate::coordinator::CoordinatorHost;
 use crate::coordinator::store_task::StoreTask;
 use crate::replica::ReplicaSet;
-use crate::rpc::Context;
+use crate::rpc::{Context, SegmentCounts};
+use crate::timings::TIMINGS;
+
+const PATH_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A stalled connection retransmits too rarely to affect the counts, so its path is reported as a total loss.
+const STALLED_PATH_COUNTS: SegmentCounts = SegmentCounts {
+    sent_count: 1_000_000,
+    lost_count: 1_000_000,
+};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -40,6 +50,7 @@ pub(crate) struct HealthSensor {
     pub free_cache_bytes: u64,
     probe: Option<StoreTask<()>>,
     next_probe_time: Time,
+    next_path_probe_time: Time,
     cache_error_count: u64,
     cache_error_end_time: Time,
     loss_estimator: LossEstimator,
@@ -69,11 +80,21 @@ impl HealthSensor {
             self.cache_error_end_time = context.now + CACHE_ERROR_RETENTION;
         }
         let samples = context.endpoint.network.take_segment_counts();
-        let segment_counts = self.loss_estimator.record_samples(context.now, samples);
+        let mut segment_counts = self.loss_estimator.record_samples(context.now, samples);
+        let round_trips = context.paths.collect_round_trips(context.now);
+        self.poll_path_probes(context, &round_trips);
+        for (&peer_id, &round_trip) in &round_trips {
+            // A path that passes no ping either is a matter of failure detection.
+            if round_trip < TIMINGS.path_timeout
+                && context.endpoint.network.is_path_stalled(peer_id)
+            {
+                segment_counts.insert(peer_id, STALLED_PATH_COUNTS);
+            }
+        }
         let loss_ratio = get_shared_loss_ratio(segment_counts.values().copied());
         host.loss_ratio_bits.store(loss_ratio.to_bits(), Relaxed);
         Observation {
-            round_trips: context.paths.collect_round_trips(context.now),
+            round_trips,
             segment_counts,
             puts,
             is_overloaded: context.is_overloaded(),
@@ -82,10 +103,28 @@ impl HealthSensor {
         }
     }
 
+    fn poll_path_probes(&mut self, context: &Context, round_trips: &BTreeMap<NodeId, Duration>) {
+        if context.now < self.next_path_probe_time {
+            return;
+        }
+        self.next_path_probe_time = context.now + PATH_PROBE_INTERVAL;
+        let network = &context.endpoint.network;
+        let members = context.state.members.keys();
+        for &peer_id in members.filter(|member| **member != context.node_id) {
+            network.connect_lanes(peer_id);
+            if round_trips.contains_key(&peer_id) {
+                network.probe_path(peer_id);
+            }
+        }
+    }
+
     /// Writes to every endpoint of the store, as a WAL does, so that a failed endpoint affects all nodes alike.
     fn poll_probe(&mut self, context: &Context, host: &Arc<CoordinatorHost>, puts: PutLatency) {
         StoreTask::take_result(&mut self.probe);
-        if self.probe.is_some() || puts.pending.is_some() || context.now < self.next_probe_time {
+        // Beside a PUT that takes long, a probe shows whether the store answers this node at all.
+        let has_own_samples =
+            puts.median.is_some() && puts.pending.is_some_and(|age| age <= PROBE_THRESHOLD);
+        if self.probe.is_some() || has_own_samples || context.now < self.next_probe_time {
             return;
         }
         self.next_probe_time = context.now + PROBE_INTERVAL;

@@ -7,6 +7,7 @@ use freshdex_wal::store::PutLatency;
 use serde::{Deserialize, Serialize};
 
 use super::packet_loss::get_shared_loss_ratio;
+use super::put_history::PutHistory;
 use crate::catalog::NodeId;
 use crate::rpc::SegmentCounts;
 
@@ -219,6 +220,7 @@ impl HealthInput<'_> {
 
     pub(super) fn find_symptoms(
         &self,
+        put_history: &PutHistory,
         is_unhealthy: impl Fn(NodeId) -> bool,
     ) -> BTreeMap<NodeId, BTreeSet<Symptom>> {
         let list_slow_nodes = |values, references, margin: f32| {
@@ -237,9 +239,16 @@ impl HealthInput<'_> {
         let round_trips = collect_round_trips(MIN_OBSERVER_COUNT);
         // A starved node sends too few pings to be the second observer of the other two in a cluster of three.
         let reference_round_trips = collect_round_trips(1);
-        let pending_ages = self.collect_seconds(|observation| observation.puts.pending);
+        // While the store answers a node's other PUTs, an unanswered one is at most slow.
+        let pending_ages = self.collect_seconds(|Observation { puts, .. }| {
+            puts.pending.filter(|_| puts.median.is_none())
+        });
         let put_latencies = self.collect_seconds(Observation::get_put_latency);
-        let put_bounds = self.collect_seconds(Observation::get_put_bound);
+        let mut put_bounds = self.collect_seconds(Observation::get_put_bound);
+        for (&node_id, bound) in &mut put_bounds {
+            let max_latency = put_history.find_max_latency(node_id).unwrap_or_default();
+            *bound = bound.max(max_latency.as_secs_f32());
+        }
         let cache_failures = self.list_minority(2, |node_id| {
             self.observations
                 .get(node_id)

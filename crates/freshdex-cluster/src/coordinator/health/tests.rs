@@ -234,3 +234,32 @@ fn slow_link_gets_no_diagnosis_during_an_overload() {
     assert!(cluster.run_fault(DELAY, &[1], 60).is_empty());
     assert_eq!(cluster.run_fault(Fault::FullCache, &[1], 1), [1]);
 }
+
+#[test]
+fn node_recovers_within_a_minute_after_many_relapses_and_an_election() {
+    let mut cluster = TestCluster::new(4);
+    for _ in 0..8 {
+        assert_eq!(cluster.run_fault(DELAY, &[1], 3), [1]);
+        cluster.run_fault(DELAY, &[], 23);
+        cluster.model = HealthModel::new(cluster.now, cluster.model.get_summary().clone());
+        assert!(cluster.run_fault(DELAY, &[], 29).is_empty());
+    }
+}
+
+#[test]
+fn failure_that_passes_from_node_to_node_leaves_one_ready() {
+    let mut cluster = TestCluster::new(3);
+    for node in [0, 1, 2, 0, 1, 2] {
+        let unhealthy_nodes = cluster.run_fault(Fault::PutFailure, &[node], 1);
+        assert!(unhealthy_nodes.contains(&node) && unhealthy_nodes.len() < 3);
+    }
+}
+
+#[test]
+fn slow_puts_are_compared_with_the_recent_past_of_the_other_nodes() {
+    let mut cluster = TestCluster::new(3);
+    let fault = Fault::PutLatencyMs(2000);
+    cluster.run_fault(fault, &[0, 1, 2], 1);
+    assert!(cluster.run_fault(fault, &[1], 10).is_empty());
+    assert_eq!(cluster.run_fault(fault, &[1], 10), [1]);
+}

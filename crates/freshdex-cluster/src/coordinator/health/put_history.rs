@@ -1,0 +1,42 @@
+//! The slowest recent PUT of each node. If the store delays PUTs at random, some node is lucky at any one moment.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use freshdex_runtime::Time;
+
+use super::HealthInput;
+use crate::catalog::NodeId;
+
+const WINDOW: Duration = Duration::from_secs(15);
+
+/// A longer PUT has waited for the end of an outage, and says nothing about the store's latency.
+const MAX_LATENCY: Duration = Duration::from_secs(5);
+
+/// Per node, the samples that no later one has reached, in descending order of latency.
+#[derive(Default)]
+pub(super) struct PutHistory(BTreeMap<NodeId, VecDeque<(Time, Duration)>>);
+
+impl PutHistory {
+    pub(super) fn record_observations(&mut self, now: Time, input: &HealthInput<'_>) {
+        for (&node_id, observation) in &input.observations {
+            if let Some(latency) = observation.puts.maximum {
+                let latency = latency.min(MAX_LATENCY);
+                let samples = self.0.entry(node_id).or_default();
+                while samples
+                    .pop_back_if(|(_, earlier)| *earlier <= latency)
+                    .is_some()
+                {}
+                samples.push_back((now, latency));
+            }
+        }
+        self.0.retain(|_, samples| {
+            samples.retain(|(time, _)| now < *time + WINDOW);
+            !samples.is_empty()
+        });
+    }
+
+    pub(super) fn find_max_latency(&self, node_id: NodeId) -> Option<Duration> {
+        Some(self.0.get(&node_id)?.front()?.1)
+    }
+}
