@@ -379,6 +379,7 @@ impl Coordinator {
     fn plan_placement(&mut self, context: &mut Context) {
         self.update_health(context);
         self.update_exclusions(context.now);
+        self.record_drains(context.now);
         let health = self.health.get_summary();
         let now = context.now;
         let membership = &mut self.membership;
@@ -411,6 +412,12 @@ impl Coordinator {
             get_condition: &|key, placement| ShardCondition {
                 is_owner_blocked: self.exclusions.is_owner_blocked(key),
                 excluded_nodes: self.exclusions.list_excluded_nodes(now, key),
+                drain_successors: (placement.standbys.iter().copied())
+                    .filter(|&standby| {
+                        self.progress[&key.index_id].shards[key.shard_id as usize]
+                            .is_handover_due(now, standby)
+                    })
+                    .collect(),
                 ..Self::get_shard_condition(&self.progress[&key.index_id], key, placement)
             },
         };

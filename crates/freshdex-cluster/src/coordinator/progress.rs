@@ -23,6 +23,9 @@ const MAX_REPLICA_LAG: Duration = TIMINGS.max_replica_lag;
 /// An owner that starts together with its standby opens about this much later, because it also reads and seals the log.
 const TAKEOVER_DURATION: Duration = Duration::from_secs(1);
 
+/// How long a draining owner keeps a shard for an unhealthy standby that may lack a flushed batch.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct IndexProgress {
     pub publication: IndexPublication,
@@ -42,6 +45,8 @@ pub(super) struct ShardProgress {
     pub is_newly_open: bool,
     pub failures: BTreeMap<NodeId, String>,
     pub blocked_takeovers: BlockedTakeovers,
+    /// The best watermark and the time when the owner learned that it drains. Later flushes wait for a standby.
+    drain_start: Option<(Timestamp, Time)>,
     /// The newest epoch whose owner accepts prepares.
     active_epoch: Epoch,
     settled_through: Timestamp,
@@ -101,7 +106,9 @@ impl ShardProgress {
         }) = report.owner
             && epoch == placement.epoch
         {
-            self.active_epoch = epoch;
+            if std::mem::replace(&mut self.active_epoch, epoch) != epoch {
+                self.drain_start = None;
+            }
             self.blocked_takeovers = BlockedTakeovers::default();
             self.settled_through = self.settled_through.max(settled_through);
             self.highest_prepare_timestamp = self
@@ -143,6 +150,24 @@ impl ShardProgress {
         self.replicas
             .get(&node_id)
             .is_some_and(|replica| !replica.is_in_sync)
+    }
+
+    pub(super) fn record_drain(&mut self, now: Time, is_owner_draining: bool) {
+        let watermarks = self
+            .replicas
+            .values()
+            .map(|replica| replica.applied_through);
+        let start = (watermarks.max().unwrap_or_default(), now);
+        self.drain_start = is_owner_draining.then(|| self.drain_start.unwrap_or(start));
+    }
+
+    /// Returns whether the handover from a draining owner to a standby that does not serve should wait no longer.
+    pub(super) fn is_handover_due(&self, now: Time, standby: NodeId) -> bool {
+        self.drain_start.is_some_and(|(timestamp, start_time)| {
+            let replica = self.replicas.get(&standby);
+            now >= start_time + HANDOVER_TIMEOUT
+                || replica.is_some_and(|replica| replica.applied_through >= timestamp)
+        })
     }
 
     /// Returns the admission pressure of a node's replica, if that is open.

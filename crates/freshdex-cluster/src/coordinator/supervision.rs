@@ -1,5 +1,7 @@
 //! Feeds the health model from the members' reports, and logs its diagnoses.
 
+use freshdex_runtime::Time;
+
 use super::Coordinator;
 use super::health::{HealthInput, HealthSummary};
 use crate::metrics::Counter;
@@ -45,6 +47,29 @@ impl Coordinator {
         let previous = self.health.get_summary().clone();
         self.health.update_diagnoses(context.now, &input);
         self.log_diagnoses(context, &previous);
+    }
+
+    /// Only an unsteady index has a standby that a drain may have to wait for.
+    pub(super) fn record_drains(&mut self, now: Time) {
+        let draining = &self.renewal.get_durable().state.draining;
+        for index_id in &self.unsteady_index_ids {
+            let Some((index, progress)) = self
+                .state
+                .indexes
+                .get(index_id)
+                .zip(self.progress.get_mut(index_id))
+            else {
+                continue;
+            };
+            for (placement, shard) in index.shards.iter().zip(&mut progress.shards) {
+                shard.record_drain(
+                    now,
+                    placement
+                        .owner
+                        .is_some_and(|owner| draining.contains(&owner)),
+                );
+            }
+        }
     }
 
     fn log_diagnoses(&self, context: &Context, previous: &HealthSummary) {

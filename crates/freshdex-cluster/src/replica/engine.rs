@@ -162,13 +162,17 @@ impl Engine {
         &mut self,
         context: &mut Context,
         stream_needed_after: Timestamp,
+        flush_limit: Option<Timestamp>,
     ) {
         let publication = context.get_publication(self.events.key.index_id);
         let oldest_snapshot = self
             .retention
             .record_read_timestamp(context.now, publication.read_timestamp);
         let sources = self.storage.shard.release_snapshots_before(oldest_snapshot);
-        self.storage.signals.lock().settled_through = publication.settled_through;
+        let flush_limit = flush_limit.filter(|_| self.get_pressure() == 0.0);
+        self.storage.signals.lock().settled_through = flush_limit
+            .unwrap_or(Timestamp::MAX)
+            .min(publication.settled_through);
         let split_phase = context.state.find_split_phase(self.events.key.index_id);
         self.storage.signals.lock().is_splitting = split_phase.is_some();
         self.storage.housekeeping.notify_waiters();

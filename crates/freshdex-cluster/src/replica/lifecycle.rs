@@ -352,14 +352,20 @@ impl Replica {
                         .find_placement(key)
                         .map_or(&[][..], |placement| &placement.standbys);
                     let stream_needed_after = owner.stream.retain_standbys(context.now, standbys);
-                    engine.perform_housekeeping(context, stream_needed_after);
+                    // A successor that lacks a flushed batch would have to load the whole table again.
+                    let is_draining = context.state.draining.contains(&context.node_id);
+                    let flush_limit = owner
+                        .stream
+                        .find_received_timestamp()
+                        .filter(|_| is_draining);
+                    engine.perform_housekeeping(context, stream_needed_after, flush_limit);
                     owner.log_due_batch(context, engine);
                 }
                 owner.poll_owner(context, engine);
             }
             role => {
                 if is_housekeeping_due {
-                    engine.perform_housekeeping(context, Timestamp::MAX);
+                    engine.perform_housekeeping(context, Timestamp::MAX, None);
                 }
                 if let Role::Standby { receiver, .. } = role
                     && (is_housekeeping_due || receiver.has_gap())

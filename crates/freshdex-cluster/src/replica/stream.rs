@@ -97,6 +97,14 @@ impl StreamSender {
         })
     }
 
+    /// Returns up to where the most advanced standby has received the stream.
+    pub(super) fn find_received_timestamp(&self) -> Option<Timestamp> {
+        let subscribers = self.subscribers.values();
+        subscribers
+            .map(|subscriber| subscriber.received_through)
+            .max()
+    }
+
     pub(super) fn expect_returning_replica(&mut self, now: Time) {
         self.return_deadline = now + RETURN_PERIOD;
     }

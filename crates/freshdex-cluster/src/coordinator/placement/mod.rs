@@ -42,6 +42,8 @@ pub(super) struct ShardCondition {
     pub open_replicas: Vec<NodeId>,
     /// The replicas whose last attempt to open has failed.
     pub failed_replicas: Vec<NodeId>,
+    /// The standbys that may replace a draining owner although they do not serve.
+    pub drain_successors: Vec<NodeId>,
     /// The owner cannot finish its takeover.
     pub is_owner_blocked: bool,
     /// The nodes that have lately failed to take the shard over, or to open it while its owner was blocked.
@@ -391,7 +393,9 @@ impl Planner<'_> {
                 successor.filter(|&standby| {
                     let is_open = condition.open_replicas.contains(&standby);
                     let is_ready = if self.get_severity(standby).is_unhealthy() {
-                        is_open && self.draining.contains(&owner)
+                        is_open
+                            && self.draining.contains(&owner)
+                            && condition.drain_successors.contains(&standby)
                     } else {
                         condition.serving_replicas.contains(&standby)
                     };
