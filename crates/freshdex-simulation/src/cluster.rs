@@ -32,8 +32,16 @@ pub fn create_node_config() -> NodeConfig {
         freeze_interval: Duration::from_secs(1),
         standby_replacement_delay: Duration::from_secs(2),
         store_grace: Duration::from_secs(4),
-        shard_options: ShardOptions::for_tests().without_packs(),
+        shard_options: ShardOptions::for_tests(),
         ..NodeConfig::default()
+    }
+}
+
+/// Like [`create_node_config`], with one file per family in each flush, as in a large shard.
+pub fn create_config_without_packs() -> NodeConfig {
+    NodeConfig {
+        shard_options: ShardOptions::for_tests().without_packs(),
+        ..create_node_config()
     }
 }
 

@@ -67,8 +67,8 @@ async fn run_scenario(random: Random, seed: u64, has_stock: bool) -> Result<RunS
         duplicates_wal_puts,
         ..create_node_config()
     };
-    if has_packs {
-        config.shard_options = freshdex_shard::ShardOptions::for_tests();
+    if !has_packs {
+        config.shard_options = config.shard_options.without_packs();
     }
     let duration = random.draw_duration(if random.draw_bool(0.1) {
         12_000..24_000

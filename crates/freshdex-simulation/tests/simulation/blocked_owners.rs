@@ -89,7 +89,7 @@ fn shard_of_unknown_size_reaches_the_only_node_with_cache_space() {
             cluster.kill_all_nodes();
             for machine in cluster.list_machines() {
                 cluster.clear_cache(machine);
-                cluster.set_cache_full(machine, machine != fixture.seed as usize);
+                cluster.set_cache_full(machine, machine != fixture.seed as usize % 5);
                 cluster.start_node(machine);
             }
             sleep(12 * SECOND).await;
@@ -105,7 +105,7 @@ fn shard_of_unknown_size_reaches_the_only_node_with_cache_space() {
 #[test]
 fn first_owner_that_cannot_open_its_shard_is_replaced() {
     run_directed(3, create_topology(3, 1), async |fixture| {
-        let machine = fixture.seed as usize;
+        let machine = fixture.seed as usize % 3;
         let store = &fixture.workload.cluster.store;
         sleep(10 * SECOND).await;
         store.add_rule(FAULT_DURATION, move |request| {

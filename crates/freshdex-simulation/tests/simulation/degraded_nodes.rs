@@ -318,3 +318,25 @@ fn store_stall_that_ends_unevenly_moves_nothing() {
         fixture.check_nothing_moved(&owners).await
     });
 }
+
+#[test]
+fn store_that_is_slow_at_random_moves_nothing() {
+    let topology = Topology {
+        node_count: 3,
+        shard_count: 6,
+        standby_count: 1,
+    };
+    run_directed(SEED_COUNT, topology, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        sleep(5 * SECOND).await;
+        let owners = fixture.list_owners().await?;
+        let random = cluster.random.clone();
+        let slow_fraction = [0.3, 0.5, 0.6, 0.7][fixture.seed as usize % 4];
+        cluster.store.add_rule(20 * SECOND, move |request| {
+            (request.method == Method::Put && random.draw_bool(slow_fraction))
+                .then(|| StoreFault::DelayRequest(random.draw_duration(2000..5000)))
+        });
+        fixture.send_requests(26 * SECOND).await;
+        fixture.check_nothing_moved(&owners).await
+    });
+}

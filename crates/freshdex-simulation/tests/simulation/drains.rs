@@ -104,9 +104,14 @@ fn isolated_minority_is_never_elected_during_a_rolling_restart() {
                 majority.push(coordinator.process.machine);
                 majority.rotate_right((fixture.seed / 2 % 2) as usize);
                 let partition_end = sleep(35 * SECOND);
+                // A replacement machine that reached both sides would end the isolation.
+                let majority_side: Vec<_> = majority
+                    .iter()
+                    .flat_map(|&machine| [machine, machine + node_count])
+                    .collect();
                 cluster
                     .network
-                    .add_partition(&minority, &majority, LOSS, 35 * SECOND);
+                    .add_partition(&minority, &majority_side, LOSS, 35 * SECOND);
                 sleep(3 * SECOND * (fixture.seed % 2) as u32).await;
                 for machine in majority {
                     fixture.stop_node(machine, 5 * SECOND).await?;

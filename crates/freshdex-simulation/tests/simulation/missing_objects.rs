@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use freshdex_cluster::NodeConfig;
 use freshdex_core::service::Health;
-use freshdex_simulation::cluster::create_node_config;
+use freshdex_simulation::cluster::{create_config_without_packs, create_node_config};
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault};
 use tokio::time::sleep;
 
@@ -23,6 +23,15 @@ fn run_with_shards(
     shard_count: u32,
     scenario: impl AsyncFn(&Fixture) -> Result<()> + Sync,
 ) {
+    run_with_config(seed_count, shard_count, create_node_config(), scenario);
+}
+
+fn run_with_config(
+    seed_count: u64,
+    shard_count: u32,
+    config: NodeConfig,
+    scenario: impl AsyncFn(&Fixture) -> Result<()> + Sync,
+) {
     let topology = Topology {
         node_count: 2,
         shard_count,
@@ -30,7 +39,7 @@ fn run_with_shards(
     };
     let config = NodeConfig {
         freeze_interval: 3600 * SECOND,
-        ..create_node_config()
+        ..config
     };
     run_directed_with_config(seed_count, topology, &config, scenario);
 }
@@ -442,7 +451,7 @@ fn older_cluster_state_does_not_reuse_an_epoch() {
 
 #[test]
 fn merge_fetches_a_corrupt_input_again() {
-    run_with_shards(4, 1, async |fixture| {
+    run_with_config(4, 1, create_config_without_packs(), async |fixture| {
         let cluster = &fixture.workload.cluster;
         fixture.write_and_merge().await?;
         // Queries keep the bytes that they have opened, whereas a merge opens the files of row records again.
@@ -453,5 +462,20 @@ fn merge_fetches_a_corrupt_input_again() {
         let status = cluster.wait_until_green().await?;
         ensure!(status.shards[0].epoch > 1, "the owner merged corrupt files");
         Ok(())
+    });
+}
+
+/// A merge reads a pack through the table's mapping, so a replaced file must not affect the rows that the final
+/// restart reads from the store.
+#[test]
+fn merge_of_packs_is_unaffected_by_replaced_cache_files() {
+    run_with_shards(4, 1, async |fixture| {
+        let cluster = &fixture.workload.cluster;
+        fixture.write_and_merge().await?;
+        for _ in 0..6 {
+            cluster.corrupt_cache(fixture.owner.process.machine, 1.0)?;
+            fixture.write_and_merge().await?;
+        }
+        cluster.wait_until_green().await.map(drop)
     });
 }

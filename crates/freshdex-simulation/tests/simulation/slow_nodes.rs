@@ -307,9 +307,13 @@ fn straggler_that_cannot_download_files_releases_its_memtables() {
 
 #[test]
 fn standby_that_applies_in_time_but_cannot_download_stops_refusing_writes() {
+    check_standby_without_downloads(create_node_config());
+}
+
+fn check_standby_without_downloads(config: NodeConfig) {
     let config = NodeConfig {
-        freeze_bytes: 48 << 10,
-        ..create_node_config()
+        freeze_bytes: 16 << 10,
+        ..config
     };
     let topology = Topology {
         node_count: 3,
