@@ -4,10 +4,10 @@ Found by an operator tester: 1,494 for 1,000 rows.
 
 **Cause.** The status listed the children, while their sizes were read from the parent with the same number.
 
-**Fix.** If the shard counts differ, the index is looked up again. That alone gave too few rows, because a child answers with its preloaded
-sizes until it has its parent's last manifest. Waiting for owners that do not answer was a wrong guess. The statistics of a split index now
-first wait up to 3 s for an empty search.
+**Fix.** The request waits until a lookup returns the children too, and then for an empty search, which waits until they are open.
+Using only the status, or looking the index up once more, gave too few rows: the coordinator's status is ahead of the visible catalog, and has no
+sizes for a child that has not reported.
 
-**Test.** `statistics_count_each_row_once_at_the_switch_of_a_split` covers the double count.
+**Test.** `statistics_count_each_row_once_at_the_switch_of_a_split`.
 
 **Cost.** One search per split index in `_stats` and `_cat`, and 3 s if that index is red.

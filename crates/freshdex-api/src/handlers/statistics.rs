@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use freshdex_core::catalog::Access;
 use freshdex_core::mapping::create_unsupported_error;
 use freshdex_core::query::Query;
 use freshdex_core::search::SearchRequest;
 use freshdex_core::service::{ClusterStatus, Index, Service, ShardStatus};
 use futures::future::join_all;
 use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
 
 use super::Request;
-use super::cluster::fetch_status_as_member;
+use super::cluster::{HEALTH_POLL_INTERVAL, fetch_status_as_member};
 use crate::error::ApiError;
 use crate::response::{Response, create_json_response};
 
@@ -28,20 +30,25 @@ pub(super) async fn read_shards(
         .shards
         .iter()
         .filter(|shard| shard.index == index.definition.name);
-    // The index may have been split between the two lookups.
-    let has_listed_shards =
-        |index: &Index| shards.clone().count() == index.definition.get_shard_count() as usize;
-    let index = match has_listed_shards(index) {
-        true => Some(index.clone()),
-        false => service.find_index(&index.definition.name).await.ok(),
+    // The status lists the children of a split before a lookup returns them.
+    let find_listed_index = async {
+        let mut listed = index.clone();
+        while listed.definition.get_shard_count() < shards.clone().count() as u32 {
+            sleep(HEALTH_POLL_INTERVAL).await;
+            listed = service
+                .resolve_index(&index.definition.name, Access::Read, false)
+                .await
+                .ok()?;
+        }
+        Some(listed)
     };
-    let Some(index) = &index.filter(has_listed_shards) else {
+    let Ok(Some(index)) = &timeout(CHILD_START_TIMEOUT, find_listed_index).await else {
         return shards.cloned().collect();
     };
-    // A child lacks its parent's last rows until it serves queries.
+    // A child has no sizes until it is open, which a search waits for.
     if !index.definition.ancestor_ids.is_empty() {
         let search = service.search(index, SearchRequest::new(Query::MatchNone, 0));
-        _ = tokio::time::timeout(CHILD_START_TIMEOUT, search).await;
+        _ = timeout(CHILD_START_TIMEOUT, search).await;
     }
     join_all(shards.cloned().map(|mut shard| async move {
         let tiers = service.read_shard_tiers(index, shard.shard).await;

@@ -101,7 +101,7 @@ async fn cat_reports_no_row_counts_without_a_coordinator() {
     }
 }
 
-/// The status lists two children with 10 rows each, while the index is still their parent.
+/// The status lists two children with outdated sizes, while the first lookups still return their parent.
 #[tokio::test]
 async fn statistics_count_each_row_once_at_the_switch_of_a_split() {
     let server = TestServer::start().await;
@@ -109,11 +109,20 @@ async fn statistics_count_each_row_once_at_the_switch_of_a_split() {
         let mut state = server.lock_state();
         let definition = &mut state.indexes.get_mut("shop").unwrap().definition;
         std::sync::Arc::make_mut(definition).shard_count = Some(1);
-        state.shard_tiers.get_or_insert_default().row_count = 20;
+        state.shard_tiers.get_or_insert_default().row_count = 60;
+        let mut lookup_count = 0;
+        state.call_hook = Some(Box::new(move |state| {
+            lookup_count += 1;
+            if lookup_count == 2 {
+                state.indexes.get_mut("shop").unwrap().definition =
+                    crate::harness::create_definition().into();
+                state.shard_tiers.get_or_insert_default().row_count = 30;
+            }
+        }));
     }
     let answer = server
         .send_request("GET /shop/_stats", "")
         .await
         .expect_json(200);
-    assert_eq!(answer["_all"]["primaries"]["docs"]["count"], 20);
+    assert_eq!(answer["_all"]["primaries"]["docs"]["count"], 60);
 }
