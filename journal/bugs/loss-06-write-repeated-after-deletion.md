@@ -12,4 +12,7 @@ to be committed was rejected: another node may still read the index at an earlie
 
 **Test.** `write_beside_an_alias_swap_and_a_deletion_is_neither_repeated_nor_refused_once_applied` (simulation) failed on 16 of 16 seeds.
 
+The fix made a change by query end with 504 if its index was deleted during a batch, which a client test caught once. It now reports the
+deletion, with 500 (`change_by_query_reports_the_deletion_of_its_index_during_a_batch`).
+
 **Cost.** A write that is in flight while its index is deleted gets 504, also if it was not applied.

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use freshdex_core::operation::OperationStatus;
 use freshdex_core::pinned_index::Scroll;
 use freshdex_core::search::Hit;
+use freshdex_core::service::Index;
 use freshdex_core::{Error, ErrorKind};
 use futures::future::join_all;
 use http::StatusCode;
@@ -334,22 +335,27 @@ impl Runner<'_> {
         refusal
     }
 
+    async fn find_index(&self, lookup: IndexLookup) -> Result<Index, ApiError> {
+        let index_name = &self.change.index.definition.name;
+        let index = lookup.find_index(self.api, Some(index_name)).await?;
+        // The sequence numbers of another index with the same name would be taken for those of the snapshot.
+        if index.get_original_id() != self.change.index.get_original_id() {
+            return Err(Error::index_not_found(index_name).into());
+        }
+        Ok(index)
+    }
+
     async fn commit_edits(
         &self,
         edits: &[Arc<Edit>],
     ) -> Result<Vec<Result<OperationStatus, ApiError>>, ApiError> {
         let api = self.api;
-        let index_name = &self.change.index.definition.name;
         let class = &mut RequestClass::Other;
         let request = Request::for_batch(api, self.change.parameters.clone(), class);
         let size_bytes = measure_edits(edits);
         let mut lookup = IndexLookup::default();
         loop {
-            let index = lookup.find_index(api, Some(index_name)).await?;
-            // The sequence numbers of another index with the same name would be taken for those of the snapshot.
-            if index.get_original_id() != self.change.index.get_original_id() {
-                return Err(Error::index_not_found(index_name).into());
-            }
+            let index = self.find_index(lookup).await?;
             api.service.check_write_admission(&index, size_bytes)?;
             let mut batch = Batch::new(
                 Target::Index(
@@ -372,6 +378,17 @@ impl Runner<'_> {
             let mut batch = api.body_reader.run_sized_work(size_bytes, encode).await?;
             match commit_batch(&request, lookup, Ok(index), &mut batch, size_bytes).await {
                 Err(error) if error.is_outdated_definition() && lookup.start_repetition() => {}
+                Err(error) if error.status == StatusCode::GATEWAY_TIMEOUT => {
+                    lookup.start_repetition();
+                    return Err(match self.find_index(lookup).await {
+                        // After a 504, clients would repeat the change on the next index of that name.
+                        Err(deletion) if deletion.status == StatusCode::NOT_FOUND => ApiError {
+                            status: StatusCode::INTERNAL_SERVER_ERROR,
+                            ..deletion
+                        },
+                        _ => error,
+                    });
+                }
                 result => return Ok(batch.list_statuses(result?)),
             }
         }

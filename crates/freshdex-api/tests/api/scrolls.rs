@@ -1,4 +1,4 @@
-//! Repetitions of a scroll's first id.
+//! Scrolls and changes by query on a mock snapshot.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -114,4 +114,24 @@ async fn known_issue_first_scroll_id_skips_a_last_page_that_was_lost_in_transit(
         response.status != 200 || response.expect_json(200)["hits"]["hits"][0] != Value::Null,
         "known issue: the last page is skipped"
     );
+}
+
+/// After a 504, a client would repeat the change on the next index of that name.
+#[tokio::test]
+async fn change_by_query_reports_the_deletion_of_its_index_during_a_batch() {
+    let (server, _) = open_scroll().await;
+    let error = freshdex_core::Error::new(freshdex_core::ErrorKind::OutcomeUnknown, "deleted");
+    server.lock_state().error = Some(error);
+    let mut has_written = false;
+    server.lock_state().call_hook = Some(Box::new(move |state| {
+        if has_written {
+            state.indexes.clear();
+        }
+        has_written = !state.write_attempts.is_empty();
+    }));
+    let body = r#"{"query":{"match_all":{}}}"#;
+    let response = server
+        .send_request("POST /shop/_delete_by_query", body)
+        .await;
+    response.assert_error(500, "index_not_found_exception");
 }
