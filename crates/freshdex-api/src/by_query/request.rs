@@ -61,6 +61,7 @@ impl ChangeByQuery {
                 }
                 "query" | "slice" | "sort" => search_members.push((key.into(), value.clone())),
                 "script" if !is_delete => change.script = Some(InlineScript::parse_value(value)?),
+                "_source" if is_delete && value.expect_boolean(key) == Ok(false) => {}
                 "conflicts" | "max_docs" | "size" => change.set_option(key, value)?,
                 _ => return Err(create_unsupported_error(key, "a change by query").into()),
             }

@@ -301,6 +301,10 @@ fn parse_entries(body: &[u8], default_name: Option<&str>) -> Result<Vec<Entry>, 
                     match name {
                         "_index" => index_name = Some(value.expect_text(name)?),
                         "_id" => key = Some(value.expect_text(name)?),
+                        // The Java client sends the defaults.
+                        "routing" | "stored_fields" | "_source" if *value == JsonValue::Null => {}
+                        "version" if value.get_scalar_text() == Some("-3") => {}
+                        "version_type" if value.get_scalar_text() == Some("internal") => {}
                         "_source" => apply_source_option(
                             filter.insert(SourceFilter::default()),
                             name,

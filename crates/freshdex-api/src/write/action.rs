@@ -159,6 +159,9 @@ impl<'a> ActionMetadata<'a> {
             }
             OVERSIZED_PARAMETER => self.allows_oversized_source = value.expect_boolean(name)?,
             UNCHECKED_PARAMETER => self.is_unchecked = value.expect_boolean(name)?,
+            // The Java client's constant for "only if absent".
+            "version" if self.action == Action::Create && value.get_scalar_text() == Some("-4") => {
+            }
             "version" => self.version = Some(value.expect_integer(name, 0..=MAX_VERSION)?),
             "version_type" => {
                 self.create_version_condition = match value.expect_text(name)? {

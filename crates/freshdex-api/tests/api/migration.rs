@@ -67,3 +67,28 @@ async fn moved_tls_connection_answers_every_pipelined_request_in_order() {
     let handshake = connector.connect("localhost".try_into().unwrap(), server.open_socket().await);
     check_migration(&server, handshake.await.unwrap()).await;
 }
+
+#[tokio::test]
+async fn default_values_that_the_java_client_sends_have_no_effect() {
+    let server = TestServer::start().await;
+    let entry = r#"{"docs":[{"_id":"a","routing":null,"stored_fields":null,"version":-3,"version_type":"internal","_source":null}]}"#;
+    for (request_line, body) in [
+        (
+            "POST /shop/_bulk",
+            "{\"create\":{\"_id\":\"a\",\"version\":-4}}\n{}\n",
+        ),
+        ("PUT /shop/_create/a?version=-4", "{}"),
+        ("POST /shop/_mget", entry),
+    ] {
+        let response = server.send_request(request_line, body).await;
+        assert!(
+            response.status == 200 && !response.text.contains("\"error\""),
+            "{response:?}"
+        );
+    }
+    // Ignoring it here would replace an existing row.
+    server
+        .send_request("PUT /shop/_doc/a?version=-4", "{}")
+        .await
+        .assert_error(400, "version");
+}

@@ -110,7 +110,7 @@ async fn size_sets_the_batch_size_and_max_docs_alone_sets_the_limit() -> Result<
         .post_json("/items/_update_by_query", json!({"size": 50}))
         .await?;
     assert_eq!([&response["updated"], &response["batches"]], [ROW_COUNT, 2]);
-    let body = json!({"query": {"match_all": {}}, "max_docs": 5, "size": 50});
+    let body = json!({"query": {"match_all": {}}, "max_docs": 5, "size": 50, "_source": false});
     let (status, _) = post_request(
         client.clone(),
         "/items/_delete_by_query?max_docs=30",

@@ -1,0 +1,9 @@
+# The default values of Java's high-level client were refused
+
+Found by a clients tester, from the request classes of OpenSearch 3.5. The client itself was not run.
+
+**Cause.** It spells out defaults: `version: -4` for `create`, null options and `version: -3` in `_mget`, and `_source: false` in `_delete_by_query`.
+
+**Fix.** Exactly those values are accepted. `doc_as_upsert` in the URL and `if_seq_no` in an update's body stay unsupported, with a 400 that names them.
+
+**Tests.** `default_values_that_the_java_client_sends_have_no_effect` and `size_sets_the_batch_size_and_max_docs_alone_sets_the_limit`.
