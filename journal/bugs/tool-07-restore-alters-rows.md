@@ -5,7 +5,8 @@
 **Cause.** Export assumed that a vector column reproduces its member, and import sent each row as an ordinary write unless that was refused.
 
 **Fix.** Export compares a vector's text like any other. Import sends a row that an ordinary write would alter or map as
-[unchecked](tool-03-resumed-restore.md). Backups of earlier releases have only the rounded array.
+[unchecked](tool-03-resumed-restore.md). From semantics version 3 on, such a row keeps its dotted keys, which
+[are indexed](loss-04-old-dotted-keys.md). Backups of earlier releases have only the rounded array.
 
 **Tests.** `restore_keeps_a_row_that_precedes_a_mapping_change`, `restore_reproduces_random_indexes`.
 

@@ -216,15 +216,17 @@ fn read_members(
 /// Like [`encode_document`], but accepts any value of a member. Its fields take what [`crate::value::extract_fitting_values`] yields.
 pub fn encode_unchecked_document(
     schema: &Schema,
+    semantics: SemanticsVersion,
     json: &str,
     encoder: &mut MembersEncoder<'_>,
 ) -> Result<()> {
     // This refuses duplicate keys and trailing text.
     let mut document = JsonValue::parse_source(json)?;
     let has_dotted_key = (document.expect_object("document")?).any(|(key, _)| key.contains('.'));
-    // A document whose dotted keys conflict with its other members keeps them.
-    let is_expanded =
-        has_dotted_key && expand_mapped_keys(schema, &mut document, &mut Vec::new()) == Ok(true);
+    // Only `V3` indexes a top-level dotted key. Before it, the keys are nested unless they conflict with other members.
+    let is_expanded = semantics < SemanticsVersion::V3
+        && has_dotted_key
+        && expand_mapped_keys(schema, &mut document, &mut Vec::new()) == Ok(true);
     let expanded_json = is_expanded.then(|| document.to_string());
     JsonReader::new(expanded_json.as_deref().unwrap_or(json)).read_object(|reader, name| {
         check_member_name(&name)?;

@@ -325,7 +325,7 @@ fn encode_item(
             check_document_size(source)?;
         }
         if metadata.is_unchecked {
-            return encode_unchecked_document(schema, source, encoder);
+            return encode_unchecked_document(schema, semantics, source, encoder);
         }
         let mut reader = JsonReader::new(source);
         read_versioned_document(schema, semantics, &mut reader, encoder)?;

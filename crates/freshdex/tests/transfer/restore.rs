@@ -105,6 +105,11 @@ async fn restore_keeps_a_row_that_precedes_a_mapping_change() {
             json!({"embedding": [0.123456789012, 16777217]}),
             json!({"properties": {"embedding": {"type": "knn_vector", "dimension": 2}}}),
         ),
+        (
+            "dotted",
+            json!({"size.width": 1}),
+            json!({"properties": {"size.width": {"type": "long"}}}),
+        ),
         ("dynamic", json!({"price": 1}), json!({"dynamic": true})),
     ] {
         cluster
