@@ -188,3 +188,49 @@ test("scrolled shard table keeps its headings and index names", async (context) 
   await saveScreenshot(page, "scrolled");
   assert.deepEqual(offsets, [200, 200, 1, 1]);
 });
+
+test("page of an idle cluster shows every node as healthy", async (context) => {
+  const { page, waitForText } = await openPage(context);
+  await waitForText("#summary", "Healthy nodes3 of 3");
+  await sleep(15_000);
+  assert.match(await page.locator("#summary").textContent(), /Healthy nodes3 of 3/);
+});
+
+test("page counts no failed item as a write", async (context) => {
+  const { client, coordinator, waitForText } = await openPage(context);
+  await createIndex(client);
+  const updateMissingRow = () =>
+    client.bulk({ index, body: [{ update: { _id: "absent" } }, { doc: { title: "hat" } }] });
+  await repeatDuring(updateMissingRow, async () => {
+    await waitForText("figure:has-text('Writes per second') .legend", /operations 0●\s*requests [1-9]/);
+    await waitForText(`#nodes tr:has-text('${coordinator.name}') td:nth-child(7)`, /^0$/);
+  });
+});
+
+test("page shows no row count that the coordinator does not know", async (context) => {
+  const { page, client, waitForText } = await openPage(context);
+  await createIndex(client);
+  await page.route("**/_freshdex/shards", async (route) => {
+    const json = await (await route.fetch()).json();
+    Object.assign(json.shards[0], { row_count: 0, has_unknown_sizes: true });
+    await route.fulfill({ json });
+  });
+  await waitForText("#indexes tr", /^shopgreen36–––$/);
+  await waitForText("#shards tr", /^shop0green.*\d–––––$/);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("narrow page shows the whole name of an index", async (context) => {
+  const { page, client } = await openPage(context);
+  await page.setViewportSize({ width: 500, height: 500 });
+  const name = "marketplace_listings_2026_01_replacement";
+  await client.indices.create({ index: name });
+  const cell = page.locator("#indexes td", { hasText: name });
+  await cell.waitFor();
+  const isCut = await page.evaluate(() => {
+    const { scrollWidth, clientWidth } = document.querySelector("#indexes td");
+    return scrollWidth > clientWidth;
+  });
+  await saveScreenshot(page, "narrow");
+  assert.equal(isCut, false);
+});

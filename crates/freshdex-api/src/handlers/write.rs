@@ -344,10 +344,14 @@ async fn send_batch(
         None => send_operations(request, index, shards).await?,
         Some(body) => Box::pin(send_until_current(request, index.clone(), shards, body)).await?,
     };
+    let failures = results
+        .iter()
+        .flatten()
+        .filter(|result| result.status.is_error());
     request
         .api
         .metrics
-        .record_batch(operation_count, body_bytes as u64);
+        .record_batch(operation_count, failures.count() as u64, body_bytes as u64);
     Ok(results)
 }
 

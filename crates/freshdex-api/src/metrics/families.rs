@@ -79,6 +79,9 @@ pub fn get_help(name: &str) -> &str {
             "Exports, scrolls, points in time and changes by query that pin snapshots on this node."
         }
         "open_replicas" => "Owners and standbys on this node.",
+        "failed_operations" => {
+            "Operations of committed requests that failed, such as version conflicts."
+        }
         "operations" => "Operations of committed requests.",
         "peer_messages" => "Messages received from other nodes.",
         "pending_queries" => "Queries on this node's thread pools.",
@@ -115,6 +118,9 @@ pub fn get_help(name: &str) -> &str {
         "store_hedged_requests" => "Copies of slow store requests.",
         "store_put_bytes" => "Bytes written to the store.",
         "store_put_requests" => "PUT requests, with retries and hedges.",
+        "store_wait_seconds" => {
+            "Time for which this node has sent requests to the store without any answer."
+        }
         "store_silence_seconds" => "Time since the store last answered.",
         "stragglers" => "Nodes that this coordinator found unhealthy.",
         "stream_starts" => "Starts and restarts of streams to standbys.",

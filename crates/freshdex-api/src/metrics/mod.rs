@@ -84,6 +84,7 @@ pub struct Metrics {
     classes: [ClassMetrics; CLASS_NAMES.len()],
     /// Its sum is the number of operations.
     batch_sizes: Histogram,
+    failed_operation_count: AtomicU64,
     ingested_bytes: AtomicU64,
     received_bytes: AtomicU64,
     sent_bytes: AtomicU64,
@@ -118,6 +119,7 @@ impl Metrics {
             failure_family,
             classes,
             batch_sizes: Histogram::with_opts(batch_options)?,
+            failed_operation_count: AtomicU64::new(0),
             ingested_bytes: AtomicU64::new(0),
             received_bytes: AtomicU64::new(0),
             sent_bytes: AtomicU64::new(0),
@@ -155,7 +157,9 @@ impl Metrics {
     }
 
     /// Records a committed batch, whose decompressed request body had `body_bytes`.
-    pub fn record_batch(&self, operation_count: u64, body_bytes: u64) {
+    pub fn record_batch(&self, operation_count: u64, failed_count: u64, body_bytes: u64) {
+        self.failed_operation_count
+            .fetch_add(failed_count, Ordering::Relaxed);
         self.batch_sizes.observe(operation_count as f64);
         self.ingested_bytes.fetch_add(body_bytes, Ordering::Relaxed);
     }

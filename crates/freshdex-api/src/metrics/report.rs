@@ -32,6 +32,10 @@ impl<'a> Report<'a> {
                 "ingested_bytes",
                 metrics.ingested_bytes.load(Ordering::Relaxed),
             ),
+            (
+                "failed_operations",
+                metrics.failed_operation_count.load(Ordering::Relaxed),
+            ),
             ("operations", metrics.batch_sizes.get_sample_sum() as u64),
             (
                 "flow_bytes_http_in",

@@ -17,7 +17,7 @@ function sumCounters(counters, prefix) {
 const PLOTS = [
   {
     title: "Writes per second",
-    measure: ({ interval }) => ({ operations: interval?.getCounterRate("operations"), requests: interval?.getRequestRate(["write"]) }),
+    measure: ({ interval }) => ({ operations: interval?.getWriteRate(), requests: interval?.getRequestRate(["write"]) }),
   },
   {
     title: "Write latency",

@@ -34,6 +34,10 @@ export class Interval {
     return this.getRate(({ counters }) => counters[name]);
   }
 
+  getWriteRate() {
+    return this.getRate(({ counters }) => counters.operations - (counters.failed_operations ?? 0));
+  }
+
   getBusyCores() {
     return this.getRate((statistics) => statistics.process_cpu_seconds);
   }

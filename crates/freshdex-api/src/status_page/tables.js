@@ -6,7 +6,6 @@ import { Interval, READ_CLASSES, sumValues } from "./statistics.js";
 const TIERS = ["memtable", "run", "base"];
 const MAX_SHARD_PROBLEM_COUNT = 5;
 
-/** An idle node probes the store more often than this. */
 const MAX_STORE_SILENCE_SECONDS = 5;
 
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
@@ -17,7 +16,7 @@ function renderState(state, reason) {
 }
 
 function renderRow(labels, numbers) {
-  const labelCells = labels.map((label) => createElement("td", {}, formatOptional(label)));
+  const labelCells = labels.map((label) => createElement("td", {}, createElement("div", {}, formatOptional(label))));
   const numberCells = numbers.map((number) => createElement("td", { class: "number" }, formatOptional(number)));
   return createElement("tr", {}, ...labelCells, ...numberCells);
 }
@@ -28,7 +27,7 @@ function getNodeState({ cluster, nodeId, nodes }, name) {
   if (status?.reason) return status;
   if (!nodeId) return { state: "unknown" };
   if (!nodes[name]) return { ...status, state: "silent", reason: `it does not answer ${nodeId}` };
-  const storeSilenceSeconds = Math.round(nodes[name].gauges.store_silence_seconds);
+  const storeSilenceSeconds = Math.round(nodes[name].gauges.store_wait_seconds);
   if (storeSilenceSeconds > MAX_STORE_SILENCE_SECONDS) {
     return { ...status, state: "store_unreachable", reason: `the object store has not answered it for ${storeSilenceSeconds} s` };
   }
@@ -85,7 +84,7 @@ export function renderNodes(poll) {
       [
         countShards((shard) => shard.owner === name),
         countShards((shard) => shard.standbys.includes(name)),
-        formatOptional(interval?.getCounterRate("operations"), formatCount),
+        formatOptional(interval?.getWriteRate(), formatCount),
         formatOptional(interval?.getRequestRate(READ_CLASSES), formatCount),
         formatOptional(interval?.getLatencySeconds(["write"], 0.99), formatSeconds),
         formatOptional(interval?.getLatencySeconds(READ_CLASSES, 0.99), formatSeconds),
@@ -96,6 +95,8 @@ export function renderNodes(poll) {
     );
   });
 }
+
+const hideUnknownSizes = (shards, sizes) => (shards.some((shard) => shard.has_unknown_sizes) ? sizes.fill(null) : sizes);
 
 /** Only a coordinator knows the numbers, and whether there are no indexes. */
 function renderCatalogRows(cluster, rows) {
@@ -111,14 +112,13 @@ export function renderIndexes({ cluster }) {
     const shards = indexes.get(name);
     const health = ["red", "yellow", "green"].find((health) => shards.some((shard) => shard.health === health));
     const reason = shards.find((shard) => shard.health === health).reason;
-    const numbers = [
-      shards.length,
-      sumValues(shards.map((shard) => shard.standbys.length + (shard.health === "red" ? 0 : 1))),
+    const replicaCount = sumValues(shards.map((shard) => shard.standbys.length + (shard.health === "red" ? 0 : 1)));
+    const sizes = [
       formatInteger(sumValues(shards.map((shard) => shard.row_count))),
       formatBytes(sumValues(shards.flatMap((shard) => TIERS.map((tier) => shard[`${tier}_bytes`])))),
       formatSeconds(Math.max(...shards.map((shard) => shard.merge_lag_seconds))),
     ];
-    return { labels: [name, renderState(health, reason)], numbers };
+    return { labels: [name, renderState(health, reason)], numbers: [shards.length, replicaCount, ...hideUnknownSizes(shards, sizes)] };
   });
   return renderCatalogRows(cluster, rows);
 }
@@ -129,7 +129,7 @@ export function renderShards({ cluster }) {
     const tiers = TIERS.map((tier) => `${formatCount(shard[`${tier}_entries`])} · ${formatBytes(shard[`${tier}_bytes`])}`);
     return {
       labels: [shard.index, shard.shard, renderState(shard.health, shard.reason), shard.owner, standbys.join(", ") || null],
-      numbers: [shard.epoch, formatInteger(shard.row_count), ...tiers, formatSeconds(shard.merge_lag_seconds)],
+      numbers: [shard.epoch, ...hideUnknownSizes([shard], [formatInteger(shard.row_count), ...tiers, formatSeconds(shard.merge_lag_seconds)])],
     };
   });
   return renderCatalogRows(cluster, rows);

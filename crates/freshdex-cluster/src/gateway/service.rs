@@ -435,6 +435,13 @@ impl Service for Gateway {
         let page_cache = self.replicas.cache.get_page_cache();
         let paging = page_cache.map_or_else(Default::default, |cache| cache.get_statistics());
         let gauges = [
+            (
+                "store_wait_seconds",
+                self.replicas
+                    .control_store
+                    .get_wait_duration()
+                    .as_secs_f64(),
+            ),
             ("store_silence_seconds", store_silence.as_secs_f64()),
             (
                 "pending_write_bytes",

@@ -136,6 +136,10 @@ impl Store {
         let mut timer = self.runtime.sleep(hedge_delay);
         let mut retry_delay = schedule.min_retry_delay;
         let mut denied_count = 0;
+        let request = self
+            .counters
+            .pending_requests
+            .add_request(self.runtime.get_time());
         std::future::poll_fn(|context| {
             loop {
                 let finished = attempts
@@ -148,6 +152,7 @@ impl Store {
                 match finished {
                     Some((_, Ok(value))) => {
                         self.record_answer();
+                        request.record_answer(self.runtime.get_time());
                         return Poll::Ready(value);
                     }
                     // The store is working on an earlier attempt, which must not be cancelled.

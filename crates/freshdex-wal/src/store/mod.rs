@@ -8,6 +8,7 @@ mod attempts;
 mod flows;
 mod hedge_budget;
 mod limits;
+mod pending;
 mod put_latency;
 
 use std::collections::BTreeSet;
@@ -35,6 +36,7 @@ pub use self::flows::FlowBytes;
 use self::hedge_budget::HedgeBudget;
 pub use self::limits::RequestClass;
 use self::limits::RequestLimits;
+use self::pending::PendingRequests;
 pub use self::put_latency::PutLatency;
 use self::put_latency::{PendingPut, PutTracker};
 use crate::envelope::Record;
@@ -74,6 +76,7 @@ pub struct StoreCounters {
     pub get_bytes: FlowBytes,
     pub hedged_requests: AtomicU64,
     pub failed_requests: AtomicU64,
+    pending_requests: PendingRequests,
     last_answer_micros: AtomicU64,
     last_warning_micros: AtomicU64,
 }
@@ -169,6 +172,12 @@ impl Store {
     /// Returns when any request last received an answer other than a failure.
     pub fn get_last_answer_time(&self) -> Time {
         Duration::from_micros(self.counters.last_answer_micros.load(Relaxed))
+    }
+
+    /// Returns for how long requests have been sent without any answer, or zero if none is pending.
+    pub fn get_wait_duration(&self) -> Duration {
+        let start_time = self.counters.pending_requests.find_wait_start();
+        start_time.map_or(Duration::ZERO, |time| self.runtime.get_elapsed(time))
     }
 
     /// Covers this store and its clones.
