@@ -7,6 +7,7 @@ use freshdex_core::schema_history::SchemaVersion;
 use freshdex_core::{Error, FieldId, IndexDefinition, Result, Schema, Timestamp};
 use parking_lot::Mutex;
 
+use crate::SchemaCache;
 use crate::directory::{AttributeColumn, CommitPoint, Directory, DirectoryWriter};
 use crate::layout::Layout;
 
@@ -14,6 +15,7 @@ use crate::layout::Layout;
 pub(crate) struct ShardContext {
     pub definition: Arc<IndexDefinition>,
     pub directory: Arc<Directory>,
+    schema_cache: SchemaCache,
     /// The last result of [`Self::extend_schema`].
     successor: Mutex<Option<Arc<ShardContext>>>,
     /// A directory without rows, with the attributes of the placeholder fields.
@@ -21,13 +23,27 @@ pub(crate) struct ShardContext {
 }
 
 impl ShardContext {
-    pub fn new(definition: Arc<IndexDefinition>, directory: Arc<Directory>) -> Arc<Self> {
+    pub fn new(
+        definition: Arc<IndexDefinition>,
+        directory: Arc<Directory>,
+        schema_cache: SchemaCache,
+    ) -> Arc<Self> {
         Arc::new(Self {
             definition,
             directory,
+            schema_cache,
             successor: Mutex::default(),
             placeholders: OnceLock::new(),
         })
+    }
+
+    /// Returns the context of another `directory` with the same layout.
+    pub fn with_directory(&self, directory: Arc<Directory>) -> Arc<Self> {
+        Self::new(
+            self.definition.clone(),
+            directory,
+            self.schema_cache.clone(),
+        )
     }
 
     /// Returns an empty column if `field_id` is that of a placeholder.
@@ -54,12 +70,10 @@ impl ShardContext {
             return Ok(context.clone());
         }
         let definition = replace_schema(&self.definition, newest_schema, version)?;
-        let directory = self
-            .directory
-            .extend_layout(Arc::new(Layout::new(&definition.schema)));
-        Ok(successor
-            .insert(Self::new(definition, Arc::new(directory)))
-            .clone())
+        let (definition, layout) = self.schema_cache.intern_definition(definition);
+        let directory = Arc::new(self.directory.extend_layout(layout));
+        let context = Self::new(definition, directory, self.schema_cache.clone());
+        Ok(successor.insert(context).clone())
     }
 }
 

@@ -27,6 +27,7 @@ mod pack;
 mod packed_table;
 mod paging;
 mod read;
+mod schema_cache;
 mod shard;
 mod sources;
 mod stored;
@@ -53,6 +54,7 @@ pub use paging::{
 pub use read::{
     AttributeIndex, IndexRanges, IndexScan, Row, RowReader, Snapshot, TextIndex, VectorIndex,
 };
+pub use schema_cache::SchemaCache;
 pub use shard::{PreloadedShard, Shard, ShardOpener, ShardStatistics};
 pub use stored::EntryPosition;
 pub use write::{BatchTime, DirectoryRebuild, MaintenanceStep, ShardWriter};

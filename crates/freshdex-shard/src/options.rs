@@ -3,6 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use crate::SchemaCache;
+
 /// Limits on the files of one index. A query reads every file, and passes its dead entries.
 #[derive(Clone, Debug)]
 pub struct IndexLimits {
@@ -64,6 +66,8 @@ pub struct ShardOptions {
     pub min_unused_id_count: u32,
     /// A vector field gets its first trained quantizer at this number of rows.
     pub min_training_row_count: u64,
+    /// Shared by the shards that are opened with clones of these options.
+    pub schema_cache: SchemaCache,
 }
 
 impl Default for ShardOptions {
@@ -105,6 +109,7 @@ impl Default for ShardOptions {
             purge_intervals: Duration::from_mins(5)..=Duration::from_hours(12),
             min_unused_id_count: 1024,
             min_training_row_count: freshdex_vector::MIN_TRAINING_ROW_COUNT,
+            schema_cache: SchemaCache::default(),
         }
     }
 }
@@ -150,6 +155,7 @@ impl ShardOptions {
             purge_intervals: Duration::from_secs(4)..=Duration::from_mins(1),
             min_unused_id_count: 1,
             min_training_row_count: 16,
+            schema_cache: SchemaCache::default(),
         }
     }
 }

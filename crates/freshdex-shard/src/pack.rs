@@ -4,6 +4,8 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use freshdex_core::{Error, Result};
@@ -37,19 +39,96 @@ impl SourceFile {
     }
 }
 
-/// Copies `files` from `buffer` to `store`: as one pack if they have at most `max_pack_bytes`, and otherwise one by one.
+/// Receives the files of one job. It keeps them in memory while they fit in a pack, and writes the others to `store`.
+#[derive(Clone)]
+pub struct PackBuffer {
+    files: Arc<MemoryFileStore>,
+    store: Arc<dyn FileStore>,
+    written_bytes: Arc<AtomicU64>,
+    max_pack_bytes: u64,
+}
+
+impl PackBuffer {
+    pub fn new(store: Arc<dyn FileStore>, max_pack_bytes: u64) -> Self {
+        Self {
+            files: Arc::default(),
+            store,
+            written_bytes: Arc::default(),
+            max_pack_bytes,
+        }
+    }
+
+    fn has_overflowed(&self) -> bool {
+        self.written_bytes.load(Relaxed) > self.max_pack_bytes
+    }
+}
+
+impl FileStore for PackBuffer {
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn Write + Send>> {
+        Ok(Box::new(BufferedFile {
+            name: name.to_owned(),
+            buffer: self.clone(),
+            content: Vec::new(),
+            stored_file: None,
+        }))
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<Bytes> {
+        self.files.open_file(name)
+    }
+}
+
+struct BufferedFile {
+    name: String,
+    buffer: PackBuffer,
+    content: Vec<u8>,
+    /// Replaces `content` once the buffer has overflowed.
+    stored_file: Option<Box<dyn Write + Send>>,
+}
+
+impl Write for BufferedFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.buffer
+            .written_bytes
+            .fetch_add(bytes.len() as u64, Relaxed);
+        if self.stored_file.is_none() && self.buffer.has_overflowed() {
+            let file = self.buffer.store.create_file(&self.name)?;
+            self.stored_file
+                .insert(file)
+                .write_all(&std::mem::take(&mut self.content))?;
+        }
+        match &mut self.stored_file {
+            Some(file) => file.write_all(bytes)?,
+            None => self.content.extend_from_slice(bytes),
+        }
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.stored_file.as_mut().map_or(Ok(()), Write::flush)
+    }
+}
+
+impl Drop for BufferedFile {
+    fn drop(&mut self) {
+        if self.stored_file.is_none() {
+            let content = std::mem::take(&mut self.content);
+            self.buffer.files.insert_file(&self.name, content.into());
+        }
+    }
+}
+
+/// Copies `files` from `buffer` to its store: as one pack unless it has overflowed, and otherwise one by one.
 pub fn write_buffered_files(
-    buffer: &MemoryFileStore,
-    store: &dyn FileStore,
+    buffer: &PackBuffer,
     job_name: &str,
     mut files: Vec<&mut SourceFile>,
-    max_pack_bytes: u64,
 ) -> Result<Option<FileReference>> {
-    let size_bytes: u64 = files.iter().map(|source| source.file.size_bytes).sum();
-    if files.is_empty() || size_bytes > max_pack_bytes {
-        for name in files.iter().map(|source| &source.file.name) {
+    let store = &*buffer.store;
+    if files.is_empty() || buffer.has_overflowed() {
+        for name in buffer.files.list_files() {
             write_file(store, name.clone(), |output| {
-                output.write_all(&buffer.open_file(name)?)
+                output.write_all(&buffer.open_file(&name)?)
             })?;
         }
         return Ok(None);

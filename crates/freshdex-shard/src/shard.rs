@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::context::{ShardContext, replace_schema};
 use crate::directory::{CommitPoint, DirectoryLoader, StoredRecords};
-use crate::layout::{Layout, ROWS_FAMILY};
+use crate::layout::ROWS_FAMILY;
 use crate::loaded_table::LoadedTable;
 use crate::manifest::{FlushPoint, Tier};
 use crate::merge::JobPlanner;
@@ -130,7 +130,7 @@ impl ShardOpener {
             &definition.schema,
             manifest.flushed.schema.version,
         )?;
-        let layout = Arc::new(Layout::new(&definition.schema));
+        let (definition, layout) = options.schema_cache.intern_definition(definition);
         let table = Arc::new(Table::open(&layout, manifest, &*store, None)?);
         let row_segments = table.families[ROWS_FAMILY]
             .files
@@ -227,7 +227,8 @@ impl PreloadedShard {
             memtables: memtables.list_readers(),
             oldest_write: None,
         };
-        let context = ShardContext::new(definition, directory.clone());
+        let context =
+            ShardContext::new(definition, directory.clone(), options.schema_cache.clone());
         let timeline = Arc::new(Mutex::new(Timeline::new(context.clone(), point)));
         let tiers = Tiers {
             table,

@@ -23,13 +23,15 @@ use crate::source::{ENTRY_WORD_COUNT, decode_entry, encode_entry};
 const FIRST_CHUNK_NODE_COUNT: usize = 16;
 const CHUNK_COUNT: usize = 29;
 
+type Chunk = OnceLock<Box<[AtomicU32]>>;
+
 /// The readable side of a memtable. Ordinals are in append order.
 pub struct VectorMemtable {
     quantizer: Arc<Quantizer>,
     /// Per cell, the link to its newest node. A link is a position plus one, or zero at the end of a list.
     heads: OnceLock<Box<[AtomicU32]>>,
     /// A node is a link to the previous node of its cell, a record and an entry id.
-    chunks: [OnceLock<Box<[AtomicU32]>>; CHUNK_COUNT],
+    chunks: OnceLock<Box<[Chunk; CHUNK_COUNT]>>,
     node_word_count: usize,
     copy_count: u32,
     entry_count: AtomicU32,
@@ -72,8 +74,10 @@ impl VectorMemtable {
 
     pub(crate) fn get_node(&self, position: u32) -> &[AtomicU32] {
         let (chunk_index, node_index) = locate_node(position);
-        let chunk = self.chunks[chunk_index]
+        let chunk = self
+            .chunks
             .get()
+            .and_then(|chunks| chunks[chunk_index].get())
             .expect("a published position has an allocated chunk");
         &chunk[node_index * self.node_word_count..][..self.node_word_count]
     }
@@ -124,7 +128,7 @@ impl VectorMemtable {
 /// The only writer of a memtable.
 pub struct VectorMemtableWriter {
     memtable: Arc<VectorMemtable>,
-    encoder: Option<Encoder>,
+    encoder: Option<Box<Encoder>>,
 }
 
 impl VectorMemtableWriter {
@@ -161,7 +165,7 @@ impl VectorMemtableWriter {
         let memtable = &*self.memtable;
         let encoder = self
             .encoder
-            .get_or_insert_with(|| Encoder::new(&memtable.quantizer));
+            .get_or_insert_with(|| Box::new(Encoder::new(&memtable.quantizer)));
         let heads = memtable
             .heads
             .get_or_init(|| memtable.allocate_words(memtable.quantizer.get_cell_count()));
@@ -178,7 +182,8 @@ impl VectorMemtableWriter {
             let (chunk_index, _) = locate_node(position);
             let chunk_word_count =
                 (FIRST_CHUNK_NODE_COUNT << chunk_index) * memtable.node_word_count;
-            memtable.chunks[chunk_index].get_or_init(|| memtable.allocate_words(chunk_word_count));
+            memtable.chunks.get_or_init(Box::default)[chunk_index]
+                .get_or_init(|| memtable.allocate_words(chunk_word_count));
             let words = [heads[cell].load(Relaxed)]
                 .into_iter()
                 .chain(record.iter().copied())

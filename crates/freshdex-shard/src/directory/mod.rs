@@ -52,7 +52,7 @@ pub use view::{DirectoryView, Liveness};
 pub use writer::DirectoryWriter;
 
 use crate::layout::{ColumnId, ColumnKind, KEY_COLUMN, Layout, PRESENCE_COLUMN, STATE_COLUMN};
-use crate::memory::{AtomicArray, GrowingList, HashIndex, ThinBytes};
+use crate::memory::{AtomicArray, GrowingList, HashIndex, LazyBox, ThinBytes};
 use bounds::BlockBounds;
 use column::Column;
 use dictionary::Dictionary;
@@ -86,13 +86,13 @@ pub struct DirectoryCells {
     /// Key hash to row. An entry outlives its key until no commit point can see the key.
     keys: HashIndex,
     /// Per attribute; empty unless it is a keyword.
-    dictionaries: GrowingList<Dictionary>,
+    dictionaries: GrowingList<LazyBox<Dictionary>>,
     /// Per attribute.
-    attribute_bounds: GrowingList<BlockBounds>,
+    attribute_bounds: GrowingList<LazyBox<BlockBounds>>,
     key_bounds: BlockBounds,
     cached_matches: match_cache::MatchList,
     /// Per attribute.
-    list_blocks: GrowingList<ListBlocks>,
+    list_blocks: GrowingList<LazyBox<ListBlocks>>,
     /// What a dropped writer had not freed yet, and the row id bound that it reached.
     remains: Mutex<(Vec<writer::Garbage>, RowId)>,
 }
@@ -153,11 +153,11 @@ impl Directory {
             block_changes: AtomicArray::default(),
             existing_rows: AtomicArray::default(),
             keys: HashIndex::with_capacity(key_count),
-            dictionaries: GrowingList::new(attribute_count, |_| Dictionary::default()),
-            attribute_bounds: GrowingList::new(attribute_count, |_| BlockBounds::default()),
+            dictionaries: GrowingList::new(attribute_count, |_| LazyBox::default()),
+            attribute_bounds: GrowingList::new(attribute_count, |_| LazyBox::default()),
             key_bounds: BlockBounds::default(),
             cached_matches: Mutex::default(),
-            list_blocks: GrowingList::new(attribute_count, |_| ListBlocks::default()),
+            list_blocks: GrowingList::new(attribute_count, |_| LazyBox::default()),
             remains: Mutex::default(),
         });
         Self { layout, cells }
@@ -179,11 +179,11 @@ impl Directory {
                 .all(|(column, kind)| column.kind == *kind)
         );
         self.dictionaries
-            .grow_to(attribute_count, |_| Dictionary::default());
+            .grow_to(attribute_count, |_| LazyBox::default());
         self.attribute_bounds
-            .grow_to(attribute_count, |_| BlockBounds::default());
+            .grow_to(attribute_count, |_| LazyBox::default());
         self.list_blocks
-            .grow_to(attribute_count, |_| ListBlocks::default());
+            .grow_to(attribute_count, |_| LazyBox::default());
         Self {
             layout,
             cells: self.cells.clone(),

@@ -4,6 +4,7 @@ mod adaptive_array;
 mod atomic_array;
 mod growing_list;
 mod hash_index;
+mod lazy_box;
 pub mod sync;
 mod thin_bytes;
 
@@ -13,6 +14,7 @@ use freshdex_core::prefetch::CACHE_LINE_BYTES;
 pub use freshdex_core::prefetch::prefetch_line;
 pub use growing_list::GrowingList;
 pub use hash_index::{HashIndex, HashTable};
+pub use lazy_box::LazyBox;
 pub use thin_bytes::ThinBytes;
 
 /// Starts loading the first cache lines of `bytes`; the hardware prefetcher covers the remainder.

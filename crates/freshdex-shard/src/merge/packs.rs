@@ -14,10 +14,10 @@ use super::policy::{
     Action, FileSummary, MergeChoice, choose_index_merge, choose_record_compaction,
 };
 use super::{Job, JobPlanner, MergeGoal};
+use crate::FileReference;
 use crate::manifest::{TableChange, Tier};
-use crate::pack::write_buffered_files;
+use crate::pack::{PackBuffer, write_buffered_files};
 use crate::table::{Table, TableFile};
-use crate::{FileReference, MemoryFileStore};
 
 /// Divides the limit of a table that has separate files. Its packs add to the sources of a query, and will be unpacked anyway.
 const LARGE_TABLE_DIVISOR: u64 = 8;
@@ -182,7 +182,7 @@ impl PackJob {
         context: &JobContext,
         required_timestamp: &mut Timestamp,
     ) -> Result<TableChange> {
-        let buffer = Arc::new(MemoryFileStore::default());
+        let buffer = Arc::new(PackBuffer::new(context.store.clone(), self.max_pack_bytes));
         let buffered_context = JobContext {
             store: buffer.clone(),
             ..context.clone()
@@ -192,13 +192,7 @@ impl PackJob {
             .map(|part| buffered_context.run_job(part, required_timestamp))
             .collect::<Result<Vec<_>>>()?;
         let outputs = changes.iter_mut().flat_map(TableChange::list_outputs);
-        let pack = write_buffered_files(
-            &buffer,
-            &*context.store,
-            &context.name_prefix,
-            outputs.collect(),
-            self.max_pack_bytes,
-        )?;
+        let pack = write_buffered_files(&buffer, &context.name_prefix, outputs.collect())?;
         Ok(TableChange::Pack {
             changes,
             pack,

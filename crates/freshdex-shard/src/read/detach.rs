@@ -3,7 +3,6 @@
 use freshdex_core::Result;
 
 use super::Snapshot;
-use crate::context::ShardContext;
 use crate::directory::DirectoryLoader;
 
 impl Snapshot {
@@ -18,10 +17,7 @@ impl Snapshot {
             .finish_load(self.point.version)?;
         writer.text_totals = self.point.text_totals.clone();
         let point = writer.finish_batch(self.point.timestamp, self.point.version);
-        let context = ShardContext::new(
-            self.context.definition.clone(),
-            writer.get_directory().clone(),
-        );
+        let context = self.context.with_directory(writer.get_directory().clone());
         Ok(Self {
             has_repeatable_scores: self.has_repeatable_scores,
             ..Self::new(context, point, self.sources.clone())

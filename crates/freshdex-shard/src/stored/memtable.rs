@@ -7,8 +7,8 @@ use std::sync::Arc;
 use freshdex_core::{EntryId, RowId, Version};
 use parking_lot::Mutex;
 
-use crate::memory::AtomicArray;
 use crate::memory::sync::{AtomicU32, AtomicU64, Ordering};
+use crate::memory::{AtomicArray, LazyBox};
 
 const MIN_CHUNK_BYTES: usize = 1 << 10;
 const MAX_CHUNK_BYTES: usize = 256 << 10;
@@ -21,12 +21,12 @@ pub struct StoredMemtable {
     first_version: Version,
     /// Publishes the entries and their payloads.
     entry_count: AtomicU32,
-    versions: AtomicArray,
+    versions: LazyBox<AtomicArray>,
     /// Per entry: the payload's length above the row id.
-    rows: AtomicArray,
-    payload_addresses: AtomicArray,
+    rows: LazyBox<AtomicArray>,
+    payload_addresses: LazyBox<AtomicArray>,
     /// Per bucket: its first ordinal above its end ordinal.
-    buckets: AtomicArray,
+    buckets: LazyBox<AtomicArray>,
     /// Owns the payloads, which live in the vectors' spare capacity.
     chunks: Mutex<Vec<Vec<u8>>>,
     chunk_bytes: AtomicU64,

@@ -6,7 +6,6 @@ use freshdex_core::Result;
 use parking_lot::Mutex;
 
 use super::ShardWriter;
-use crate::context::ShardContext;
 use crate::directory::DirectoryCopy;
 use crate::timeline::Timeline;
 
@@ -84,8 +83,7 @@ impl ShardWriter {
             self.rows
                 .unmapped_names
                 .truncate_rows(new_point.row_id_bound);
-            self.context =
-                ShardContext::new(self.context.definition.clone(), new_point.directory.clone());
+            self.context = self.context.with_directory(new_point.directory.clone());
             let old_writer = std::mem::replace(&mut self.rows.directory, copy.writer);
             self.shard.timeline.lock().replace_directory(
                 self.context.clone(),

@@ -1,5 +1,7 @@
 //! Counts the heap bytes of each thread, to find leaks of keys, keywords, tombstones and undo records.
 
+mod proportionality;
+
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
@@ -13,6 +15,7 @@ use crate::harness::{BATCH_INTERVAL_MILLIS, DELETE_RETENTION_MILLIS, TestShard, 
 
 thread_local! {
     static ALLOCATED_BYTES: Cell<isize> = const { Cell::new(0) };
+    static PEAK_BYTES: Cell<isize> = const { Cell::new(0) };
 }
 
 /// Also overwrites freed memory, so that a use after free fails the tests that run concurrent readers.
@@ -22,6 +25,7 @@ struct CountingAllocator;
 unsafe impl GlobalAlloc for CountingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         ALLOCATED_BYTES.set(ALLOCATED_BYTES.get() + layout.size() as isize);
+        PEAK_BYTES.set(PEAK_BYTES.get().max(ALLOCATED_BYTES.get()));
         // SAFETY: guaranteed by the caller.
         unsafe { System.alloc(layout) }
     }

@@ -9,12 +9,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use smallvec::SmallVec;
 
-use super::paged_array::{MIN_PAGE_LENGTH, PagedArray};
+use super::paged_array::PagedArray;
 use crate::prefetch::{CACHE_LINE_BYTES, prefetch_element};
 use crate::sync::atomic::AtomicU32;
 
 const MIN_CHUNK_LENGTH: u32 = 4;
-const MAX_CHUNK_LENGTH: u32 = MIN_PAGE_LENGTH as u32;
+const MAX_CHUNK_LENGTH: u32 = 256;
 const SIZE_CLASS_COUNT: u8 = (MAX_CHUNK_LENGTH / MIN_CHUNK_LENGTH).ilog2() as u8 + 1;
 /// The links fill at most one cache line.
 const MAX_LINK_COUNT: u8 = 16;
@@ -93,7 +93,7 @@ fn prefetch_words(words: &[AtomicU32]) {
 }
 
 pub struct Arena {
-    words: PagedArray<AtomicU32>,
+    words: PagedArray<AtomicU32, { MAX_CHUNK_LENGTH as usize }>,
 }
 
 /// The writer's allocation state. Each block of `MAX_CHUNK_LENGTH` words holds chunks of one length.
@@ -335,6 +335,15 @@ impl Arena {
             );
         }
         address
+    }
+
+    /// Returns four bytes of a term from `4 * word_index` on, little-endian and padded with zeros.
+    pub fn read_term_word(&self, address: u32, word_index: usize) -> u32 {
+        let words = self.words.get_slice(address);
+        match 4 * word_index < words[0].load(Relaxed) as usize {
+            true => words[1 + word_index].load(Relaxed),
+            false => 0,
+        }
     }
 
     pub fn read_term(&self, address: u32) -> impl Iterator<Item = u8> {

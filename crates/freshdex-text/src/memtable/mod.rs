@@ -5,6 +5,7 @@
 
 mod arena;
 mod paged_array;
+mod sorted_terms;
 mod term_table;
 mod writer;
 
@@ -26,7 +27,7 @@ use crate::sync::ArcSwap;
 use crate::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 use crate::term::Term;
 
-const INITIAL_SLOT_COUNT: usize = 16;
+const INITIAL_SLOT_COUNT: usize = 4;
 
 #[derive(Default)]
 struct EntryRecord {
@@ -46,9 +47,9 @@ pub struct TextMemtable {
     /// The lowest and highest norm of the entries with a token.
     min_norm: AtomicU8,
     max_norm: AtomicU8,
-    entries: PagedArray<EntryRecord>,
-    norms: PagedArray<AtomicU8>,
-    removal_groups: PagedArray<RemovalGroup>,
+    entries: PagedArray<EntryRecord, 4>,
+    norms: PagedArray<AtomicU8, 64>,
+    removal_groups: PagedArray<RemovalGroup, 4>,
     term_table: ArcSwap<TermTable>,
     arena: Arena,
 }

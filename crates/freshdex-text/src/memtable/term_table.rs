@@ -47,6 +47,12 @@ impl TermKey {
         self.head & LONG_TERM_TAG == LONG_TERM_TAG
     }
 
+    /// Returns the bytes of a short term.
+    #[inline]
+    fn get_prefix(self) -> u128 {
+        u128::from(self.tail) << 64 | u128::from(self.head)
+    }
+
     #[inline]
     fn get_address(self) -> u32 {
         (self.head >> 8) as u32
@@ -87,6 +93,30 @@ impl Slot {
         (head != 0).then(|| TermKey {
             head,
             tail: self.tail_and_list.load(Relaxed) >> ListState::BITS,
+        })
+    }
+
+    pub fn is_occupied(&self) -> bool {
+        self.load_key().is_some()
+    }
+
+    #[inline]
+    pub fn read_term(&self, arena: &Arena) -> Option<Term> {
+        let key = self.load_key()?;
+        Some(match key.is_long() {
+            true => Term::new(&SmallVec::<[u8; 64]>::from_iter(
+                arena.read_term(key.get_address()),
+            )),
+            false => Term::from_prefix(key.get_prefix()),
+        })
+    }
+
+    /// See [`Arena::read_term_word`].
+    #[inline]
+    pub fn read_term_word(&self, word_index: usize, arena: &Arena) -> u32 {
+        self.load_key().map_or(0, |key| match key.is_long() {
+            true => arena.read_term_word(key.get_address(), word_index),
+            false => key.get_prefix().unbounded_shr(32 * word_index as u32) as u32,
         })
     }
 
@@ -136,6 +166,10 @@ impl TermTable {
         Self {
             slots: (0..slot_count).map(|_| Slot::default()).collect(),
         }
+    }
+
+    pub fn get_slots(&self) -> &[Slot] {
+        &self.slots
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -225,16 +259,7 @@ impl TermTable {
             (head & head_mask == prefix_head) | (head & LONG_TERM_TAG == LONG_TERM_TAG)
         };
         self.slots.iter().filter(may_match).filter_map(|slot| {
-            let key = slot.load_key()?;
-            let term = if key.is_long() {
-                Term::new(
-                    &arena
-                        .read_term(key.get_address())
-                        .collect::<SmallVec<[u8; 64]>>(),
-                )
-            } else {
-                Term::from_prefix(u128::from(key.tail) << 64 | u128::from(key.head))
-            };
+            let term = slot.read_term(arena)?;
             (prefix.is_empty() || term.to_bytes().starts_with(prefix))
                 .then(|| (term, slot.load_list()))
         })

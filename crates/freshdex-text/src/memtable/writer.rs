@@ -19,6 +19,8 @@ const POSITION_GAP: u32 = 100;
 
 /// This many tokens are looked up before any is appended, so that the misses on the ends of their lists overlap.
 const STAGE_LENGTH: usize = 64;
+/// A longer text is inserted in parts of this many tokens, because a buffered token can have 16 times its size.
+const MAX_BUFFERED_TOKEN_COUNT: usize = 8 * STAGE_LENGTH;
 
 struct Token {
     key: TermKey,
@@ -36,7 +38,9 @@ pub struct TextMemtableWriter {
     allocator: Allocator,
     totals: EntryTotals,
     token_count: u64,
-    tokenizer: Tokenizer,
+    analyzer: Analyzer,
+    /// `None` before the first append and during an append.
+    tokenizer: Option<Box<Tokenizer>>,
     tokens: Vec<Token>,
     long_terms: Vec<u8>,
 }
@@ -51,7 +55,8 @@ impl TextMemtableWriter {
             allocator: Allocator::default(),
             totals: EntryTotals::default(),
             token_count: 0,
-            tokenizer: Tokenizer::new(analyzer),
+            analyzer,
+            tokenizer: None,
             tokens: Vec::new(),
             long_terms: Vec::new(),
         }
@@ -65,12 +70,12 @@ impl TextMemtableWriter {
     pub fn append_entry(&mut self, entry: EntryId, values: &[&str]) -> EntryTotals {
         let ordinal = self.memtable.entry_count.load(Relaxed);
         debug_assert!(ordinal == 0 || self.memtable.get_entry(ordinal - 1).version < entry.version);
-        self.tokenize_values(values);
+        let previous_token_count = self.token_count;
+        self.tokenize_values(ordinal, values);
         self.insert_tokens(ordinal);
-        let norm = encode_norm(self.tokens.len() as u32);
+        let norm = encode_norm((self.token_count - previous_token_count) as u32);
         let entry_totals = EntryTotals::from_norm(norm);
         self.totals += entry_totals;
-        self.token_count += self.tokens.len() as u64;
 
         let record = self.memtable.entries.get_element(ordinal);
         record.version.store(entry.version, Relaxed);
@@ -102,12 +107,12 @@ impl TextMemtableWriter {
     }
 
     /// Fills `tokens` and prefetches their slots, so that the cache misses of one entry overlap.
-    fn tokenize_values(&mut self, values: &[&str]) {
-        self.tokens.clear();
-        self.long_terms.clear();
+    fn tokenize_values(&mut self, ordinal: u32, values: &[&str]) {
+        let mut tokenizer =
+            (self.tokenizer.take()).unwrap_or_else(|| Box::new(Tokenizer::new(self.analyzer)));
         let mut first_position = 0u32;
         for value in values {
-            let position_count = self.tokenizer.tokenize(value, |position, word| {
+            let position_count = tokenizer.tokenize(value, |position, word| {
                 let key = TermKey::new(word.text.as_bytes(), word.prefix);
                 self.term_table.prefetch_slot(key);
                 let start = self.long_terms.len() as u32;
@@ -120,13 +125,18 @@ impl TextMemtableWriter {
                     position: first_position.saturating_add(position),
                     long_term,
                 });
+                if self.tokens.len() == MAX_BUFFERED_TOKEN_COUNT {
+                    self.insert_tokens(ordinal);
+                }
             });
             first_position = first_position
                 .saturating_add(position_count)
                 .saturating_add(POSITION_GAP);
         }
+        self.tokenizer = Some(tokenizer);
     }
 
+    /// Moves `tokens` into the memtable.
     fn insert_tokens(&mut self, ordinal: u32) {
         let arena = &self.memtable.arena;
         for tokens in self.tokens.chunks(STAGE_LENGTH) {
@@ -164,5 +174,8 @@ impl TextMemtableWriter {
                 slot.store_list(list);
             }
         }
+        self.token_count += self.tokens.len() as u64;
+        self.tokens.clear();
+        self.long_terms.clear();
     }
 }

@@ -27,7 +27,12 @@ fn compute_first_index(hash: u64, slot_count: usize) -> usize {
 
 /// Appends the dictionary of `records`: the hash and offset of each term, in term order.
 pub fn write_dictionary(records: &[(u64, u64)], output: &mut Vec<u8>) {
-    let mut slots = vec![[0; SLOT_BYTES]; compute_slot_count(records.len())];
+    let start_offset = output.len();
+    output.resize(
+        start_offset + compute_slot_count(records.len()) * SLOT_BYTES,
+        0,
+    );
+    let (slots, _) = output[start_offset..].as_chunks_mut::<SLOT_BYTES>();
     for &(hash, offset) in records {
         let mut index = compute_first_index(hash, slots.len());
         while slots[index] != [0; SLOT_BYTES] {
@@ -39,7 +44,6 @@ pub fn write_dictionary(records: &[(u64, u64)], output: &mut Vec<u8>) {
         }
         slots[index].copy_from_slice(&(hash << OFFSET_BITS | offset).to_le_bytes()[..SLOT_BYTES]);
     }
-    output.extend_from_slice(slots.as_flattened());
     output.extend(
         records
             .iter()

@@ -5,8 +5,8 @@
 use std::convert::Infallible;
 use std::io;
 
-use super::dictionary::write_dictionary;
-use super::footer::Footer;
+use super::dictionary::{compute_dictionary_size_bytes, write_dictionary};
+use super::footer::{FOOTER_BYTES, Footer};
 use super::renumbering::Renumbering;
 use crate::encoding::{hash_term, write_varint};
 use crate::memtable::{ListState, Occurrence, group_by_entry};
@@ -35,13 +35,15 @@ pub fn write_segment(inputs: &[(TextSource, &[u64])], out: &mut dyn io::Write) -
         out,
     );
     let mut streams = Vec::new();
+    let mut max_term_count = 0;
     for ((source, kept_bitmap), &entry_count) in inputs.iter().zip(&entry_counts) {
         let renumbering = writer.write_entries(source, entry_count, kept_bitmap)?;
-        streams.push((
-            renumbering,
-            list_sorted_terms(source, entry_count).peekable(),
-        ));
+        let (term_count, terms) = list_sorted_terms(source, entry_count);
+        max_term_count += term_count;
+        streams.push((renumbering, terms.peekable()));
     }
+    // Growing the list would copy it, and its unused part never becomes resident.
+    writer.records.reserve_exact(max_term_count);
     while let Some(term) = streams
         .iter_mut()
         .filter_map(|(_, terms)| Some(&terms.peek()?.0))
@@ -55,6 +57,7 @@ pub fn write_segment(inputs: &[(TextSource, &[u64])], out: &mut dyn io::Write) -
         }
         writer.finish_term(&term.to_bytes())?;
     }
+    drop(streams);
     writer.finish_segment()
 }
 
@@ -71,43 +74,33 @@ enum InputList<'a> {
     },
 }
 
+/// Returns the number of terms of `source`, and those terms.
 fn list_sorted_terms(
     source: &TextSource,
     entry_count: u32,
-) -> Box<dyn Iterator<Item = (Term, InputList<'_>)> + '_> {
+) -> (usize, Box<dyn Iterator<Item = (Term, InputList<'_>)> + '_>) {
     match source {
         TextSource::Memtable(memtable) => {
-            let mut terms = memtable.list_terms(&[]);
-            terms.sort_unstable_by(|left, right| left.0.cmp(&right.0));
-            let mut terms = terms.into_iter();
-            Box::new(std::iter::from_fn(move || {
-                // In term order, lists are scattered over the arena. Each chunk's address is in its successor.
-                for (skipped_count, distance) in [16, 10, 5].into_iter().enumerate() {
-                    if let Some(&(_, list)) = terms.as_slice().get(distance) {
-                        memtable.prefetch_chunk(list, skipped_count);
-                    }
-                }
-                terms.next().map(|(term, list)| {
-                    (
-                        term,
-                        InputList::Memtable {
-                            memtable,
-                            list,
-                            entry_count,
-                        },
-                    )
-                })
-            }))
+            let terms = memtable.list_sorted_terms().map(move |(term, list)| {
+                let list = InputList::Memtable {
+                    memtable,
+                    list,
+                    entry_count,
+                };
+                (term, list)
+            });
+            (terms.len(), Box::new(terms))
         }
-        TextSource::Segment(segment) => Box::new(segment.list_terms().map(|(term, postings)| {
-            (
-                Term::new(term),
-                InputList::Segment {
+        TextSource::Segment(segment) => {
+            let terms = segment.list_terms().map(|(term, postings)| {
+                let list = InputList::Segment {
                     postings,
                     impact_scale: segment.get_impact_scale(),
-                },
-            )
-        })),
+                };
+                (Term::new(term), list)
+            });
+            (segment.footer.term_count as usize, Box::new(terms))
+        }
     }
 }
 
@@ -238,6 +231,8 @@ impl<'a> SegmentWriter<'a> {
             term_count: self.records.len() as u64,
             terms_end: self.get_offset(),
         };
+        let dictionary_bytes = compute_dictionary_size_bytes(self.records.len());
+        self.buffer.reserve_exact(dictionary_bytes + FOOTER_BYTES);
         write_dictionary(&self.records, &mut self.buffer);
         footer.write_to(&mut self.buffer);
         self.out.write_all(&self.buffer)

@@ -51,6 +51,18 @@ impl<C: TileColumn<Element: Into<f32>>> PointSet<C> {
         }
     }
 
+    /// Returns the origin as the only point. Its matrix has no tile, so it leaves the products at zero.
+    fn new_at_origin(dimension: usize) -> Self {
+        Self {
+            matrix: Matrix::from_rows(&[], dimension),
+            scale: 1.0,
+            squared_norms: vec![Lanes::from_fn(
+                |lane| if lane == 0 { 0.0 } else { EXCLUDED },
+            )],
+            point_count: 1,
+        }
+    }
+
     /// Appends the squared distance from `query` to each point, padded with [`EXCLUDED`].
     pub fn append_distances(&self, query: &[f32], distances: &mut Vec<Lanes>) {
         let start = distances.len();
@@ -122,6 +134,7 @@ impl StoredGroup {
 
 struct Group {
     first_cell: u32,
+    /// Empty in [`Centroids::new_at_origin`].
     centroid: Vec<f32>,
     cells: PointSet<[i8; LANE_COUNT]>,
 }
@@ -143,9 +156,24 @@ pub struct Centroids {
     group_points: PointSet,
     groups: Vec<Group>,
     cell_count: usize,
+    dimension: usize,
 }
 
 impl Centroids {
+    /// Equals the centroids of [`StoredGroup::new_at_origin`], in a size that does not depend on `dimension`.
+    pub fn new_at_origin(dimension: usize) -> Self {
+        Self {
+            group_points: PointSet::new_at_origin(dimension),
+            groups: vec![Group {
+                first_cell: 0,
+                centroid: Vec::new(),
+                cells: PointSet::new_at_origin(dimension),
+            }],
+            cell_count: 1,
+            dimension,
+        }
+    }
+
     /// Requires at least one group, and at least one cell in each.
     pub fn new(stored_groups: &[StoredGroup]) -> Self {
         let dimension = stored_groups[0].centroid.len();
@@ -170,11 +198,12 @@ impl Centroids {
             group_points: PointSet::new(&group_rows, 1.0, dimension),
             groups,
             cell_count,
+            dimension,
         }
     }
 
     pub fn get_dimension(&self) -> usize {
-        self.groups[0].centroid.len()
+        self.dimension
     }
 
     pub fn get_cell_count(&self) -> usize {
@@ -215,6 +244,11 @@ impl Centroids {
         distances: &mut Vec<Lanes>,
     ) {
         let group = &self.groups[group_index];
+        if group.centroid.is_empty() {
+            return group
+                .cells
+                .append_distances(&point[..self.dimension], distances);
+        }
         relative_point.clear();
         relative_point.extend(
             point
@@ -233,6 +267,9 @@ impl Centroids {
 
     pub fn read_centroid(&self, cell: usize, centroid: &mut [f32]) {
         let group = &self.groups[self.find_group_index(cell)];
+        if group.centroid.is_empty() {
+            return centroid[..self.dimension].fill(0.0);
+        }
         let offsets = group.cells.matrix.get_row(cell - group.first_cell as usize);
         for ((component, center), offset) in centroid.iter_mut().zip(&group.centroid).zip(offsets) {
             *component = center + group.cells.scale * f32::from(offset);

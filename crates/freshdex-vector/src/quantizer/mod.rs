@@ -17,6 +17,7 @@ mod subspace;
 mod training;
 
 use std::fmt;
+use std::sync::OnceLock;
 
 use freshdex_core::schema::VectorSpace;
 use freshdex_core::{Error, Result, Version};
@@ -53,6 +54,7 @@ struct Parameters {
     mean: Vec<f32>,
     /// The rows of the subspace that holds the centroids. Empty if they are in code space.
     basis: Vec<f32>,
+    /// Empty if untrained. The stored form then has one group at the origin.
     groups: Vec<StoredGroup>,
     /// For the inner product, the mean squared norm of each cell's vectors; otherwise empty.
     cell_squared_norms: Vec<f32>,
@@ -82,7 +84,7 @@ impl Parameters {
             dimension,
             mean: Vec::new(),
             basis: Vec::new(),
-            groups: vec![StoredGroup::new_at_origin(get_code_dimension(dimension))],
+            groups: Vec::new(),
             cell_squared_norms: Vec::new(),
             outside_error_weight: 1.0,
             error_variances: [SIGN_ERROR_VARIANCE; 2],
@@ -120,7 +122,21 @@ impl Parameters {
             && [0, offset_count / centroid_dimension].contains(&self.cell_squared_norms.len())
     }
 
+    fn compute_id(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.to_bytes())
+    }
+
     fn to_bytes(&self) -> Vec<u8> {
+        if self.groups.is_empty() {
+            let groups = vec![StoredGroup::new_at_origin(get_code_dimension(
+                self.dimension,
+            ))];
+            let parameters = Self {
+                groups,
+                ..Self::new_untrained(self.space, self.dimension)
+            };
+            return parameters.to_bytes();
+        }
         let header = [MAGIC, FORMAT_VERSION.to_le_bytes()].concat();
         postcard::to_extend(self, header)
             .expect("serializing sequences of known length to memory cannot fail")
@@ -136,7 +152,8 @@ fn get_code_dimension(dimension: u32) -> usize {
 
 /// The centroids and the transforms of one vector field on one shard.
 pub struct Quantizer {
-    id: u64,
+    /// That of an untrained quantizer is computed at its first use.
+    id: OnceLock<u64>,
     parameters: Parameters,
     rotation: Rotation,
     subspace: Option<Subspace>,
@@ -182,7 +199,13 @@ impl Quantizer {
 
     fn from_parameters(parameters: Parameters) -> Self {
         let code_dimension = get_code_dimension(parameters.dimension);
-        let centroids = Centroids::new(&parameters.groups);
+        let (centroids, id) = match parameters.groups.is_empty() {
+            true => (Centroids::new_at_origin(code_dimension), OnceLock::new()),
+            false => (
+                Centroids::new(&parameters.groups),
+                parameters.compute_id().into(),
+            ),
+        };
         let group_squared_norms: Vec<f32> = (0..centroids.get_group_count())
             .filter_map(|group_index| {
                 parameters
@@ -201,7 +224,7 @@ impl Quantizer {
                 NoiseShaper::new(subspace, code_dimension, parameters.outside_error_weight)
             });
         Self {
-            id: xxhash_rust::xxh3::xxh3_64(&parameters.to_bytes()),
+            id,
             rotation: Rotation::new(code_dimension),
             subspace,
             shaper,
@@ -220,7 +243,7 @@ impl Quantizer {
 
     /// Returns the hash of the stored form. Quantizers with equal ids produce equal codes.
     pub fn get_id(&self) -> u64 {
-        self.id
+        *self.id.get_or_init(|| self.parameters.compute_id())
     }
 
     /// Returns the approximate heap size.
@@ -350,7 +373,7 @@ impl fmt::Debug for Quantizer {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter
             .debug_struct("Quantizer")
-            .field("id", &self.id)
+            .field("id", &self.get_id())
             .field("space", &self.parameters.space)
             .field("dimension", &self.parameters.dimension)
             .field("centroid_dimension", &self.centroids.get_dimension())

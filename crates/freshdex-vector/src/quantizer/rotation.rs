@@ -5,6 +5,7 @@
 //! butterflies across registers. The transform is part of the stored format.
 
 use std::f32::consts::FRAC_1_SQRT_2;
+use std::sync::OnceLock;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -27,23 +28,27 @@ pub fn generate_sign(seed: u64, index: usize) -> f32 {
 }
 
 pub struct Rotation {
-    signs: Vec<Lanes>,
+    signs: &'static [Lanes],
 }
 
 impl Rotation {
     /// `dimension` is a multiple of 16.
     pub fn new(dimension: usize) -> Self {
+        /// The signs of all dimensions are prefixes of one sequence. Element `i` has the length `2^i`.
+        static SIGN_PREFIXES: [OnceLock<Box<[Lanes]>>; 32] = [const { OnceLock::new() }; 32];
         let generate_lanes =
             |index| Lanes::from_fn(|lane| generate_sign(0, index * LANE_COUNT + lane));
+        let length = ROUND_COUNT * dimension / LANE_COUNT;
+        let prefix_length = length.next_power_of_two();
+        let prefix = SIGN_PREFIXES[prefix_length.ilog2() as usize]
+            .get_or_init(|| (0..prefix_length).map(generate_lanes).collect());
         Self {
-            signs: (0..ROUND_COUNT * dimension / LANE_COUNT)
-                .map(generate_lanes)
-                .collect(),
+            signs: &prefix[..length],
         }
     }
 
     pub fn rotate_vector(&self, vector: &mut [Lanes]) {
-        apply_rounds(&self.signs, vector);
+        apply_rounds(self.signs, vector);
     }
 }
 

@@ -295,7 +295,7 @@ impl Quantizer {
             return true;
         }
         let segments = sources.iter().filter_map(|source| match source {
-            VectorSource::Segment(segment) if segment.get_quantizer().id == self.id => {
+            VectorSource::Segment(segment) if segment.get_quantizer().get_id() == self.get_id() => {
                 Some(segment)
             }
             _ => None,
