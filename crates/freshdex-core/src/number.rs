@@ -95,6 +95,12 @@ pub(crate) fn round_half_up(float: f64) -> Option<i64> {
     })
 }
 
+/// Returns the indexed value of `number` in a `scaled_float`, or the nearest `i64` if it has none.
+pub fn scale_saturating(number: f64, scaling_factor: f64) -> i64 {
+    let product = number * scaling_factor;
+    round_half_up(product).unwrap_or(product as i64)
+}
+
 #[cfg(test)]
 mod tests {
     use xxhash_rust::xxh3::xxh3_64;

@@ -18,6 +18,8 @@ pub struct Budget<'a> {
     has_expired: Cell<bool>,
     /// See [`Self::fail_search`].
     failure: OnceCell<Error>,
+    /// See [`Self::suppress_failures`].
+    suppresses_failures: Cell<bool>,
     /// See [`Self::with_time_slice`].
     reservation_limit_nanos: u64,
 }
@@ -30,6 +32,7 @@ impl<'a> Budget<'a> {
             unchecked_nanos: Cell::new(0),
             has_expired: Cell::new(false),
             failure: OnceCell::new(),
+            suppresses_failures: Cell::new(false),
             reservation_limit_nanos: u64::MAX,
         }
     }
@@ -85,10 +88,17 @@ impl<'a> Budget<'a> {
     #[cold]
     pub(crate) fn fail_search(&self, create_error: impl FnOnce() -> Error) {
         // After the deadline, rows that do not match may be scored.
-        if !self.has_expired.replace(true) {
+        if !self.suppresses_failures.get() && !self.has_expired.replace(true) {
             _ = self.failure.set(create_error());
             self.unchecked_nanos.set(CHECK_INTERVAL_NANOS);
         }
+    }
+
+    /// Runs `score_candidates` with [`Self::fail_search`] disabled, because its rows need not be live or match.
+    pub(crate) fn suppress_failures(&self, score_candidates: impl FnOnce()) {
+        let was_suppressed = self.suppresses_failures.replace(true);
+        score_candidates();
+        self.suppresses_failures.set(was_suppressed);
     }
 
     /// Checks the deadline now, for an index search that meters its own work.

@@ -38,7 +38,7 @@ pub use context::PlanHint;
 pub use fetch::{fetch_documents, get_documents, selects_vectors};
 pub use hit_limit::choose_hit_limit;
 pub use match_list::{MatchList, list_matches};
-pub use neighbors::{bind_neighbors, list_neighbor_requests};
+pub use neighbors::{bind_neighbors, list_clause_requests, list_neighbor_requests, list_neighbors};
 pub use results::{
     MergedResult, RankedRow, ShardResult, list_incomplete_shards, merge_hits, merge_results,
 };

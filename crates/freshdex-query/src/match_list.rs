@@ -58,6 +58,7 @@ pub fn list_matches(
         snapshot,
         budget,
         plan_hint: PlanHint::Cheapest,
+        has_score_cursor: false,
     };
     let compiler = Compiler {
         context,

@@ -19,26 +19,37 @@ pub fn list_neighbor_requests(request: &SearchRequest) -> Vec<SearchRequest> {
         && request.post_filter.is_none()
         && request.collapse_field.is_none()
         && request.search_after.is_none();
-    let mut requests = Vec::new();
-    if !is_cut_by_merge {
-        append_requests(&request.query, &mut requests);
+    if is_cut_by_merge {
+        return Vec::new();
     }
+    list_clause_requests(&request.query)
+}
+
+/// Like [`list_neighbor_requests`], but also for a clause that the merge of the hits would cut.
+pub fn list_clause_requests(query: &Query) -> Vec<SearchRequest> {
+    let mut requests = Vec::new();
+    append_requests(query, &mut requests);
     requests
 }
 
-/// Replaces the clauses of [`list_neighbor_requests`] with the hits of `results`, which have the same order.
-pub fn bind_neighbors(query: &mut Query, results: &mut impl Iterator<Item = MergedResult>) {
+/// Returns the hits of one search of [`list_neighbor_requests`].
+pub fn list_neighbors(result: MergedResult) -> Vec<Neighbor> {
+    let neighbors = result.hits.iter().map(|hit| Neighbor {
+        shard_id: hit.shard_id,
+        row_id: hit.row_id,
+        score: hit.score.unwrap_or_default(),
+    });
+    neighbors.collect()
+}
+
+/// Replaces the clauses of [`list_neighbor_requests`] with `results`, which have the same order.
+pub fn bind_neighbors(query: &mut Query, results: &mut impl Iterator<Item = Vec<Neighbor>>) {
     if !is_innermost_knn(query) {
         for child in query.list_children_mut() {
             bind_neighbors(child, results);
         }
-    } else if let Some(result) = results.next() {
-        let neighbors = result.hits.iter().map(|hit| Neighbor {
-            shard_id: hit.shard_id,
-            row_id: hit.row_id,
-            score: hit.score.unwrap_or_default(),
-        });
-        *query = Query::Neighbors(neighbors.collect());
+    } else if let Some(neighbors) = results.next() {
+        *query = Query::Neighbors(neighbors);
     }
 }
 

@@ -12,7 +12,8 @@ use crate::function_score::ScoreFunctions;
 use crate::row_set::ScoredRows;
 use crate::vector_scan::visit_row_vectors;
 
-/// Scores are never negative, so 0 is the contribution of an optional clause that does not match.
+/// Scores are never negative, so 0 is the contribution of an optional clause that does not match. Boosts and sums
+/// saturate, because a cursor cannot hold an infinite score or NaN.
 #[derive(Clone)]
 pub(crate) enum Scorer<'a> {
     Constant(f32),
@@ -45,14 +46,6 @@ pub(crate) enum Scorer<'a> {
     },
 }
 
-/// The scores of a query's only text clause, for a list of rows.
-#[derive(Clone, Copy)]
-pub(crate) struct TextScores<'s> {
-    pub scores: &'s [f32],
-    /// Whether they are upper bounds for rows that need not match.
-    pub are_bounds: bool,
-}
-
 impl<'a> Scorer<'a> {
     pub fn from_combination(tie_breaker: f32, mut scorers: Vec<Self>) -> Self {
         scorers.retain(|scorer| !matches!(scorer, Self::Constant(0.0)));
@@ -74,7 +67,7 @@ impl<'a> Scorer<'a> {
 
     pub fn apply_boost(self, factor: f32) -> Self {
         match self {
-            Self::Constant(score) => Self::Constant(score * factor),
+            Self::Constant(score) => Self::Constant(boost_score(score, factor)),
             scorer if factor == 1.0 => scorer,
             scorer => Self::Boost {
                 factor,
@@ -129,14 +122,14 @@ impl<'a> Scorer<'a> {
     pub fn compute_scores_from_text(
         &self,
         row_ids: &[RowId],
-        text_scores: Option<TextScores<'_>>,
+        text_scores: Option<&[f32]>,
         scores: &mut [f32],
     ) {
         let slots = scores.iter_mut().zip(row_ids);
         match self {
             Self::Constant(score) => scores.fill(*score),
             Self::Text(_) if let Some(text_scores) = text_scores => {
-                scores.copy_from_slice(text_scores.scores)
+                scores.copy_from_slice(text_scores)
             }
             Self::Text(clause) => match clause.get_matches_for_probes(row_ids.len() as u64) {
                 Some(set) => {
@@ -156,20 +149,14 @@ impl<'a> Scorer<'a> {
             }
             Self::Optional { filter, scorer } => {
                 let (matching_rows, positions) = filter.locate_matches(row_ids);
-                let mut matching_text_scores = Vec::new();
-                let text_scores = text_scores.map(|text_scores| {
-                    matching_text_scores.extend(
-                        positions
-                            .iter()
-                            .map(|&position| text_scores.scores[position]),
-                    );
-                    TextScores {
-                        scores: &matching_text_scores,
-                        ..text_scores
-                    }
-                });
+                let text_scores: Option<Vec<_>> = text_scores
+                    .map(|scores| positions.iter().map(|&position| scores[position]).collect());
                 let mut matching_scores = vec![0.0; matching_rows.len()];
-                scorer.compute_scores_from_text(&matching_rows, text_scores, &mut matching_scores);
+                scorer.compute_scores_from_text(
+                    &matching_rows,
+                    text_scores.as_deref(),
+                    &mut matching_scores,
+                );
                 scores.fill(0.0);
                 positions
                     .into_iter()
@@ -178,12 +165,13 @@ impl<'a> Scorer<'a> {
             }
             Self::Functions { functions, scorer } => {
                 scorer.compute_scores_from_text(row_ids, text_scores, scores);
-                let are_bounds = text_scores.is_some_and(|text_scores| text_scores.are_bounds);
-                functions.apply_functions(row_ids, scores, are_bounds);
+                functions.apply_functions(row_ids, scores);
             }
             Self::Boost { factor, scorer } => {
                 scorer.compute_scores_from_text(row_ids, text_scores, scores);
-                scores.iter_mut().for_each(|score| *score *= factor);
+                scores
+                    .iter_mut()
+                    .for_each(|score| *score = boost_score(*score, *factor));
             }
             Self::Combination {
                 tie_breaker,
@@ -217,9 +205,10 @@ impl<'a> Scorer<'a> {
             Self::Functions { functions, scorer } => {
                 Some(functions.compute_bound(scorer.compute_bound(get_clause_bound)?))
             }
-            Self::Boost { factor, scorer } if *factor > 0.0 => {
-                Some(scorer.compute_bound(get_clause_bound)? * factor)
-            }
+            Self::Boost { factor, scorer } if *factor > 0.0 => Some(boost_score(
+                scorer.compute_bound(get_clause_bound)?,
+                *factor,
+            )),
             Self::Combination {
                 tie_breaker,
                 scorers,
@@ -246,6 +235,11 @@ impl<'a> Scorer<'a> {
             _ => filter.is_all() || matches!(self, Self::Constant(0.0)),
         }
     }
+}
+
+#[inline]
+fn boost_score(score: f32, factor: f32) -> f32 {
+    (score.min(f32::MAX) * factor.min(f32::MAX)).min(f32::MAX)
 }
 
 /// Returns the lowest score for which `is_too_low` is false. Floats that are not negative order like their bits.
@@ -280,6 +274,6 @@ impl ScoreCombination {
 
     #[inline]
     fn compute_score(self, tie_breaker: f32) -> f32 {
-        (self.best + f64::from(tie_breaker) * (self.sum - self.best)) as f32
+        ((self.best + f64::from(tie_breaker) * (self.sum - self.best)) as f32).min(f32::MAX)
     }
 }

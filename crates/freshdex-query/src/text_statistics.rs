@@ -4,26 +4,30 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshdex_core::query::Query;
 use freshdex_core::scoring::{TextStatistics, TokenStatistics};
+use freshdex_core::search::SearchRequest;
 use freshdex_core::{FieldId, Result};
 use freshdex_shard::Snapshot;
 
 use crate::Budget;
+use crate::order::has_score_cursor;
 
-/// Returns the statistics of the tokens that contribute to the scores of `query`.
+/// Returns the statistics of the tokens that contribute to the scores of `request`.
 pub fn collect_text_statistics(
     snapshot: &Snapshot,
-    query: &Query,
+    request: &SearchRequest,
     budget: &Budget<'_>,
 ) -> Result<TextStatistics> {
     let mut tokens_by_field = BTreeMap::new();
-    add_scored_tokens(query, true, &mut tokens_by_field);
+    add_scored_tokens(&request.query, true, &mut tokens_by_field);
     let mut statistics = TextStatistics::default();
     for (field_id, tokens) in tokens_by_field {
         // The search itself reports a field without an index.
         let Some(index) = snapshot.get_text_index(field_id) else {
             continue;
         };
-        let searcher = index.create_searcher(|| budget.check_deadline().is_err());
+        let searcher = index
+            .create_searcher(|| budget.check_deadline().is_err())
+            .with_stable_frequencies(has_score_cursor(request));
         let count_token = |token: &str| Ok((token.to_owned(), searcher.count_documents(token)?));
         let field = TokenStatistics {
             document_count: searcher.get_statistics().document_count,

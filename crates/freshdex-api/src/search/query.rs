@@ -11,7 +11,7 @@ use super::date_math::RequestClock;
 use crate::limits::{MAX_CLAUSE_COUNT, MAX_EXPANSION_COUNT, MAX_NAME_BYTES, check_limit};
 use crate::metrics::RequestClass;
 
-/// The largest `boost`. With the nesting limit it does not rule out an infinite score, which is written as `null`.
+/// The largest `boost`. A product of several can still saturate a score.
 const MAX_BOOST: f64 = 1e9;
 
 pub(super) struct QueryParser<'a> {

@@ -5,7 +5,7 @@
 
 use freshdex_core::date::Rounding;
 use freshdex_core::json::JsonValue;
-use freshdex_core::number::Decimal;
+use freshdex_core::number::{Decimal, scale_saturating};
 use freshdex_core::placeholder::find_placeholder_id;
 use freshdex_core::schema::{Field, FieldKind};
 use freshdex_core::search::{SortKey, SortTarget, SortValue, ValueMode};
@@ -215,6 +215,10 @@ fn parse_sort_value(
             _ => OperandParser::new(field, clock).parse_date(value, Rounding::Down)?,
         }),
         FieldKind::Boolean if let Some(integer) = integer => Scalar::Integer(integer),
+        FieldKind::ScaledFloat { scaling_factor } => Scalar::Integer(scale_saturating(
+            value.expect_float("search_after")?,
+            scaling_factor,
+        )),
         _ => match coerce_text(field, text.into())? {
             Some(FieldValue::Integer(integer)) => Scalar::Integer(integer),
             Some(FieldValue::Float(float)) => Scalar::Float(float),

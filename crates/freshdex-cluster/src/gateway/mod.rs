@@ -8,6 +8,7 @@ mod export;
 pub(crate) mod forwarding;
 mod inbox;
 pub(crate) mod monitoring;
+mod neighbor_cache;
 mod new_fields;
 mod pinned_index;
 mod scatter;

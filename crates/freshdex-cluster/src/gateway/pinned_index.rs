@@ -14,6 +14,7 @@ use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 
 use super::Gateway;
+use super::neighbor_cache::NeighborCache;
 use super::scatter::ReadPlan;
 use super::scroll::ShardScroll;
 use crate::catalog::{NodeDescriptor, NodeId};
@@ -30,6 +31,7 @@ pub(super) struct PinnedShards {
     holders: Vec<NodeDescriptor>,
     /// `None` for an export, whose pins outlive this value.
     pub renewal_task: Option<TaskHandle>,
+    neighbors: NeighborCache,
 }
 
 impl Gateway {
@@ -67,6 +69,7 @@ impl Gateway {
             plan,
             pin_id,
             renewal_task: Some(self.runtime.spawn(Executor::Transfer, renewal)),
+            neighbors: NeighborCache::default(),
         };
         let calls = pinned.plan.assignments.iter().map(|assignment| {
             let request = ExportRequest::Pin {
@@ -134,6 +137,17 @@ impl Gateway {
 }
 
 impl PinnedShards {
+    /// Returns `request` with the rows of its `knn` clauses, which are the same in every search of these snapshots.
+    pub async fn resolve_neighbors(&self, request: SearchRequest) -> Result<Arc<SearchRequest>> {
+        let request = Arc::new(request);
+        let cache = Some(&self.neighbors);
+        self.retry_read(|| {
+            self.gateway
+                .resolve_neighbors(&self.plan, request.clone(), cache, false)
+        })
+        .await
+    }
+
     /// A holder whose name another process has taken does not return.
     fn check_restarts(&self) -> Result<()> {
         let members = &self.gateway.endpoint.state.load().members;
@@ -174,7 +188,7 @@ impl PinnedShards {
 #[async_trait]
 impl PinnedIndex for PinnedShards {
     async fn search(&self, request: SearchRequest) -> Result<SearchResponse> {
-        let request = Arc::new(request);
+        let request = self.resolve_neighbors(request).await?;
         let gateway = &self.gateway;
         self.retry_read(|| gateway.search_shards(&self.plan, &request, gateway.runtime.get_time()))
             .await

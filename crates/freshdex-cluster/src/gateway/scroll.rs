@@ -74,14 +74,9 @@ impl ShardScroll {
             false => request.sort.clear(),
         }
         request.sort.push(TIE_SORT_KEY);
-        let request = Arc::new(request);
+        let request = shards.resolve_neighbors(request).await?;
         let PinnedShards { gateway, plan, .. } = &*shards;
-        let resolve_request = || async {
-            let request = gateway
-                .resolve_neighbors(plan, request.clone(), false)
-                .await?;
-            gateway.resolve_statistics(plan, &request).await
-        };
+        let resolve_request = || gateway.resolve_statistics(plan, &request);
         let request = shards.retry_read(resolve_request).await?;
         let calls =
             (0..plan.count_shards()).map(|shard_id| shards.list_matches(&request, shard_id, 0));

@@ -11,12 +11,14 @@ use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilte
 use freshdex_core::{Error, Result, ShardId};
 use freshdex_query::{
     Budget, MergedResult, QueryClass, RankedRow, ShardResult, bind_neighbors, choose_hit_limit,
-    classify_request, list_incomplete_shards, list_neighbor_requests, merge_results,
+    classify_request, list_clause_requests, list_incomplete_shards, list_neighbor_requests,
+    list_neighbors, merge_results,
 };
 use freshdex_runtime::{Pool, Time, contain_panic};
 use futures::future::{poll_immediate, try_join, try_join_all};
 
 use super::Gateway;
+use super::neighbor_cache::NeighborCache;
 use super::scatter::{Assignment, ReadPlan};
 use crate::metrics::Counter;
 use crate::replica::read::{assemble_response, group_by_shard, restore_order};
@@ -94,7 +96,7 @@ impl Gateway {
         let shard_count = plan.count_shards();
         let is_slow = self.runtime.get_elapsed(start_time) >= SLOW_QUERY_THRESHOLD;
         let request = &self
-            .resolve_neighbors(plan, request.clone(), is_slow)
+            .resolve_neighbors(plan, request.clone(), None, is_slow)
             .await?;
         let request = &self.resolve_statistics(plan, request).await?;
         if let [assignment] = &plan.assignments[..] {
@@ -187,30 +189,40 @@ impl Gateway {
         assignment.node_id == self.endpoint.member.id
     }
 
-    /// Returns `request` with the rows of each `knn` clause that needs a phase of its own.
+    /// Returns `request` with the rows of each `knn` clause that needs a phase of its own. With the `cache` of a pinned
+    /// snapshot, every clause does.
     pub(super) async fn resolve_neighbors(
         &self,
         plan: &ReadPlan,
         mut request: Arc<SearchRequest>,
+        cache: Option<&NeighborCache>,
         is_slow: bool,
     ) -> Result<Arc<SearchRequest>> {
-        // A scroll repeats its query, and approximate results can differ between searches of one snapshot.
-        if plan.count_shards() == 1 && plan.pin_id.is_none() {
+        if plan.count_shards() == 1 && cache.is_none() {
             return Ok(request);
         }
         loop {
-            let clause_requests: Vec<_> = list_neighbor_requests(&request)
-                .into_iter()
-                .map(Arc::new)
-                .collect();
+            let clause_requests = match cache {
+                Some(_) => list_clause_requests(&request.query),
+                None => list_neighbor_requests(&request),
+            };
+            let clause_requests: Vec<_> = clause_requests.into_iter().map(Arc::new).collect();
             if clause_requests.is_empty() {
                 return Ok(request);
             }
             let mut results = Vec::new();
             for chunk in clause_requests.chunks(MAX_CONCURRENT_CLAUSES) {
-                let searches = chunk
-                    .iter()
-                    .map(|request| self.rank_without_sources(plan, request, is_slow));
+                let searches = chunk.iter().map(|request| async move {
+                    let search = async {
+                        self.rank_without_sources(plan, request, is_slow)
+                            .await
+                            .map(list_neighbors)
+                    };
+                    match cache {
+                        Some(cache) => cache.get_neighbors(&request.query, search).await,
+                        None => search.await,
+                    }
+                });
                 results.extend(try_join_all(searches).await?);
             }
             bind_neighbors(

@@ -330,7 +330,7 @@ impl PinnedRead {
             ShardRead::Statistics { request, .. } => {
                 let mut sum = TextStatistics::default();
                 for snapshot in snapshots {
-                    sum.add_statistics(collect_text_statistics(snapshot, &request.query, budget)?);
+                    sum.add_statistics(collect_text_statistics(snapshot, request, budget)?);
                 }
                 Ok(ReadReply::Statistics(sum))
             }

@@ -365,7 +365,10 @@ impl<'a> Compiler<'a> {
         self.context.budget.charge_work(10_000)?;
         let budget = self.context.budget;
         let searcher = index.create_searcher(|| budget.check_deadline().is_err());
-        Ok((index, searcher))
+        Ok((
+            index,
+            searcher.with_stable_frequencies(self.context.has_score_cursor),
+        ))
     }
 
     fn compile_text(

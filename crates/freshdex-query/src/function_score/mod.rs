@@ -99,9 +99,9 @@ impl<'a> ScoreFunctions<'a> {
         self.functions.iter().map(estimate_function).sum()
     }
 
-    /// Replaces the inner score of each row with its final one. An invalid function value fails the search, unless the
-    /// scores are bounds, whose rows need not match.
-    pub fn apply_functions(&self, row_ids: &[RowId], scores: &mut [f32], are_bounds: bool) {
+    /// Replaces the inner score of each row with its final one. An invalid function value fails the search; while failures
+    /// are suppressed, it counts as the highest value.
+    pub fn apply_functions(&self, row_ids: &[RowId], scores: &mut [f32]) {
         let mut accumulators = vec![Accumulator::default(); row_ids.len()];
         let mut values = Vec::new();
         for function in &self.functions {
@@ -117,7 +117,8 @@ impl<'a> ScoreFunctions<'a> {
                 if value.is_nan() || value < 0.0 {
                     let is_used =
                         self.score_mode != ScoreMode::First || accumulator.value.is_none();
-                    if is_used && !are_bounds {
+                    // An index scan may apply a filter before it checks that the row exists.
+                    if is_used && self.context.snapshot.get_key(row_ids[position]).is_some() {
                         self.context.budget.fail_search(|| {
                             self.create_value_error(function, row_ids[position], value)
                         });

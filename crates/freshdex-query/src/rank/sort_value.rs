@@ -1,5 +1,6 @@
 //! The value by which a row sorts under an attribute, and the values of `search_after`.
 
+use freshdex_core::number::scale_saturating;
 use freshdex_core::schema::FieldKind;
 use freshdex_core::search::{SortKey, SortValue, ValueMode};
 use freshdex_core::value::Scalar;
@@ -71,6 +72,11 @@ fn reduce_values<'a>(
         FieldKind::Float => encode_float((compute_float() as f32).clamp(f32::MIN, f32::MAX).into()),
         FieldKind::Double => encode_float(compute_float().clamp(f64::MIN, f64::MAX)),
         FieldKind::Integer | FieldKind::Boolean => compute_integer(i32::MAX.into()),
+        // A hit shows the sum as a double, so it sorts by the value that `search_after` reads from that.
+        FieldKind::ScaledFloat { scaling_factor } if terms.len() > 1 => scale_saturating(
+            attribute.convert_to_number(compute_integer(i64::MAX)),
+            scaling_factor,
+        ),
         _ => compute_integer(i64::MAX),
     }))
 }

@@ -12,7 +12,7 @@ use super::Ranker;
 use crate::context::SearchContext;
 use crate::filter::Filter;
 use crate::filter::text::TextClause;
-use crate::scorer::{Scorer, TextScores, find_lowest_score};
+use crate::scorer::{Scorer, find_lowest_score};
 
 /// The threshold rises between chunks of candidates. Chunks double from this length, as the rises become rare.
 const FIRST_CHUNK_LENGTH: usize = 16;
@@ -121,14 +121,11 @@ impl TextScan<'_, '_> {
                 .map(|entry| entry.row_id),
         );
         scores.resize(row_ids.len(), 0.0);
-        self.scorer.compute_scores_from_text(
-            row_ids,
-            Some(TextScores {
-                scores: &candidates.bounds[range.clone()],
-                are_bounds: true,
-            }),
-            scores,
-        );
+        let bounds = Some(&candidates.bounds[range.clone()]);
+        self.context.budget.suppress_failures(|| {
+            self.scorer
+                .compute_scores_from_text(row_ids, bounds, scores)
+        });
         indexes.extend(
             range
                 .zip(&*scores)
@@ -185,14 +182,8 @@ impl TextScan<'_, '_> {
             true
         });
         scores.resize(row_ids.len(), 0.0);
-        self.scorer.compute_scores_from_text(
-            row_ids,
-            Some(TextScores {
-                scores: text_scores,
-                are_bounds: false,
-            }),
-            scores,
-        );
+        self.scorer
+            .compute_scores_from_text(row_ids, Some(text_scores), scores);
         for (entry, &score) in indexes
             .iter()
             .map(|&index| candidates.entries[index])

@@ -7,7 +7,7 @@ use freshdex_core::search::{SearchRequest, SortKey, SortTarget, SourceFilter};
 use freshdex_core::{EntryId, ShardId};
 use freshdex_query::{
     Budget, MergedResult, PlanHint, RankedRow, ShardResult, bind_neighbors, fetch_documents,
-    get_documents, list_incomplete_shards, list_neighbor_requests, merge_results,
+    get_documents, list_incomplete_shards, list_neighbor_requests, list_neighbors, merge_results,
     search_shard_with_limit,
 };
 use freshdex_shard::Snapshot;
@@ -51,7 +51,7 @@ pub fn run_search(
         let mut request = request.clone();
         let mut results = clause_requests
             .iter()
-            .map(|request| run_search(shards, request, plan_hint));
+            .map(|request| list_neighbors(run_search(shards, request, plan_hint)));
         bind_neighbors(&mut request.query, &mut results);
         return run_search(shards, &request, plan_hint);
     }
@@ -248,6 +248,14 @@ fn check_text_indexes(ShardView { snapshot, table }: &ShardView) {
     }
 }
 
+fn has_score_cursor(request: &SearchRequest) -> bool {
+    request.sort.len() > 1
+        && request
+            .sort
+            .iter()
+            .any(|key| key.target == SortTarget::Score)
+}
+
 /// Returns all matches with their keys, in the expected order apart from ties between shards.
 fn rank_model_rows<'a>(
     shards: &'a [ShardView],
@@ -264,14 +272,18 @@ fn rank_model_rows<'a>(
     let mut matches = Vec::new();
     for (shard_id, ShardView { snapshot, table }) in (0..).zip(shards) {
         for (key, row) in &table.rows {
-            let Some(score) = evaluate_query(snapshot, &request.query, key, row) else {
+            let Some(score) = evaluate_query(
+                snapshot,
+                &request.query,
+                key,
+                row,
+                has_score_cursor(request),
+            ) else {
                 continue;
             };
-            if request
-                .post_filter
-                .as_ref()
-                .is_some_and(|filter| evaluate_query(snapshot, filter, key, row).is_none())
-            {
+            if request.post_filter.as_ref().is_some_and(|filter| {
+                evaluate_query(snapshot, filter, key, row, has_score_cursor(request)).is_none()
+            }) {
                 continue;
             }
             let sort_values = sort_keys
@@ -385,7 +397,14 @@ pub fn check_search(shards: &[ShardView], request: &SearchRequest) -> MergedResu
         .filter(|_| !request.aggregations.is_empty())
         .collect();
     let is_match = |(snapshot, key, row): &ShardRow| {
-        evaluate_query(snapshot, &request.query, key, row).is_some()
+        evaluate_query(
+            snapshot,
+            &request.query,
+            key,
+            row,
+            has_score_cursor(request),
+        )
+        .is_some()
     };
     let rows: Vec<_> = all_rows.iter().copied().filter(is_match).collect();
     let expected_aggregations: Vec<_> = request

@@ -67,6 +67,7 @@ pub fn count_segment_postings(
     let test_size = (MIN_TEST_SIZE / live_fraction.powi(3)) as u64;
     let has_tests = needs_live_counts
         && has_dead_entries
+        && !searcher.has_exact_frequencies
         && searcher.stored_document_count >= MIN_TESTED_DOCUMENT_COUNT;
     let is_tested =
         |term: &SegmentLists| has_tests && test_size < MIN_SAMPLE_SIZE.min(term.posting_count / 2);
@@ -239,7 +240,7 @@ impl<'s> SegmentLists<'s> {
     fn estimate_live_count(&self) -> u64 {
         let mut sample_size = MIN_SAMPLE_SIZE;
         let mut is_sampling_cheaper = sample_size < self.posting_count;
-        while is_sampling_cheaper {
+        while is_sampling_cheaper && !self.searcher.has_exact_frequencies {
             let live_count = self.sample_live_count(sample_size);
             if live_count >= MIN_LIVE_COUNT {
                 return self.posting_count * live_count / sample_size;

@@ -43,6 +43,7 @@ pub struct TextSearcher<'a> {
     /// The number of entries with at least one token, dead ones included.
     pub(super) stored_document_count: u64,
     pub(super) is_repeatable: bool,
+    pub(super) has_exact_frequencies: bool,
     given_statistics: Option<&'a TokenStatistics>,
 }
 
@@ -88,6 +89,7 @@ impl<'a> TextSearcher<'a> {
             statistics,
             stored_document_count: stored_totals.document_count,
             is_repeatable: false,
+            has_exact_frequencies: false,
             given_statistics: None,
         }
     }
@@ -110,6 +112,15 @@ impl<'a> TextSearcher<'a> {
     pub fn with_repeatable_scores(self, is_repeatable: bool) -> Self {
         Self {
             is_repeatable,
+            ..self
+        }
+    }
+
+    /// If `is_stable`, document frequencies are counted instead of sampled, so that no flush or merge changes them. A
+    /// repeatable searcher keeps its samples, because its sources never change.
+    pub fn with_stable_frequencies(self, is_stable: bool) -> Self {
+        Self {
+            has_exact_frequencies: is_stable && !self.is_repeatable,
             ..self
         }
     }

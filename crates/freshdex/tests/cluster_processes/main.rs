@@ -11,6 +11,7 @@ mod faults;
 mod fixture;
 mod membership;
 mod overload;
+mod ranking;
 mod released_format;
 mod scores;
 mod search;

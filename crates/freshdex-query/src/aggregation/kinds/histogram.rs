@@ -19,8 +19,6 @@ use crate::simd::run_vectorized;
 const MAX_EXACT_INTEGER: i64 = 1 << (f64::MANTISSA_DIGITS - 1);
 /// The bits of a larger `f64`, less this, continue the numbering of the integers.
 const LARGE_INDEX_BIAS: i64 = (MAX_EXACT_INTEGER as f64).to_bits() as i64 - MAX_EXACT_INTEGER;
-/// A scaled key this close to an integer differs from it only by rounding errors.
-const SCALED_KEY_TOLERANCE: f64 = 1e-6;
 
 impl Aggregator for Histogram {
     fn prepare_collector<'a>(&'a self, input: ShardInput<'a>) -> Result<Collector<'a>> {
@@ -93,9 +91,10 @@ impl Bucketing for Buckets {
                 }
                 FieldKind::ScaledFloat { scaling_factor } => {
                     for (index, &cell) in pairs {
-                        let scaled = cell as f64;
+                        // The highest scaled key that a query rounds to the cell.
+                        let scaled = (cell as f64 + 0.5).next_down().max(cell as f64);
                         *index = self.find_index(scaled / scaling_factor, scaled, |key| {
-                            key * scaling_factor - SCALED_KEY_TOLERANCE
+                            key * scaling_factor
                         });
                     }
                 }
