@@ -164,6 +164,7 @@ impl Environment for Process {
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         let (environment, error) = (self.environment.clone(), self.clock_error.clone());
         let mut timer = environment.sleep(duration);
+        let mut deadline = environment.get_time().saturating_add(duration);
         let mut known_lost = error.lock().lost;
         // A timer stops with its clock.
         Box::pin(async move {
@@ -173,7 +174,8 @@ impl Environment for Process {
                 if lost == known_lost {
                     return;
                 }
-                timer = environment.sleep(lost - std::mem::replace(&mut known_lost, lost));
+                deadline += lost - std::mem::replace(&mut known_lost, lost);
+                timer = environment.sleep(deadline.saturating_sub(environment.get_time()));
             }
         })
     }
