@@ -12,6 +12,7 @@ use strum::IntoStaticStr;
 use super::health::{HealthSummary, Observation};
 use super::index_publications::IndexPublications;
 use super::schedule::{ClockSample, Validity};
+use super::state_updates::StateUpdate;
 use super::view::{Routing, RoutingRevision};
 use crate::catalog::{ClusterState, NodeDescriptor, ShardKey};
 use crate::commit::BatchResults;
@@ -42,6 +43,9 @@ pub(crate) enum CoordinationMessage {
     /// From a node without a coordinator, which counts the answers.
     ElectionPing,
     ElectionPong,
+    /// Replaces `State` from cluster version 3 on.
+    #[strum(serialize = "State")]
+    StateUpdate(Arc<StateUpdate>),
 }
 
 impl Notification for CoordinationMessage {

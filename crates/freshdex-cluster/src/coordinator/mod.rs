@@ -27,6 +27,7 @@ mod resignation;
 mod results;
 mod schedule;
 mod split;
+mod state_updates;
 mod status;
 mod store_task;
 mod subscriber;
@@ -60,6 +61,7 @@ use self::publisher::Publisher;
 use self::renewal::LeaseRenewal;
 use self::results::ResultRelay;
 use self::split::SplitTimers;
+use self::state_updates::StateSender;
 use self::view::Routing;
 use crate::catalog::{ClusterState, NodeDescriptor, NodeId, Placement, ShardKey};
 use crate::flow::pacer::Pacer;
@@ -101,6 +103,7 @@ pub(crate) struct Coordinator {
     updated_revisions: [u64; 2],
     /// The indexes with a replica that does not serve, or with admission pressure.
     unsteady_index_ids: BTreeSet<IndexId>,
+    state_sender: StateSender,
     confirmation: Confirmation,
     publisher: Publisher,
     result_relay: ResultRelay,
@@ -149,6 +152,7 @@ impl Coordinator {
             membership.record_unanswered_pings(&[&supporters[..], &[context.node_id]].concat());
         }
         Self {
+            state_sender: StateSender::new(durable.state.clone()),
             collector: Collector::new(context.now, &durable),
             renewal: LeaseRenewal::new(
                 host.clone(),
@@ -201,7 +205,8 @@ impl Coordinator {
     fn invite_node(&mut self, context: &mut Context, node_id: NodeId) {
         let state = &self.renewal.get_durable().state;
         if !state.members.contains_key(&node_id) {
-            context.send_directly(node_id, CoordinationMessage::State(state.clone()));
+            self.state_sender
+                .resend_state(context, node_id, state.revision - 1);
             self.publisher.request_publication(node_id);
         }
     }
@@ -213,9 +218,7 @@ impl Coordinator {
                 .endpoint
                 .network
                 .set_members(&state.members.values().collect::<Vec<_>>());
-            for &node_id in state.members.keys() {
-                context.send_directly(node_id, CoordinationMessage::State(state.clone()));
-            }
+            self.state_sender.announce_state(context, state);
         }
         self.has_new_reports = true;
     }
@@ -238,7 +241,8 @@ impl Coordinator {
             .accept_report(context.now, &mut self.state, &report);
         let durable_state = &self.renewal.get_durable().state;
         if report.state_revision < durable_state.revision && !report.has_only_progress {
-            context.send_directly(from, CoordinationMessage::State(durable_state.clone()));
+            self.state_sender
+                .resend_state(context, from, report.state_revision);
         }
         // A node joins only after it has heard the coordinator, which proves that both directions work.
         if !is_accepted && !report.has_only_progress {

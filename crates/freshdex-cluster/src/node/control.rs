@@ -259,6 +259,11 @@ impl ControlLoop {
             }
             CoordinationMessage::ElectionPong => self.candidate.receive_pong(context, from),
             CoordinationMessage::State(state) => self.adopt_state(state),
+            CoordinationMessage::StateUpdate(update) => {
+                if let Some(state) = update.complete_state(&context.state) {
+                    self.adopt_state(Arc::new(state));
+                }
+            }
         }
     }
 

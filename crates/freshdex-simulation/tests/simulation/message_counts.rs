@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use freshdex_core::IndexDefinition;
+use freshdex_core::mapping::parse_index_definition;
 use freshdex_simulation::cluster::NodeHandle;
 use freshdex_simulation::network::{LinkFault, MessageCounts};
 use futures::future::join_all;
@@ -156,6 +157,47 @@ fn idle_indexes_add_few_bytes_to_the_coordination_of_an_active_one() {
         ensure!(
             counts.total_bytes <= counts_alone.total_bytes + INDEX_COUNT * 3000,
             "{counts:?} against {counts_alone:?}"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+fn index_creation_sends_no_definition_of_another_index() {
+    let topology = Topology {
+        node_count: 3,
+        shard_count: 1,
+        standby_count: 1,
+    };
+    run_directed(2, topology, async |fixture| {
+        let fields: serde_json::Map<_, _> = (0..900)
+            .map(|number| {
+                (
+                    format!("field_{number:0100}"),
+                    serde_json::json!({"type": "keyword"}),
+                )
+            })
+            .collect();
+        let body = serde_json::json!({"settings": {"number_of_shards": 1}, "mappings": {"properties": fields}});
+        let mut byte_counts = Vec::new();
+        for number in 0..8 {
+            let definition =
+                parse_index_definition(&format!("wide-{number}"), body.to_string().as_bytes())?;
+            let creation = fixture
+                .owner
+                .call_node(|node| async move { node.create_index(definition).await });
+            let (result, counts) = fixture
+                .workload
+                .cluster
+                .network
+                .count_messages(creation)
+                .await;
+            result.context("the gateway has stopped")??;
+            byte_counts.push(counts.total_bytes);
+        }
+        ensure!(
+            byte_counts[7] < 2 * byte_counts[0],
+            "bytes per creation: {byte_counts:?}"
         );
         Ok(())
     });

@@ -1,0 +1,165 @@
+//! Sends durable states to the nodes, without the definitions and templates that they already have.
+//!
+//! A catalog can have many megabytes, and a state shares its connection with heartbeats and publications.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshdex_core::cluster_version::ClusterVersion;
+use freshdex_core::service::IndexId;
+use freshdex_runtime::Time;
+use serde::{Deserialize, Serialize};
+
+use super::CoordinationMessage;
+use crate::catalog::{ClusterState, IndexState, NodeId, Placement, Split};
+use crate::rpc::Context;
+
+/// A state is sent again only once a link of this rate has had the time to deliver the last copy.
+const MIN_BYTES_PER_SECOND: f64 = 1_000_000.0;
+
+/// A state whose `unchanged` indexes, and possibly its templates, are completed from the receiver's state.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StateUpdate {
+    state: ClusterState,
+    unchanged: BTreeMap<IndexId, (Vec<Placement>, Option<Split>)>,
+    has_templates: bool,
+    /// Every catalog from this version up to that of `state` has the omitted parts.
+    min_catalog_version: u64,
+}
+
+impl StateUpdate {
+    /// Returns `None` if `known` lacks an omitted part, or is not older than the update.
+    pub(crate) fn complete_state(&self, known: &ClusterState) -> Option<ClusterState> {
+        if known.catalog_version < self.min_catalog_version || known.revision >= self.state.revision
+        {
+            return None;
+        }
+        let mut state = self.state.clone();
+        if !self.has_templates {
+            state.templates = known.templates.clone();
+        }
+        for (index_id, (shards, split)) in &self.unchanged {
+            let index = IndexState {
+                shards: shards.clone(),
+                split: *split,
+                ..known.indexes.get(index_id)?.clone()
+            };
+            state.indexes.insert(*index_id, index);
+        }
+        Some(state)
+    }
+}
+
+/// The first state that had the current value of a part of the catalog.
+#[derive(Clone, Copy)]
+struct Change {
+    revision: u64,
+    catalog_version: u64,
+}
+
+pub(super) struct StateSender {
+    state: Arc<ClusterState>,
+    /// By index, and with `None` for the templates.
+    changes: BTreeMap<Option<IndexId>, Change>,
+    resend_times: BTreeMap<NodeId, Time>,
+}
+
+impl StateSender {
+    /// `state` is that of a claim, which has the catalog of the revision before it.
+    pub(super) fn new(state: Arc<ClusterState>) -> Self {
+        let change = Change {
+            revision: state.revision - 1,
+            catalog_version: state.catalog_version,
+        };
+        let parts = state.indexes.keys().copied().map(Some).chain([None]);
+        Self {
+            changes: parts.map(|part| (part, change)).collect(),
+            state,
+            resend_times: BTreeMap::new(),
+        }
+    }
+
+    /// Sends the next durable state to its members.
+    pub(super) fn announce_state(&mut self, context: &mut Context, state: &Arc<ClusterState>) {
+        let previous = std::mem::replace(&mut self.state, state.clone());
+        let change = Change {
+            revision: state.revision,
+            catalog_version: state.catalog_version,
+        };
+        self.changes
+            .retain(|part, _| part.is_none_or(|index_id| state.indexes.contains_key(&index_id)));
+        for (index_id, current) in &state.indexes {
+            let is_same =
+                |old: &IndexState| Arc::ptr_eq(&old.index.definition, &current.index.definition);
+            if !previous.indexes.get(index_id).is_some_and(is_same) {
+                self.changes.insert(Some(*index_id), change);
+            }
+        }
+        if !Arc::ptr_eq(&previous.templates, &state.templates) {
+            self.changes.insert(None, change);
+        }
+        self.resend_times.retain(|_, time| context.now < *time);
+        self.send_state(context, state.members.keys().copied(), previous.revision);
+    }
+
+    /// Sends the last announced state to a node that has `known_revision`, unless a copy may still be in transit.
+    pub(super) fn resend_state(
+        &mut self,
+        context: &mut Context,
+        node_id: NodeId,
+        known_revision: u64,
+    ) {
+        if self
+            .resend_times
+            .get(&node_id)
+            .is_none_or(|time| context.now >= *time)
+        {
+            self.send_state(context, [node_id], known_revision);
+        }
+    }
+
+    fn send_state(
+        &mut self,
+        context: &mut Context,
+        receivers: impl IntoIterator<Item = NodeId>,
+        known_revision: u64,
+    ) {
+        let update = (self.state.get_cluster_version() >= ClusterVersion::V3)
+            .then(|| Arc::new(self.create_update(known_revision)));
+        let create_message = |is_local: bool| match &update {
+            Some(update) if !is_local => CoordinationMessage::StateUpdate(update.clone()),
+            _ => CoordinationMessage::State(self.state.clone()),
+        };
+        let size_bytes = postcard::experimental::serialized_size(&create_message(false))
+            .expect("a message can be encoded");
+        let transit_duration = Duration::from_secs_f64(size_bytes as f64 / MIN_BYTES_PER_SECOND);
+        for node_id in receivers {
+            let resend_time = self.resend_times.entry(node_id).or_default();
+            *resend_time = (context.now + transit_duration).max(*resend_time);
+            context.send_directly(node_id, create_message(node_id == context.node_id));
+        }
+    }
+
+    fn create_update(&self, known_revision: u64) -> StateUpdate {
+        let is_known = |part| self.changes[&part].revision <= known_revision;
+        let mut state = ClusterState::clone(&self.state);
+        let unchanged = (state.indexes)
+            .extract_if(.., |index_id, _| is_known(Some(*index_id)))
+            .map(|(index_id, index)| (index_id, (index.shards, index.split)))
+            .collect();
+        if is_known(None) {
+            state.templates = Arc::default();
+        }
+        let known_changes = self.changes.iter().filter(|(part, _)| is_known(**part));
+        StateUpdate {
+            state,
+            unchanged,
+            has_templates: !is_known(None),
+            min_catalog_version: known_changes
+                .map(|(_, change)| change.catalog_version)
+                .max()
+                .unwrap_or(0),
+        }
+    }
+}
