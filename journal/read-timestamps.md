@@ -1,5 +1,7 @@
 # Scheduled publications
 
+This design was replaced: it caused [stale reads with a stopped clock](bugs/loss-12-stopped-clock.md).
+
 ## Problem
 
 Every query waited for a round trip to the coordinator before its round trip to the shards. Between separate machines each takes 2 ms when idle, and 6-16 ms at the peak.
