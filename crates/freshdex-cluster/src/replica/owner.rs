@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use freshdex_core::Timestamp;
 use freshdex_runtime::{Executor, TaskHandle, Time};
+use freshdex_shard::ShardStatistics;
 use freshdex_wal::{LogPosition, UploadOutcome};
 
 use super::engine::{ApplyProgress, Engine};
@@ -143,7 +144,7 @@ impl Owner {
         if engine.statistics.active_memtable_since.is_some() {
             self.schedule_freeze(context);
         }
-        let is_due = engine.statistics.active_memtable_bytes >= context.config.freeze_bytes
+        let is_due = is_memtable_full(&engine.statistics, context.config.freeze_bytes)
             || engine.statistics.needs_freeze
             || self
                 .freeze_deadline
@@ -239,4 +240,14 @@ impl Owner {
             }
         }
     }
+}
+
+/// While several memtables wait for a flush, another freeze releases no memory soon, and adds the fixed size of a new
+/// memtable. The active one then grows further, so that those fixed sizes alone do not close the write window.
+fn is_memtable_full(statistics: &ShardStatistics, freeze_bytes: u64) -> bool {
+    const BACKLOG_MEMTABLE_COUNT: u64 = 3;
+    let active_bytes = statistics.active_memtable_bytes;
+    let frozen_bytes = statistics.tiers.memtable_bytes.saturating_sub(active_bytes);
+    let has_backlog = frozen_bytes >= freeze_bytes * BACKLOG_MEMTABLE_COUNT;
+    active_bytes >= freeze_bytes * if has_backlog { 2 } else { 1 }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use freshdex_cluster::NodeConfig;
-use freshdex_simulation::cluster::{NodeHandle, create_node_config};
+use freshdex_simulation::cluster::{NodeHandle, create_config_without_packs, create_node_config};
 use freshdex_simulation::network::LinkFault;
 use freshdex_simulation::store::{ObjectKind, StoreFault};
 use tokio::time::{Instant, sleep};
@@ -308,6 +308,7 @@ fn straggler_that_cannot_download_files_releases_its_memtables() {
 #[test]
 fn standby_that_applies_in_time_but_cannot_download_stops_refusing_writes() {
     check_standby_without_downloads(create_node_config());
+    check_standby_without_downloads(create_config_without_packs());
 }
 
 fn check_standby_without_downloads(config: NodeConfig) {
