@@ -205,18 +205,22 @@ impl Cache for DiskCache {
 
     fn open_words(&self, name: &str) -> io::Result<Arc<dyn PersistentWords>> {
         const ZEROS: [u8; 32] = [0; size_of::<[AtomicU64; 4]>()];
-        // Somebody may have emptied the cache directory.
-        fs::create_dir_all(&self.root)?;
-        let mut file = File::options()
-            .read(true)
-            .write(true)
-            .create(true)
-            .truncate(false)
-            .open(self.root.join(name))?;
-        if file.metadata()?.len() < ZEROS.len() as u64 {
-            // A store into a sparse file would raise SIGBUS on a full disk.
-            file.write_all(&ZEROS)?;
-        }
+        let create_file = || {
+            // Somebody may have emptied the cache directory.
+            fs::create_dir_all(&self.root)?;
+            let mut file = File::options()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .open(self.root.join(name))?;
+            if file.metadata()?.len() < ZEROS.len() as u64 {
+                // A store into a sparse file would raise SIGBUS on a full disk.
+                file.write_all(&ZEROS)?;
+            }
+            Ok(file)
+        };
+        let file = self.errors.record_result(create_file())?;
         Ok(Arc::new(MappedWords(memmap2::MmapRaw::map_raw(&file)?)))
     }
 
@@ -566,6 +570,14 @@ mod tests {
         if is_flushed {
             writer.flush().unwrap();
         }
+    }
+
+    #[test]
+    fn entry_that_cannot_be_created_counts_as_a_write_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let cache = DiskCache::open(directory.path(), 1, None).unwrap();
+        assert!(cache.open_words("absent/marker").is_err());
+        assert_eq!(cache.count_write_errors(), 1);
     }
 
     #[test]
