@@ -249,6 +249,12 @@ impl HealthInput<'_> {
             let max_latency = put_history.find_max_latency(node_id).unwrap_or_default();
             *bound = bound.max(max_latency.as_secs_f32());
         }
+        // If most nodes have had slow PUTs lately, the median of the others can still be the one lucky node of three.
+        let mut slow_writers = list_slow_nodes(&put_latencies, &put_bounds, PUT_MARGIN_SECONDS);
+        slow_writers.retain(|node_id| {
+            let is_similar = |bound: &&f32| **bound * OUTLIER_FACTOR >= put_latencies[node_id];
+            put_bounds.values().filter(is_similar).count() * 2 <= self.members.len()
+        });
         let cache_failures = self.list_minority(2, |node_id| {
             self.observations
                 .get(node_id)
@@ -278,10 +284,7 @@ impl HealthInput<'_> {
                     ROUND_TRIP_MARGIN_SECONDS,
                 ),
             ),
-            (
-                Symptom::SlowPuts,
-                list_slow_nodes(&put_latencies, &put_bounds, PUT_MARGIN_SECONDS),
-            ),
+            (Symptom::SlowPuts, slow_writers),
             (
                 Symptom::PacketLoss,
                 list_slow_nodes(&loss_ratios, &loss_ratios, LOSS_RATIO_MARGIN),
