@@ -298,7 +298,7 @@ impl Cluster {
         }
     }
 
-    /// Waits until every shard is green and every gateway is a member.
+    /// Waits until every shard is green and has an active owner, and every gateway is a member.
     pub async fn wait_until_green(&self) -> Result<ClusterStatus> {
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         loop {
@@ -309,6 +309,7 @@ impl Cluster {
             {
                 Some(Ok(status))
                     if status.health == Health::Green
+                        && status.shards.iter().all(|shard| shard.reason.is_none())
                         && status.nodes.len() == self.list_gateways().len() =>
                 {
                     return Ok(status);

@@ -26,6 +26,9 @@ const TAKEOVER_DURATION: Duration = Duration::from_secs(1);
 /// How long a draining owner keeps a shard for an unhealthy standby that may lack a flushed batch.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// A planned change of owner that pauses writes for longer is an outage.
+const MAX_HANDOVER_PAUSE: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub(super) struct IndexProgress {
     pub publication: IndexPublication,
@@ -49,6 +52,10 @@ pub(super) struct ShardProgress {
     drain_start: Option<(Timestamp, Time)>,
     /// The newest epoch whose owner accepts prepares.
     active_epoch: Epoch,
+    /// Of `active_epoch`.
+    last_active_owner: Option<NodeId>,
+    /// When `active_epoch` was replaced.
+    takeover_start_time: Option<Time>,
     settled_through: Timestamp,
     highest_prepare_timestamp: Timestamp,
     pub tiers: Option<TierStatistics>,
@@ -109,6 +116,8 @@ impl ShardProgress {
             if std::mem::replace(&mut self.active_epoch, epoch) != epoch {
                 self.drain_start = None;
             }
+            self.last_active_owner = Some(from);
+            self.takeover_start_time = None;
             self.blocked_takeovers = BlockedTakeovers::default();
             self.settled_through = self.settled_through.max(settled_through);
             self.highest_prepare_timestamp = self
@@ -132,6 +141,15 @@ impl ShardProgress {
 
     pub(super) fn is_owner_active(&self, placement: &Placement) -> bool {
         placement.owner.is_some() && self.active_epoch == placement.epoch
+    }
+
+    /// Returns whether an owner that is still a replica has just handed the shard to another node.
+    pub(super) fn is_in_handover(&self, now: Time, placement: &Placement) -> bool {
+        self.last_active_owner
+            .is_some_and(|owner| placement.standbys.contains(&owner))
+            && self
+                .takeover_start_time
+                .is_none_or(|start_time| now < start_time + MAX_HANDOVER_PAUSE)
     }
 
     /// Returns the replicas that can answer queries at `read_timestamp` and keep up with it.
@@ -190,6 +208,9 @@ impl ShardProgress {
         placement: &Placement,
         health: &HealthSummary,
     ) -> Option<Timestamp> {
+        if !self.is_owner_active(placement) {
+            self.takeover_start_time.get_or_insert(now);
+        }
         self.replicas
             .retain(|node_id, _| placement.has_replica(*node_id));
         self.states

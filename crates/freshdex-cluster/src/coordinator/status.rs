@@ -17,7 +17,7 @@ impl Coordinator {
             shards.extend(
                 index
                     .list_placements()
-                    .map(|(key, placement)| self.get_shard_status(index, key, placement)),
+                    .map(|(key, placement)| self.get_shard_status(now, index, key, placement)),
             );
         }
         let mut nodes: Vec<_> = self
@@ -197,7 +197,8 @@ impl Coordinator {
 
     fn count_desired_replicas(&self, index: &IndexState) -> usize {
         let node_count = self.state.members.len() - self.state.draining.len();
-        get_desired_replica_count(index, node_count)
+        // A lost node counts for as long as it counts toward a quorum.
+        get_desired_replica_count(index, node_count.max(self.membership.get_cluster_size()))
     }
 
     fn get_member_name(&self, node_id: NodeId) -> String {
@@ -210,12 +211,18 @@ impl Coordinator {
 
     fn get_shard_status(
         &self,
+        now: Time,
         index: &IndexState,
         key: ShardKey,
         placement: &Placement,
     ) -> ShardStatus {
         let progress = &self.progress[&key.index_id];
-        let condition = Self::get_shard_condition(progress, key, placement);
+        let mut condition = Self::get_shard_condition(progress, key, placement);
+        let shard = &progress.shards[key.shard_id as usize];
+        let successor = placement
+            .owner
+            .filter(|_| shard.is_in_handover(now, placement));
+        condition.is_owner_active |= successor.is_some();
         let is_serving = |node_id: &NodeId| condition.serving_replicas.contains(node_id);
         let (standbys, recovering_standbys): (Vec<_>, Vec<_>) =
             placement.standbys.iter().copied().partition(is_serving);
@@ -223,7 +230,12 @@ impl Coordinator {
             Some(reason) => (Health::Red, Some(reason)),
             None => match self.find_degradation_reason(index, key, placement, &condition) {
                 Some(reason) => (Health::Yellow, Some(reason)),
-                None => (Health::Green, None),
+                None => (
+                    Health::Green,
+                    successor.map(|owner| {
+                        format!("{} is taking over the shard", self.get_member_name(owner))
+                    }),
+                ),
             },
         };
         let list_names = |node_ids: Vec<NodeId>| {

@@ -23,6 +23,7 @@ mod reclamation;
 mod replica_limit;
 mod replication;
 mod search_phases;
+mod shard_health;
 mod slow_nodes;
 mod splits;
 mod upgrades;
