@@ -29,3 +29,13 @@ Always copying the indexes: nodes whose indexes exceed their memory would stop w
 
 **Cost.** Table files now count as anonymous memory, up to half of the available memory, or three quarters for indexes. Opening a file takes one more copy and checksum.
 Where indexes are not copied, opening a scroll or a change by query reads those that it uses completely.
+
+`freshdex demo --duration 25s` on 32 otherwise idle AMD EPYC cores, alternately, with all files copied. Reads of files without a copy were not timed.
+
+| | Before | After |
+|---|---|---|
+| CPU per write, µs | 51.3, 52.5, 52.0 | 50.9, 55.5, 52.7 |
+| CPU per keyword search, µs | 151, 153, 152 | 142, 168, 152 |
+| CPU per vector search, µs | 564, 589, 599 | 555, 619, 589 |
+| Resident memory of the largest node, GiB | 1.68, 1.67, 1.71 | 1.68, 1.66, 1.67 |
+| Of that anonymous, with the copies | 1.30, 1.30, 1.33 | 1.64, 1.60, 1.63 |
