@@ -112,6 +112,14 @@ pub struct ApiArgs {
     #[arg(long, env = "FRESHDEX_SHUTDOWN_DELAY", value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[arg(default_value = "0s")]
     pub shutdown_delay: Duration,
+
+    /// The node's `--query-timeout`, which also limits the time to write a response.
+    #[arg(skip = Duration::from_secs(10))]
+    pub response_timeout: Duration,
+
+    /// The memory that the node may use.
+    #[arg(skip = u64::MAX)]
+    pub memory_bytes: u64,
 }
 
 /// The default of each option, whatever the environment variables are.
@@ -125,6 +133,14 @@ impl Default for ApiArgs {
 }
 
 impl ApiArgs {
+    /// Returns `--max-in-flight-mib`, or a sixth of the memory if that is less.
+    pub(crate) fn get_scaled_budget_mib(&self) -> u32 {
+        /// Fits the largest sources of a read, and their response.
+        const MIN_BUDGET_MIB: u64 = 272;
+        let scaled_mib = ((self.memory_bytes >> 20) / 6).max(MIN_BUDGET_MIB);
+        scaled_mib.min(self.max_in_flight_mib.into()) as u32
+    }
+
     /// Checks the options and their files, so that a node fails before it joins a cluster. [`crate::serve`] repeats it.
     pub fn validate(&self, listen_address: SocketAddr) -> anyhow::Result<()> {
         ensure!(self.max_connections > 0, "--max-connections must not be 0");

@@ -50,7 +50,9 @@ pub struct BodyReader {
     budget: Arc<CreditPool>,
     timeout: Duration,
     /// Bounds the threads, and with them the temporary memory, of [`Self::run_sized_work`].
-    worker_permits: Semaphore,
+    worker_permits: Arc<Semaphore>,
+    /// The same for [`Self::run_slow_work`].
+    slow_worker_permits: Arc<Semaphore>,
 }
 
 impl BodyReader {
@@ -59,7 +61,8 @@ impl BodyReader {
         Self {
             budget: create_budget("request bodies", args.max_in_flight_mib),
             timeout: args.body_timeout,
-            worker_permits: Semaphore::new(core_count.div_ceil(2)),
+            worker_permits: Semaphore::new(core_count.div_ceil(2)).into(),
+            slow_worker_permits: Semaphore::new(core_count.div_ceil(2)).into(),
         }
     }
 
@@ -131,21 +134,38 @@ impl BodyReader {
         if size_bytes <= MAX_INLINE_BYTES {
             return work();
         }
-        let _permit = self.worker_permits.acquire().await;
-        // The work inherits its caller's panic policy.
-        let is_query = is_panic_contained();
-        let run_work = move || {
-            if is_query {
-                contain_panic(work)
-            } else {
-                Ok(work())
-            }
-        };
-        let result = tokio::task::spawn_blocking(run_work).await;
-        result
-            .unwrap_or_else(|error| Err(format!("worker thread failed: {error}")))
-            .map_err(Error::internal)?
+        run_on_worker(&self.worker_permits, work).await
     }
+
+    /// Runs `work`, which may take seconds, on a worker thread that [`Self::run_sized_work`] does not wait for.
+    pub async fn run_slow_work<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        run_on_worker(&self.slow_worker_permits, work).await
+    }
+}
+
+async fn run_on_worker<T: Send + 'static>(
+    permits: &Arc<Semaphore>,
+    work: impl FnOnce() -> Result<T, ApiError> + Send + 'static,
+) -> Result<T, ApiError> {
+    let permit = permits.clone().acquire_owned().await;
+    // The work inherits its caller's panic policy.
+    let is_query = is_panic_contained();
+    let run_work = move || {
+        // The thread continues if its caller is cancelled, so it holds the permit.
+        let _permit = permit;
+        if is_query {
+            contain_panic(work)
+        } else {
+            Ok(work())
+        }
+    };
+    let result = tokio::task::spawn_blocking(run_work).await;
+    result
+        .unwrap_or_else(|error| Err(format!("worker thread failed: {error}")))
+        .map_err(Error::internal)?
 }
 
 /// Consumes the unread body of a refused request. Closing the socket instead would reset the connection, and a client

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshdex_core::{Error, Result};
-use freshdex_flow::{Credit, CreditLimits, CreditPool};
+use freshdex_flow::{Credit, CreditLimits, CreditPool, MemoryQuota};
 
 use crate::limits::MAX_RESPONSE_BYTES;
 
@@ -17,12 +17,7 @@ const SOURCE_LIMIT_GROWTH_FACTOR: u64 = 4;
 
 /// `description` says what the budget is for, in the plural.
 pub fn create_budget(description: &'static str, limit_mib: u32) -> Arc<CreditPool> {
-    let quarter_bytes = u64::from(limit_mib) << 18;
-    let limits = CreditLimits {
-        shared_bytes: 3 * quarter_bytes,
-        reserve_bytes: quarter_bytes,
-        max_small_request_bytes: 1 << 20,
-    };
+    let limits = CreditLimits::from_total(u64::from(limit_mib) << 20);
     CreditPool::new(description, limits)
 }
 
@@ -48,6 +43,19 @@ pub fn reserve_response(budget: &Arc<CreditPool>, response: Bytes) -> Result<Byt
     }))
 }
 
+/// Returns about the memory of the `JsonValue` of `json`, which is up to 64 times its size. Punctuation in strings counts too.
+pub fn estimate_tree_bytes(json: &[u8]) -> u64 {
+    // A vector starts with four elements. An element has 32 bytes, a member has 56, and a third of them are spare.
+    let estimate_byte = |byte: &u8| match byte {
+        b'[' => 128,
+        b'{' => 188,
+        b',' => 48,
+        b':' => 36,
+        _ => 1,
+    };
+    json.iter().map(estimate_byte).sum()
+}
+
 /// The size of the sources that one read may fetch, with the memory for them.
 ///
 /// That size is unknown in advance. A read therefore starts with a limit that fits ordinary rows, and runs again with a
@@ -55,7 +63,7 @@ pub fn reserve_response(budget: &Arc<CreditPool>, response: Bytes) -> Result<Byt
 pub struct SourceQuota<'a> {
     budget: &'a Arc<CreditPool>,
     limit_bytes: u64,
-    reservation: Option<Credit>,
+    reservation: MemoryQuota,
 }
 
 impl<'a> SourceQuota<'a> {
@@ -63,7 +71,7 @@ impl<'a> SourceQuota<'a> {
         let mut quota = Self {
             budget,
             limit_bytes: MIN_SOURCE_LIMIT_BYTES,
-            reservation: None,
+            reservation: MemoryQuota::new(budget),
         };
         let expected_bytes = row_count as u64 * EXPECTED_ROW_BYTES;
         if expected_bytes > quota.limit_bytes {
@@ -103,8 +111,11 @@ impl<'a> SourceQuota<'a> {
 
     fn reserve_limit(&mut self, limit_bytes: u64) -> Result<()> {
         self.limit_bytes = limit_bytes.min(self.get_max_source_bytes());
+        self.reservation.reserve_bytes(2 * self.limit_bytes)
+    }
+
+    /// Passes the reserved memory on to the response.
+    pub fn into_memory_quota(self) -> MemoryQuota {
         self.reservation
-            .get_or_insert_with(|| self.budget.create_credit(None))
-            .reserve_bytes(2 * self.limit_bytes)
     }
 }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use freshdex_core::json::{JsonValue, decode_text};
 use freshdex_core::service::Service;
@@ -45,6 +45,7 @@ pub struct Api {
     pub credentials: Credentials,
     pub contexts: Contexts,
     pub background: BackgroundThread,
+    pub query_timeout: Duration,
     max_bulk_bytes: u64,
 }
 
@@ -60,12 +61,13 @@ impl Api {
             metrics: Metrics::new()?,
             request_log: RequestLog::new(args.slow_query_threshold),
             body_reader: BodyReader::new(args),
-            response_budget: create_budget("responses", args.max_in_flight_mib),
+            response_budget: create_budget("responses", args.get_scaled_budget_mib()),
             is_stopping: AtomicBool::new(false),
             shutdown: CancellationToken::new(),
             credentials: Credentials::load_files(args, listen_address)?,
             contexts: Contexts::default(),
             background,
+            query_timeout: args.response_timeout,
             max_bulk_bytes: u64::from(args.max_body_mib) << 20,
         });
         start_background_thread(&api)?;

@@ -22,6 +22,7 @@ mod metrics;
 mod parameters;
 mod protocol;
 mod response;
+mod response_budget;
 mod route;
 mod scheduler;
 mod search;

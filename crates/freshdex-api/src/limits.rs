@@ -21,6 +21,8 @@ pub const MAX_RESPONSE_BYTES: u64 = 100 << 20;
 pub const MAX_CLAUSE_COUNT: usize = 1024;
 /// The sum of `max_expansions` over the fuzzy tokens and phrase prefixes of one search.
 pub const MAX_EXPANSION_COUNT: usize = 16_384;
+/// The texts of the `multi_match` clauses of one search. Each field copies or analyzes its text.
+pub const MAX_MULTI_MATCH_BYTES: usize = 32 << 20;
 /// The length of a highlighted value.
 pub const MAX_HIGHLIGHTED_BYTES: usize = 1_000_000;
 /// Values of one `terms` or `ids` query.

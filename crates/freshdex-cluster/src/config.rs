@@ -28,6 +28,8 @@ pub struct NodeConfig {
     /// How long a gateway holds a write that no shard has accepted, before it refuses the write.
     pub write_timeout: Duration,
     pub query_timeout: Duration,
+    /// Searches are refused while their hits and buckets on this node exceed this size.
+    pub max_search_state_bytes: u64,
     /// How long reads continue while the store does not answer. After a loss of the coordinator and its two voters
     /// with their cache directories, the next coordinator waits this long.
     pub store_grace: Duration,
@@ -49,6 +51,7 @@ impl Default for NodeConfig {
             max_pending_write_bytes: 64 << 20,
             write_timeout: Duration::from_secs(10),
             query_timeout: Duration::from_secs(10),
+            max_search_state_bytes: 1 << 30,
             store_grace: Duration::from_secs(15),
             standby_replacement_delay: Duration::from_secs(60),
             shard_options: ShardOptions::default(),

@@ -38,4 +38,5 @@ pub use freshdex_shard::is_any_region_paged;
 pub use inspect::{CatalogInspection, IndexInspector, ShardInspection, inspect_catalog};
 pub use node::{Node, NodeResources, describe_message, get_message_type};
 pub use replica::storage::cache::{Cache, DiskCache, MemoryCache};
+pub use replica::storage::memory::measure_total_memory;
 pub use rpc::{Message, MessageReceiver, Network, SegmentCounts, TcpNetwork};

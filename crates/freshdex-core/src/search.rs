@@ -230,16 +230,26 @@ impl Document {
 impl SearchResponse {
     /// Returns about the size of the hits and aggregations in a message or a response.
     pub fn estimate_size_bytes(&self) -> usize {
-        let hit_sizes = self
-            .hits
-            .iter()
-            .map(|hit| hit.document.estimate_size_bytes());
+        let hit_sizes = self.hits.iter().map(|hit| {
+            let sort_sizes = hit.sort_values.iter().flatten().map(get_string_bytes);
+            hit.document.estimate_size_bytes() + sort_sizes.sum::<usize>()
+        });
         256 + hit_sizes.sum::<usize>() + estimate_aggregation_bytes(&self.aggregations)
     }
 }
 
+/// Returns the heap memory of `value`.
+pub fn get_string_bytes(value: &Scalar) -> usize {
+    match value {
+        Scalar::String(string) => string.len(),
+        Scalar::Integer(_) | Scalar::Float(_) => 0,
+    }
+}
+
 fn estimate_aggregation_bytes(results: &[AggregationResult]) -> usize {
-    let estimate_bucket = |bucket: &Bucket| 64 + estimate_aggregation_bytes(&bucket.children);
+    let estimate_bucket = |bucket: &Bucket| {
+        64 + get_string_bytes(&bucket.key) + estimate_aggregation_bytes(&bucket.children)
+    };
     let estimate_result = |result: &AggregationResult| match result {
         AggregationResult::Buckets { buckets, .. } => buckets.iter().map(estimate_bucket).sum(),
         AggregationResult::Statistics(_) | AggregationResult::Cardinality(_) => 0,

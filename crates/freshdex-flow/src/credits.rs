@@ -20,11 +20,22 @@ pub struct CreditLimits {
     pub max_small_request_bytes: u64,
 }
 
+impl CreditLimits {
+    /// Shares three quarters of `total_bytes`. Requests up to 1 MiB are small.
+    pub fn from_total(total_bytes: u64) -> Self {
+        Self {
+            shared_bytes: total_bytes / 4 * 3,
+            reserve_bytes: total_bytes / 4,
+            max_small_request_bytes: 1 << 20,
+        }
+    }
+}
+
 /// Each index has one account for its small requests and one for its large ones, and so have the requests whose index
 /// is not known. One flow of requests can therefore use most of the pool, but cannot lock out another.
 pub struct CreditPool {
     /// What the bytes are, in the plural.
-    description: &'static str,
+    pub(crate) description: &'static str,
     limits: CreditLimits,
     usage: Mutex<Usage>,
 }
@@ -227,6 +238,14 @@ impl Credit {
         }
         usage.add_request(self.get_account(), self.size_bytes);
         result
+    }
+
+    /// Sets the size without a check of the capacity: to shrink the credit, or for bytes that cannot be refused.
+    pub fn set_size(&mut self, size_bytes: u64) {
+        let mut usage = self.pool.usage.lock();
+        usage.remove_request(self.get_account(), self.size_bytes);
+        self.size_bytes = size_bytes;
+        usage.add_request(self.get_account(), size_bytes);
     }
 }
 

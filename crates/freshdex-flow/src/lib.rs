@@ -6,6 +6,8 @@
 
 mod credits;
 mod queue;
+mod quota;
 
 pub use credits::{Credit, CreditLimits, CreditPool};
 pub use queue::QueueController;
+pub use quota::{MemoryQuota, QUOTA_STEP_BYTES};

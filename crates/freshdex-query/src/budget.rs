@@ -1,4 +1,4 @@
-//! Cooperative cancellation of a search.
+//! Cooperative cancellation of a search, and the accounting of its memory.
 
 use std::cell::{Cell, OnceCell};
 use std::time::Duration;
@@ -7,6 +7,9 @@ use freshdex_core::{Error, ErrorKind, Result};
 
 /// Estimated work between two deadline checks.
 const CHECK_INTERVAL_NANOS: u64 = 100_000;
+
+/// Memory that is charged between two reservations.
+const MEMORY_STEP_BYTES: usize = 64 << 10;
 
 /// Cost estimates are rarely too high by more than this factor.
 const MAX_OVERESTIMATE_FACTOR: u64 = 3;
@@ -22,6 +25,10 @@ pub struct Budget<'a> {
     suppresses_failures: Cell<bool>,
     /// See [`Self::with_time_slice`].
     reservation_limit_nanos: u64,
+    /// See [`Self::with_memory_limit`].
+    reserve_memory: &'a dyn Fn(u64) -> Result<()>,
+    memory_bytes: Cell<usize>,
+    reserved_bytes: Cell<usize>,
 }
 
 impl<'a> Budget<'a> {
@@ -34,6 +41,9 @@ impl<'a> Budget<'a> {
             failure: OnceCell::new(),
             suppresses_failures: Cell::new(false),
             reservation_limit_nanos: u64::MAX,
+            reserve_memory: &|_| Ok(()),
+            memory_bytes: Cell::new(0),
+            reserved_bytes: Cell::new(MEMORY_STEP_BYTES),
         }
     }
 
@@ -43,6 +53,32 @@ impl<'a> Budget<'a> {
             reservation_limit_nanos: time_slice.as_nanos() as u64 * MAX_OVERESTIMATE_FACTOR,
             ..self
         }
+    }
+
+    /// Makes the search call `reserve_memory` with the total size of its hits and buckets as that grows, and fail with it.
+    pub fn with_memory_limit(self, reserve_memory: &'a dyn Fn(u64) -> Result<()>) -> Self {
+        Self {
+            reserve_memory,
+            ..self
+        }
+    }
+
+    /// Records `size_bytes` that the search is about to allocate.
+    #[inline]
+    pub fn charge_memory(&self, size_bytes: usize) -> Result<()> {
+        let total_bytes = self.memory_bytes.get() + size_bytes;
+        if total_bytes > self.reserved_bytes.get() {
+            let reserved_bytes = total_bytes.next_multiple_of(MEMORY_STEP_BYTES);
+            (self.reserve_memory)(reserved_bytes as u64)?;
+            self.reserved_bytes.set(reserved_bytes);
+        }
+        self.memory_bytes.set(total_bytes);
+        Ok(())
+    }
+
+    /// Reverses [`Self::charge_memory`].
+    pub(crate) fn release_memory(&self, size_bytes: usize) {
+        self.memory_bytes.set(self.memory_bytes.get() - size_bytes);
     }
 
     /// Announces work of about `work_nanos` that cannot end early. It is still charged as it is done.

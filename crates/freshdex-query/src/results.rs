@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use freshdex_core::aggregation::AggregationResult;
 use freshdex_core::query::Query;
-use freshdex_core::search::{SearchRequest, SortValue};
+use freshdex_core::search::{SearchRequest, SortValue, get_string_bytes};
 use freshdex_core::value::Scalar;
 use freshdex_core::{Result, RowId, ShardId};
 use itertools::Itertools;
@@ -27,6 +27,13 @@ pub struct RankedRow {
     pub score: Option<f32>,
     /// One value per key of the request's `sort`, then that of its `collapse_field`.
     pub sort_values: SmallVec<[SortValue; 1]>,
+}
+
+impl RankedRow {
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let string_sizes = self.sort_values.iter().flatten().map(get_string_bytes);
+        size_of::<Self>() + size_of_val(&self.sort_values[..]) + string_sizes.sum::<usize>()
+    }
 }
 
 /// One shard's part of a search result; the input of [`merge_results`].
@@ -51,6 +58,11 @@ impl ShardResult {
     /// Returns the size of the partial aggregation results, to which the cost of their merge is proportional.
     pub fn get_aggregation_bytes(&self) -> usize {
         self.aggregations.len()
+    }
+
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let hit_sizes = self.hits.iter().map(RankedRow::estimate_memory_bytes);
+        self.aggregations.len() + hit_sizes.sum::<usize>()
     }
 
     /// Returns the shard's first hits, in order.
@@ -88,8 +100,11 @@ pub fn merge_results(
     let hits = merge_hits(request, &shard_results)
         .take(get_final_window_size(request))
         .skip(request.offset as usize)
-        .cloned()
-        .collect();
+        .map(|hit| {
+            budget.charge_memory(hit.estimate_memory_bytes())?;
+            Ok(hit.clone())
+        })
+        .collect::<Result<_>>()?;
 
     let partial_aggregations = shard_results.iter().map(|result| &result.aggregations[..]);
     Ok(MergedResult {

@@ -150,7 +150,7 @@ fn run_plans(
             Some(rows) => rank_rows(rows, &mut ranker, budget)?,
             None => rank_matches(context, &filter, &access_plan, &mut ranker)?,
         }
-        (result.hits, result.max_score) = ranker.into_hits(shard_id);
+        (result.hits, result.max_score) = ranker.into_hits(shard_id, budget)?;
         result.is_truncated =
             hit_limit < request.get_window_size() && result.hits.len() == hit_limit as usize;
     }

@@ -159,8 +159,9 @@ impl ScrollContext {
             self.index.clone(),
             format,
             page,
-            &mut quota,
+            quota,
             start_time,
+            None,
         )
         .await?;
         let next_id = ScrollId {
@@ -171,7 +172,6 @@ impl ScrollContext {
             .push_raw(r#","_scroll_id":"#)
             .push_string(&next_id.to_string())
             .push_raw("}");
-        drop(quota);
         let mut response = output.into_response(StatusCode::OK);
         response.body = reserve_response(&api.response_budget, response.body)?;
         self.returned_hit_count = Some(hit_count);

@@ -18,6 +18,7 @@ use crate::dispatch::Api;
 use crate::error::ApiError;
 use crate::limits::{MAX_MULTI_GET_COUNT, check_limit};
 use crate::response::{JSON_CONTENT_TYPE, JsonBuffer, Response, create_response};
+use crate::response_budget::{ResponsePlan, build_response};
 use crate::route::Endpoint;
 use crate::search::{FieldOptions, apply_source_option, filter_source};
 
@@ -66,24 +67,45 @@ pub async fn get_document(request: &mut Request<'_>) -> Result<Response, ApiErro
         };
         return Ok(create_response(StatusCode::OK, JSON_CONTENT_TYPE, source));
     }
-    let mut output = JsonBuffer::with_capacity(estimate_size(document.as_ref()));
-    write_metadata(
-        output.push_identity(&index.definition.name, key),
-        document.as_ref(),
-    );
-    match (&document, fields) {
-        (Some(document), Some(fields)) => {
-            fields.write_members(&mut output, &index.definition.schema, document)?
+    let input_bytes = estimate_size(document.as_ref());
+    let status = match document {
+        Some(_) => StatusCode::OK,
+        None => StatusCode::NOT_FOUND,
+    };
+    let has_fields = fields.is_some();
+    let write = move |output: &mut JsonBuffer, key: &str| {
+        write_metadata(
+            output.push_identity(&index.definition.name, key),
+            document.as_ref(),
+        );
+        match (&document, &fields) {
+            (Some(document), Some(fields)) => {
+                fields.write_members(output, &index.definition.schema, document)?
+            }
+            (Some(document), None) => output.push_source(&document.source_json),
+            (None, _) => {}
         }
-        (Some(document), None) => output.push_source(&document.source_json),
-        (None, _) => {}
+        output.push_raw("}");
+        Ok(())
+    };
+    if has_fields {
+        let key = key.to_owned();
+        let plan = plan_response(quota, input_bytes);
+        let output = build_response(request.api, plan, move |output| write(output, &key)).await?;
+        return Ok(output.into_response(status));
     }
-    output.push_raw("}");
-    Ok(output.into_response(if document.is_some() {
-        StatusCode::OK
-    } else {
-        StatusCode::NOT_FOUND
-    }))
+    let mut output = JsonBuffer::with_capacity(input_bytes);
+    write(&mut output, key)?;
+    Ok(output.into_response(status))
+}
+
+fn plan_response(quota: SourceQuota<'_>, input_bytes: usize) -> ResponsePlan {
+    ResponsePlan {
+        quota: quota.into_memory_quota(),
+        input_bytes,
+        cost_bytes: input_bytes,
+        deadline: None,
+    }
 }
 
 pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, ApiError> {
@@ -119,11 +141,11 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
         .iter()
         .map(|result| estimate_size(result.as_ref().ok().and_then(Option::as_ref)))
         .sum();
-    let write = move || {
-        let mut output = JsonBuffer::with_capacity(size_bytes);
+    let write = move |output: &mut JsonBuffer| {
         output.push_raw(r#"{"docs":["#);
         let mut field_selections = BTreeMap::new();
-        for (entry, result) in entries.iter().zip(results) {
+        for (entry, result) in entries.iter().zip(&results) {
+            output.check_budget()?;
             let index_name = entry
                 .definition
                 .as_ref()
@@ -132,12 +154,12 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
                 .push_separator()
                 .push_identity(index_name, &entry.key);
             match &result {
-                Ok(document) => write_metadata(&mut output, document.as_ref()),
+                Ok(document) => write_metadata(output, document.as_ref()),
                 Err(error) => error.write_error_member(output.push_raw(",")),
             }
             match (result, &entry.definition) {
                 (Ok(Some(document)), Some(definition)) if filters_locally => {
-                    let source = JsonValue::parse_source(decode_text(&document.source_json)?)?;
+                    let source = output.parse_source(&document.source_json)?;
                     output.push_source(&filter_source(
                         &source,
                         entry.filter.as_ref().unwrap_or(&url_filter),
@@ -150,7 +172,7 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
                         .as_ref()
                         .map_err(Clone::clone)?
                     {
-                        fields.write_fields(&mut output, &definition.schema, &source);
+                        fields.write_fields(output, &definition.schema, &source);
                     }
                 }
                 (Ok(Some(document)), _) => output.push_source(&document.source_json),
@@ -159,9 +181,10 @@ pub async fn get_many_documents(request: &mut Request<'_>) -> Result<Response, A
             output.push_raw("}");
         }
         output.push_raw("]}");
-        Ok(output.into_response(StatusCode::OK))
+        Ok(())
     };
-    api.body_reader.run_sized_work(size_bytes, write).await
+    let output = build_response(api, plan_response(quota, size_bytes), write).await?;
+    Ok(output.into_response(StatusCode::OK))
 }
 
 /// Reads `keys` within what `used_bytes` leaves of `quota`, and adds the size of their sources to `used_bytes`.

@@ -23,6 +23,7 @@ use crate::limits::{MAX_MULTI_SEARCH_COUNT, MAX_RESPONSE_BYTES, check_limit};
 use crate::metrics::RequestClass;
 use crate::parameters::Parameters;
 use crate::response::{JsonBuffer, Response};
+use crate::response_budget::{ResponsePlan, build_response};
 use crate::route::{Endpoint, INDEX_OPTIONS, SEARCH_HINTS};
 use crate::search::{ResponseFormat, Search, parse_count_body, parse_search, parse_search_type};
 
@@ -121,21 +122,24 @@ pub async fn run_many_searches(request: &mut Request<'_>) -> Result<Response, Ap
     let mut reservation = api.response_budget.create_credit(None);
     output.push_raw(r#"{"responses":["#);
     while let Some(result) = results.next().await {
+        let size_bytes =
+            output.get_size_bytes() + result.as_ref().map_or(0, JsonBuffer::get_size_bytes);
+        check_limit(
+            "bytes in the response of [_msearch]",
+            size_bytes,
+            MAX_RESPONSE_BYTES as usize,
+        )?;
+        let result = result.map(JsonBuffer::into_bytes);
+        reservation.reserve_bytes(size_bytes as u64)?;
         match result {
             Ok(members) => drop(
                 output
                     .push_separator()
-                    .push_raw(members.into_bytes())
+                    .push_raw(members)
                     .push_raw(r#","status":200}"#),
             ),
             Err(error) => error.write_body(output.push_separator()),
         }
-        check_limit(
-            "bytes in the response of [_msearch]",
-            output.get_size_bytes(),
-            MAX_RESPONSE_BYTES as usize,
-        )?;
-        reservation.reserve_bytes(output.get_size_bytes() as u64)?;
     }
     output
         .push_raw(r#"],"took":"#)
@@ -164,6 +168,7 @@ pub async fn run_search(
     *class = search.class;
     let mut request = search.request;
     let mut quota = SourceQuota::new(&api.response_budget, request.limit as usize)?;
+    let deadline = (search.timeout).and_then(|timeout| Instant::now().checked_add(timeout));
     let response = loop {
         if let Some(statistics) = &overrides.statistics {
             request.statistics = statistics.clone();
@@ -180,7 +185,16 @@ pub async fn run_search(
         // Parsing again in this rare case saves every other search a copy of its request.
         request = parse_request().await?.request;
     };
-    write_search_response(api, index, search.format, response, &mut quota, start_time).await
+    write_search_response(
+        api,
+        index,
+        search.format,
+        response,
+        quota,
+        start_time,
+        deadline,
+    )
+    .await
 }
 
 /// Returns the text of `response` without the closing brace.
@@ -189,8 +203,9 @@ pub async fn write_search_response(
     index: Index,
     format: ResponseFormat,
     response: SearchResponse,
-    quota: &mut SourceQuota<'_>,
+    mut quota: SourceQuota<'_>,
     start_time: Instant,
+    deadline: Option<Instant>,
 ) -> Result<JsonBuffer, ApiError> {
     quota.reserve_sources(
         response
@@ -199,20 +214,25 @@ pub async fn write_search_response(
             .map(|hit| hit.document.source_json.len() as u64)
             .sum(),
     )?;
-    let size_bytes = response.estimate_size_bytes();
-    let write = move || {
-        let mut output = JsonBuffer::with_capacity(size_bytes);
+    let input_bytes = response.estimate_size_bytes();
+    let plan = ResponsePlan {
+        quota: quota.into_memory_quota(),
+        input_bytes,
+        cost_bytes: match format.parses_sources() {
+            true => input_bytes,
+            false => input_bytes / COPY_SPEED_FACTOR,
+        },
+        deadline,
+    };
+    let write = move |output: &mut JsonBuffer| {
         format.write_response(
             output.push_raw("{"),
             &index.definition,
             &response,
             start_time.elapsed(),
-        )?;
-        Ok(output)
+        )
     };
-    api.body_reader
-        .run_sized_work(size_bytes / COPY_SPEED_FACTOR, write)
-        .await
+    build_response(api, plan, write).await
 }
 
 pub async fn parse_search_request(

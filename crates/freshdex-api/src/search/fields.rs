@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use freshdex_core::date::DateFormat;
-use freshdex_core::json::{JsonValue, decode_text};
+use freshdex_core::json::JsonValue;
 use freshdex_core::operation::{SemanticsVersion, SourceValue};
 use freshdex_core::schema::{Field, FieldKind, MemberId};
 use freshdex_core::search::{Document, SourceFilter};
@@ -292,7 +292,7 @@ impl FieldSelection {
             self.write_field_values(output, schema, BTreeMap::new(), Some(document));
             return Ok(());
         }
-        let source = JsonValue::parse_source(decode_text(&document.source_json)?)?;
+        let source = output.parse_source(&document.source_json)?;
         output.push_source(&filter_source(&source, &self.source_filter)?);
         let values = self.extract_values(schema, &source);
         if let Some(highlighter) = &self.highlighter {
@@ -392,6 +392,9 @@ fn write_values(output: &mut JsonBuffer, field: &Field, form: &Form, scalars: &m
         scalars.dedup_by(|left, right| left == right && matches!(left, Scalar::String(_)));
     }
     for scalar in &*scalars {
+        if output.is_budget_exceeded() {
+            return;
+        }
         output.push_separator();
         match (scalar, field.kind, form) {
             (&Scalar::Integer(millis), FieldKind::Date, _) => {

@@ -21,6 +21,7 @@ pub(super) struct QueryParser<'a> {
     pub class: RequestClass,
     clause_count: usize,
     expansion_count: usize,
+    pub multi_match_bytes: usize,
 }
 
 /// The keys of a query's object. Each must be taken, or [`Self::finish_query`] refuses it.
@@ -298,6 +299,7 @@ impl<'a> QueryParser<'a> {
             class: RequestClass::Filter,
             clause_count: 0,
             expansion_count: 0,
+            multi_match_bytes: 0,
         }
     }
 

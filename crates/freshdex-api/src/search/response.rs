@@ -29,6 +29,10 @@ pub struct ResponseFormat {
 }
 
 impl ResponseFormat {
+    pub fn parses_sources(&self) -> bool {
+        self.fields.is_some()
+    }
+
     /// Appends the members of the response to an open object.
     pub fn write_response(
         &self,
@@ -67,6 +71,7 @@ impl ResponseFormat {
             .push_f32(response.max_score)
             .push_raw(r#","hits":["#);
         for hit in &response.hits {
+            output.check_budget()?;
             self.write_hit(output.push_separator(), definition, hit)?;
         }
         output.push_raw("]}");

@@ -12,7 +12,7 @@ use super::query::{
     Options, QueryParser, apply_boost, check_field_name, expect_pattern, expect_single_member,
     is_searchable, parse_boost, parse_minimum_should_match, parse_tie_breaker,
 };
-use crate::limits::MAX_CLAUSE_COUNT;
+use crate::limits::{MAX_CLAUSE_COUNT, MAX_MULTI_MATCH_BYTES, check_limit};
 use crate::metrics::RequestClass;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -204,6 +204,12 @@ impl QueryParser<'_> {
                 JsonValue::Array(patterns.to_vec())
             )));
         }
+        self.multi_match_bytes += text.expect_text("query")?.len() * factors_by_name.len();
+        check_limit(
+            "bytes of [multi_match] text, counted once for each field",
+            self.multi_match_bytes,
+            MAX_MULTI_MATCH_BYTES,
+        )?;
         let mut queries = Vec::with_capacity(factors_by_name.len());
         let mut has_searched_field = false;
         let mut groups = Vec::<FieldGroup>::new();

@@ -3,12 +3,14 @@
 //! Most searches need one round trip: each shard ranks its likely share of the hits, and each node adds the sources of
 //! its best ones. A shard whose share was too small is asked for all hits, and missing sources are fetched last.
 
+use std::cell::RefCell;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshdex_core::search::{Document, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::{Error, Result, ShardId};
+use freshdex_flow::MemoryQuota;
 use freshdex_query::{
     Budget, MergedResult, QueryClass, RankedRow, ShardResult, bind_neighbors, choose_hit_limit,
     classify_request, list_clause_requests, list_incomplete_shards, list_neighbor_requests,
@@ -66,8 +68,14 @@ impl RankedShards {
     fn merge_shards(
         self,
         request: &SearchRequest,
-        budget: &Budget<'_>,
+        memory: MemoryQuota,
+        is_abandoned: &dyn Fn() -> bool,
     ) -> Result<(MergedResult, Vec<Option<Document>>)> {
+        let memory = RefCell::new(memory);
+        let reserve_memory = |size_bytes| memory.borrow_mut().reserve_bytes(size_bytes);
+        let budget = &Budget::new(is_abandoned).with_memory_limit(&reserve_memory);
+        let result_sizes = self.results.iter().map(ShardResult::estimate_memory_bytes);
+        budget.charge_memory(result_sizes.sum())?;
         let shard_ids = self.results.iter().map(ShardResult::get_shard_id);
         let mut cursors: Vec<_> = shard_ids
             .zip(self.prefetched.into_iter().map(Vec::into_iter))
@@ -164,8 +172,11 @@ impl Gateway {
             .iter()
             .map(ShardResult::get_aggregation_bytes)
             .sum();
-        if size_bytes <= MAX_INLINE_MERGE_BYTES {
-            return ranked.merge_shards(request, &Budget::unlimited());
+        let memory = MemoryQuota::new(&self.replicas.search_memory);
+        // Empty histogram buckets are not in the partial results, and each has all children.
+        let has_children = (request.aggregations.iter()).any(|parent| !parent.children.is_empty());
+        if size_bytes <= MAX_INLINE_MERGE_BYTES && !has_children {
+            return ranked.merge_shards(request, memory, &|| false);
         }
         let pool = if size_bytes <= MAX_QUERY_POOL_MERGE_BYTES {
             Pool::Query
@@ -177,7 +188,7 @@ impl Gateway {
         let request = request.clone();
         let job = move || {
             let is_abandoned = || weak_caller.strong_count() == 0;
-            contain_panic(|| ranked.merge_shards(&request, &Budget::new(&is_abandoned)))
+            contain_panic(|| ranked.merge_shards(&request, memory, &is_abandoned))
         };
         self.runtime
             .run_job(pool, job)
@@ -245,7 +256,7 @@ impl Gateway {
         let ranked = self
             .rank_shards(plan, request, |_| true, |_| options.clone())
             .await?;
-        merge_results(request, ranked.results, &Budget::unlimited())
+        Ok(self.merge_shards(request, ranked).await?.0)
     }
 
     /// Ranks each shard's likely share of the hits.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use freshdex_core::{Error, Result};
+use freshdex_flow::{CreditLimits, CreditPool};
 use freshdex_runtime::{Runtime, Time};
 use freshdex_shard::Priority;
 use freshdex_wal::Store;
@@ -41,6 +42,8 @@ pub(crate) struct ReplicaHost {
     pub(super) preloads: Preloads,
     pub(super) retained_snapshots: RetainedSnapshots,
     pub query_permits: Semaphore,
+    /// The memory of the hits and buckets of running searches, also of those that this node merges.
+    pub search_memory: Arc<CreditPool>,
     pub download_permits: Semaphore,
     pub transfer_throttle: Arc<TransferThrottle>,
     pub(super) requirement_reads: RequirementReads,
@@ -74,6 +77,10 @@ impl ReplicaHost {
             preloads: Preloads::default(),
             retained_snapshots: RetainedSnapshots::default(),
             query_permits: Semaphore::new(MAX_PENDING_QUERIES),
+            search_memory: CreditPool::new(
+                "hits and aggregation buckets of searches",
+                CreditLimits::from_total(context.config.max_search_state_bytes),
+            ),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOAD_MIB as usize),
             transfer_throttle: Arc::new(TransferThrottle::new()),
             requirement_reads: RequirementReads::default(),

@@ -12,6 +12,7 @@ use std::time::Duration;
 use freshdex_core::scoring::TextStatistics;
 use freshdex_core::search::{Document, Hit, SearchRequest, SearchResponse, SourceFilter};
 use freshdex_core::{Error, ErrorKind, Result, RowId, ShardId};
+use freshdex_flow::MemoryQuota;
 use freshdex_query::{
     Budget, MergedResult, PlanHint, QueryClass, ShardResult, choose_hit_limit, classify_request,
     collect_text_statistics, fetch_documents, get_documents, list_incomplete_shards, list_matches,
@@ -43,6 +44,8 @@ struct PinnedRead {
     has_pin: bool,
     /// The results of the shards that an interrupted attempt has searched, which the next attempt skips.
     finished_results: Mutex<Vec<ShardResult>>,
+    /// Shared by all shards and attempts.
+    memory: Mutex<MemoryQuota>,
 }
 
 impl ReplicaHost {
@@ -90,6 +93,7 @@ impl ReplicaHost {
             snapshots,
             has_pin: pin_id.is_some(),
             finished_results: Mutex::default(),
+            memory: MemoryQuota::new(&self.search_memory).into(),
         };
         let is_short = pinned.count_rows() <= MAX_INLINE_ROWS
             && !pinned.has_aggregations()
@@ -232,7 +236,8 @@ impl PinnedRead {
         };
         let is_exceeded = &|| is_abandoned() || timer.has_used(time_slice);
         let is_last_attempt = time_slice == self.host.config.query_timeout;
-        let budget = Budget::new(is_exceeded);
+        let reserve_memory = |size_bytes| self.memory.lock().reserve_bytes(size_bytes);
+        let budget = Budget::new(is_exceeded).with_memory_limit(&reserve_memory);
         let budget = if is_last_attempt {
             budget
         } else {
@@ -269,6 +274,7 @@ impl PinnedRead {
         budget: &Budget<'_>,
     ) -> Result<MutexGuard<'_, Vec<ShardResult>>> {
         let mut results = self.finished_results.lock();
+        budget.charge_memory(results.iter().map(ShardResult::estimate_memory_bytes).sum())?;
         for (shard_id, snapshot) in shard_ids.zip(&self.snapshots).skip(results.len()) {
             let plan_hint = PlanHint::Cheapest;
             results.push(search_shard_with_limit(

@@ -141,6 +141,7 @@ fn collect_list(
             },
         )?;
         output.finish_partial(start);
+        output.charge_growth(budget)?;
     }
     Ok(())
 }
@@ -173,6 +174,7 @@ impl ResultWriter<'_, '_> {
             return Err(create_aggregation_error(self.aggregation, &problem));
         }
         self.output.start_bucket(key, row_count);
+        self.output.charge_growth(self.budget)?;
         if self.children.is_empty() {
             return Ok(());
         }

@@ -68,7 +68,12 @@ fn merge_list(
             bucket_count,
         })
     };
-    aggregations.iter().map(merge_aggregation).collect()
+    budget.charge_memory(aggregations.len() * size_of::<AggregationResult>())?;
+    let mut results = Vec::with_capacity(aggregations.len());
+    for result in aggregations.iter().map(merge_aggregation) {
+        results.push(result?);
+    }
+    Ok(results)
 }
 
 /// Orders two `terms` buckets, given the ascending order of their counts and of their keys.
@@ -146,12 +151,15 @@ impl<'a> Merger<'a> {
             child_lists.extend(totals.iter().map(|&(key, _)| (key, Vec::new())));
             self.visit_partial_buckets(&partials, |bucket| {
                 if let Some(lists) = child_lists.get_mut(&bucket.key) {
+                    self.budget.charge_memory(size_of::<PartialReader<'_>>())?;
                     lists.push(bucket.children);
                 }
+                Ok(())
             })?;
         }
         let mut selected = Vec::with_capacity(totals.len());
         for (key, row_count) in totals {
+            self.budget.charge_memory(key.len())?;
             selected.push(SelectedBucket {
                 key: key_kind.decode_key(key)?,
                 row_count,
@@ -169,12 +177,12 @@ impl<'a> Merger<'a> {
     fn visit_partial_buckets(
         &self,
         partials: &[PartialReader<'a>],
-        mut visit: impl FnMut(PartialBucket<'a>),
+        mut visit: impl FnMut(PartialBucket<'a>) -> Result<()>,
     ) -> Result<()> {
         for mut partial in partials.iter().copied() {
             while let Some(bucket) = partial.read_bucket(self.aggregation.children.len())? {
                 self.budget.charge_work(BUCKET_NANOS)?;
-                visit(bucket);
+                visit(bucket)?;
             }
         }
         Ok(())
@@ -190,18 +198,23 @@ impl<'a> Merger<'a> {
         let partition_count = (size_bytes / PARTITION_BYTES).next_power_of_two();
         let mut partitions = vec![Vec::new(); partition_count];
         let hasher = foldhash::quality::RandomState::default();
+        // Up to half of a vector's capacity is spare.
+        let entry_bytes = 2 * size_of::<(&[u8], u32)>();
         self.visit_partial_buckets(partials, |bucket| {
+            self.budget.charge_memory(entry_bytes)?;
             let hash = if partition_count == 1 {
                 0
             } else {
                 hasher.hash_one(bucket.key)
             };
             partitions[hash as usize & (partition_count - 1)].push((bucket.key, bucket.row_count));
+            Ok(())
         })?;
         let mut totals = HashMap::default();
         for partition in partitions {
             self.budget
                 .charge_work(partition.len() as u64 * BUCKET_NANOS)?;
+            self.budget.release_memory(partition.len() * entry_bytes);
             totals.reserve(partition.len() / partials.len().max(1));
             for (key, row_count) in partition {
                 *totals.entry(key).or_default() += u64::from(row_count);
@@ -270,6 +283,7 @@ impl SelectedBuckets<'_> {
             ..
         } = self.merger;
         bucket_count.set(self.merger.check_bucket_count(self.buckets.len())?);
+        budget.charge_memory(self.buckets.len() * size_of::<Bucket>())?;
         let merge_bucket = |bucket: SelectedBucket<'_>| {
             Ok(Bucket {
                 key: bucket.key,

@@ -15,6 +15,7 @@ use freshdex_shard::decode_float;
 use serde::{Deserialize, Serialize};
 
 use super::EMPTY_STATISTICS;
+use crate::Budget;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
@@ -78,10 +79,18 @@ impl From<PartialStatistics> for Statistics {
     }
 }
 
+/// The encoded results, and how many of their bytes are charged.
 #[derive(Default)]
-pub(super) struct PartialWriter(pub Vec<u8>);
+pub(super) struct PartialWriter(pub Vec<u8>, usize);
 
 impl PartialWriter {
+    /// Charges what was written since the last call.
+    #[inline]
+    pub fn charge_growth(&mut self, budget: &Budget<'_>) -> Result<()> {
+        let charged_bytes = std::mem::replace(&mut self.1, self.0.len());
+        budget.charge_memory(self.0.len() - charged_bytes)
+    }
+
     #[inline]
     pub fn write_value(&mut self, value: &impl Serialize) {
         postcard::to_io(value, &mut self.0).expect("writing to memory cannot fail");

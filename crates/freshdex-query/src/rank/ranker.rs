@@ -16,6 +16,7 @@ use super::sort_value::{encode_search_after, is_derived, read_sort_cell};
 use super::sparse_range::SortRange;
 use super::text_ranking::TextRanking;
 use super::top_buffer::TopBuffer;
+use crate::Budget;
 use crate::RankedRow;
 use crate::context::SearchContext;
 use crate::filter::attribute::Attribute;
@@ -373,7 +374,11 @@ impl<'a> Ranker<'a> {
     }
 
     /// Returns the hits in order, and the best score if the first sort key is the descending score.
-    pub fn into_hits(mut self, shard_id: ShardId) -> (Vec<RankedRow>, Option<f32>) {
+    pub fn into_hits(
+        mut self,
+        shard_id: ShardId,
+        budget: &Budget<'_>,
+    ) -> Result<(Vec<RankedRow>, Option<f32>)> {
         self.select_group_hits();
         if let Some(range) = self.sparse_range.take().filter(|_| !self.is_collapsed()) {
             range.save_hits(&mut self);
@@ -412,10 +417,12 @@ impl<'a> Ranker<'a> {
         };
         let reports_max_score =
             self.sort_keys[0].target == SortTarget::Score && self.sort_keys[0].is_descending;
-        (
-            candidates.iter().map(convert_candidate).collect(),
-            self.max_score.filter(|_| reports_max_score),
-        )
+        let mut hits = Vec::with_capacity(candidates.len());
+        for hit in candidates.iter().map(convert_candidate) {
+            budget.charge_memory(hit.estimate_memory_bytes())?;
+            hits.push(hit);
+        }
+        Ok((hits, self.max_score.filter(|_| reports_max_score)))
     }
 }
 

@@ -166,6 +166,7 @@ impl NodeArgs {
             freeze_interval: self.flush_interval,
             max_merge_backlog_bytes: u64::from(self.max_merge_backlog_mib) << 20,
             query_timeout: self.query_timeout,
+            max_search_state_bytes: (self.api.memory_bytes / 4).max(128 << 20),
             store_grace: self.store_grace,
             supports_next_version: self.test_next_cluster_version,
             ..NodeConfig::default()
@@ -174,8 +175,11 @@ impl NodeArgs {
 }
 
 /// Runs the node until SIGTERM or SIGINT, then drains it. A second signal skips the drain.
-pub fn run(args: NodeArgs, available_core_count: usize) -> anyhow::Result<()> {
+pub fn run(mut args: NodeArgs, available_core_count: usize) -> anyhow::Result<()> {
     args.validate_options()?;
+    let share_bytes = args.memory_mib.map_or(u64::MAX, |mib| u64::from(mib) << 20);
+    args.api.memory_bytes = share_bytes.min(freshdex_cluster::measure_total_memory());
+    args.api.response_timeout = args.query_timeout;
     let core_count = args
         .cores
         .or(NonZeroUsize::new(available_core_count))

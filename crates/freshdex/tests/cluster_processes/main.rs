@@ -13,6 +13,7 @@ mod membership;
 mod overload;
 mod ranking;
 mod released_format;
+mod request_budgets;
 mod scores;
 mod search;
 mod splits;

@@ -36,6 +36,9 @@ pub fn write_aggregations(
     has_typed_keys: bool,
 ) {
     for (aggregation, result) in aggregations.iter().zip(results) {
+        if output.is_budget_exceeded() {
+            return;
+        }
         let context = ResultContext {
             schema,
             aggregation,
@@ -80,6 +83,9 @@ impl<'a> ResultContext<'a> {
     ) {
         output.push_separator().push_raw(r#""buckets":["#);
         for bucket in get_buckets(result) {
+            if output.is_budget_exceeded() {
+                return;
+            }
             write_key(output.push_separator().push_raw(r#"{"key":"#), &bucket.key);
             self.write_bucket_content(output, bucket);
             output.push_raw("}");

@@ -2,10 +2,13 @@
 
 use std::ops::{Bound, Range, RangeBounds};
 
-use freshdex_core::FieldId;
 use freshdex_core::query::Query;
 use freshdex_core::value::Scalar;
+use freshdex_core::{FieldId, Result};
 use freshdex_text::{FuzzyMatcher, LocatedToken};
+
+/// The words that are compared with one clause between two checks of the deadline.
+const CHECK_INTERVAL_WORDS: usize = 64;
 
 /// Appends the clauses on strings that can contribute to a match of `query`.
 pub fn append_clauses(query: &Query, clauses: &mut Vec<Query>) {
@@ -76,10 +79,20 @@ pub fn searches_field(clause: &Query, expected_id: FieldId) -> bool {
 }
 
 /// Appends the ranges of the `words` that `clause`, a result of [`append_clauses`], matches.
-pub fn append_matches(clause: &Query, words: &[LocatedToken], ranges: &mut Vec<Range<usize>>) {
+pub fn append_matches(
+    clause: &Query,
+    words: &[LocatedToken],
+    ranges: &mut Vec<Range<usize>>,
+    check_budget: &dyn Fn() -> Result<()>,
+) -> Result<()> {
+    check_budget()?;
     let is_match: &dyn Fn(&String) -> bool = match clause {
-        Query::Phrase { tokens, .. } => return append_phrases(tokens, false, words, ranges),
-        Query::PhrasePrefix { tokens, .. } => return append_phrases(tokens, true, words, ranges),
+        Query::Phrase { tokens, .. } => {
+            return append_phrases(tokens, false, words, ranges, check_budget);
+        }
+        Query::PhrasePrefix { tokens, .. } => {
+            return append_phrases(tokens, true, words, ranges, check_budget);
+        }
         Query::Terms { values, .. } => &|word| {
             values
                 .binary_search_by_key(&Some(word.as_str()), get_string)
@@ -98,14 +111,14 @@ pub fn append_matches(clause: &Query, words: &[LocatedToken], ranges: &mut Vec<R
             let matcher = FuzzyMatcher::new(query);
             &move |word| matcher.matches_term(word)
         }
-        _ => return,
+        _ => return Ok(()),
     };
-    ranges.extend(
-        words
-            .iter()
-            .filter(|word| is_match(&word.text))
-            .map(|word| word.range.clone()),
-    );
+    for words in words.chunks(CHECK_INTERVAL_WORDS) {
+        check_budget()?;
+        let matched_words = words.iter().filter(|word| is_match(&word.text));
+        ranges.extend(matched_words.map(|word| word.range.clone()));
+    }
+    Ok(())
 }
 
 fn append_phrases(
@@ -113,9 +126,13 @@ fn append_phrases(
     ends_with_prefix: bool,
     words: &[LocatedToken],
     ranges: &mut Vec<Range<usize>>,
-) {
+    check_budget: &dyn Fn() -> Result<()>,
+) -> Result<()> {
     let mut is_matched = vec![false; words.len()];
-    for first_word in words {
+    for (word_index, first_word) in words.iter().enumerate() {
+        if word_index % CHECK_INTERVAL_WORDS == 0 {
+            check_budget()?;
+        }
         let find_word = |(token_index, (offset, token)): (usize, &(u32, String))| {
             let position = first_word.position + offset;
             let is_prefix = ends_with_prefix && token_index + 1 == tokens.len();
@@ -141,4 +158,5 @@ fn append_phrases(
             .filter(|pair| pair.1)
             .map(|(word, _)| word.range.clone()),
     );
+    Ok(())
 }

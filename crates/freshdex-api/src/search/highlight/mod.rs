@@ -143,7 +143,7 @@ impl Highlighter {
             let Some(values) = values.get(&field_id).filter(|_| !clauses.is_empty()) else {
                 continue;
             };
-            let fragments = select_fragments(field, style, &clauses, values)?;
+            let fragments = select_fragments(output, field, style, &clauses, values)?;
             if fragments.is_empty() {
                 continue;
             }
@@ -155,9 +155,7 @@ impl Highlighter {
                 .push_string(&field.name)
                 .push_raw(":[");
             for fragment in &fragments {
-                output
-                    .push_separator()
-                    .push_string(&self.format_fragment(style, fragment));
+                self.write_fragment(output.push_separator(), style, fragment)?;
             }
             output.push_raw("]");
         }
@@ -167,8 +165,17 @@ impl Highlighter {
         Ok(())
     }
 
-    fn format_fragment(&self, style: &Style, fragment: &Fragment<'_>) -> String {
-        let mut text = String::new();
+    /// Appends `fragment` as a string, without leading and trailing whitespace.
+    fn write_fragment(
+        &self,
+        output: &mut JsonBuffer,
+        style: &Style,
+        fragment: &Fragment<'_>,
+    ) -> Result<()> {
+        let tag_bytes = fragment.matches.len() * (style.tags[0].len() + style.tags[1].len());
+        let size_bytes = fragment.range.len() + tag_bytes;
+        output.reserve_temporary(size_bytes as u64)?;
+        let mut text = String::with_capacity(size_bytes);
         let mut offset = fragment.range.start;
         for range in &fragment.matches {
             for (end, tag) in [range.start, range.end].into_iter().zip(&style.tags) {
@@ -181,7 +188,7 @@ impl Highlighter {
             &mut text,
             &fragment.value[offset..fragment.range.end.max(offset)],
         );
-        text.trim_ascii().to_owned()
+        output.push_string(text.trim_ascii()).check_budget()
     }
 
     fn append_text(&self, output: &mut String, text: &str) {
@@ -202,6 +209,7 @@ impl Highlighter {
 
 /// Returns the fragments with the most matches, in the order of the text.
 fn select_fragments<'a>(
+    output: &JsonBuffer,
     field: &Field,
     style: &Style,
     clauses: &[&Query],
@@ -227,7 +235,7 @@ fn select_fragments<'a>(
         };
         let mut matches = Vec::new();
         for clause in clauses {
-            append_matches(clause, &words, &mut matches);
+            append_matches(clause, &words, &mut matches, &|| output.check_budget())?;
             matches.sort_by_key(|range| range.start);
             matches.dedup();
         }

@@ -105,6 +105,22 @@ fn measure_capacity(root: &Path, limit_bytes: Option<u64>) -> u64 {
     capacities.chain(process_bytes).min().unwrap_or(u64::MAX)
 }
 
+/// Returns the memory of the machine, or the lowest limit of an enclosing cgroup.
+pub fn measure_total_memory() -> u64 {
+    let root = Path::new("/");
+    let machine_bytes = sum_fields(&root.join("proc/meminfo"), &["MemTotal:"]).map(|kib| kib << 10);
+    let memberships = fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
+    let cgroup_bytes = CGROUP_VERSIONS.iter().flat_map(|version| {
+        let directories = version.list_directories(root, &memberships).into_iter();
+        directories.filter_map(|directory| version.read_limit(&directory))
+    });
+    cgroup_bytes.chain(machine_bytes).min().unwrap_or(u64::MAX)
+}
+
+fn read_number(path: &Path) -> Option<u64> {
+    fs::read_to_string(path).ok()?.trim().parse().ok()
+}
+
 /// Adds the numbers that follow `names` on lines of a file. Returns `None` if one is missing.
 fn sum_fields(path: &Path, names: &[&str]) -> Option<u64> {
     let text = fs::read_to_string(path).ok()?;
@@ -129,17 +145,19 @@ impl CgroupVersion {
     }
 
     /// Returns `None` if the cgroup has no limit.
-    fn measure_capacity(&self, directory: &Path) -> Option<u64> {
+    fn read_limit(&self, directory: &Path) -> Option<u64> {
         /// Version 1 shows the absence of a limit as a number above this.
         const MAX_LIMIT_BYTES: u64 = 1 << 62;
-        let read_number = |name: &&str| {
-            let text = fs::read_to_string(directory.join(name)).ok()?;
-            text.trim().parse::<u64>().ok()
-        };
-        let limits = self.limit_files.iter().filter_map(read_number);
-        let limit_bytes = limits.filter(|&limit| limit < MAX_LIMIT_BYTES).min()?;
+        let limits =
+            (self.limit_files.iter()).filter_map(|name| read_number(&directory.join(name)));
+        limits.filter(|&limit| limit < MAX_LIMIT_BYTES).min()
+    }
+
+    fn measure_capacity(&self, directory: &Path) -> Option<u64> {
+        let limit_bytes = self.read_limit(directory)?;
+        let used_bytes = read_number(&directory.join(self.usage_file))?;
         let cached_bytes = sum_fields(&directory.join("memory.stat"), &self.page_cache_fields)?;
-        Some((limit_bytes + cached_bytes).saturating_sub(read_number(&self.usage_file)?))
+        Some((limit_bytes + cached_bytes).saturating_sub(used_bytes))
     }
 }
 

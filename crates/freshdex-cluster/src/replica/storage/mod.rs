@@ -11,7 +11,7 @@ mod lineage;
 pub(crate) mod maintenance;
 pub(crate) mod manifest;
 mod mapping;
-mod memory;
+pub(crate) mod memory;
 mod prefetch;
 pub(super) mod preload;
 pub(super) mod scrubber;

@@ -1,0 +1,173 @@
+//! Small requests whose memory or time exceeds a budget of the node.
+
+use anyhow::Result;
+use freshdex_check::client::{Client, Failure};
+use freshdex_check::cluster::Cluster;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::fixture::{TIMEOUT, TestDirectory, create_options};
+
+/// Responses have 12 MiB, and the state of searches has 96 MiB.
+const NODE_FLAGS: [&str; 3] = [
+    "--max-in-flight-mib=16",
+    "--max-body-mib=8",
+    "--memory-mib=512",
+];
+const RESPONSE_ERROR: &str = "memory limit of 12582912 bytes for responses";
+const SEARCH_STATE_ERROR: &str = "bytes for hits and aggregation buckets";
+
+/// Starts a cluster whose index `rows` has one row for each of `values`, in the field `value`.
+async fn start_cluster(
+    node_count: usize,
+    shard_count: u32,
+    field_type: &str,
+    values: &[Value],
+) -> Result<(TestDirectory, Cluster, Client)> {
+    let (directory, options) = create_options(node_count, &NODE_FLAGS)?;
+    let cluster = Cluster::start(options).await?;
+    let client = cluster.get_clients()[0].clone();
+    let body = json!({"settings": {"number_of_shards": shard_count, "number_of_replicas": 0},
+        "mappings": {"properties": {"value": {"type": field_type}}}});
+    client.send_request(Method::PUT, "/rows", body).await?;
+    cluster.wait_until_green(TIMEOUT).await?;
+    let format_item = |(id, value)| {
+        format!(
+            "{}\n{}\n",
+            json!({"index": {"_id": id}}),
+            json!({"value": value})
+        )
+    };
+    let bulk: String = values.iter().enumerate().map(format_item).collect();
+    assert_eq!(
+        client.post_json("/rows/_bulk", bulk).await?["errors"],
+        false
+    );
+    Ok((directory, cluster, client))
+}
+
+#[track_caller]
+fn assert_failure(result: Result<Value, Failure>, expected_cause: &str) {
+    let error = result.map(drop).expect_err(expected_cause).to_string();
+    assert!(error.contains(expected_cause), "{error}");
+}
+
+/// Also checks that the refusal leaves the node usable.
+async fn check_refusal(client: &Client, search: Value, expected_cause: &str) -> Result<()> {
+    assert_failure(
+        client.post_json("/rows/_search", search).await,
+        expected_cause,
+    );
+    client.post_json("/rows/_search", json!({})).await?;
+    Ok(())
+}
+
+fn create_histogram(metric_count: usize, name_bytes: usize) -> Value {
+    let metrics: Value = (0..metric_count)
+        .map(|index| {
+            (
+                format!("{index:0name_bytes$}"),
+                json!({"max": {"field": "value"}}),
+            )
+        })
+        .collect();
+    let histogram = json!({"field": "value", "interval": 1});
+    json!({"aggs": {"values": {"histogram": histogram, "aggs": metrics}}})
+}
+
+#[tokio::test]
+async fn highlights_are_within_the_response_budget() -> Result<()> {
+    let (_directory, _cluster, client) =
+        start_cluster(1, 1, "text", &[json!("w ".repeat(100_000))]).await?;
+    let mut search = json!({"query": {"match": {"value": "w"}}, "highlight": {"fields": {"value": {}}, "number_of_fragments": 0}});
+    let response = client.post_json("/rows/_search", &search).await?;
+    assert!(
+        response["hits"]["hits"][0]["highlight"]["value"][0]
+            == "<em>w</em> ".repeat(100_000).trim()
+    );
+
+    search["highlight"]["pre_tags"] = json!(["t".repeat(128)]);
+    check_refusal(&client, search, RESPONSE_ERROR).await
+}
+
+#[tokio::test]
+async fn highlighting_ends_at_the_timeout() -> Result<()> {
+    let (_directory, _cluster, client) =
+        start_cluster(1, 1, "text", &[json!("w ".repeat(400_000))]).await?;
+    // The last token is in no row, so only highlighting compares the others: 400 million times.
+    let phrase = json!({"match_phrase": {"value": "w ".repeat(1000) + "absent"}});
+    let search = json!({"query": {"bool": {"should": [{"match_all": {}}, phrase]}},
+        "highlight": {"fields": {"value": {}}}, "timeout": "500ms"});
+    check_refusal(&client, search, "[timeout]").await
+}
+
+#[tokio::test]
+async fn doc_values_are_within_the_response_budget() -> Result<()> {
+    let (_directory, _cluster, client) =
+        start_cluster(1, 1, "date", &[json!(vec![7; 2000])]).await?;
+    let field = json!({"field": "value", "format": format!("yyyy{}", "/".repeat(1000))});
+    check_refusal(
+        &client,
+        json!({"docvalue_fields": vec![field; 10]}),
+        RESPONSE_ERROR,
+    )
+    .await
+}
+
+#[tokio::test]
+async fn empty_buckets_are_within_the_budgets_of_a_replica_and_a_gateway() -> Result<()> {
+    for node_count in [1, 2] {
+        let (_directory, _cluster, client) =
+            start_cluster(node_count, 2, "long", &[json!(1), json!(30_000)]).await?;
+        client
+            .post_json("/rows/_search", create_histogram(1, 8))
+            .await?;
+        check_refusal(&client, create_histogram(1, 1000), RESPONSE_ERROR).await?;
+        check_refusal(&client, create_histogram(100, 2), SEARCH_STATE_ERROR).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn shards_of_a_search_share_one_memory_budget() -> Result<()> {
+    let values: Vec<_> = (0..250)
+        .map(|index| json!(format!("{index:030000}")))
+        .collect();
+    let (_directory, _cluster, client) = start_cluster(1, 8, "keyword", &values).await?;
+    let create_search = |aggregation_count: usize| {
+        let aggregations: Value = (0..aggregation_count)
+            .map(|index| {
+                (
+                    index.to_string(),
+                    json!({"terms": {"field": "value", "size": 1}}),
+                )
+            })
+            .collect();
+        json!({"size": 0, "aggs": aggregations})
+    };
+    client.post_json("/rows/_search", create_search(8)).await?;
+    check_refusal(&client, create_search(20), SEARCH_STATE_ERROR).await?;
+    let search = json!({"from": 249, "size": 1, "sort": vec!["value"; 16]});
+    check_refusal(&client, search, SEARCH_STATE_ERROR).await
+}
+
+#[tokio::test]
+async fn multi_match_cannot_copy_a_long_text_for_each_field() -> Result<()> {
+    let (_directory, _cluster, client) = start_cluster(1, 1, "keyword", &[json!("a")]).await?;
+    let properties: Value = (0..100)
+        .map(|index| (format!("field{index}"), json!({"type": "keyword"})))
+        .collect();
+    client
+        .send_request(
+            Method::PUT,
+            "/rows/_mapping",
+            json!({"properties": properties}),
+        )
+        .await?;
+    let create_search =
+        |text_bytes| json!({"query": {"multi_match": {"query": "q".repeat(text_bytes)}}});
+    client
+        .post_json("/rows/_search", create_search(40_000))
+        .await?;
+    check_refusal(&client, create_search(1 << 20), "once for each field").await
+}

@@ -1,0 +1,20 @@
+# The intermediate state of one search killed a node
+
+**Found by** the limits tester and the queries tester. Nested `terms` on 32 shards took a node above 3 GiB, and so did a
+`multi_match` of 7 MB on 600 fields.
+
+**Cause.** The limit on buckets was per shard, and nothing added up shards or searches. Sort values and merged results had no
+limit. `multi_match` copies or analyzes its text for each field.
+
+**Fix.** The `Budget` of a search also counts memory: partial results, hits with their sort values, the merge's partitions and its
+results. A replica's read and a gateway's merge reserve that in one pool per node, a quarter of its memory. `multi_match`
+has a limit of 32 MiB on text times fields.
+
+**Failed attempt.** At first one search could take the whole pool. A reproduction that lowers `RLIMIT_DATA` after the start still
+aborted the node, whose pool followed the machine's memory. One search now has at most 1 GiB.
+
+**Tests.** `shards_of_a_search_share_one_memory_budget`, `empty_buckets_are_within_the_budgets_of_a_replica_and_a_gateway` and
+`multi_match_cannot_copy_a_long_text_for_each_field`; each fails on dd3df4c.
+
+**Cost.** A search with more state than that gets 400. A gateway merges nested aggregations on the query pool, at the cost of a
+thread switch. It charges the results of other nodes only once it has received them.
