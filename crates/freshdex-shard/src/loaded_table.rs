@@ -46,7 +46,15 @@ impl LoadedTable {
         writer.text_totals = self.file_totals.mark_files(&self.table, &point, changes);
     }
 
-    /// After an error, the table must be dropped.
+    /// Adds the empty columns and families of the `layout` of a later schema.
+    pub fn extend_layout(&mut self, store: &dyn FileStore, layout: Arc<Layout>) -> Result<()> {
+        Arc::make_mut(&mut self.table).add_families(&layout, store)?;
+        let directory = self.directory_writer.get_directory().extend_layout(layout);
+        self.directory_writer.replace_directory(Arc::new(directory));
+        Ok(())
+    }
+
+    /// The table has the layout of the schema of `manifest`. After an error, it must be dropped.
     pub fn advance_to_manifest(
         &mut self,
         store: &dyn FileStore,
@@ -56,7 +64,7 @@ impl LoadedTable {
         if manifest.hash_range != loaded.hash_range
             || manifest.flushed.version < loaded.flushed.version
             || manifest.dropped_record_version > loaded.flushed.version
-            || manifest.flushed.schema.version != loaded.flushed.schema.version
+            || manifest.flushed.schema.version < loaded.flushed.schema.version
         {
             return Err(Error::internal(format!(
                 "the manifest at {:?} does not continue the loaded one at {:?}",

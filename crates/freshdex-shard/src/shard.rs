@@ -198,8 +198,26 @@ impl PreloadedShard {
         &self.loaded.table.manifest
     }
 
+    /// Lets the shard advance to manifests with any version of the schema of `definition`.
+    pub fn learn_definition(&mut self, definition: &Arc<IndexDefinition>) {
+        if definition.schema.get_version() > self.newest_definition.schema.get_version() {
+            self.newest_definition = definition.clone();
+        }
+    }
+
     /// Moves to a later manifest of the same table, in a time proportional to the rows that have changed.
     pub fn advance_to_manifest(mut self, manifest: &TableManifest) -> Result<Self> {
+        let schema_version = manifest.flushed.schema.version;
+        if schema_version > self.definition.schema.get_version() {
+            let definition = replace_schema(
+                &self.definition,
+                &self.newest_definition.schema,
+                schema_version,
+            )?;
+            let (definition, layout) = self.options.schema_cache.intern_definition(definition);
+            self.definition = definition;
+            self.loaded.extend_layout(&*self.store, layout)?;
+        }
         self.loaded.advance_to_manifest(&*self.store, manifest)?;
         Ok(self)
     }

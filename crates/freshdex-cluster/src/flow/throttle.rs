@@ -15,15 +15,24 @@ pub(crate) const MAX_CHUNK_LIMIT: u32 = 12;
 /// The rate of a background chunk while flushes and merges keep up (`journal/pacing.md`).
 const BASE_CHUNK_BYTES_PER_SECOND: f64 = 24e6;
 
-/// Smaller chunks wait for the store and not for the link. This many of them count as one, and none toward the node's limit.
+/// Smaller chunks wait for the store and not for the link, and do not count toward the node's limit.
 const SMALL_CHUNK_BYTES: usize = 128 << 10;
+/// On a congested link, this many small chunks count as one in a series, and any other chunk as one.
 const SMALL_CHUNKS_PER_CHUNK: usize = 4;
+/// Otherwise a chunk takes one share of its series per [`SMALL_CHUNK_BYTES`], and at most this many.
+pub(crate) const SHARES_PER_CHUNK: usize = 8;
 
 /// While [`Congestion::limits_recovery`] is set. One chunk at a time could be slower than the owner replaces files.
 const LIMITED_RECOVERY_CHUNK_COUNT: u32 = 2;
 
 /// Divisible by every limit.
 const PERMIT_COUNT: u32 = 27_720;
+
+pub(crate) fn count_shares(size_bytes: usize) -> u32 {
+    size_bytes
+        .div_ceil(SMALL_CHUNK_BYTES)
+        .clamp(1, SHARES_PER_CHUNK) as u32
+}
 
 #[derive(Clone, Copy)]
 pub(crate) enum Direction {
@@ -75,7 +84,7 @@ impl TransferLimit {
     /// For a replica that serves requests meanwhile.
     pub(crate) fn for_background(throttle: &Arc<TransferThrottle>) -> Self {
         Self {
-            permits: Semaphore::new(3 * SMALL_CHUNKS_PER_CHUNK),
+            permits: Semaphore::new(3 * SHARES_PER_CHUNK),
             is_paced: true,
             throttle: throttle.clone(),
         }
@@ -84,7 +93,7 @@ impl TransferLimit {
     /// For a replica that serves nothing until the transfer has finished.
     pub(crate) fn for_recovery(throttle: &Arc<TransferThrottle>) -> Self {
         Self {
-            permits: Semaphore::new(8 * SMALL_CHUNKS_PER_CHUNK),
+            permits: Semaphore::new(8 * SHARES_PER_CHUNK),
             is_paced: false,
             throttle: throttle.clone(),
         }
@@ -101,14 +110,16 @@ impl TransferLimit {
         size_bytes: usize,
         transfer: impl Future<Output = T>,
     ) -> T {
-        if size_bytes < SMALL_CHUNK_BYTES {
-            let _permit = self.permits.acquire().await;
+        let is_small = size_bytes < SMALL_CHUNK_BYTES;
+        let share_count = match self.throttle.get_congestion().chunk_limit {
+            MAX_CHUNK_LIMIT => count_shares(size_bytes),
+            _ if is_small => (SHARES_PER_CHUNK / SMALL_CHUNKS_PER_CHUNK) as u32,
+            _ => SHARES_PER_CHUNK as u32,
+        };
+        let _shares = self.permits.acquire_many(share_count).await;
+        if is_small {
             return transfer.await;
         }
-        let _permits = self
-            .permits
-            .acquire_many(SMALL_CHUNKS_PER_CHUNK as u32)
-            .await;
         let congestion = self.throttle.get_congestion();
         let permit_count = match congestion.chunk_limit {
             chunk_limit if congestion.limits_recovery && !self.is_paced => {
@@ -132,6 +143,8 @@ mod tests {
 
     use super::*;
 
+    const LARGE_CHUNK_BYTES: usize = SHARES_PER_CHUNK * SMALL_CHUNK_BYTES;
+
     #[tokio::test(start_paused = true)]
     async fn node_limit_applies_per_direction_across_all_series() {
         let throttle = Arc::new(TransferThrottle::new());
@@ -147,7 +160,7 @@ mod tests {
                 .iter()
                 .zip([Direction::Upload, Direction::Download].into_iter().cycle());
             let transfers = series.cycle().take(48).map(|(limit, direction)| {
-                limit.run_transfer(direction, SMALL_CHUNK_BYTES, async {
+                limit.run_transfer(direction, LARGE_CHUNK_BYTES, async {
                     sleep(Duration::from_secs(1)).await
                 })
             });
@@ -171,7 +184,7 @@ mod tests {
             let transfer = || async { sleep(Duration::from_secs(1)).await };
             join_all(
                 (0..24).map(|_| {
-                    limit.run_transfer(Direction::Download, SMALL_CHUNK_BYTES, transfer())
+                    limit.run_transfer(Direction::Download, LARGE_CHUNK_BYTES, transfer())
                 }),
             )
             .await;

@@ -298,7 +298,11 @@ impl JobPlanner {
                         live: 1.0,
                         free: 0.0,
                     },
-                    Timestamp::MAX,
+                    // That function skips packs, so a purge must not.
+                    match file.description.is_packed() {
+                        true => file.description.purged_through,
+                        false => Timestamp::MAX,
+                    },
                 ),
                 false => (fractions, file.description.purged_through),
             };

@@ -21,28 +21,35 @@ use crate::table::{Table, TableFile};
 
 /// Divides the limit of a table that has separate files. Its packs add to the sources of a query, and will be unpacked anyway.
 const LARGE_TABLE_DIVISOR: u64 = 8;
+/// That limit applies per this many families, because each separate file costs a request to the store however small it is.
+const FAMILIES_PER_LIMIT: usize = 32;
+const MAX_WIDTH_FACTOR: usize = 16;
 
-/// A flush of more memtable bytes is written directly, and is never packed.
+/// A flush of more memtable bytes is written directly and not packed, unless it is within twice the table's limit.
 const MAX_BUFFERED_MEMTABLE_BYTES: u64 = 32 << 20;
 
 impl JobPlanner {
     fn get_max_pack_bytes(&self, table: &Table) -> u64 {
         let max_bytes = self.options.pack_limits.max_file_bytes;
+        let width_factor = (table.families.len() / FAMILIES_PER_LIMIT).clamp(1, MAX_WIDTH_FACTOR);
+        let large_table_bytes =
+            (max_bytes / LARGE_TABLE_DIVISOR).saturating_mul(width_factor as u64);
         match table.manifest.list_sources().all(|file| file.is_packed()) {
-            true => max_bytes,
-            false => max_bytes / LARGE_TABLE_DIVISOR,
+            true => max_bytes.max(large_table_bytes),
+            false => large_table_bytes,
         }
     }
 
     /// Returns a job that runs `flush` and packs its files, if they are small enough to be merged as a pack.
     pub(super) fn pack_flush(&self, table: &Table, flush: JobKind, memtable_bytes: u64) -> JobKind {
-        if memtable_bytes > MAX_BUFFERED_MEMTABLE_BYTES {
+        let max_pack_bytes = self.get_max_pack_bytes(table);
+        if memtable_bytes > MAX_BUFFERED_MEMTABLE_BYTES.max(max_pack_bytes.saturating_mul(2)) {
             return flush;
         }
         JobKind::Pack(PackJob {
             parts: vec![flush],
             first_input: None,
-            max_pack_bytes: self.get_max_pack_bytes(table) / 2,
+            max_pack_bytes: max_pack_bytes / 2,
             is_base_merge: false,
         })
     }

@@ -2,12 +2,13 @@
 
 use freshdex_core::Timestamp;
 use freshdex_core::operation::OperationKind;
-use freshdex_shard::{MergeGoal, ShardOptions, TableEdit};
+use freshdex_shard::{MergeGoal, Shard, ShardOptions, TableEdit};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 
 use crate::harness::{TestShard, Write, read_rows};
+use crate::schema_growth::create_versions;
 
 fn create_write(number: u32) -> Write {
     let document = json!({
@@ -115,4 +116,32 @@ fn assert_base_precedes_runs(shard: &TestShard) {
             "{family}"
         );
     }
+}
+
+#[test]
+fn flush_of_hundreds_of_small_files_is_packed_in_a_table_with_separate_files() {
+    const FIELD_COUNT: u32 = 400;
+    let properties = (0..FIELD_COUNT).map(|index| (format!("f{index}"), json!({"type": "text"})));
+    let mut shard = TestShard::with_definition(create_versions(&[properties.collect()]).remove(0));
+    let open_shard = |shard: &mut TestShard, options| {
+        let (definition, store) = (shard.definition.clone(), shard.store.clone());
+        (shard.shard, shard.writer) =
+            Shard::open(definition, options, store, &shard.manifest).unwrap();
+    };
+    let create_write = |number: u32| {
+        let text: String = (0..20).map(|index| format!("w{number}x{index} ")).collect();
+        let source = json!({format!("f{}", number % FIELD_COUNT): text});
+        Write::new(OperationKind::Index, &number.to_string(), source)
+    };
+    open_shard(&mut shard, ShardOptions::default().without_packs());
+    shard.apply_writes(&[create_write(0)]);
+    shard.flush_memtables();
+    let file_count = shard.manifest.list_files().count();
+
+    open_shard(&mut shard, ShardOptions::default());
+    shard.apply_writes(&Vec::from_iter((1..8000).map(create_write)));
+    let expected_rows = read_rows(&shard.get_snapshot());
+    shard.reopen_shard();
+    assert_eq!(shard.manifest.list_files().count(), file_count + 1);
+    assert_eq!(read_rows(&shard.get_snapshot()), expected_rows);
 }

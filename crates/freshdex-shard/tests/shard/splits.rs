@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use freshdex_core::operation::OperationKind;
 use freshdex_core::schema::HashRange;
 use freshdex_core::{EntryId, Timestamp};
 use freshdex_shard::{MergeGoal, PreloadedShard, ShardOpener, ShardOptions, Snapshot};
@@ -10,6 +11,7 @@ use serde_json::json;
 
 use crate::harness::{DELETE_RETENTION_MILLIS, TestShard, Write, encode_writes, read_rows};
 use crate::indexes::verify_indexes;
+use crate::schema_growth::{apply_with, create_versions};
 use crate::write_model::generate_write;
 
 /// The second lies within the first.
@@ -44,13 +46,13 @@ fn list_deletes(snapshot: &Snapshot) -> BTreeMap<String, u64> {
 }
 
 /// The scores depend on the number and the length of the live entries.
-fn list_scores(snapshot: &Snapshot) -> Vec<f32> {
-    let field_id = snapshot.get_schema().find_field("content").unwrap();
+fn list_scores(snapshot: &Snapshot, field: &str, term: &str) -> Vec<f32> {
+    let field_id = snapshot.get_schema().find_field(field).unwrap();
     let index = snapshot.get_text_index(field_id).unwrap();
     let mut is_live = |entry: EntryId, _: f32| index.get_liveness().is_live(entry);
     let hits = index
         .create_searcher(|| false)
-        .prepare_match(&["word0"], 1)
+        .prepare_match(&[term], 1)
         .unwrap()
         .search_top(1000, &mut is_live)
         .unwrap();
@@ -121,7 +123,7 @@ fn split_table(
             assert_eq!(read_rows(&snapshot), expected_rows);
             assert_eq!(list_deletes(&snapshot), expected_deletes);
             verify_indexes(&snapshot, &expected_rows);
-            list_scores(&snapshot)
+            list_scores(&snapshot, "content", "word0")
         });
         assert_eq!(preloaded_scores, opened_scores);
 
@@ -166,4 +168,61 @@ fn repeated_splits_keep_rows_versions_deletes_and_indexes() {
         assert_eq!(read_rows(&snapshot), expected_rows, "seed {seed}");
         verify_indexes(&snapshot, &expected_rows);
     }
+}
+
+#[test]
+fn preloaded_child_advances_across_added_fields() {
+    let field_types = ["text", "keyword", "long"];
+    // The later fields exceed those that a row record has by position.
+    let properties = [0..1, 1..4, 4..120].map(|indexes| {
+        let create_field =
+            |index: usize| (format!("f{index}"), json!({"type": field_types[index % 3]}));
+        indexes.map(create_field).collect()
+    });
+    let versions = create_versions(&properties);
+    let mut parent = TestShard::with_definition(versions[0].clone());
+    let hash_range = HASH_RANGES[0];
+    let manifest = parent.manifest.create_child(hash_range);
+    let opener = ShardOpener::new(
+        versions[0].clone(),
+        ShardOptions::for_tests(),
+        parent.store.clone(),
+        &manifest,
+    );
+    let mut child = opener.unwrap().finish_load().unwrap();
+    for (round, definition) in versions.iter().enumerate() {
+        parent.writer.learn_definition(definition);
+        let create_write = |key: usize| {
+            let names = definition
+                .schema
+                .members
+                .iter()
+                .map(|member| member.name.to_string());
+            let source = names.map(|name| (name, json!(key % 5 + round)));
+            Write::new(OperationKind::Index, &key.to_string(), source.collect())
+        };
+        let keys = 20 * round..20 * round + 40;
+        apply_with(
+            &mut parent,
+            definition,
+            &Vec::from_iter(keys.map(create_write)),
+        );
+        parent.flush_memtables();
+        child.learn_definition(definition);
+        child = child
+            .advance_to_manifest(&parent.manifest.create_child(hash_range))
+            .unwrap();
+    }
+    let mut expected_rows = read_rows(&parent.get_snapshot());
+    expected_rows.retain(|key, _| hash_range.contains_key(key.as_bytes()));
+    parent.definition = versions[2].clone();
+    parent.manifest = child.get_manifest().clone();
+    let [preloaded_scores, opened_scores] =
+        [child.start_shard(), parent.open_replica()].map(|(shard, _)| {
+            let snapshot = shard.get_snapshot(Timestamp::MAX).unwrap();
+            assert_eq!(read_rows(&snapshot), expected_rows);
+            ["f0", "f3", "f117"].map(|field| list_scores(&snapshot, field, "3"))
+        });
+    assert!(opened_scores.iter().all(|scores| !scores.is_empty()));
+    assert_eq!(preloaded_scores, opened_scores);
 }

@@ -108,3 +108,24 @@ async fn split_keeps_versions_scores_aliases_and_open_snapshots() -> Result<()> 
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn forced_purge_of_a_split_index_finishes_while_merges_are_paused() -> Result<()> {
+    // The children inherit packs from the first index, and separate files from the second.
+    for document_count in [DOCUMENT_COUNT, 12_000] {
+        let (_directory, options) = create_options(1, &[])?;
+        let cluster = Cluster::start(options).await?;
+        let client = &cluster.get_clients()[0];
+        client.post_json("/_freshdex/merges/pause", "").await?;
+        create_index(client).await?;
+        for (round, count) in [document_count, 10].into_iter().enumerate() {
+            write_documents(client, 0..count, round).await?;
+            client.post_json("/items/_forcemerge", "").await?;
+        }
+        split_index(client, "items", 2).await?;
+        let path = "/items/_forcemerge?only_expunge_deletes=true";
+        client.post_json(path, "").await?;
+        assert_eq!(count_documents(client, 0).await?, document_count - 10);
+    }
+    Ok(())
+}

@@ -15,17 +15,19 @@ use freshdex_runtime::{Pool, Runtime};
 use freshdex_shard::FileReference;
 use freshdex_wal::Store;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 
 use super::cache::CacheDirectory;
 use super::lineage::FileLocations;
 use crate::catalog::ShardKey;
-use crate::flow::throttle::{Direction, TransferLimit};
+use crate::flow::throttle::{Direction, SHARES_PER_CHUNK, TransferLimit, count_shares};
 use crate::metrics::Counter;
 use crate::replica::ReplicaHost;
 
 /// Part of the stored format.
 const CHUNK_BYTES: usize = 8 << 20;
-const CONCURRENT_FILE_DOWNLOADS: usize = 4;
+/// Four large chunks of one upload, or four large files of one download. Small ones take fewer shares.
+const WINDOW_SHARE_COUNT: usize = 4 * SHARES_PER_CHUNK;
 const CONCURRENT_CHUNKS_PER_FILE: usize = 4;
 
 /// A download that trails an upload asks for a missing chunk at this interval, and gives up after this timeout.
@@ -140,7 +142,9 @@ impl ShardFiles {
                 chunks.push((path, content.split_to(content.len().min(CHUNK_BYTES))));
             }
         }
+        let window = &Semaphore::new(WINDOW_SHARE_COUNT);
         let upload_chunk = |(path, content): (String, Bytes)| async move {
+            let _shares = window.acquire_many(count_shares(content.len())).await;
             let store = self.store.with_pacing_rate(limit.get_pacing_rate());
             limit
                 .run_transfer(
@@ -151,7 +155,7 @@ impl ShardFiles {
                 .await
         };
         stream::iter(chunks)
-            .for_each_concurrent(CONCURRENT_CHUNKS_PER_FILE, upload_chunk)
+            .for_each_concurrent(WINDOW_SHARE_COUNT, upload_chunk)
             .await;
         let verify_files = move || {
             contents
@@ -228,7 +232,11 @@ impl ShardFiles {
         mut files: Vec<FileReference>,
         limit: &TransferLimit,
     ) -> Vec<Result<FileReference>> {
+        let window = &Semaphore::new(WINDOW_SHARE_COUNT);
         let fetch_file = |file: FileReference| async move {
+            let _shares = window
+                .acquire_many(count_shares(file.size_bytes as usize))
+                .await;
             if self.is_cached(&file).await {
                 return Ok(file);
             }
@@ -251,7 +259,7 @@ impl ShardFiles {
         });
         let downloads = stream::iter(files)
             .map(fetch_file)
-            .buffer_unordered(CONCURRENT_FILE_DOWNLOADS);
+            .buffer_unordered(WINDOW_SHARE_COUNT);
         downloads.collect().await
     }
 
@@ -354,18 +362,24 @@ mod tests {
     use freshdex_runtime::SimulatedEnvironment;
     use freshdex_shard::MemoryFileStore;
     use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
     use super::*;
     use crate::flow::throttle::TransferThrottle;
     use crate::replica::storage::manifest::Manifest;
 
-    #[tokio::test(start_paused = true)]
-    async fn upload_fails_if_the_cache_has_altered_the_file() {
+    const PUT_LATENCY: Duration = Duration::from_secs(5);
+
+    fn create_files() -> (ShardFiles, Arc<MemoryFileStore>) {
+        let config = ThrottleConfig {
+            wait_put_per_call: PUT_LATENCY,
+            ..ThrottleConfig::default()
+        };
         let runtime = Runtime::new(SimulatedEnvironment::new(1, 1.0));
         let cache = Arc::<MemoryFileStore>::default();
         let files = ShardFiles {
             store: Store::new(
-                vec![Arc::new(InMemory::new())],
+                vec![Arc::new(ThrottledStore::new(InMemory::new(), config))],
                 runtime.clone(),
                 Arc::default(),
             ),
@@ -376,6 +390,35 @@ mod tests {
             }),
             cache: cache.clone(),
         };
+        (files, cache)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn number_of_concurrent_uploads_follows_the_size_of_the_files() {
+        for (size_bytes, expected_round_count) in [(30 << 10, 2), (200 << 10, 4), (4 << 20, 16)] {
+            let (files, cache) = create_files();
+            let content = Bytes::from(vec![0; size_bytes]);
+            let checksum = crc32fast::hash(&content);
+            let references: [_; 48] = std::array::from_fn(|index| {
+                let name = format!("file{index}");
+                cache.insert_file(&name, content.clone());
+                FileReference {
+                    name,
+                    size_bytes: size_bytes as u64,
+                    checksum,
+                }
+            });
+            let limit = TransferLimit::for_background(&Arc::new(TransferThrottle::new()));
+            let start_time = tokio::time::Instant::now();
+            files.upload_files(&references, &limit).await.unwrap();
+            let round_count = start_time.elapsed().div_duration_f64(PUT_LATENCY) as u32;
+            assert_eq!(round_count, expected_round_count, "{size_bytes}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn upload_fails_if_the_cache_has_altered_the_file() {
+        let (files, cache) = create_files();
         let references = [FileReference {
             name: "file".into(),
             size_bytes: 4,

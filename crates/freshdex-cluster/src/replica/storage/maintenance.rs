@@ -171,6 +171,11 @@ impl Maintainer<'_> {
         self.host.endpoint.state.load().merges_paused || self.storage.signals.lock().is_splitting
     }
 
+    fn is_purge_forced(&self) -> bool {
+        let purged_through = self.storage.get_manifest().table.get_purged_timestamp();
+        self.storage.signals.lock().purge_through > purged_through
+    }
+
     async fn wait_for_job(&self, kind: JobKind) -> (u64, Job) {
         if let Some(planned) = self.plan_job(kind) {
             return planned;
@@ -192,7 +197,11 @@ impl Maintainer<'_> {
         let job = match kind {
             JobKind::Flush => shard.plan_flush(&prefix),
             _ if self.is_closed() => None,
-            JobKind::InheritedRewrite if self.are_large_merges_deferred() => None,
+            JobKind::InheritedRewrite
+                if self.are_large_merges_deferred() && !self.is_purge_forced() =>
+            {
+                None
+            }
             JobKind::InheritedRewrite => {
                 self.rewrite_window
                     .plan_rewrite(self.host, self.storage, &prefix)

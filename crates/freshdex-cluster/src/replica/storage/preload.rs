@@ -38,7 +38,8 @@ impl Preload {
         manifest: &TableManifest,
         pool: Pool,
     ) -> Result<PreloadedShard> {
-        if let Some(shard) = self.shard.take() {
+        if let Some(mut shard) = self.shard.take() {
+            shard.learn_definition(&index.definition);
             let manifest = manifest.clone();
             let advance = move || shard.advance_to_manifest(&manifest);
             match host.runtime.run_job(Pool::UrgentFlush, advance).await {
