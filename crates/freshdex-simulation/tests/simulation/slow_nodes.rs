@@ -267,7 +267,7 @@ fn drain_does_not_wait_for_a_straggler_to_recover() {
 #[test]
 fn straggler_that_cannot_download_files_releases_its_memtables() {
     let config = NodeConfig {
-        freeze_bytes: 16 << 10,
+        freeze_bytes: 4 << 10,
         ..create_node_config()
     };
     // Every node has every shard, so no other replica can replace the straggler's.
