@@ -16,6 +16,7 @@ from pathlib import Path
 from urllib.parse import quote
 
 from catalog_cases import list_catalog_cases
+from client_cases import list_client_cases
 from comparison import compare_responses
 from connector_cases import list_connector_cases
 from documents import KEYS, MAPPING
@@ -119,7 +120,13 @@ def run_tests(options: argparse.Namespace, freshdex_nodes: list[Node], opensearc
     with ThreadPoolExecutor(len(INDEX_SETTINGS)) as pool:
         tests = list(pool.map(run_test, INDEX_SETTINGS))
     tests.append(IndexTest(INDEX_NAME, options.seed, freshdex_nodes, opensearch_node))
-    for request in [*list_edge_cases(), *list_catalog_cases(), *list_connector_cases(), *list_query_cases()]:
+    for request in [
+        *list_edge_cases(),
+        *list_catalog_cases(),
+        *list_connector_cases(),
+        *list_query_cases(),
+        *list_client_cases(),
+    ]:
         tests[-1].compare_request(request)
     tests.append(IndexTest("scripts", options.seed, freshdex_nodes, opensearch_node))
     for request in ScriptGenerator(tests[-1].random).list_requests(options.requests // 10):

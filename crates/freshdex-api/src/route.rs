@@ -360,7 +360,12 @@ impl Endpoint {
         match self {
             Bulk => &[WRITE],
             WriteDocument(Action::Index | Action::Create) => &[&["op_type"], CONDITION, WRITE],
-            WriteDocument(Action::Update) => &[&["retry_on_conflict"], SOURCE, CONDITION, WRITE],
+            WriteDocument(Action::Update) => &[
+                &["retry_on_conflict", "doc_as_upsert"],
+                SOURCE,
+                CONDITION,
+                WRITE,
+            ],
             WriteDocument(Action::Delete) => &[CONDITION, WRITE],
             GetDocument | MultiGet => &[SOURCE, &["stored_fields"], GET_HINTS],
             GetSource => &[SOURCE, GET_HINTS],

@@ -1,6 +1,6 @@
 //! Applies a [`SourceFilter`] to the top-level members of a source.
 //!
-//! Invariant: the output for a filter and a member never changes, because its size decides which later operations of a
+//! Invariant: the output for a filter, a member and a semantics version never changes, because its size decides which later operations of a
 //! logged batch are refused. From semantics version 3, so does the work that is charged.
 
 mod matcher;
@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use self::matcher::{MatchResult, Matcher};
 use crate::Result;
 use crate::json::{JsonValue, write_string};
-use crate::operation::SourceValue;
+use crate::operation::{SemanticsVersion, SourceValue};
 use crate::search::SourceFilter;
 use crate::value::write_source_json;
 
@@ -72,7 +72,14 @@ impl SourceFilter {
         selection: MemberSelection,
         value: SourceValue<'_>,
     ) -> Result<()> {
-        self.write_metered_member(output, name, selection, value, &mut |_| Ok(()))
+        self.write_metered_member(
+            output,
+            name,
+            selection,
+            value,
+            SemanticsVersion::CURRENT,
+            &mut |_| Ok(()),
+        )
     }
 
     /// Like [`Self::write_member`]. It calls `meter` for each key that it matches.
@@ -82,12 +89,16 @@ impl SourceFilter {
         name: &str,
         selection: MemberSelection,
         value: SourceValue<'_>,
+        semantics: SemanticsVersion,
         meter: WorkMeter<'_>,
     ) -> Result<()> {
         match (selection, value) {
             (MemberSelection::Excluded, _) => {}
             (MemberSelection::Partial, SourceValue::Json(json)) if json.starts_with(['{', '[']) => {
-                let mut value = JsonValue::parse_text(json)?;
+                let mut value = match semantics >= SemanticsVersion::V3 {
+                    true => JsonValue::parse_verbatim(json)?,
+                    false => JsonValue::parse_text(json)?,
+                };
                 if (self.match_member(name)).filter_value(
                     &mut name.to_owned(),
                     &mut value,

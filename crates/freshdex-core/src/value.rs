@@ -129,7 +129,7 @@ pub fn extract_charged_values<'a>(
             }
             (SourceValue::Integer(integer), _) => coerce_integer(field, integer, semantics)?,
             (SourceValue::String(text) | SourceValue::Json(text), _) => {
-                coerce_string(field, Cow::Borrowed(text), semantics)?
+                coerce_source_string(field, Cow::Borrowed(text), semantics, budget)?
             }
             (SourceValue::Vector(bytes), _) => {
                 validate_vector(field, decode_vector(bytes))?;
@@ -251,9 +251,7 @@ fn extract_json_values<'a>(
         JsonValue::Null => {
             for input in inputs.iter().filter(|input| input.path.len() == depth) {
                 let field = schema.get_field(input.field_id);
-                sink.budget
-                    .charge_value(field.null_value.as_ref().map_or(0, String::len), 1)?;
-                if let Some(value) = coerce_null_value(field)? {
+                if let Some(value) = coerce_null_value(field, sink.budget)? {
                     (sink.push_value)(input.field_id, value);
                 }
             }
@@ -308,7 +306,7 @@ fn extract_json_values<'a>(
             (JsonValue::Number(_), FieldKind::Date) => {
                 Some(coerce_date_number(field, &text, semantics)?)
             }
-            _ => coerce_string(field, text.clone(), semantics)?,
+            _ => coerce_source_string(field, text.clone(), semantics, sink.budget)?,
         };
         if let Some(field_value) = field_value {
             (sink.push_value)(input.field_id, field_value);
@@ -317,7 +315,26 @@ fn extract_json_values<'a>(
     Ok(false)
 }
 
-fn coerce_null_value<'a>(field: &Field) -> Result<Option<FieldValue<'a>>> {
+/// From [`SemanticsVersion::V3`], the empty string in a numeric field is `null`, and so gets the field's `null_value`.
+#[inline]
+fn coerce_source_string<'a>(
+    field: &Field,
+    text: Cow<'a, str>,
+    semantics: SemanticsVersion,
+    budget: &mut ValueBudget,
+) -> Result<Option<FieldValue<'a>>> {
+    let is_empty = text.is_empty();
+    match coerce_string(field, text, semantics)? {
+        None if is_empty && semantics >= SemanticsVersion::V3 => coerce_null_value(field, budget),
+        value => Ok(value),
+    }
+}
+
+fn coerce_null_value<'a>(
+    field: &Field,
+    budget: &mut ValueBudget,
+) -> Result<Option<FieldValue<'a>>> {
+    budget.charge_value(field.null_value.as_ref().map_or(0, String::len), 1)?;
     let Some(json) = &field.null_value else {
         return Ok(None);
     };

@@ -1,6 +1,7 @@
 //! Reads the documents of final hits and of key lookups. Field groups that the filter excludes are not read.
 
 use bytes::Bytes;
+use freshdex_core::operation::SemanticsVersion;
 use freshdex_core::operation::{MemberName, SourceValue};
 use freshdex_core::prefetch::{CACHE_LINE_BYTES, prefetch_line};
 use freshdex_core::search::{Document, SourceFilter};
@@ -91,8 +92,14 @@ impl<'a> DocumentReader<'a> {
                 budget.reserve_work(work_nanos)?;
                 budget.charge_work(work_nanos)?;
             }
-            self.source_filter
-                .write_metered_member(json, name, selection, value, meter)?;
+            self.source_filter.write_metered_member(
+                json,
+                name,
+                selection,
+                value,
+                SemanticsVersion::CURRENT,
+                meter,
+            )?;
         }
         json.push(b'}');
         Ok(())

@@ -13,12 +13,41 @@ use crate::error::ApiError;
 use crate::response::{Response, create_json_response};
 use crate::route::Endpoint;
 
+/// Answers a change by query of a missing index, under `ignore_unavailable`.
+fn create_empty_response(
+    is_delete: bool,
+    waits_for_completion: bool,
+) -> Result<Response, ApiError> {
+    if !waits_for_completion {
+        return Err(ApiError::illegal_argument(
+            "[ignore_unavailable] is not supported for a missing index with [wait_for_completion: false]",
+        ));
+    }
+    let mut body = json!({
+        "took": 0, "timed_out": false, "total": 0, "deleted": 0, "batches": 0, "version_conflicts": 0, "noops": 0,
+        "retries": {"bulk": 0, "search": 0}, "throttled_millis": 0, "requests_per_second": -1.0,
+        "throttled_until_millis": 0, "failures": [],
+    });
+    if !is_delete {
+        body["updated"] = 0.into();
+    }
+    Ok(create_json_response(&body))
+}
+
 /// The snapshot is taken before the response, so a task never changes a row that is written after it.
 pub async fn start_change_by_query(request: &mut Request<'_>) -> Result<Response, ApiError> {
     let api = request.api;
-    let index = request.find_cached_index().await?;
     let waits_for_completion = request.parameters.find_flag("wait_for_completion")? != Some(false);
     let is_delete = request.route.endpoint == Endpoint::DeleteByQuery;
+    let index = match request.find_cached_index().await {
+        Err(error)
+            if error.status == StatusCode::NOT_FOUND
+                && request.parameters.get_flag("ignore_unavailable")? =>
+        {
+            return create_empty_response(is_delete, waits_for_completion);
+        }
+        index => index?,
+    };
     let body = request.body.clone();
     let parameters = request.parameters.clone();
     let parse = move || ChangeByQuery::parse_request(index, is_delete, &body, parameters);

@@ -97,7 +97,11 @@ pub async fn write_bulk(request: &mut Request<'_>) -> Result<Response, ApiError>
         results.retain(|result| !is_outdated(result));
     }
     drop(body);
-    if let Some(error) = find_common_error(&results) {
+    // As in OpenSearch, a name that cannot be written to, such as an alias without a write index, fails only its items.
+    let is_resolved = |batch: &Batch| batch.writes_to(batch.get_index_name());
+    if let Some(error) = find_common_error(&results)
+        && (error.status != StatusCode::BAD_REQUEST || bulk.batches.iter().any(is_resolved))
+    {
         return Err(error.clone());
     }
     let cost_bytes = bulk.get_item_count() * RESPONSE_ITEM_COST_BYTES;
@@ -206,6 +210,7 @@ pub async fn write_document(
             metadata.set_parameter(name, value)?;
         }
     }
+    metadata.is_patch_upserted = request.parameters.get_flag("doc_as_upsert")?;
     let body = std::mem::take(&mut request.body);
     let body_bytes = body.len();
     if action != Action::Delete && body_bytes == 0 {

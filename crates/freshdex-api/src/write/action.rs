@@ -31,7 +31,7 @@ impl Action {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ActionMetadata<'a> {
     pub action: Action,
     pub index_name: Option<Cow<'a, str>>,
@@ -44,6 +44,10 @@ pub struct ActionMetadata<'a> {
     pub is_unchecked: bool,
     /// The part of `_source` that the response to an update has.
     pub source_filter: Option<Box<SourceFilter>>,
+    /// `doc_as_upsert` of the URL.
+    pub is_patch_upserted: bool,
+    /// Whether this is a result of [`Self::merge_body_condition`].
+    pub has_body_condition: bool,
     requires_alias: Option<bool>,
     if_sequence_number: Option<u64>,
     if_primary_term: Option<u64>,
@@ -76,6 +80,8 @@ impl<'a> ActionMetadata<'a> {
             allows_oversized_source: false,
             is_unchecked: false,
             source_filter: None,
+            is_patch_upserted: false,
+            has_body_condition: false,
             requires_alias: None,
             if_sequence_number: None,
             if_primary_term: None,
@@ -203,6 +209,24 @@ impl<'a> ActionMetadata<'a> {
             _ => return Err(create_unsupported_error(name, self.action.get_name())),
         }
         Ok(())
+    }
+
+    /// Returns a copy with the `if_seq_no` and `if_primary_term` of an update's `body`, if that can have any.
+    #[inline]
+    pub fn merge_body_condition(&self, body: &str) -> Result<Option<Self>> {
+        if self.action != Action::Update || !body.contains("\"if_") {
+            return Ok(None);
+        }
+        // The parser of the body reports its errors.
+        let Ok(body) = JsonValue::parse_source(body) else {
+            return Ok(None);
+        };
+        let mut metadata = self.clone();
+        metadata.has_body_condition = true;
+        for name in ["if_seq_no", "if_primary_term"] {
+            metadata.set_parameter(name, body.find_member(name).unwrap_or(&JsonValue::Null))?;
+        }
+        Ok(Some(metadata))
     }
 
     /// Validates the combination of parameters and returns the precondition.

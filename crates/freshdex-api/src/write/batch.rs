@@ -144,6 +144,8 @@ impl Batch {
         metadata: &ActionMetadata<'_>,
         source: Result<&str, Error>,
     ) -> Result<(), ApiError> {
+        let merged = metadata.merge_body_condition(source.as_deref().unwrap_or_default())?;
+        let metadata = merged.as_ref().unwrap_or(metadata);
         let condition = metadata.get_condition()?;
         let key_start = self.keys.len();
         match (&metadata.key, metadata.action) {
@@ -220,6 +222,7 @@ impl Batch {
         let item = ItemRequest {
             index: self.items.len(),
             action: metadata.action,
+            is_patch_upserted: metadata.is_patch_upserted,
             key,
             condition,
             source,
@@ -279,6 +282,7 @@ fn check_update_syntax(
     let item = ItemRequest {
         index: 0,
         action: Action::Update,
+        is_patch_upserted: metadata.is_patch_upserted,
         key: "key",
         condition,
         source,

@@ -33,6 +33,8 @@ pub(super) struct ItemRequest<'a> {
     pub key: &'a str,
     pub condition: Condition,
     pub source: &'a str,
+    /// The `doc_as_upsert` of an update whose body has none.
+    pub is_patch_upserted: bool,
     pub semantics: SemanticsVersion,
 }
 
@@ -85,19 +87,19 @@ pub(super) struct UpdateParts<'v, 'a> {
 }
 
 impl<'v, 'a> UpdateParts<'v, 'a> {
-    pub fn from_body(body: &'v JsonValue<'a>) -> Self {
-        let get_flag = |name| {
+    pub fn from_body(body: &'v JsonValue<'a>, item: ItemRequest<'_>) -> Self {
+        let get_flag = |name, default| {
             body.find_member(name)
-                .is_some_and(|flag| flag.expect_boolean(name) == Ok(true))
+                .map_or(default, |flag| flag.expect_boolean(name) == Ok(true))
         };
-        let is_patch_upserted = get_flag("doc_as_upsert");
+        let is_patch_upserted = get_flag("doc_as_upsert", item.is_patch_upserted);
         let upsert = body.find_member(if is_patch_upserted { "doc" } else { "upsert" });
         Self {
             patch: body.find_member("doc"),
             upsert: upsert.filter(|upsert| **upsert != JsonValue::Null),
             script: body.find_member("script"),
             is_patch_upserted,
-            is_upsert_scripted: get_flag("scripted_upsert"),
+            is_upsert_scripted: get_flag("scripted_upsert", false),
         }
     }
 }
@@ -200,7 +202,7 @@ impl DryRun {
             Action::Update => JsonValue::parse_text(item.source).ok()?,
             _ => JsonValue::Null,
         };
-        let parts = UpdateParts::from_body(&body);
+        let parts = UpdateParts::from_body(&body, item);
         let change = match item.action {
             Action::Update if row.is_none() && parts.upsert.is_none() => {
                 return refuse(OperationStatus::DocumentMissing);

@@ -143,7 +143,7 @@ impl NewFields {
         let Ok(body) = JsonValue::parse_text(item.source) else {
             return false;
         };
-        let parts = UpdateParts::from_body(&body);
+        let parts = UpdateParts::from_body(&body, item);
         if parts.is_patch_upserted && item.condition == Condition::None {
             return false;
         }
@@ -210,7 +210,7 @@ fn add_all_fields(
     if item.action != Action::Update {
         return schema.add_fields_of(&body, new_fields);
     }
-    let parts = UpdateParts::from_body(&body);
+    let parts = UpdateParts::from_body(&body, item);
     for document in parts.patch.into_iter().chain(parts.upsert) {
         schema.add_fields_of(document, new_fields)?;
     }

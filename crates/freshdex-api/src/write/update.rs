@@ -63,6 +63,8 @@ impl UpdateForm {
 struct UpdateOptions<'a> {
     form: UpdateForm,
     has_patch: bool,
+    /// See [`ActionMetadata::has_body_condition`].
+    has_body_condition: bool,
     /// `doc_as_upsert`
     is_patch_upserted: bool,
     /// `scripted_upsert`
@@ -92,7 +94,9 @@ pub(super) fn encode_update(
     let operation_offset = output.len();
     let mut options = UpdateOptions {
         form,
+        is_patch_upserted: item.is_patch_upserted,
         source_filter: metadata.source_filter.clone(),
+        has_body_condition: metadata.has_body_condition,
         ..UpdateOptions::default()
     };
     let mut script = Vec::new();
@@ -267,6 +271,7 @@ impl<'a> UpdateOptions<'a> {
                     &value,
                     false,
                 )?,
+                "if_seq_no" | "if_primary_term" if self.has_body_condition => {}
                 "if_seq_no" | "if_primary_term" => {
                     return Err(SourceError::Item(
                         create_unsupported_error(&name, "update body").into(),

@@ -264,16 +264,24 @@ impl Templates {
 
     /// Like [`crate::mapping::parse_index_definition`], where `body` overrides the matching templates.
     pub fn parse_index_definition(&self, index_name: &str, body: &[u8]) -> Result<IndexDefinition> {
-        let templates = self.list_matching(index_name).into_iter();
+        let templates = self.list_matching(index_name);
+        let is_composable = templates
+            .iter()
+            .any(|template| template.kind == TemplateKind::Composable);
         let bodies = templates
+            .into_iter()
             .map(IndexTemplate::parse_index_body)
             .chain([parse_optional_body(body)]);
-        let merged = bodies.reduce(|base, body| merge_bodies(base?, body?));
+        let merged = bodies.reduce(|base, body| merge_bodies(base?, body?, is_composable));
         create_definition(index_name, &merged.unwrap_or(Ok(JsonValue::Null))?)
     }
 }
 
-fn merge_bodies<'a>(mut base: JsonValue<'a>, body: JsonValue<'a>) -> Result<JsonValue<'a>> {
+fn merge_bodies<'a>(
+    mut base: JsonValue<'a>,
+    body: JsonValue<'a>,
+    is_composable: bool,
+) -> Result<JsonValue<'a>> {
     for (key, mut value) in body.into_members("request body")? {
         let target = base.get_or_insert_member(key.clone(), JsonValue::Object(Vec::new()));
         match key.as_ref() {
@@ -291,7 +299,7 @@ fn merge_bodies<'a>(mut base: JsonValue<'a>, body: JsonValue<'a>) -> Result<Json
             "mappings" => {
                 nest_dotted_names("", target)?;
                 nest_dotted_names("", &mut value)?;
-                override_mapping(target, value)?;
+                override_mapping(target, value, is_composable)?;
             }
             _ => override_members(target, value, |_, target, value| {
                 *target = value;
@@ -306,7 +314,7 @@ fn merge_bodies<'a>(mut base: JsonValue<'a>, body: JsonValue<'a>) -> Result<Json
 fn override_members<'a>(
     base: &mut JsonValue<'a>,
     overrides: JsonValue<'a>,
-    merge_member: fn(&str, &mut JsonValue<'a>, JsonValue<'a>) -> Result<()>,
+    merge_member: impl Fn(&str, &mut JsonValue<'a>, JsonValue<'a>) -> Result<()>,
 ) -> Result<()> {
     let mut members = std::mem::take(base).into_members("template")?;
     let positions: BTreeMap<_, usize> = members
@@ -324,8 +332,13 @@ fn override_members<'a>(
     Ok(())
 }
 
-/// Objects are merged, a leaf is replaced, and a dynamic template precedes those of `base` or replaces its namesake.
-fn override_mapping<'a>(base: &mut JsonValue<'a>, mapping: JsonValue<'a>) -> Result<()> {
+/// Objects are merged, a leaf is replaced, and a dynamic template replaces its namesake. A new one follows those of a
+/// composable template, and precedes those of a legacy one.
+fn override_mapping<'a>(
+    base: &mut JsonValue<'a>,
+    mapping: JsonValue<'a>,
+    is_composable: bool,
+) -> Result<()> {
     let is_object = |mapping: &JsonValue<'_>| {
         mapping
             .find_member("type")
@@ -337,9 +350,9 @@ fn override_mapping<'a>(base: &mut JsonValue<'a>, mapping: JsonValue<'a>) -> Res
     }
     override_members(base, mapping, |key, base, value| {
         match (key, value) {
-            ("properties", value) => {
-                override_members(base, value, |_, base, value| override_mapping(base, value))?
-            }
+            ("properties", value) => override_members(base, value, |_, base, value| {
+                override_mapping(base, value, is_composable)
+            })?,
             ("dynamic_templates", JsonValue::Array(mut entries)) => {
                 let get_name = |entry: &JsonValue<'_>| {
                     Some(entry.expect_object(key).ok()?.next()?.0.to_owned())
@@ -351,6 +364,16 @@ fn override_mapping<'a>(base: &mut JsonValue<'a>, mapping: JsonValue<'a>) -> Res
                         .filter(|entry| !names.contains(&get_name(entry)))
                         .cloned(),
                 );
+                if is_composable {
+                    let positions: BTreeMap<_, usize> =
+                        base.list_elements().iter().map(get_name).zip(0..).collect();
+                    entries.sort_by_cached_key(|entry| {
+                        positions
+                            .get(&get_name(entry))
+                            .copied()
+                            .unwrap_or(usize::MAX)
+                    });
+                }
                 *base = JsonValue::Array(entries);
             }
             (_, value) => *base = value,

@@ -194,7 +194,13 @@ impl<'a> CurrentRow<'a, '_> {
     fn read_source(&mut self, filter: &SourceFilter) -> Result<String> {
         let members = self.stored.read_merged_members(&self.delta)?;
         let mut filter_bytes = 0;
-        let source_json = write_source(self.get_schema(), &members, filter, &mut filter_bytes)?;
+        let source_json = write_source(
+            self.semantics,
+            self.get_schema(),
+            &members,
+            filter,
+            &mut filter_bytes,
+        )?;
         if self.semantics >= SemanticsVersion::V3 {
             self.work_bytes += filter_bytes;
         }
@@ -277,6 +283,7 @@ impl<'a> CurrentRow<'a, '_> {
             .get_upsert_document()
             .collect::<Result<_>>()?;
         let document = write_source(
+            self.semantics,
             self.get_schema(),
             &members,
             &SourceFilter::default(),
@@ -319,6 +326,7 @@ impl<'a> CurrentRow<'a, '_> {
 }
 
 fn write_source(
+    semantics: SemanticsVersion,
     schema: &Schema,
     members: &[SourceMember<'_>],
     filter: &SourceFilter,
@@ -335,7 +343,7 @@ fn write_source(
             MemberName::Unmapped(name) => name,
         };
         let selection = filter.select_metered_member(name, meter)?;
-        filter.write_metered_member(&mut json, name, selection, value, meter)?;
+        filter.write_metered_member(&mut json, name, selection, value, semantics, meter)?;
     }
     json.push(b'}');
     String::from_utf8(json)

@@ -1,0 +1,18 @@
+# Five unlisted differences from OpenSearch in writes and reads
+
+The core and clients testers found them. `""` in a number did not get its `null_value`. A request's `dynamic_templates` preceded those of an
+`_index_template`. A nested `_source` filter turned half of a surrogate pair into U+FFFD. A bulk to an alias without a write index failed as
+a whole. A change by query ignored `ignore_unavailable`.
+
+**Cause.** No case of the differential test had these inputs. The filter parsed values into Rust strings, which cannot hold such a half.
+
+**Fix.** Each follows OpenSearch 3.5. The `null_value` and the filter of an update's response apply from semantics version 3, so existing
+logs replay as before. Older rows with `""` stay unindexed until they are written again.
+
+Two further differences were left, and are now in docs/compatibility.md. Legacy templates still merge, because replacing would silently drop
+fields from the indexes that stored templates create. A scalar for an object without fields is still stored under `dynamic: false`, because
+refusing it would fail writes that work today, and nothing is lost.
+
+**Test.** `tests/compatibility/client_cases.py`; each of the five differed before the fix.
+
+**Cost.** None.

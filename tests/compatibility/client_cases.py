@@ -1,0 +1,69 @@
+"""Fixed requests in forms that only some clients send."""
+
+from collections.abc import Iterator
+
+from catalog_cases import create_index, index_rows, search_rows
+from servers import Json, Request
+
+
+def list_update_requests() -> Iterator[Request]:
+    """The options of an update, where Java's high-level client puts them."""
+    yield create_index("updates", {})
+    for number, flag in enumerate(["false", "true", "true"]):
+        yield Request("POST", f"/updates/_update/1?doc_as_upsert={flag}", {"doc": {"stock": number}})
+    yield Request("POST", "/updates/_update/2?doc_as_upsert=true", {"doc": {}, "doc_as_upsert": False})
+    condition = {"if_seq_no": 99, "if_primary_term": 1}
+    body = {"doc": {"stock": 9}, **condition}
+    yield Request("POST", "/updates/_update/1", body)
+    yield Request("POST", "/updates/_update/1", body | {"doc_as_upsert": True})
+    yield Request("POST", "/updates/_update/1", {"doc": {"stock": 9}, "if_seq_no": 99})
+    yield Request(
+        "POST", "/updates/_bulk", [{"update": {"_id": "1"}}, body, {"update": {"_id": "1", **condition}}, body]
+    )
+    yield Request("POST", "/updates/_update/1", {"doc": condition})
+    yield Request("GET", "/updates/_doc/1")
+
+
+def list_unresolved_name_requests() -> Iterator[Request]:
+    for name in ["blue", "green"]:
+        yield create_index(name, {}, aliases={"both-colors": {}})
+    yield index_rows("both-colors", [{}])
+    for endpoint in ["_delete_by_query", "_update_by_query"]:
+        for flag in ["true", "false"]:
+            yield Request("POST", f"/absent/{endpoint}?ignore_unavailable={flag}", {"query": {"match_all": {}}})
+
+
+def list_value_requests() -> Iterator[Request]:
+    properties: Json = {name: {"type": name, "null_value": 7} for name in ["integer", "long", "float", "double"]}
+    properties["scaled"] = {"type": "scaled_float", "scaling_factor": 100, "null_value": 7}
+    properties["keyword"] = {"type": "keyword", "null_value": "7", "ignore_above": 1}
+    yield create_index("blanks", {"dynamic": False, "properties": properties})
+    yield index_rows("blanks", [dict.fromkeys(properties, value) for value in ["", ["", 1], "10"]])
+    for patch in [{}, {"integer": "", "long": ""}, {"integer": 7}]:
+        yield Request("POST", "/blanks/_update/2?refresh=true", {"doc": patch})
+        yield from (Request("POST", f"/blanks/{endpoint}") for endpoint in ["_flush", "_forcemerge"])
+        yield from (search_rows("blanks", {"term": {name: 7}}) for name in properties)
+        yield Request("POST", "/blanks/_mget", {"ids": [0, 1, 2]})
+    # JavaScript's `slice` can leave half of a surrogate pair.
+    yield Request("PUT", "/blanks/_doc/cut", rb'{"seller":{"name":"cut\ud83d","rank":1}}')
+    for parameter in ["_source=seller.name", "_source_excludes=seller.rank"]:
+        yield Request("GET", f"/blanks/_doc/cut?{parameter}")
+    yield Request("POST", "/blanks/_update/cut?_source=seller.name", {"doc": {"seller": {"rank": 2}}})
+
+
+def list_template_requests() -> Iterator[Request]:
+    def create_mappings(type_name: str, names: str) -> Json:
+        return {"dynamic_templates": [{name: {"match": f"*{name}*", "mapping": {"type": type_name}}} for name in names]}
+
+    template = {"index_patterns": ["ordered-rules"], "template": {"mappings": create_mappings("keyword", "abc")}}
+    yield Request("PUT", "/_index_template/ordered-rules", template)
+    yield create_index("ordered-rules", create_mappings("text", "zb"))
+    yield index_rows("ordered-rules", [dict.fromkeys(["az", "bc", "cz", "z"], "value")])
+    yield Request("GET", "/ordered-rules/_mapping")
+
+
+def list_client_cases() -> Iterator[Request]:
+    yield from list_update_requests()
+    yield from list_unresolved_name_requests()
+    yield from list_value_requests()
+    yield from list_template_requests()
