@@ -4,7 +4,7 @@
 //! its own process group, so Ctrl-C reaches only this process, which then stops the nodes before the store.
 
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use freshdex_core::service::Health;
 use freshdex_store::{DEFAULT_BUCKET, DurationRange};
 use futures::future::{join_all, select_all};
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::net::TcpSocket;
 use tokio::process::{Child, ChildStdin, Command};
 
 use super::settings::Settings;
@@ -110,6 +111,7 @@ pub struct Cluster {
     data_directory: PathBuf,
     api_key: Option<String>,
     _lock_file: File,
+    _port_reservations: Vec<TcpSocket>,
 }
 
 impl Cluster {
@@ -189,6 +191,7 @@ impl Cluster {
             data_directory,
             api_key,
             _lock_file: lock_file,
+            _port_reservations: addresses.reservations,
         })
     }
 
@@ -313,6 +316,8 @@ fn lock_directory(data_directory: &Path) -> anyhow::Result<File> {
 }
 
 struct Addresses {
+    /// Bound sockets that do not listen. A child can listen on their ports, and the kernel assigns them to no other socket.
+    reservations: Vec<TcpSocket>,
     store: SocketAddr,
     http: Vec<SocketAddr>,
     peer: Vec<SocketAddr>,
@@ -324,12 +329,13 @@ fn choose_addresses(
     first_port: u16,
     previous_store_port: u16,
 ) -> anyhow::Result<Addresses> {
-    // The listeners stay open until every port is chosen.
-    let mut listeners = Vec::new();
+    let mut reservations = Vec::new();
     let mut reserve_port = |port: u16| {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))?;
-        let address = listener.local_addr();
-        listeners.push(listener);
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind((Ipv4Addr::LOCALHOST, port).into())?;
+        let address = socket.local_addr();
+        reservations.push(socket);
         address
     };
     let mut http = Vec::new();
@@ -345,5 +351,23 @@ fn choose_addresses(
     let peer = (0..node_count)
         .map(|_| reserve_port(0))
         .collect::<Result<_, _>>()?;
-    Ok(Addresses { store, http, peer })
+    Ok(Addresses {
+        reservations,
+        store,
+        http,
+        peer,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn chosen_port_stays_reserved_for_a_listener() {
+        let addresses = super::choose_addresses(1, 0, 0).unwrap();
+        for address in [addresses.store, addresses.http[0], addresses.peer[0]] {
+            let other_socket = tokio::net::TcpSocket::new_v4().unwrap();
+            assert!(other_socket.bind(address).is_err());
+            std::net::TcpListener::bind(address).unwrap();
+        }
+    }
 }
