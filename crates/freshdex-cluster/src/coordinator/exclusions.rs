@@ -1,4 +1,5 @@
-//! Gives up on owners that cannot finish their takeover, and remembers which nodes have failed with which shard.
+//! Gives up on owners that cannot finish their takeover or their flushes, and remembers which nodes have failed with
+//! which shard.
 //!
 //! A takeover has no deadline, because its duration depends on the shard's size. Its node reports it as blocked instead
 //! (`replica/stall.rs`). The cause may turn out to be common to all nodes, so each further owner is given more time, and
@@ -40,6 +41,10 @@ impl BlockedTakeovers {
             self.count += 1;
         }
         self.start_time = is_blocked.then(|| self.start_time.unwrap_or(now));
+    }
+
+    pub(super) fn is_blocked(&self) -> bool {
+        self.start_time.is_some()
     }
 
     fn is_overdue(&self, now: Time, epoch: Epoch) -> bool {
@@ -126,11 +131,14 @@ impl Coordinator {
             // Until the switch, the child of a split moves only with its parent.
             let key = self.state.find_parent(key).unwrap_or(key);
             exclusions.blocked_shards.insert(key);
-            for (&node_id, reason) in &shard.failures {
-                if exclusions.exclude_node(now, key, placement.epoch, node_id) && node_id == owner {
-                    let node = self.state.members.get(&owner).map(|member| &member.name);
-                    tracing::warn!(shard = ?key, node, reason, "takeover is blocked; trying another node");
-                }
+            if exclusions.exclude_node(now, key, placement.epoch, owner) {
+                let node = self.state.members.get(&owner).map(|member| &member.name);
+                let failure = shard.failures.get(&owner);
+                let reason = failure.map_or("its uploads get no answer", String::as_str);
+                tracing::warn!(shard = ?key, node, reason, "owner is blocked; trying another node");
+            }
+            for &node_id in shard.failures.keys() {
+                exclusions.exclude_node(now, key, placement.epoch, node_id);
             }
         }
     }

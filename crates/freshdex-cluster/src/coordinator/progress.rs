@@ -85,15 +85,24 @@ impl ShardProgress {
         if !placement.has_replica(from) {
             return;
         }
-        self.record_state(now, from, report.state);
+        let has_stalled_uploads = report.state == ReplicaState::UploadsStalled;
+        let state = if has_stalled_uploads {
+            ReplicaState::Open
+        } else {
+            report.state
+        };
+        self.record_state(now, from, state);
         match &report.failure {
             Some(failure) => self.failures.insert(from, failure.clone()),
             None => self.failures.remove(&from),
         };
         if placement.owner == Some(from) {
             let is_blocked = matches!(report.owner, Some(OwnerReport::Blocked { epoch }) if epoch == placement.epoch);
-            self.blocked_takeovers
-                .record_report(now, placement.epoch, is_blocked);
+            self.blocked_takeovers.record_report(
+                now,
+                placement.epoch,
+                is_blocked || has_stalled_uploads,
+            );
         }
         match report.applied {
             None => drop(self.replicas.remove(&from)),
@@ -118,7 +127,9 @@ impl ShardProgress {
             }
             self.last_active_owner = Some(from);
             self.takeover_start_time = None;
-            self.blocked_takeovers = BlockedTakeovers::default();
+            if !has_stalled_uploads {
+                self.blocked_takeovers = BlockedTakeovers::default();
+            }
             self.settled_through = self.settled_through.max(settled_through);
             self.highest_prepare_timestamp = self
                 .highest_prepare_timestamp
@@ -276,6 +287,7 @@ impl IndexProgress {
                     let serving_replicas =
                         shard.list_serving_replicas(self.publication.read_timestamp);
                     shard.is_owner_active(placement)
+                        && !shard.blocked_takeovers.is_blocked()
                         && serving_replicas.count() == placement.list_replicas().count()
                 })
     }

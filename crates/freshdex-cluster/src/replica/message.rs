@@ -75,6 +75,8 @@ pub(crate) enum ReplicaState {
     Failed,
     /// It has loaded the shard, whether or not it is caught up.
     Open,
+    /// Like [`Self::Open`], for an owner whose uploads of table files get no answer. From cluster version 3.
+    UploadsStalled,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

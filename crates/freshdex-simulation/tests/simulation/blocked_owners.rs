@@ -1,13 +1,16 @@
-//! An owner that cannot finish its takeover is replaced, unless no other node could finish it either.
+//! An owner that cannot finish its takeover or its flushes is replaced, unless an object is lost.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use freshdex_cluster::NodeConfig;
 use freshdex_core::service::{Health, ShardStatus};
+use freshdex_simulation::cluster::create_node_config;
 use freshdex_simulation::store::{Method, ObjectKind, StoreFault, StoreRequest};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::{Fixture, SECOND, Topology, run_directed};
+use crate::{Fixture, SECOND, Topology, run_directed, run_directed_with_config};
 
 const FAULT_DURATION: Duration = Duration::from_secs(40);
 
@@ -163,4 +166,49 @@ fn lost_table_file_causes_no_further_epoch_or_replica() {
         );
         cluster.wait_until_green().await.map(drop)
     });
+}
+
+/// Applies `fault` to the owner's uploads of table files, and returns whether the index takes writes 25 s later.
+fn is_writable_with_upload_fault(seed_count: u64, fault: StoreFault) -> bool {
+    let config = NodeConfig {
+        freeze_bytes: 32 << 10,
+        ..create_node_config()
+    };
+    let is_writable = AtomicBool::new(true);
+    for standby_count in 0..2 {
+        let topology = create_topology(3, standby_count);
+        run_directed_with_config(seed_count, topology, &config, async |fixture| {
+            let (machine, gateway) = (fixture.owner.process.machine, fixture.choose_other_node());
+            let store = &fixture.workload.cluster.store;
+            store.add_rule(FAULT_DURATION, move |request| {
+                let is_upload =
+                    request.method == Method::Put && request.object_kind == ObjectKind::TableFile;
+                (request.machine == machine && is_upload).then_some(fault)
+            });
+            for step in 0..300 {
+                let write = fixture.workload.send_write(&gateway);
+                if step >= 250 {
+                    is_writable.fetch_and(timeout(SECOND / 2, write).await == Ok(true), Relaxed);
+                }
+                sleep(SECOND / 10).await;
+            }
+            sleep(FAULT_DURATION).await;
+            Ok(())
+        });
+    }
+    is_writable.into_inner()
+}
+
+#[test]
+fn owner_that_cannot_upload_its_flushes_is_replaced() {
+    assert!(is_writable_with_upload_fault(4, StoreFault::Fail));
+}
+
+#[test]
+#[should_panic(expected = "known issue: an owner with slow flushes keeps its shard")]
+fn known_issue_owner_with_slow_flushes_is_not_replaced() {
+    assert!(
+        is_writable_with_upload_fault(1, StoreFault::DelayRequest(4 * SECOND)),
+        "known issue: an owner with slow flushes keeps its shard"
+    );
 }

@@ -190,6 +190,11 @@ impl Store {
         self.read_tracker.find_oldest_start_time()
     }
 
+    /// Like [`Self::find_read_wait_start`], for PUTs.
+    pub fn find_put_wait_start(&self) -> Option<Time> {
+        self.put_tracker.find_oldest_start_time()
+    }
+
     fn track_put(&self, size_bytes: usize) -> PendingPut<'_> {
         let excess_bytes = size_bytes.saturating_sub(LARGE_PUT_BYTES);
         let transfer_time = Duration::from_secs_f64(

@@ -44,7 +44,7 @@ pub(super) struct ShardCondition {
     pub failed_replicas: Vec<NodeId>,
     /// The standbys that may replace a draining owner although they do not serve.
     pub drain_successors: Vec<NodeId>,
-    /// The owner cannot finish its takeover.
+    /// The owner cannot finish its takeover or its flushes.
     pub is_owner_blocked: bool,
     /// The nodes that have lately failed to take the shard over, or to open it while its owner was blocked.
     pub excluded_nodes: Vec<NodeId>,
@@ -464,6 +464,7 @@ impl Planner<'_> {
             placement.leaving = None;
         }
         if !condition.is_owner_active
+            || condition.is_owner_blocked
             || !staying.contains(&owner)
             || !condition.serving_replicas.contains(&owner)
         {
