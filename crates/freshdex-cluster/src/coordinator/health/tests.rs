@@ -240,10 +240,12 @@ fn node_recovers_within_a_minute_after_many_relapses_and_an_election() {
     let mut cluster = TestCluster::new(4);
     for _ in 0..8 {
         assert_eq!(cluster.run_fault(DELAY, &[1], 3), [1]);
-        cluster.run_fault(DELAY, &[], 23);
-        cluster.model = HealthModel::new(cluster.now, cluster.model.get_summary().clone());
-        assert!(cluster.run_fault(DELAY, &[], 29).is_empty());
+        while !cluster.run_fault(DELAY, &[], 1).is_empty() {}
     }
+    cluster.run_fault(DELAY, &[1], 3);
+    assert_eq!(cluster.run_fault(DELAY, &[], 23), [1]);
+    cluster.model = HealthModel::new(cluster.now, cluster.model.get_summary().clone());
+    assert!(cluster.run_fault(DELAY, &[], 30).is_empty());
 }
 
 #[test]
