@@ -208,7 +208,7 @@ fn owner_that_cannot_upload_its_flushes_is_replaced() {
 #[should_panic(expected = "known issue: an owner with slow flushes keeps its shard")]
 fn known_issue_owner_with_slow_flushes_is_not_replaced() {
     assert!(
-        is_writable_with_upload_fault(1, StoreFault::DelayRequest(4 * SECOND)),
+        is_writable_with_upload_fault(1, StoreFault::DelayRequest(8 * SECOND)),
         "known issue: an owner with slow flushes keeps its shard"
     );
 }
