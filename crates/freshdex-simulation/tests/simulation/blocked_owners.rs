@@ -171,7 +171,7 @@ fn lost_table_file_causes_no_further_epoch_or_replica() {
 /// Applies `fault` to the owner's uploads of table files, and returns whether the index takes writes 25 s later.
 fn is_writable_with_upload_fault(seed_count: u64, fault: StoreFault) -> bool {
     let config = NodeConfig {
-        freeze_bytes: 16 << 10,
+        freeze_bytes: 8 << 10,
         ..create_node_config()
     };
     let is_writable = AtomicBool::new(true);
