@@ -133,12 +133,12 @@ impl Default for ApiArgs {
 }
 
 impl ApiArgs {
-    /// Returns `--max-in-flight-mib`, or a sixth of the memory if that is less.
+    /// Returns a sixth of the memory.
     pub(crate) fn get_scaled_budget_mib(&self) -> u32 {
         /// Fits the largest sources of a read, and their response.
         const MIN_BUDGET_MIB: u64 = 272;
         let scaled_mib = ((self.memory_bytes >> 20) / 6).max(MIN_BUDGET_MIB);
-        scaled_mib.min(self.max_in_flight_mib.into()) as u32
+        scaled_mib.min(u32::MAX.into()) as u32
     }
 
     /// Checks the options and their files, so that a node fails before it joins a cluster. [`crate::serve`] repeats it.

@@ -20,6 +20,8 @@ use crate::protocol::{Connection, RequestHead};
 
 /// Parsing this many bytes of the reference mix takes about 0.1 ms; see `journal/request-parsing.md`.
 const MAX_INLINE_BYTES: usize = 128 << 10;
+/// Twice the largest JSON tree of a document, which a worker builds for an upsert or a new field.
+const MEMORY_PER_WORKER_BYTES: u64 = 1 << 30;
 pub const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The memory of one body, which may not exceed `size_limit_bytes`.
@@ -58,10 +60,12 @@ pub struct BodyReader {
 impl BodyReader {
     pub fn new(args: &ApiArgs) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let memory_share_count = (args.memory_bytes / MEMORY_PER_WORKER_BYTES).max(1);
+        let worker_count = core_count.div_ceil(2).min(memory_share_count as usize);
         Self {
             budget: create_budget("request bodies", args.max_in_flight_mib),
             timeout: args.body_timeout,
-            worker_permits: Semaphore::new(core_count.div_ceil(2)).into(),
+            worker_permits: Semaphore::new(worker_count).into(),
             slow_worker_permits: Semaphore::new(core_count.div_ceil(2)).into(),
         }
     }

@@ -1,5 +1,6 @@
 //! Bounds the memory of request bodies and of responses, each with a budget that all connections share.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -7,6 +8,7 @@ use freshdex_core::{Error, Result};
 use freshdex_flow::{Credit, CreditLimits, CreditPool, MemoryQuota};
 
 use crate::limits::MAX_RESPONSE_BYTES;
+use crate::response::Response;
 
 /// The connection limit bounds the total of responses up to this size, so they need no reservation.
 const MAX_UNRESERVED_RESPONSE_BYTES: usize = 16 << 10;
@@ -21,8 +23,36 @@ pub fn create_budget(description: &'static str, limit_mib: u32) -> Arc<CreditPoo
     CreditPool::new(description, limits)
 }
 
-/// Returns `response` with a credit that lasts until its last byte is sent or its connection closes.
-pub fn reserve_response(budget: &Arc<CreditPool>, response: Bytes) -> Result<Bytes> {
+/// Gives `response` a credit that lasts until its last byte is sent or its connection closes.
+pub fn reserve_response(budget: &Arc<CreditPool>, response: &mut Response) -> Result<()> {
+    attach_credit(budget, response, Credit::reserve_bytes)
+}
+
+/// Like [`reserve_response`], for a request that has taken effect. It can overdraw `budget`; see [`check_overdraft`].
+pub fn force_reservation(budget: &Arc<CreditPool>, response: &mut Response) {
+    let Ok(()) = attach_credit::<Infallible>(budget, response, |credit, size_bytes| {
+        credit.set_size(size_bytes);
+        Ok(())
+    });
+}
+
+/// Fails as `Overloaded` while `budget` is used up. A request calls it before it takes effect.
+pub fn check_overdraft(budget: &CreditPool) -> Result<()> {
+    let used_bytes = budget.get_used_bytes();
+    let limit_bytes = budget.get_limits().shared_bytes;
+    if used_bytes > limit_bytes {
+        return Err(Error::overloaded(format!(
+            "unsent responses of {used_bytes} bytes exceed the budget of {limit_bytes} bytes"
+        )));
+    }
+    Ok(())
+}
+
+fn attach_credit<E>(
+    budget: &Arc<CreditPool>,
+    response: &mut Response,
+    reserve: impl FnOnce(&mut Credit, u64) -> std::result::Result<(), E>,
+) -> std::result::Result<(), E> {
     struct ReservedBytes {
         bytes: Bytes,
         _credit: Credit,
@@ -32,15 +62,17 @@ pub fn reserve_response(budget: &Arc<CreditPool>, response: Bytes) -> Result<Byt
             &self.bytes
         }
     }
-    if response.len() <= MAX_UNRESERVED_RESPONSE_BYTES {
-        return Ok(response);
+    if response.is_reserved || response.body.len() <= MAX_UNRESERVED_RESPONSE_BYTES {
+        return Ok(());
     }
     let mut credit = budget.create_credit(None);
-    credit.reserve_bytes(response.len() as u64)?;
-    Ok(Bytes::from_owner(ReservedBytes {
-        bytes: response,
+    reserve(&mut credit, response.body.len() as u64)?;
+    response.body = Bytes::from_owner(ReservedBytes {
+        bytes: std::mem::take(&mut response.body),
         _credit: credit,
-    }))
+    });
+    response.is_reserved = true;
+    Ok(())
 }
 
 /// Returns about the memory of the `JsonValue` of `json`, which is up to 64 times its size. Punctuation in strings counts too.

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use freshdex_core::json::{JsonValue, decode_text};
+use bytes::Bytes;
 use freshdex_core::service::Service;
-use freshdex_flow::CreditPool;
+use freshdex_flow::{CreditPool, MemoryQuota};
 use http::StatusCode;
 use tokio_util::sync::CancellationToken;
 
@@ -17,7 +17,9 @@ use crate::ApiArgs;
 use crate::access::check_role;
 use crate::admission::{ReadAdmission, ReadPermit};
 use crate::body::{BodyReader, discard_body};
-use crate::budget::{create_budget, reserve_response};
+use crate::budget::{
+    check_overdraft, create_budget, estimate_tree_bytes, force_reservation, reserve_response,
+};
 use crate::contexts::{BackgroundThread, Contexts};
 use crate::credentials::Credentials;
 use crate::error::ApiError;
@@ -27,7 +29,9 @@ use crate::limits::MAX_SMALL_BODY_BYTES;
 use crate::metrics::{Metrics, Report, RequestClass, RequestLog, RequestTrace};
 use crate::parameters::Parameters;
 use crate::protocol::{Connection, RequestHead};
+use crate::reformat::reformat_json;
 use crate::response::{JSON_CONTENT_TYPE, JsonBuffer, Response};
+use crate::response_budget::{ResponsePlan, build_response};
 use crate::route::{Endpoint, resolve_route};
 
 /// The state that all requests share.
@@ -38,6 +42,10 @@ pub struct Api {
     pub body_reader: BodyReader,
     /// Separate from the budget of bodies, so that slow readers cannot block writes.
     pub response_budget: Arc<CreditPool>,
+    /// The unsent responses to requests that have changed something.
+    write_response_budget: Arc<CreditPool>,
+    /// The JSON trees of bodies other than documents, and the queries parsed from them.
+    parsed_body_budget: Arc<CreditPool>,
     /// Fails the readiness endpoint. Other requests are still served.
     pub is_stopping: AtomicBool,
     /// Ends the requests that have no time limit, so that they are answered before the process exits.
@@ -56,12 +64,18 @@ impl Api {
         listen_address: SocketAddr,
     ) -> anyhow::Result<Arc<Self>> {
         let (background, start_background_thread) = BackgroundThread::prepare_thread();
+        let response_mib = args.get_scaled_budget_mib().min(args.max_in_flight_mib);
         let api = Arc::new(Self {
             service,
             metrics: Metrics::new()?,
             request_log: RequestLog::new(args.slow_query_threshold),
             body_reader: BodyReader::new(args),
-            response_budget: create_budget("responses", args.get_scaled_budget_mib()),
+            response_budget: create_budget("responses", response_mib),
+            write_response_budget: create_budget("responses to writes", response_mib),
+            parsed_body_budget: create_budget(
+                "parsed request bodies",
+                args.get_scaled_budget_mib(),
+            ),
             is_stopping: AtomicBool::new(false),
             shutdown: CancellationToken::new(),
             credentials: Credentials::load_files(args, listen_address)?,
@@ -153,6 +167,14 @@ impl Api {
             .body_reader
             .read_body(head, connection, size_limit_bytes, check_prefix)
             .await?;
+        let is_document_write = matches!(endpoint, Endpoint::Bulk | Endpoint::WriteDocument(_));
+        if is_document_write {
+            check_overdraft(&self.write_response_budget)?;
+        }
+        let _tree_quota = match is_document_write || body.is_empty() {
+            true => None,
+            false => Some(self.reserve_tree(&body).await?),
+        };
         trace.read_body = endpoint.is_read().then(|| body.clone());
 
         let mut request = Request {
@@ -176,38 +198,71 @@ impl Api {
             }
             (None, handler) => connection.run_watched(handler).await?,
         };
+        // A 429 promises that nothing was applied, so only a response that the client can request again may be refused.
+        let is_refusable = response.advanced_scroll_id.is_none()
+            && (endpoint.is_read() || endpoint == Endpoint::ContinueScroll || head.method == "GET");
         let filter_path = request.filter_path;
-        if (is_pretty || filter_path.is_some()) && response.content_type == JSON_CONTENT_TYPE {
-            let size_bytes = response.body.len();
-            let reformat = move || {
-                reformat_json(&mut response, filter_path.as_ref(), is_pretty);
-                Ok(response)
-            };
-            response = self
-                .body_reader
-                .run_sized_work(size_bytes, reformat)
-                .await?;
+        if (is_pretty || filter_path.is_some())
+            && response.content_type == JSON_CONTENT_TYPE
+            && !response.body.is_empty()
+        {
+            let reformat =
+                self.reformat_response(&mut response, filter_path.unwrap_or_default(), is_pretty);
+            // Any other response is then sent unchanged.
+            if let Err(error) = Box::pin(reformat).await
+                && is_refusable
+            {
+                return Err(error);
+            }
         }
-        // A 429 promises that nothing was applied, so only the response to a read can be refused.
-        if read_permit.is_some() {
-            response.body = reserve_response(&self.response_budget, response.body)?;
+        let budget = &self.response_budget;
+        match response.advanced_scroll_id {
+            None if is_refusable => reserve_response(budget, &mut response)?,
+            None => force_reservation(&self.write_response_budget, &mut response),
+            // Many pages were requested at once, and all have passed `check_overdraft`.
+            Some(id)
+                if !response.is_reserved
+                    && budget.get_used_bytes() > 2 * budget.get_limits().shared_bytes =>
+            {
+                return Err(id
+                    .create_lost_error("a page exceeded the budget for responses")
+                    .into());
+            }
+            Some(_) => force_reservation(budget, &mut response),
         }
         Ok(response)
     }
-}
 
-/// Applies `filter_path` and `pretty`. The request has taken effect by now, so a response that embeds a source at the
-/// nesting limit, and so exceeds that limit, is sent unchanged instead of failing.
-fn reformat_json(response: &mut Response, filter_path: Option<&FilterPath>, is_pretty: bool) {
-    let Ok(mut value) = decode_text(&response.body).and_then(JsonValue::parse_text) else {
-        return;
-    };
-    if let Some(filter_path) = filter_path {
-        filter_path.filter_response(&mut value);
+    async fn reserve_tree(&self, body: &Bytes) -> Result<MemoryQuota, ApiError> {
+        let json = body.clone();
+        let estimate = move || Ok(estimate_tree_bytes(&json));
+        let tree_bytes = self
+            .body_reader
+            .run_sized_work(body.len(), estimate)
+            .await?;
+        let mut quota = MemoryQuota::new(&self.parsed_body_budget);
+        quota.reserve_bytes(tree_bytes)?;
+        Ok(quota)
     }
-    let mut output = JsonBuffer::with_capacity(response.body.len());
-    output
-        .push_value(&value, is_pretty.then_some(0))
-        .push_raw(if is_pretty { "\n" } else { "" });
-    response.body = output.into_bytes();
+
+    /// Applies `filter_path` and `pretty`. A failure leaves `response` unchanged.
+    async fn reformat_response(
+        &self,
+        response: &mut Response,
+        filter_path: FilterPath,
+        is_pretty: bool,
+    ) -> Result<(), ApiError> {
+        let json = response.body.clone();
+        let plan = ResponsePlan {
+            quota: MemoryQuota::new(&self.response_budget),
+            input_bytes: if response.is_reserved { 0 } else { json.len() },
+            cost_bytes: json.len(),
+            deadline: None,
+        };
+        let write =
+            move |output: &mut JsonBuffer| reformat_json(output, &json, &filter_path, is_pretty);
+        response.body = build_response(self, plan, write).await?.into_bytes();
+        response.is_reserved = false;
+        Ok(())
+    }
 }

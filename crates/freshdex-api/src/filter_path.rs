@@ -1,7 +1,6 @@
 //! The `filter_path` parameter: dotted patterns with `*` and `**` that select, or with `-` remove, parts of a response.
 
 use freshdex_core::Result;
-use freshdex_core::json::JsonValue;
 use freshdex_core::source_filter::matches_wildcard;
 use smallvec::SmallVec;
 
@@ -81,51 +80,43 @@ impl FilterPath {
             && !enter_path(&self.excludes).is_complete()
     }
 
-    pub fn filter_response(&self, response: &mut JsonValue<'_>) {
-        if !self.excludes.is_empty() {
-            remove_excluded(response, &Matcher::new(&self.excludes));
-        }
-        if !self.includes.is_empty() {
-            retain_included(response, &Matcher::new(&self.includes));
+    pub fn select_root(&self) -> PathSelection<'_> {
+        PathSelection {
+            includes: (!self.includes.is_empty()).then(|| Matcher::new(&self.includes)),
+            excludes: Matcher::new(&self.excludes),
         }
     }
 }
 
-fn remove_excluded(value: &mut JsonValue<'_>, matcher: &Matcher<'_>) {
-    match value {
-        _ if matcher.0.is_empty() => {}
-        JsonValue::Array(elements) => elements
-            .iter_mut()
-            .for_each(|element| remove_excluded(element, matcher)),
-        JsonValue::Object(members) => members.retain_mut(|(key, value)| {
-            let matcher = matcher.enter_member(key);
-            remove_excluded(value, &matcher);
-            !matcher.is_complete()
-        }),
-        _ => {}
-    }
+/// The state of a [`FilterPath`] at one value of a response.
+pub struct PathSelection<'a> {
+    /// `None` if the value is included with everything below it.
+    includes: Option<Matcher<'a>>,
+    excludes: Matcher<'a>,
 }
 
-/// Returns whether anything of `value` remains.
-fn retain_included(value: &mut JsonValue<'_>, matcher: &Matcher<'_>) -> bool {
-    match value {
-        _ if matcher.is_complete() => true,
-        _ if matcher.0.is_empty() => false,
-        JsonValue::Array(elements) => {
-            elements.retain_mut(|element| retain_included(element, matcher));
-            !elements.is_empty()
+impl PathSelection<'_> {
+    pub fn enter_member(&self, key: &str) -> Self {
+        let includes = self
+            .includes
+            .as_ref()
+            .map(|matcher| matcher.enter_member(key));
+        Self {
+            includes: includes.filter(|matcher| !matcher.is_complete()),
+            excludes: self.excludes.enter_member(key),
         }
-        JsonValue::Object(members) => {
-            members.retain_mut(|(key, value)| retain_included(value, &matcher.enter_member(key)));
-            !members.is_empty()
-        }
-        _ => false,
+    }
+
+    pub fn is_kept(&self, has_kept_child: bool) -> bool {
+        (has_kept_child || self.includes.is_none()) && !self.excludes.is_complete()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::reformat::reformat_json;
+    use crate::response::JsonBuffer;
 
     #[test]
     fn filter_response_applies_wildcards_and_exclusions() {
@@ -147,11 +138,10 @@ mod tests {
             ),
             ("absent", "{}"),
         ] {
-            let mut value = JsonValue::parse_text(response).unwrap();
-            FilterPath::parse_parameter(parameter)
-                .unwrap()
-                .filter_response(&mut value);
-            assert_eq!(value.to_string(), expected, "{parameter}");
+            let mut output = JsonBuffer::with_capacity(0);
+            let filter_path = FilterPath::parse_parameter(parameter).unwrap();
+            reformat_json(&mut output, response.as_bytes(), &filter_path, false).unwrap();
+            assert_eq!(output.into_bytes(), expected, "{parameter}");
         }
     }
 }

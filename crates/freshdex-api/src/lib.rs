@@ -21,6 +21,7 @@ mod limits;
 mod metrics;
 mod parameters;
 mod protocol;
+mod reformat;
 mod response;
 mod response_budget;
 mod route;

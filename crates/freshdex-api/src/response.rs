@@ -9,12 +9,10 @@ use freshdex_flow::QUOTA_STEP_BYTES;
 use http::StatusCode;
 
 use crate::budget::estimate_tree_bytes;
+use crate::contexts::ContextId;
 use crate::response_budget::ResponseBudget;
 
 pub const JSON_CONTENT_TYPE: &str = "application/json; charset=UTF-8";
-
-/// Deeper values are written on one line, which bounds the growth of a response through `pretty`.
-const MAX_INDENTED_LEVELS: usize = 32;
 
 pub struct Response {
     pub status: StatusCode,
@@ -22,6 +20,10 @@ pub struct Response {
     /// Names and values, which are written verbatim and so contain no text of a request but a parsed header value.
     pub extra_headers: Vec<(&'static str, Cow<'static, str>)>,
     pub body: Bytes,
+    /// Whether `body` holds a credit of a budget.
+    pub is_reserved: bool,
+    /// The scroll of a page that a repetition of the request would skip, so that a 429 must not replace it.
+    pub advanced_scroll_id: Option<ContextId>,
 }
 
 pub fn create_response(
@@ -34,6 +36,8 @@ pub fn create_response(
         content_type,
         extra_headers: Vec::new(),
         body: body.into(),
+        is_reserved: false,
+        advanced_scroll_id: None,
     }
 }
 
@@ -106,6 +110,10 @@ impl JsonBuffer {
     pub fn finish_budget(&mut self) -> Result<()> {
         self.refusal.take().map_or(Ok(()), Err)?;
         self.reserved_bytes = usize::MAX;
+        // A filter can leave little of the expected size.
+        if self.bytes.capacity() > 2 * self.bytes.len() + QUOTA_STEP_BYTES as usize {
+            self.bytes.shrink_to_fit();
+        }
         if let Some(budget) = &mut self.budget {
             budget.release_excess(self.bytes.len());
         }
@@ -222,43 +230,8 @@ impl JsonBuffer {
             .push_raw(r#","skipped":0,"failed":0}"#)
     }
 
-    /// Appends `value`, with line breaks if `indentation` is the current number of levels.
-    pub fn push_value(&mut self, value: &JsonValue<'_>, indentation: Option<usize>) -> &mut Self {
-        match (
-            value,
-            indentation.filter(|&level| level < MAX_INDENTED_LEVELS),
-        ) {
-            (JsonValue::Object(members), Some(level)) if !members.is_empty() => {
-                self.push_raw("{");
-                for (key, value) in members {
-                    self.push_separator()
-                        .push_line_break(level + 1)
-                        .push_string(key)
-                        .push_raw(" : ");
-                    self.push_value(value, Some(level + 1));
-                }
-                self.push_line_break(level).push_raw("}")
-            }
-            (JsonValue::Array(elements), Some(level)) if !elements.is_empty() => {
-                self.push_raw("[");
-                for element in elements {
-                    self.push_separator()
-                        .push_line_break(level + 1)
-                        .push_value(element, Some(level + 1));
-                }
-                self.push_line_break(level).push_raw("]")
-            }
-            _ => {
-                value.write_json(&mut self.bytes);
-                self
-            }
-        }
-    }
-
-    fn push_line_break(&mut self, level: usize) -> &mut Self {
-        self.bytes.push(b'\n');
-        self.bytes.resize(self.bytes.len() + 2 * level, b' ');
-        self
+    pub fn truncate_text(&mut self, size_bytes: usize) {
+        self.bytes.truncate(size_bytes);
     }
 
     pub fn get_size_bytes(&self) -> usize {

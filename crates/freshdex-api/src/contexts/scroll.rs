@@ -173,7 +173,7 @@ impl ScrollContext {
             .push_string(&next_id.to_string())
             .push_raw("}");
         let mut response = output.into_response(StatusCode::OK);
-        response.body = reserve_response(&api.response_budget, response.body)?;
+        reserve_response(&api.response_budget, &mut response)?;
         self.returned_hit_count = Some(hit_count);
         Ok(response)
     }

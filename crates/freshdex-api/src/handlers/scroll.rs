@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use super::Request;
 use super::search::parse_search_request;
 use crate::access::{Role, check_role};
+use crate::budget::check_overdraft;
 use crate::contexts::{
     Call, ContextId, PageRequest, PointInTime, ScrollContext, ScrollId, call_all_processes,
     call_process,
@@ -99,6 +100,9 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
         keep_alive: parse_keep_alive("scroll", keep_alive.as_ref())?,
         is_total_integer: request.parameters.get_flag("rest_total_hits_as_int")?,
     });
+    if id.is_first() {
+        check_overdraft(&request.api.response_budget)?;
+    }
     // A page that is abandoned does not count as returned, so the client's repetition gets it.
     let read = call_process(request.api, id.context_id.process_id, call);
     match request.run_until_abandoned(read).await {
@@ -106,6 +110,10 @@ pub async fn continue_scroll(request: &mut Request<'_>) -> Result<Response, ApiE
         Err(error) if id.is_first() && error.status == StatusCode::SERVICE_UNAVAILABLE => {
             Err(id.context_id.create_lost_error(&error.reason).into())
         }
+        Ok(response) if id.is_first() => Ok(Response {
+            advanced_scroll_id: Some(id.context_id),
+            ..response
+        }),
         result => result,
     }
 }

@@ -25,7 +25,7 @@ mod write_request;
 use std::sync::{Arc, OnceLock};
 
 use freshdex_core::service::{CallHandler, ReportSource};
-use freshdex_flow::CreditPool;
+use freshdex_flow::{CreditLimits, CreditPool};
 use freshdex_runtime::Runtime;
 
 use self::inbox::WriteInbox;
@@ -49,6 +49,8 @@ pub(crate) struct Gateway {
     write_inbox: Arc<WriteInbox>,
     write_credits: Arc<CreditPool>,
     read_window: ReadWindow,
+    /// What the scrolls of this node keep between their pages.
+    scroll_memory: Arc<CreditPool>,
     adopted_versions: schema_versions::AdoptedVersions,
     pub call_handler: Arc<OnceLock<CallHandler>>,
     field_queues: new_fields::FieldQueues,
@@ -74,6 +76,10 @@ impl Gateway {
 
             write_inbox: Arc::new(WriteInbox::new(write_signal)),
             write_credits: create_write_credits(context.config.max_pending_write_bytes),
+            scroll_memory: CreditPool::new(
+                "open scrolls and changes by query",
+                CreditLimits::from_total(context.config.max_search_state_bytes / 2),
+            ),
             read_window: ReadWindow::new(),
             adopted_versions: Default::default(),
             call_handler: Arc::default(),

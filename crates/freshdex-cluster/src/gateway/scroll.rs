@@ -10,9 +10,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use freshdex_core::pinned_index::Scroll;
+use freshdex_core::query::Query;
 use freshdex_core::search::{Hit, SearchRequest, SortKey, SortTarget, SourceFilter};
 use freshdex_core::value::Scalar;
 use freshdex_core::{Error, Result, RowId, ShardId};
+use freshdex_flow::MemoryQuota;
 use freshdex_query::{MatchList, MergedResult, RankedRow};
 use futures::future::try_join_all;
 
@@ -47,6 +49,9 @@ pub(super) struct ShardScroll {
     match_count: u64,
     /// The number of matches that have entered the queue so far.
     queued_count: u64,
+    /// Covers `request_bytes` and the longest queue so far.
+    memory: MemoryQuota,
+    request_bytes: usize,
 }
 
 enum Order {
@@ -66,6 +71,10 @@ impl ShardScroll {
         is_ordered: bool,
     ) -> Result<Self> {
         let shown_key_count = request.sort.len();
+        let mut memory = MemoryQuota::new(&shards.gateway.scroll_memory);
+        // The caller keeps the highlighted clauses and the aggregations.
+        let caller_bytes = estimate_request_bytes(&request);
+        memory.reserve_bytes(caller_bytes as u64)?;
         request.count_limit = 0;
         request.aggregations.clear();
         match is_ordered {
@@ -81,12 +90,18 @@ impl ShardScroll {
         let calls =
             (0..plan.count_shards()).map(|shard_id| shards.list_matches(&request, shard_id, 0));
         let lists = try_join_all(calls).await?;
+        let request_bytes = caller_bytes + estimate_request_bytes(&request);
+        let match_count: u64 = lists.iter().map(|list| list.match_count).sum();
+        let page_bytes = match_count.min(request.limit.into()) * size_of::<RankedRow>() as u64;
+        memory.reserve_bytes(request_bytes as u64 + page_bytes)?;
         let has_first_score = |list: &MatchList| {
             list.constant_score.is_some() && list.constant_score == lists[0].constant_score
         };
         let are_all_tied = shown_key_count == 0 && lists.iter().all(has_first_score);
         Ok(Self {
-            match_count: lists.iter().map(|list| list.match_count).sum(),
+            match_count,
+            memory,
+            request_bytes,
             order: match is_ordered && !are_all_tied {
                 true => Order::Ranked { shown_key_count },
                 false => Order::ByRowId {
@@ -146,6 +161,13 @@ impl ShardScroll {
                 let Some(last_hit) = hits.last() else {
                     return Ok(false);
                 };
+                let hit_sizes = self
+                    .queue
+                    .iter()
+                    .chain(&hits)
+                    .map(RankedRow::estimate_memory_bytes);
+                self.memory
+                    .reserve_bytes((self.request_bytes + hit_sizes.sum::<usize>()) as u64)?;
                 Arc::make_mut(&mut self.request).search_after = Some(last_hit.sort_values.to_vec());
                 hits.iter_mut()
                     .for_each(|hit| hit.sort_values.truncate(*shown_key_count));
@@ -154,6 +176,22 @@ impl ShardScroll {
         }
         Ok(true)
     }
+}
+
+/// Returns the size of the values of `request`, and that of the list elements that hold them.
+fn estimate_request_bytes(request: &SearchRequest) -> usize {
+    let mut size_bytes = postcard::experimental::serialized_size(request).unwrap_or_default();
+    request.visit_queries(&mut |query| size_bytes += estimate_element_bytes(query));
+    size_bytes
+}
+
+fn estimate_element_bytes(query: &Query) -> usize {
+    size_of::<Query>()
+        + match query {
+            Query::Ids(keys) => keys.capacity() * size_of::<String>(),
+            Query::Terms { values, .. } => values.capacity() * size_of::<Scalar>(),
+            _ => query.list_children().map(estimate_element_bytes).sum(),
+        }
 }
 
 #[async_trait]

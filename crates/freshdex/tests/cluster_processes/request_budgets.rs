@@ -3,6 +3,7 @@
 use anyhow::Result;
 use freshdex_check::client::{Client, Failure};
 use freshdex_check::cluster::Cluster;
+use freshdex_check::wait_until;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -170,4 +171,119 @@ async fn multi_match_cannot_copy_a_long_text_for_each_field() -> Result<()> {
         .post_json("/rows/_search", create_search(40_000))
         .await?;
     check_refusal(&client, create_search(1 << 20), "once for each field").await
+}
+
+#[tokio::test]
+async fn pretty_and_json_trees_of_bodies_are_within_budgets() -> Result<()> {
+    let value = (0..24).fold(json!(vec![1; 300_000]), |value, _| json!([value]));
+    let (_directory, _cluster, client) = start_cluster(1, 1, "long", &[value]).await?;
+    assert_failure(
+        client.post_json("/rows/_search?pretty", json!({})).await,
+        RESPONSE_ERROR,
+    );
+
+    // A committed write is answered, without indentation if need be.
+    let update = json!({"doc": {"other": 1}, "_source": true});
+    assert_eq!(
+        client.post_json("/rows/_update/0?pretty", update).await?["result"],
+        "updated"
+    );
+
+    let element = "[".repeat(50) + &"]".repeat(50);
+    let body = format!(r#"{{"query":[{}]}}"#, vec![element; 40_000].join(","));
+    assert_failure(
+        client.post_json("/rows/_search", body).await,
+        "for parsed request bodies",
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn open_scrolls_hold_a_budget_until_they_are_closed() -> Result<()> {
+    let (_directory, _cluster, client) = start_cluster(1, 1, "long", &[json!(1)]).await?;
+    let search = json!({"query": {"terms": {"value": Vec::from_iter(0..60_000)}}});
+    let open_scroll = || client.post_json("/rows/_search?scroll=1h", &search);
+    let mut result = Ok(open_scroll().await?);
+    for _ in 0..40 {
+        result = open_scroll().await;
+    }
+    assert!(matches!(result, Err(Failure::Refused(..))), "{result:?}");
+    assert_failure(result, "for open scrolls");
+    client.post_json("/rows/_search", &search).await?;
+    client
+        .send_request(Method::DELETE, "/_search/scroll/_all", "")
+        .await?;
+    open_scroll().await?;
+    Ok(())
+}
+
+/// Sends a request until it gets 429, and returns the accepted responses with their bodies unread.
+async fn send_until_refused(
+    client: &Client,
+    path: &str,
+    create_body: impl Fn(usize) -> Value,
+) -> Result<Vec<reqwest::Response>> {
+    let http_client = reqwest::Client::builder().no_proxy().build()?;
+    let mut responses = Vec::new();
+    for index in 0..10 {
+        let request = http_client
+            .post(format!("{}{path}", client.get_url()))
+            .header("content-type", "application/json");
+        let response = request.body(create_body(index).to_string()).send().await?;
+        if response.status() == 429 {
+            return Ok(responses);
+        }
+        responses.push(response.error_for_status()?);
+    }
+    anyhow::bail!(
+        "{} unread responses of {path} caused no 429",
+        responses.len()
+    )
+}
+
+/// Writes rows that exceed the buffers of a socket.
+async fn write_large_rows(client: &Client, row_count: usize) -> Result<()> {
+    for id in 0..row_count {
+        let source = json!({"value": id, "padding": " ".repeat(5 << 20)});
+        client
+            .post_json(&format!("/rows/_doc/{id}"), source)
+            .await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn unread_scroll_pages_cause_a_429_that_skips_no_page() -> Result<()> {
+    let (_directory, cluster, client) = start_cluster(2, 1, "long", &[json!(0)]).await?;
+    write_large_rows(&client, 12).await?;
+    for (node, path) in [
+        (1, "/_search/scroll"),
+        (0, "/_search/scroll?filter_path=hits"),
+    ] {
+        let search = json!({"size": 1, "sort": "value"});
+        let open_scroll = async || Ok(client.post_json("/rows/_search?scroll=1h", &search).await?);
+        let first_page = wait_until(TIMEOUT, open_scroll).await?;
+        let body = json!({"scroll_id": first_page["_scroll_id"]});
+        let reader = &cluster.get_clients()[node];
+        let responses = send_until_refused(reader, path, |_| body.clone()).await?;
+        let expected_value = responses.len() + 1;
+        for response in responses {
+            response.bytes().await?;
+        }
+        let page = wait_until(TIMEOUT, async || Ok(reader.post_json(path, &body).await?)).await?;
+        assert_eq!(page["hits"]["hits"][0]["_source"]["value"], expected_value);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn unread_write_responses_cause_a_429_before_the_next_write() -> Result<()> {
+    let (_directory, _cluster, client) = start_cluster(1, 1, "long", &[json!(0)]).await?;
+    write_large_rows(&client, 1).await?;
+    let create_update = |index| json!({"doc": {"value": index + 1}, "_source": true});
+    let responses = send_until_refused(&client, "/rows/_update/0", create_update).await?;
+    let search = json!({"query": {"term": {"value": responses.len()}}});
+    assert_eq!(client.post_json("/rows/_count", search).await?["count"], 1);
+    drop(responses);
+    wait_until(TIMEOUT, async || write_large_rows(&client, 1).await).await
 }
